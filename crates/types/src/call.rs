@@ -1,0 +1,236 @@
+//! What a process asks of the file system, whichever way in it took, and what it gets back.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Cookie, Entry, Epoch, Errno, FileId, Handle, Inode, InodeId, Kind, Name, ProcessId, Timestamp,
+};
+
+/// One call by a local process.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Call {
+    /// Who makes it.
+    pub caller: Caller,
+    /// The file it is about. For a call about a name, the directory.
+    pub file: FileId,
+    /// The open file that it came through, if any.
+    pub handle: Option<Handle>,
+    /// What it asks.
+    pub op: Op,
+    /// How it reached the node.
+    pub arrival: Arrival,
+}
+
+/// How a call reached the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// The caller is waiting for the answer.
+    Waiting,
+    /// A write that the process put in its log, under this epoch's permit, without waiting. The
+    /// process believes that it succeeded, so if it cannot, the process is fenced.
+    Logged(Epoch),
+    /// The caller is waiting, but an earlier daemon took the call and may have acted on it.
+    Repeated,
+}
+
+/// Who makes a call, as the kernel vouches (R16).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller {
+    /// The process.
+    pub process: ProcessId,
+    /// Its file system user.
+    pub uid: u32,
+    /// Its file system group.
+    pub gid: u32,
+    /// Its other groups, if the call is still to be checked against the files' modes. `None` means
+    /// that the kernel has done so.
+    pub groups: Option<Vec<u32>>,
+}
+
+/// The operations. Inodes named inside one are in the same volume as [`Call::file`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants explain their fields")]
+pub enum Op {
+    /// Finds a name. Gives [`Reply::Found`].
+    Lookup(Name),
+    /// Gives [`Reply::Found`].
+    GetAttr,
+    /// Opens the file as [`Call::handle`], for `access` (a mask of `R_OK`, `W_OK`, `X_OK`). Gives
+    /// [`Reply::Found`]. The file then outlives its names until [`Op::Release`].
+    Open { access: u8 },
+    /// Ends a handle, and with it the `flock` and open-file-description locks taken through it.
+    Release,
+    /// Reads at most [`crate::IO_MAX`] bytes of a file or a symbolic link. Gives [`Reply::Data`].
+    Read { offset: u64, len: u32 },
+    /// Lists at most `limit` names, without `.` and `..`. Gives [`Reply::Listing`].
+    List { after: Cookie, limit: u32 },
+    /// Waits until every completed change to the file, and by this process, is committed.
+    Sync,
+    /// Gives [`Reply::Written`].
+    Write(Write),
+    /// Gives [`Reply::Found`].
+    SetAttr(SetAttr),
+    /// `fallocate`: optionally makes the range read as zeros, optionally grows the file over it.
+    Allocate { offset: u64, len: u64, zero: bool, grow: bool },
+    /// Makes a file of any kind, and opens it if the call has a handle. Gives [`Reply::Found`].
+    Create(Create),
+    /// Gives `target` another name in this directory. Gives [`Reply::Found`].
+    Link { name: Name, target: InodeId },
+    /// `unlink`, or `rmdir` if `directory`.
+    Remove { name: Name, directory: bool },
+    /// Moves `name` in this directory to `to_name` in `to_dir`.
+    Rename { name: Name, to_dir: InodeId, to_name: Name, mode: RenameMode },
+    /// Takes, changes or gives up a lock. Without `wait`, a conflict gives `EAGAIN`.
+    Lock { lock: Lock, wait: bool },
+    /// Gives [`Reply::Conflict`].
+    TestLock(Lock),
+}
+
+impl Op {
+    /// Whether the operation can add a record to the stream, and so must not be applied twice.
+    pub const fn mutates(&self) -> bool {
+        !matches!(
+            self,
+            Self::Lookup(_)
+                | Self::GetAttr
+                | Self::Open { .. }
+                | Self::Release
+                | Self::Read { .. }
+                | Self::List { .. }
+                | Self::Sync
+                | Self::TestLock(_)
+        )
+    }
+
+    /// Whether the operation adds or removes a name.
+    pub const fn changes_names(&self) -> bool {
+        matches!(
+            self,
+            Self::Create(_) | Self::Link { .. } | Self::Remove { .. } | Self::Rename { .. }
+        )
+    }
+}
+
+/// The arguments of [`Op::Write`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// Where to write, or `None` to append.
+    pub offset: Option<u64>,
+    /// At most [`crate::IO_MAX`] bytes.
+    pub data: Bytes,
+    /// `O_SYNC` or `O_DSYNC`: answer only once the write is committed.
+    pub sync: bool,
+    /// The writer lacks `CAP_FSETID`, so the file loses its set-id bits.
+    pub drop_setid: bool,
+}
+
+/// The arguments of [`Op::SetAttr`]. What is `None` stays as it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are those of an inode")]
+pub struct SetAttr {
+    pub mode: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub size: Option<u64>,
+    pub atime: Option<SetTime>,
+    pub mtime: Option<SetTime>,
+    /// As [`Write::drop_setid`].
+    pub drop_setid: bool,
+    /// The call is `ftruncate`, whose right to write was checked when the file was opened.
+    pub opened: bool,
+}
+
+/// A time to set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SetTime {
+    /// The primary's.
+    Now,
+    /// The caller's choice.
+    At(Timestamp),
+}
+
+/// The arguments of [`Op::Create`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Create {
+    /// The new name. If it is taken the call fails with `EEXIST`.
+    pub name: Name,
+    /// What to make.
+    pub kind: Kind,
+    /// Permission bits, with the umask already applied.
+    pub mode: u16,
+    /// For a device file.
+    pub device: u32,
+    /// For a symbolic link.
+    pub target: Bytes,
+}
+
+/// What a rename does if the new name is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RenameMode {
+    /// Replaces it.
+    Replace,
+    /// Fails with `EEXIST`.
+    NoReplace,
+    /// Swaps the two files.
+    Exchange,
+}
+
+/// An advisory lock on a range of bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lock {
+    /// Locks of one owner never conflict.
+    pub owner: LockOwner,
+    /// What is wanted.
+    pub mode: LockMode,
+    /// The first byte.
+    pub start: u64,
+    /// The last byte, inclusive. A lock to the end of the file has [`Lock::END`].
+    pub end: u64,
+    /// The pid that `F_GETLK` reports.
+    pub pid: u32,
+}
+
+impl Lock {
+    /// The greatest offset.
+    pub const END: u64 = i64::MAX as u64;
+}
+
+/// Whom a lock belongs to, within one machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LockOwner {
+    /// An `fcntl` lock, by the kernel's token for a process or an open file description.
+    Range(u64),
+    /// An `flock` lock. These never conflict with `fcntl` locks.
+    Flock(Handle),
+}
+
+/// The strength of a lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "these are POSIX's")]
+pub enum LockMode {
+    Shared,
+    Exclusive,
+    Unlocked,
+}
+
+/// What a successful call gives. Where [`Op`] names nothing, it is [`Reply::Done`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants explain their fields")]
+pub enum Reply {
+    /// Nothing more to say.
+    Done,
+    /// A file and its attributes.
+    Found(FileId, Inode),
+    /// Bytes read: fewer than asked only at the end of the file.
+    Data(Bytes),
+    /// All the bytes were written, the last of them just before `end`.
+    Written { end: u64 },
+    /// Names in order of [`Name::cookie`], none if the listing is over, and the directory's `..`.
+    Listing { parent: InodeId, entries: Vec<(Name, Entry)> },
+    /// A lock that stands in the way, if any.
+    Conflict(Option<Lock>),
+}
+
+/// The outcome of a call.
+pub type Answer = Result<Reply, Errno>;

@@ -1,0 +1,141 @@
+//! Names for things. Each is its own type, so that one cannot stand in for another.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($repr:ty)) => {
+        $(#[$doc])*
+        #[derive(
+            Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+        )]
+        #[serde(transparent)]
+        pub struct $name(pub $repr);
+
+        impl $name {
+            /// The one after this.
+            #[must_use]
+            pub const fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+id! {
+    /// A server, and the daemon on it. Numbered from 1.
+    NodeId(u32)
+}
+id! {
+    /// One run of a node's daemon. Drawn at random, so incarnations differ but have no order.
+    Incarnation(u64)
+}
+id! {
+    /// A subtree of the namespace: the unit of placement, ordering and takeover.
+    VolumeId(u32)
+}
+id! {
+    /// A file within its volume. Never reused.
+    InodeId(u64)
+}
+id! {
+    /// One primary's reign over a volume. In epoch 0 the volume has never had a primary.
+    Epoch(u64)
+}
+id! {
+    /// A record's place in its volume's stream. The first record has index 1.
+    Index(u64)
+}
+id! {
+    /// A node's standing with a volume, named by the index of the record that opened it.
+    SessionId(u64)
+}
+id! {
+    /// One `open` of a file on this machine. Later opens have greater handles, even across
+    /// restarts of the daemon.
+    Handle(u64)
+}
+id! {
+    /// Pairs a call with its answer. Chosen by the shell, and unique among unanswered calls.
+    CallId(u64)
+}
+
+impl VolumeId {
+    /// The volume at `/`.
+    pub const ROOT: Self = Self(0);
+}
+
+impl InodeId {
+    /// The top directory of every volume.
+    pub const ROOT: Self = Self(1);
+    /// How many bits of a [`FileId::number`] name the inode.
+    pub const BITS: u32 = 44;
+}
+
+/// A record's identity. Two logs that hold the same position agree on everything up to it, and of
+/// two logs the one that ends in the greater position is the more advanced.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    /// The epoch whose primary wrote the record.
+    pub epoch: Epoch,
+    /// Indexes run on from one epoch to the next.
+    pub index: Index,
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.epoch, self.index)
+    }
+}
+
+/// A file within the whole namespace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId {
+    /// The volume that holds it.
+    pub volume: VolumeId,
+    /// Its inode there.
+    pub inode: InodeId,
+}
+
+impl FileId {
+    /// The directory `/`.
+    pub const ROOT: Self = Self::root_of(VolumeId::ROOT);
+
+    /// The top directory of a volume.
+    pub const fn root_of(volume: VolumeId) -> Self {
+        Self { volume, inode: InodeId::ROOT }
+    }
+
+    /// The number that `stat` shows and FUSE uses: the same on every node, for ever.
+    pub const fn number(self) -> u64 {
+        (self.volume.0 as u64) << InodeId::BITS | self.inode.0
+    }
+
+    /// The inverse of [`Self::number`].
+    pub const fn from_number(number: u64) -> Self {
+        Self {
+            volume: VolumeId((number >> InodeId::BITS) as u32),
+            inode: InodeId(number & ((1 << InodeId::BITS) - 1)),
+        }
+    }
+}
+
+/// A process on this machine: the "writer" of the promises. Its threads count as one.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ProcessId {
+    /// The thread group's id.
+    pub pid: u32,
+    /// Tells apart the processes that have had this pid.
+    pub started: u64,
+}

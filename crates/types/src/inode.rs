@@ -1,0 +1,136 @@
+//! What a volume holds: inodes, and the names that lead to them.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+use crate::{Errno, InodeId, SessionId, Timestamp};
+
+/// The type of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "these are POSIX's")]
+pub enum Kind {
+    File,
+    Directory,
+    Symlink,
+    Fifo,
+    Socket,
+    CharDevice,
+    BlockDevice,
+}
+
+impl Kind {
+    /// The `S_IFMT` bits of a mode.
+    pub const fn mode_bits(self) -> u32 {
+        match self {
+            Self::File => libc::S_IFREG,
+            Self::Directory => libc::S_IFDIR,
+            Self::Symlink => libc::S_IFLNK,
+            Self::Fifo => libc::S_IFIFO,
+            Self::Socket => libc::S_IFSOCK,
+            Self::CharDevice => libc::S_IFCHR,
+            Self::BlockDevice => libc::S_IFBLK,
+        }
+    }
+}
+
+/// Everything about a file but its names and contents. A symbolic link's target is its contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inode {
+    /// The file's type.
+    pub kind: Kind,
+    /// The permission bits, with set-id and sticky.
+    pub mode: u16,
+    /// The owner.
+    pub uid: u32,
+    /// The group.
+    pub gid: u32,
+    /// Names that lead here. At zero the file lives on only for those who have it open.
+    pub links: u32,
+    /// The device that a device file stands for.
+    pub device: u32,
+    /// The length in bytes.
+    pub size: u64,
+    /// An estimate of the bytes that are not holes.
+    pub stored: u64,
+    /// Set on creation and by `utimensat`, never by a read.
+    pub atime: Timestamp,
+    /// When the contents last changed.
+    pub mtime: Timestamp,
+    /// When anything last changed.
+    pub ctime: Timestamp,
+    /// A directory's `..`.
+    pub parent: InodeId,
+    /// The session that last changed the file. A write made under a lease is good only while this
+    /// still names the holder, which is how it can be replayed safely after a takeover.
+    pub writer: SessionId,
+}
+
+/// One component of a path: 1 to 255 bytes, without `/` or NUL, and neither `.` nor `..`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "Bytes")]
+pub struct Name(Bytes);
+
+impl Name {
+    /// The longest name, in bytes.
+    pub const MAX: usize = 255;
+
+    /// Checks and copies a name.
+    pub fn new(name: &[u8]) -> Result<Self, Errno> {
+        Bytes::copy_from_slice(name).try_into()
+    }
+
+    /// The name's bytes.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Where the name comes in a listing. It depends on the name alone, so a listing can resume
+    /// on any copy whatever has been added or removed meanwhile.
+    pub fn cookie(&self) -> Cookie {
+        Cookie((SipHasher13::new().hash(&self.0) >> 1).max(Cookie::DOT_DOT.0 + 1))
+    }
+}
+
+impl TryFrom<Bytes> for Name {
+    type Error = Errno;
+
+    fn try_from(name: Bytes) -> Result<Self, Errno> {
+        match &*name {
+            b"" | b"." | b".." => Err(Errno::EINVAL),
+            long if long.len() > Self::MAX => Err(Errno::ENAMETOOLONG),
+            bad if bad.iter().any(|&byte| byte == b'/' || byte == 0) => Err(Errno::EINVAL),
+            _ => Ok(Self(name)),
+        }
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "\"{}\"", self.0.escape_ascii())
+    }
+}
+
+/// A place in a directory's listing, which is ordered by cookie and then by name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Cookie(pub u64);
+
+impl Cookie {
+    /// Before everything.
+    pub const START: Self = Self(0);
+    /// Kept for `.`.
+    pub const DOT: Self = Self(1);
+    /// Kept for `..`.
+    pub const DOT_DOT: Self = Self(2);
+}
+
+/// What a name in a directory leads to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The file.
+    pub inode: InodeId,
+    /// Its type, so that a listing need not read the inode.
+    pub kind: Kind,
+}

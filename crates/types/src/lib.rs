@@ -1,0 +1,25 @@
+//! The vocabulary that the crates of emberfs share: names for things, the calls that a process
+//! makes, the records that those become, and the seams between the pure core and its shell.
+//!
+//! Nothing here does I/O, reads a clock or holds protocol state.
+
+#![forbid(unsafe_code)]
+
+mod call;
+mod errno;
+mod id;
+mod inode;
+mod map;
+pub mod planted;
+mod record;
+mod storage;
+mod time;
+
+pub use call::*;
+pub use errno::*;
+pub use id::*;
+pub use inode::*;
+pub use map::*;
+pub use record::*;
+pub use storage::*;
+pub use time::*;

@@ -1,0 +1,67 @@
+//! Bugs planted on purpose, to prove that the checks can fail.
+//!
+//! They exist only where this crate is built with debug assertions. In a release build
+//! [`is_planted`] is the constant `false`, and nothing can change that.
+
+/// A rule that can be broken on purpose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A record counts as committed once the primary alone has flushed it (R1).
+    ConfirmBeforeReplicating,
+    /// A copy acknowledges records that it has not flushed (R1).
+    SkipFlush,
+    /// A copy takes records from a primary whose epoch it has sealed (R12).
+    SkipEpochCheck,
+    /// A primary answers reads without its lease (R10).
+    SkipLeaseCheck,
+    /// A node that was away goes on using what it had cached (R14).
+    KeepCacheOnRejoin,
+    /// A node that has just started votes before it has caught up (R13).
+    EmptyDiskVotes,
+    /// A read shows bytes that are not committed (R5).
+    ShowUncommitted,
+    /// A writer that lost a write is not fenced (R6).
+    SkipFence,
+    /// A write lease is given back before the writes under it are committed (R8).
+    MoveLeaseEarly,
+    /// A file is changed without recalling its read leases (R8).
+    SkipRecall,
+    /// A call that is sent again is applied again (R6).
+    ApplyResendTwice,
+}
+
+impl Bug {
+    /// Every bug.
+    pub const ALL: [Self; 11] = [
+        Self::ConfirmBeforeReplicating,
+        Self::SkipFlush,
+        Self::SkipEpochCheck,
+        Self::SkipLeaseCheck,
+        Self::KeepCacheOnRejoin,
+        Self::EmptyDiskVotes,
+        Self::ShowUncommitted,
+        Self::SkipFence,
+        Self::MoveLeaseEarly,
+        Self::SkipRecall,
+        Self::ApplyResendTwice,
+    ];
+}
+
+/// Whether this build can have bugs planted in it.
+pub const POSSIBLE: bool = cfg!(debug_assertions);
+
+thread_local! {
+    static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+}
+
+/// Plants a bug in the code that this thread runs, or removes it.
+pub fn plant(bug: Option<Bug>) {
+    assert!(POSSIBLE || bug.is_none(), "a release build has no planted bugs");
+    PLANTED.set(bug);
+}
+
+/// Whether the code should misbehave in this way.
+#[inline]
+pub fn is_planted(bug: Bug) -> bool {
+    POSSIBLE && PLANTED.get() == Some(bug)
+}

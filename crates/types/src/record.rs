@@ -1,0 +1,121 @@
+//! The records of a volume's stream.
+//!
+//! A record holds the *result* of a call, not the call: the primary has already chosen inode
+//! numbers, offsets and times. So a replica runs no file system logic, and laying a record over a
+//! state that already contains it changes nothing.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+
+use crate::{Entry, Epoch, Inode, InodeId, Name, NodeId, Position};
+
+/// The most bytes that one call reads or writes.
+pub const IO_MAX: usize = 1 << 20;
+
+/// The largest body of a record.
+pub const RECORD_MAX: usize = 2 * IO_MAX;
+
+/// One atomic step of a stream.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Record {
+    /// Where it stands in the stream.
+    pub position: Position,
+    /// An encoded [`Edit`].
+    pub body: Bytes,
+}
+
+impl Record {
+    /// The first record of an epoch. It notes where the epoch began, so that a deposed primary can
+    /// later ask which of its records survived.
+    pub fn opening(position: Position) -> Self {
+        let note = Change::put_note(NoteKey::EpochStart(position.epoch), &position.index);
+        Self { position, body: Edit { changes: smallvec![note], data: Bytes::new() }.encode() }
+    }
+}
+
+/// Changes that take effect together, in order.
+///
+/// ```text
+/// ┌────────────────────┬──────────────────────────────────┐
+/// │ changes (postcard) │ data, to the end of the body     │
+/// └────────────────────┴──────────────────────────────────┘
+/// ```
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Edit {
+    /// At most one of them is a [`Change::Write`].
+    pub changes: SmallVec<[Change; 2]>,
+    /// The bytes of that write. They lie outside the changes so that decoding need not copy them.
+    pub data: Bytes,
+}
+
+impl Edit {
+    /// The body of a record.
+    pub fn encode(&self) -> Bytes {
+        let body = Vec::with_capacity(self.data.len() + 128);
+        let mut body = postcard::to_extend(&self.changes, body).expect("a vector grows");
+        body.extend_from_slice(&self.data);
+        body.into()
+    }
+
+    /// The inverse of [`Self::encode`]. The data shares the body's memory.
+    pub fn decode(body: &Bytes) -> postcard::Result<Self> {
+        let (changes, data) = postcard::take_from_bytes(body)?;
+        Ok(Self { changes, data: body.slice_ref(data) })
+    }
+}
+
+/// One change to a volume. An edit that changes a file's contents or a directory's entries also
+/// puts or removes that inode, so an inode's version covers everything that it holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants explain their fields")]
+pub enum Change {
+    /// Creates or replaces an inode.
+    PutInode(InodeId, Inode),
+    /// Removes an inode and its contents, all of which lie below `size`.
+    RemoveInode { inode: InodeId, size: u64 },
+    /// Creates or replaces a name.
+    PutEntry { dir: InodeId, name: Name, entry: Entry },
+    /// Removes a name.
+    RemoveEntry { dir: InodeId, name: Name },
+    /// Stores [`Edit::data`] at `offset`. It is `fresh` if it starts at or beyond the file's old
+    /// end, so that digestion need not look for anything that it replaces.
+    Write { inode: InodeId, offset: u64, fresh: bool },
+    /// Makes `start..end` a hole. A file that shrinks is punched from its new end to its old.
+    Punch { inode: InodeId, start: u64, end: u64 },
+    /// Creates or replaces a note.
+    PutNote(NoteKey, Bytes),
+    /// Removes a note.
+    RemoveNote(NoteKey),
+}
+
+impl Change {
+    /// A [`Change::PutNote`] of an encoded value.
+    pub fn put_note(key: NoteKey, value: &impl Serialize) -> Self {
+        Self::PutNote(key, postcard::to_stdvec(value).expect("a vector grows").into())
+    }
+}
+
+/// Decodes what [`Change::put_note`] encoded. Notes are checksummed wherever they are kept, so one
+/// that does not decode is a bug.
+pub fn read_note<T: DeserializeOwned>(value: &[u8]) -> T {
+    postcard::from_bytes(value).expect("a note holds what its key says")
+}
+
+/// Names a note: a small fact about a volume, which a new primary must know and loads at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum NoteKey {
+    /// The index of an epoch's first record.
+    EpochStart(Epoch),
+    /// The next inode number to give out.
+    NextInode,
+    /// A file without names, kept until nobody has it open.
+    Orphan(InodeId),
+    /// A node's session.
+    Session(NodeId),
+    /// The last change made through one of a session's slots, and its result.
+    Receipt(NodeId, u16),
+    /// The locks held on a file.
+    Locks(InodeId),
+}

@@ -1,0 +1,207 @@
+//! The seams between the pure core and what it keeps: the journal, the shared area and the ledger.
+//!
+//! What costs only a copy in memory is a trait that the core calls. What waits for a disk is a job
+//! that the core hands out, and an event that it is handed back.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Cookie, Entry, Epoch, Index, Inode, InodeId, MapEvent, Name, NoteKey, Position, Record,
+    VolumeId,
+};
+
+/// How far a journal has been written. Grows with every entry, within one incarnation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct JournalMark(pub u64);
+
+/// What the journal is told about a volume.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum JournalEntry {
+    /// The next record of this node's copy.
+    Record(Record),
+    /// Forget the records beyond this index.
+    Truncate(Index),
+    /// This copy refuses every epoch before this one.
+    Seal(Epoch),
+}
+
+/// The journal has no room until more of it is released.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the journal is full")]
+pub struct JournalFull;
+
+/// The node's persistent update log. The shell flushes whatever has been appended, and reports it
+/// with [`Event::Flushed`]. After a crash, a prefix of the entries remains, with all flushed ones.
+pub trait Journal {
+    /// Appends an entry. Room is kept for entries other than records.
+    fn append(
+        &mut self,
+        volume: VolumeId,
+        entry: &JournalEntry,
+    ) -> Result<JournalMark, JournalFull>;
+
+    /// The volume's records up to and including `index` are durable in the shared area.
+    fn release(&mut self, volume: VolumeId, index: Index);
+
+    /// The share of the journal that cannot be written now, from 0 to 1.
+    fn fill(&self) -> f64;
+}
+
+/// What a journal held of one volume when its node started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct JournalCopy {
+    /// The greatest epoch sealed.
+    pub sealed: Epoch,
+    /// Records in order of index. The first may be digested already, or may not follow on from the
+    /// shared area if that is old; and there may be gaps among those that were released.
+    pub records: Vec<Record>,
+}
+
+/// What a shared area holds of one volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoredCopy {
+    /// The last record folded in.
+    pub digested: Position,
+    /// Set while an import is unfinished: the copy is a mix of `digested` and of states up to this
+    /// index. It is neither read, digested into nor exported until an import has ended (R14).
+    pub incomplete: Option<Index>,
+}
+
+/// A checksum failed, or the disk did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum Damage {
+    /// One file's contents. Importing the file again repairs it.
+    #[error("the contents of inode {1} in volume {0} are damaged")]
+    File(VolumeId, InodeId),
+    /// The store's own structure. Every copy in it is lost.
+    #[error("the shared area is damaged")]
+    Store,
+}
+
+/// Reads of the shared area. They see every digest that has been reported, and perhaps later ones.
+pub trait SharedArea {
+    /// An inode.
+    fn inode(&self, volume: VolumeId, inode: InodeId) -> Result<Option<Inode>, Damage>;
+
+    /// A name in a directory.
+    fn entry(&self, volume: VolumeId, dir: InodeId, name: &Name) -> Result<Option<Entry>, Damage>;
+
+    /// The first `limit` names whose cookies are greater than `after`.
+    fn list(
+        &self,
+        volume: VolumeId,
+        dir: InodeId,
+        after: Cookie,
+        limit: usize,
+    ) -> Result<Vec<(Name, Entry)>, Damage>;
+
+    /// Copies what is stored from `offset` on into `into`, and leaves holes untouched.
+    fn read(
+        &self,
+        volume: VolumeId,
+        inode: InodeId,
+        offset: u64,
+        into: &mut [u8],
+    ) -> Result<(), Damage>;
+
+    /// All of a volume's notes.
+    fn notes(&self, volume: VolumeId) -> Result<Vec<(NoteKey, Bytes)>, Damage>;
+}
+
+/// Names one export of a volume, within one incarnation of the node that exports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ExportId(pub u64);
+
+/// What a copy that is behind asks of an export.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Wanted {
+    /// It has everything up to here, and wants what has changed since.
+    pub since: Index,
+    /// It also wants these files whole, because its own are damaged.
+    pub damaged: Vec<InodeId>,
+}
+
+/// A piece of an export, about a megabyte. Pieces are imported in order, each once.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Chunk {
+    /// The position of the snapshot that is being exported.
+    pub snapshot: Position,
+    /// Whether the import ends with this piece.
+    pub last: bool,
+    /// Known only to the store.
+    pub body: Bytes,
+}
+
+/// Work for the shared area. Jobs take effect in the order given, but may be reported out of it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum StoreJob {
+    /// Folds in committed records that follow on from the digested position, atomically.
+    Digest(VolumeId, Vec<Record>),
+    /// Makes all earlier jobs durable.
+    Checkpoint,
+    /// Takes a snapshot to export from.
+    BeginExport(ExportId, VolumeId, Wanted),
+    /// Produces an export's next chunk.
+    Export(ExportId),
+    /// Lets go of an export's snapshot, finished or not.
+    EndExport(ExportId),
+    /// Applies a chunk. The copy is incomplete from the first chunk until the last, which also
+    /// sets the digested position and makes it durable. An import may be given up for another of a
+    /// snapshot that is no older than [`StoredCopy::incomplete`].
+    Import(VolumeId, Chunk),
+    /// Reads these ranges (inode, offset, length) into the caches. Never reported.
+    Warm(VolumeId, Vec<(InodeId, u64, u32)>),
+}
+
+/// What the shared area reports.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum StoreEvent {
+    /// Reads now see the records up to here. They are not yet durable.
+    Digested(VolumeId, Position),
+    /// A checkpoint has ended, and these positions are durable.
+    Checkpointed(Vec<(VolumeId, Position)>),
+    /// The next chunk of an export.
+    Exported(ExportId, Chunk),
+    /// The export met damage, and has ended.
+    ExportFailed(ExportId),
+    /// A chunk has been applied, and the copy is now as described.
+    Imported(VolumeId, StoredCopy),
+    /// A job or the scrub met damage.
+    Damaged(Damage),
+    /// Whether the disk is so full that only deleting should be allowed.
+    Space {
+        /// True when it is.
+        low: bool,
+    },
+}
+
+/// What the shell tells the core of its disks and of the map.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Event {
+    /// The journal is durable up to here.
+    Flushed(JournalMark),
+    /// From the shared area.
+    Store(StoreEvent),
+    /// From the map.
+    Map(MapEvent),
+}
+
+/// A table of small facts about local processes that outlives the daemon but, like the processes,
+/// not the machine. It is never flushed. A slot is written atomically, and writes are ordered.
+pub trait Ledger {
+    /// How many slots there are.
+    fn slots(&self) -> u32;
+
+    /// What a slot holds, if anything.
+    fn get(&self, slot: u32) -> Option<Vec<u8>>;
+
+    /// Fills an empty slot with 1 to [`LEDGER_ENTRY_MAX`] bytes.
+    fn put(&mut self, slot: u32, entry: &[u8]);
+
+    /// Empties a slot.
+    fn clear(&mut self, slot: u32);
+}
+
+/// The most bytes in a slot of the ledger.
+pub const LEDGER_ENTRY_MAX: usize = 127;
