@@ -1,0 +1,172 @@
+//! How the `emberfs` command talks to a running node.
+//!
+//! One connection to a Unix socket in the runtime directory carries one request and one response,
+//! each a line of JSON. Anyone may look; to change anything the kernel must vouch that the asker is
+//! root or the node's own user.
+
+use std::io::{self, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use emberfs_types::{NodeId, Placement, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::mounts;
+
+/// The daemon's socket, in the runtime directory.
+pub(crate) const DAEMON_SOCKET: &str = "admin.sock";
+/// The supervisor's.
+pub(crate) const SUPERVISOR_SOCKET: &str = "supervisor.sock";
+/// How long either side waits for the other.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
+
+/// What can be asked of a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// Gives [`Response::Status`].
+    Status,
+    /// Finds the volume of a path within the cluster's namespace, from the cached map alone. Gives
+    /// [`Response::Located`]. See also [`locate`].
+    Locate(PathBuf),
+    /// Begins to hand a volume over. Only its primary can; locate it to see when it has moved.
+    Move {
+        /// The volume.
+        volume: VolumeId,
+        /// One of its replicas.
+        to: NodeId,
+    },
+    /// Says that a node will never return (R13).
+    GiveUp(NodeId),
+    /// Starts the daemon if it is down. The supervisor answers once the new pid is on file.
+    Start,
+    /// Injects a fault, if the configuration allows it. It lasts until the daemon ends.
+    Fault(Fault),
+}
+
+/// A fault to inject.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fault {
+    /// Silently drops what is sent to the peers in `to`, and what arrives from those in `from`, on
+    /// top of earlier cuts.
+    #[expect(missing_docs, reason = "the variant explains its fields")]
+    Cut { to: Vec<NodeId>, from: Vec<NodeId> },
+    /// Ends the cuts of these peers, both ways.
+    Heal(Vec<NodeId>),
+    /// Adds this much to every flush of the journal. Zero ends the fault.
+    SlowDisk(Duration),
+    /// Holds digestion to so many bytes a second, or lets it go.
+    HoldDigestion(Option<u64>),
+}
+
+/// What a node answers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Response {
+    /// It has been done, or begun.
+    Done,
+    /// How the node is.
+    Status(Box<Status>),
+    /// Where a path is kept.
+    Located(Placement),
+}
+
+/// How a node is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The cluster's name.
+    pub cluster: String,
+    /// The node.
+    pub node: NodeId,
+    /// The daemon's pid.
+    pub pid: u32,
+    /// How long the daemon has run.
+    pub uptime: Duration,
+    /// The share of the journal that is in use, from 0 to 1.
+    pub journal_fill: f64,
+    /// The peers that the node has had reason to talk to.
+    pub peers: Vec<PeerStatus>,
+    /// The node's view of the map.
+    pub placements: Vec<Placement>,
+    /// What the engine says of its volumes and sessions.
+    pub engine: serde_json::Value,
+}
+
+/// How the links with one peer are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    /// The peer.
+    pub node: NodeId,
+    /// Whether a connection to it stands.
+    pub connected: bool,
+    /// Whether an injected fault drops traffic, one way or both.
+    pub cut: bool,
+    /// Bytes of messages sent to it.
+    pub sent_bytes: u64,
+    /// Bytes of messages received from it.
+    pub received_bytes: u64,
+    /// Messages to it that were dropped for want of a connection or of room.
+    pub dropped_messages: u64,
+}
+
+/// Why a request got no [`Response`].
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The path leads to no node.
+    #[error("{} is not inside an emberfs mount", .0.display())]
+    NotMounted(PathBuf),
+    /// The path cannot be followed.
+    #[error("{}: {}", .0.display(), .1)]
+    Path(PathBuf, io::Error),
+    /// The node is down, starting or frozen.
+    #[error("the node does not answer, so it is down, starting or paused ({0})")]
+    Unreachable(#[from] io::Error),
+    /// The node runs another version.
+    #[error("the node's answer is not understood; is it another version of emberfs? ({0})")]
+    Garbled(#[from] serde_json::Error),
+    /// The node said no, and why.
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// Asks the node whose mount holds `path`.
+pub fn ask(path: &Path, request: &Request) -> Result<Response, Error> {
+    ask_at(&find(path)?.0.runtime_dir, request)
+}
+
+/// The placement of the volume that holds `path`, as the node behind that path knows it.
+pub fn locate(path: &Path) -> Result<Placement, Error> {
+    let (mount, inside) = find(path)?;
+    match ask_at(&mount.runtime_dir, &Request::Locate(inside))? {
+        Response::Located(placement) => Ok(placement),
+        other => Err(Error::Refused(format!("the node answered {other:?}"))),
+    }
+}
+
+/// Asks the node with this runtime directory: see [`crate::Config::runtime_dir`].
+pub fn ask_at(runtime_dir: &Path, request: &Request) -> Result<Response, Error> {
+    let socket = if *request == Request::Start { SUPERVISOR_SOCKET } else { DAEMON_SOCKET };
+    let mut stream = UnixStream::connect(runtime_dir.join(socket))?;
+    stream.set_read_timeout(Some(PATIENCE))?;
+    stream.set_write_timeout(Some(PATIENCE))?;
+    stream.write_all(&line(request)?)?;
+    let mut response = Vec::new();
+    if stream.read_to_end(&mut response)? == 0 {
+        return Err(Error::Unreachable(io::ErrorKind::UnexpectedEof.into()));
+    }
+    serde_json::from_slice::<Result<Response, String>>(&response)?.map_err(Error::Refused)
+}
+
+fn find(path: &Path) -> Result<(mounts::Mount, PathBuf), Error> {
+    mounts::containing(path)
+        .map_err(|error| Error::Path(path.into(), error))?
+        .ok_or_else(|| Error::NotMounted(path.into()))
+}
+
+fn line(value: &impl Serialize) -> serde_json::Result<Vec<u8>> {
+    let mut line = serde_json::to_vec(value)?;
+    line.push(b'\n');
+    Ok(line)
+}

@@ -1,0 +1,367 @@
+//! A node's configuration file.
+//!
+//! Everything that can be checked without touching the node's data is checked as the file is
+//! loaded, and every complaint names the field and says how to put it right.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use emberfs_types::NodeId;
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+const MB: usize = 1 << 20;
+/// Room for several of the largest records, and for those that are copied forward.
+const JOURNAL_MB_MIN: usize = 16;
+const CACHE_MB_MIN: usize = 16;
+const SIZE_MB_MAX: usize = 1 << 22;
+/// A Unix socket's whole path must fit in 108 bytes.
+const RUNTIME_DIR_MAX: usize = 80;
+
+/// What a node needs to know. Relative paths start at the directory of the file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The cluster's name. Nodes and data directories of another cluster are refused.
+    pub cluster: String,
+    /// This node.
+    pub node: NodeId,
+    /// Where it listens for its peers.
+    pub listen: SocketAddr,
+    /// Where the file system appears.
+    pub mount: PathBuf,
+    /// The shared area, and the journal unless `log_dir` is set.
+    pub data_dir: PathBuf,
+    /// The journal. On tmpfs it stands in for persistent memory, and a reboot is a lost copy.
+    pub log_dir: Option<PathBuf>,
+    /// Sockets and the ledger: what outlives the daemon but not the machine. See
+    /// [`Self::runtime_dir`] for the default.
+    pub runtime_dir: Option<PathBuf>,
+    /// Holds the daemon's pid while it runs.
+    pub pid_file: Option<PathBuf>,
+    /// The size of the journal, in MiB.
+    #[serde(default = "default_journal_mb")]
+    pub journal_mb: usize,
+    /// The size of all caches together, in MiB.
+    #[serde(default = "default_cache_mb")]
+    pub cache_mb: usize,
+    /// Whether a change of names is durable when its call returns.
+    #[serde(default)]
+    pub dirsync: bool,
+    /// When the core thread polls instead of sleeping.
+    #[serde(default)]
+    pub polling: Polling,
+    /// Whether a daemon that dies is started again without being asked.
+    #[serde(default = "yes")]
+    pub restart: bool,
+    /// Whether the admin socket may inject faults. For test clusters only.
+    #[serde(default)]
+    pub faults: bool,
+    /// Turns TLS off, so that whoever can reach `listen` is believed.
+    #[serde(default)]
+    pub plaintext: bool,
+    /// This node's credentials.
+    #[serde(default)]
+    pub tls: TlsFiles,
+    /// Where the map is kept.
+    pub map: MapConfig,
+    /// Each peer's `host:port`. This node may be listed too, so that all can share one table.
+    #[serde(default)]
+    pub peers: BTreeMap<NodeId, String>,
+}
+
+/// When the core thread polls instead of sleeping.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Polling {
+    /// While there is traffic and the machine has cores to spare.
+    #[default]
+    Auto,
+    /// Even when idle: the node has a core to itself.
+    Always,
+    /// Never.
+    Never,
+}
+
+/// PEM files for mutual TLS.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct TlsFiles {
+    /// The certificate of the cluster's authority.
+    pub authority: PathBuf,
+    /// This node's certificate.
+    pub certificate: PathBuf,
+    /// This node's private key.
+    pub key: PathBuf,
+}
+
+impl Default for TlsFiles {
+    fn default() -> Self {
+        Self { authority: "ca.pem".into(), certificate: "node.pem".into(), key: "node.key".into() }
+    }
+}
+
+/// Where the map is kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum MapConfig {
+    /// The embedded map, in a directory that all nodes can reach: for one machine.
+    Dir(PathBuf),
+    /// The URLs of an etcd cluster.
+    Etcd(Vec<String>),
+}
+
+/// Why a configuration cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// The file cannot be read.
+    #[error("cannot read the configuration {}: {error}", path.display())]
+    Read {
+        /// The file.
+        path: PathBuf,
+        /// Why not.
+        error: io::Error,
+    },
+    /// It is not TOML, or a field is missing, unknown or of the wrong type. The parser's message
+    /// quotes the line and says what it expected there.
+    #[error("{}: {error}", path.display())]
+    Syntax {
+        /// The file.
+        path: PathBuf,
+        /// Where, and what was expected.
+        error: Box<toml::de::Error>,
+    },
+    /// A field has a value that cannot work.
+    #[error("the configuration's `{field}` {problem}: {fix}")]
+    Field {
+        /// The field's name.
+        field: &'static str,
+        /// What is wrong with it.
+        problem: String,
+        /// How to put it right.
+        fix: String,
+    },
+}
+
+impl ConfigError {
+    pub(crate) fn field(
+        field: &'static str,
+        problem: impl Into<String>,
+        fix: impl Into<String>,
+    ) -> Self {
+        Self::Field { field, problem: problem.into(), fix: fix.into() }
+    }
+}
+
+const fn default_journal_mb() -> usize {
+    256
+}
+
+const fn default_cache_mb() -> usize {
+    512
+}
+
+const fn yes() -> bool {
+    true
+}
+
+impl Config {
+    /// A configuration with these required fields, no peers, and the defaults.
+    pub fn new(
+        cluster: String,
+        node: NodeId,
+        listen: SocketAddr,
+        mount: PathBuf,
+        data_dir: PathBuf,
+        map: MapConfig,
+    ) -> Self {
+        Self {
+            cluster,
+            node,
+            listen,
+            mount,
+            data_dir,
+            log_dir: None,
+            runtime_dir: None,
+            pid_file: None,
+            journal_mb: default_journal_mb(),
+            cache_mb: default_cache_mb(),
+            dirsync: false,
+            polling: Polling::Auto,
+            restart: true,
+            faults: false,
+            plaintext: false,
+            tls: TlsFiles::default(),
+            map,
+            peers: BTreeMap::new(),
+        }
+    }
+
+    /// Reads and checks a file. The paths in the result are absolute.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let unreadable = |error| ConfigError::Read { path: path.into(), error };
+        let text = fs::read_to_string(path).map_err(unreadable)?;
+        let mut config: Self = toml::from_str(&text)
+            .map_err(|error| ConfigError::Syntax { path: path.into(), error: error.into() })?;
+        let file = fs::canonicalize(path).map_err(unreadable)?;
+        config.anchor(file.parent().expect("a file is in a directory"));
+        config.check()?;
+        Ok(config)
+    }
+
+    /// The text of a file that [`Self::load`] would turn into this.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a configuration with UTF-8 paths is valid TOML")
+    }
+
+    /// The runtime directory. By default it is in memory, and named after the data directory so
+    /// that each start of one node finds the same one.
+    pub fn runtime_dir(&self) -> PathBuf {
+        self.runtime_dir.clone().unwrap_or_else(|| {
+            let hash = SipHasher13::new().hash(self.data_dir.as_os_str().as_bytes());
+            format!("/dev/shm/emberfs-{hash:016x}").into()
+        })
+    }
+
+    /// The size of the journal, in bytes.
+    pub const fn journal_bytes(&self) -> usize {
+        self.journal_mb * MB
+    }
+
+    /// The size of all caches together, in bytes.
+    pub const fn cache_bytes(&self) -> usize {
+        self.cache_mb * MB
+    }
+
+    fn anchor(&mut self, base: &Path) {
+        let TlsFiles { authority, certificate, key } = &mut self.tls;
+        let required = [&mut self.mount, &mut self.data_dir, authority, certificate, key];
+        let map = match &mut self.map {
+            MapConfig::Dir(dir) => Some(dir),
+            MapConfig::Etcd(_) => None,
+        };
+        let optional =
+            [self.log_dir.as_mut(), self.runtime_dir.as_mut(), self.pid_file.as_mut(), map];
+        for path in required.into_iter().chain(optional.into_iter().flatten()) {
+            *path = base.join(&*path).components().collect();
+        }
+    }
+
+    fn check(&self) -> Result<(), ConfigError> {
+        let is_label = |byte: u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-');
+        if !(1..=63).contains(&self.cluster.len())
+            || !self.cluster.bytes().all(is_label)
+            || self.cluster.trim_matches('-') != self.cluster
+        {
+            let fix = "use 1 to 63 lower-case letters, digits and inner hyphens, as in \"mail-1\"";
+            return Err(ConfigError::field("cluster", format!("is {:?}", self.cluster), fix));
+        }
+        if self.node == NodeId(0) {
+            return Err(ConfigError::field("node", "is 0", "number the nodes from 1"));
+        }
+        for (field, mb, least) in [
+            ("journal_mb", self.journal_mb, JOURNAL_MB_MIN),
+            ("cache_mb", self.cache_mb, CACHE_MB_MIN),
+        ] {
+            if !(least..=SIZE_MB_MAX).contains(&mb) {
+                let fix = format!("give a size in MiB from {least} to {SIZE_MB_MAX}");
+                return Err(ConfigError::field(field, format!("is {mb}"), fix));
+            }
+        }
+        for (peer, address) in &self.peers {
+            let parts = address.rsplit_once(':');
+            if !parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok()) {
+                let problem = format!("gives {address:?} for node {peer}");
+                let fix = "write host:port, as in \"mail7.example.com:7400\"";
+                return Err(ConfigError::field("peers", problem, fix));
+            }
+        }
+        if self.map == MapConfig::Etcd(Vec::new()) {
+            let fix = "list the members' URLs, as in [\"http://etcd1:2379\"]";
+            return Err(ConfigError::field("map.etcd", "is empty", fix));
+        }
+        self.check_dirs()
+    }
+
+    fn check_dirs(&self) -> Result<(), ConfigError> {
+        let runtime = self.runtime_dir();
+        let dirs = [
+            ("data_dir", Some(&self.data_dir)),
+            ("log_dir", self.log_dir.as_ref()),
+            ("runtime_dir", Some(&runtime)),
+        ];
+        for (field, dir) in dirs {
+            if dir.is_some_and(|dir| dir.starts_with(&self.mount)) {
+                let fix = "the node would wait for itself, so choose a directory outside `mount`";
+                return Err(ConfigError::field(field, "is inside the mount", fix));
+            }
+        }
+        if runtime.starts_with(&self.data_dir) {
+            let fix = "it must outlive a replaced disk, so choose a directory on tmpfs";
+            return Err(ConfigError::field("runtime_dir", "is inside `data_dir`", fix));
+        }
+        if runtime.as_os_str().len() > RUNTIME_DIR_MAX {
+            let fix = format!("sockets live there, so keep it within {RUNTIME_DIR_MAX} bytes");
+            return Err(ConfigError::field("runtime_dir", "is too long", fix));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINIMAL: &str = r#"
+        cluster = "mail"
+        node = 1
+        listen = "127.0.0.1:7400"
+        mount = "mnt"
+        data_dir = "data"
+        map.dir = "map"
+        peers.2 = "mail2:7400"
+    "#;
+
+    fn load(text: &str) -> Result<Config, ConfigError> {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("config.toml");
+        fs::write(&path, text).unwrap();
+        Config::load(&path)
+    }
+
+    #[test]
+    fn a_minimal_file_gets_safe_defaults_and_absolute_paths() {
+        let config = load(MINIMAL).unwrap();
+        assert!(!config.plaintext && !config.faults && config.restart);
+        assert!(config.data_dir.is_absolute() && config.tls.key.is_absolute());
+        assert_eq!(config.peers[&NodeId(2)], "mail2:7400");
+    }
+
+    #[test]
+    fn what_is_written_loads_unchanged() {
+        let config = load(MINIMAL).unwrap();
+        assert_eq!(load(&config.to_toml()).unwrap(), config);
+    }
+
+    #[test]
+    fn a_wrong_field_is_named_with_its_fix() {
+        let cases = [
+            ("node = 1", "node = 0", "`node`", "from 1"),
+            ("node = 1", "", "`node`", "missing"),
+            ("node = 1", "node = 1\njournal = 9", "`journal`", "`journal_mb`"),
+            ("node = 1", "node = 1\njournal_mb = 1", "`journal_mb`", "from 16"),
+            ("node = 1", "node = 1\npolling = \"yes\"", "polling", "`auto`"),
+            ("node = 1", "node = 1\nlog_dir = \"mnt/log\"", "`log_dir`", "outside `mount`"),
+            ("\"mail\"", "\"Mail\"", "`cluster`", "lower-case"),
+            ("mail2:7400", "mail2", "`peers`", "host:port"),
+            ("map.dir = \"map\"", "map.etcd = []", "`map.etcd`", "URLs"),
+        ];
+        for (right, wrong, field, fix) in cases {
+            let message = load(&MINIMAL.replace(right, wrong)).unwrap_err().to_string();
+            assert!(message.contains(field) && message.contains(fix), "{wrong}: {message}");
+        }
+    }
+}
