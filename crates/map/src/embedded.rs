@@ -1,0 +1,306 @@
+//! The map in a directory, for the nodes of one machine.
+//!
+//! A lock would be the obvious way to swap, but a node frozen while it held one would stop the very
+//! takeover that should replace it. So nothing is held from one step to the next:
+//!
+//! ```text
+//! DIR/VOLUME/7         the entry's seventh generation; the greatest is the current one
+//! DIR/VOLUME/8.x3Fq    somebody's proposal for the eighth
+//! ```
+//!
+//! A swap writes a proposal, checks that its predecessor is still current, and links it to its
+//! number. `link(2)` lets only one succeed. The winner then tidies up, in an order that matters:
+//!
+//! - Proposals go before generations. So whoever wakes to find the number that it wanted free again
+//!   has nothing left to link.
+//! - Generations go oldest first. So if a listing missed the current one because that was removed
+//!   meanwhile, the older one that it did see can no longer be opened.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use emberfs_types::{Placement, VolumeId};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use rustix::io::Errno;
+use tempfile::{Builder, NamedTempFile};
+
+use crate::{Error, Map, Swap, Watch, format};
+
+/// A map in a directory.
+#[derive(Clone, Debug)]
+pub struct Embedded {
+    dir: PathBuf,
+}
+
+impl Embedded {
+    /// Uses the map in `dir`, which is made if need be.
+    pub fn open(dir: &Path) -> Result<Self, Error> {
+        let map = Self { dir: dir.to_owned() };
+        fs::create_dir_all(dir).and_then(|()| sync(&dir.join(".."))).map_err(|e| map.failed(e))?;
+        Ok(map)
+    }
+
+    fn failed(&self, error: impl Into<io::Error>) -> Error {
+        Error::Io(self.dir.clone(), error.into())
+    }
+
+    fn history(&self, volume: VolumeId) -> History {
+        History(self.dir.join(volume.to_string()))
+    }
+
+    fn volumes(&self) -> io::Result<BTreeSet<VolumeId>> {
+        let volumes = names(&self.dir)?.iter().flat_map(|n| n.parse().map(VolumeId)).collect();
+        sync(&self.dir)?;
+        Ok(volumes)
+    }
+
+    fn current(&self, volume: VolumeId) -> Result<Option<(u64, Placement)>, Error> {
+        let history = self.history(volume);
+        match history.current() {
+            Ok((generation, bytes)) => {
+                // Whoever stored it may have stopped short of making it durable.
+                sync(&history.0).and_then(|()| sync(&self.dir)).map_err(|e| self.failed(e))?;
+                Ok(Some((generation, format::decode(&bytes)?)))
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound && self.dir.exists() => Ok(None),
+            Err(error) => Err(self.failed(error)),
+        }
+    }
+
+    fn read_all(&self, volumes: BTreeSet<VolumeId>) -> Result<Vec<Placement>, Error> {
+        volumes.into_iter().filter_map(|volume| self.read(volume).transpose()).collect()
+    }
+
+    fn try_create(&self, placement: &Placement) -> io::Result<bool> {
+        // It appears with its first generation inside, so a volume's directory is never empty.
+        let draft = Builder::new().prefix("new.").tempdir_in(&self.dir)?;
+        let first = draft.path().join("1");
+        fs::write(&first, format::encode(placement))?;
+        sync(&first)?;
+        sync(draft.path())?;
+        let created = match fs::rename(draft.path(), self.history(placement.volume).0) {
+            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => false,
+            result => result.map(|()| true)?,
+        };
+        sync(&self.dir)?;
+        Ok(created)
+    }
+}
+
+impl Map for Embedded {
+    fn read(&self, volume: VolumeId) -> Result<Option<Placement>, Error> {
+        Ok(self.current(volume)?.map(|(_, placement)| placement))
+    }
+
+    fn swap(&self, old: &Placement, new: &Placement) -> Result<Swap, Error> {
+        let history = self.history(old.volume);
+        // Each further round means that another swap has won.
+        loop {
+            let (generation, found) =
+                self.current(old.volume)?.ok_or(Error::NoVolume(old.volume))?;
+            if found != *old {
+                return Ok(Swap::Lost(found));
+            }
+            let won = match history.propose(generation + 1, &format::encode(new)) {
+                Ok(Some(proposal)) => history.adopt(generation + 1, &proposal),
+                other => other.map(|_| false),
+            };
+            if won.map_err(|e| self.failed(e))? {
+                return Ok(Swap::Won);
+            }
+        }
+    }
+
+    fn create(&self, placement: &Placement) -> Result<bool, Error> {
+        self.try_create(placement).map_err(|e| self.failed(e))
+    }
+
+    fn list(&self) -> Result<Vec<Placement>, Error> {
+        self.read_all(self.volumes().map_err(|e| self.failed(e))?)
+    }
+
+    fn watch(&self) -> Result<Box<dyn Watch>, Error> {
+        let inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)
+            .map_err(|e| self.failed(e))?;
+        inotify::add_watch(&inotify, &self.dir, WatchFlags::MOVED_TO)
+            .map_err(|e| self.failed(e))?;
+        let map = self.clone();
+        Ok(Box::new(Watcher { map, inotify, watched: BTreeMap::new(), look_for_new: true }))
+    }
+}
+
+/// The directory of one volume's generations.
+struct History(PathBuf);
+
+impl History {
+    fn path(&self, generation: u64) -> PathBuf {
+        self.0.join(generation.to_string())
+    }
+
+    fn current(&self) -> io::Result<(u64, Vec<u8>)> {
+        const ATTEMPTS: usize = 1000;
+        for _ in 0..ATTEMPTS {
+            let newest = names(&self.0)?.iter().flat_map(|name| name.parse()).max();
+            let Some(generation) = newest else { continue };
+            match fs::read(self.path(generation)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                result => return Ok((generation, result?)),
+            }
+        }
+        Err(io::Error::other(format!("{} holds no entry", self.0.display())))
+    }
+
+    /// Writes a proposal, unless the generation turns out to be taken.
+    fn propose(&self, generation: u64, entry: &[u8]) -> io::Result<Option<NamedTempFile>> {
+        let mut proposal = Builder::new().prefix(&format!("{generation}.")).tempfile_in(&self.0)?;
+        proposal.write_all(entry)?;
+        proposal.as_file().sync_all()?;
+        Ok((self.current()?.0 + 1 == generation).then_some(proposal))
+    }
+
+    /// Makes a proposal the current generation, unless another has been adopted.
+    fn adopt(&self, generation: u64, proposal: &NamedTempFile) -> io::Result<bool> {
+        match fs::hard_link(proposal.path(), self.path(generation)) {
+            Err(e) if matches!(e.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound) => {
+                return Ok(false);
+            }
+            result => result?,
+        }
+        sync(&self.0)?;
+        self.remove_before(generation)?;
+        Ok(true)
+    }
+
+    fn remove_before(&self, current: u64) -> io::Result<()> {
+        let names = names(&self.0)?;
+        let is_beaten = |name: &&String| {
+            name.split_once('.')
+                .is_some_and(|(wanted, _)| wanted.parse().is_ok_and(|w: u64| w <= current))
+        };
+        let generations: BTreeSet<u64> = names.iter().flat_map(|name| name.parse()).collect();
+        let proposals = names.iter().filter(is_beaten).map(|name| self.0.join(name));
+        for path in proposals.chain(generations.range(..current).map(|&old| self.path(old))) {
+            match fs::remove_file(path) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Watcher {
+    map: Embedded,
+    inotify: OwnedFd,
+    watched: BTreeMap<i32, VolumeId>,
+    look_for_new: bool,
+}
+
+impl Watcher {
+    /// The volumes that have appeared or changed since the last call.
+    fn changed(&mut self, timeout: Duration) -> io::Result<BTreeSet<VolumeId>> {
+        if !self.look_for_new {
+            let timeout = Timespec::try_from(timeout).ok();
+            match poll(&mut [PollFd::new(&self.inotify, PollFlags::IN)], timeout.as_ref()) {
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let mut changed = BTreeSet::new();
+        let mut buffer = [MaybeUninit::uninit(); 4096];
+        let mut events = inotify::Reader::new(&self.inotify, &mut buffer);
+        loop {
+            let event = match events.next() {
+                Err(Errno::AGAIN) => break,
+                result => result?,
+            };
+            if event.events().intersects(ReadFlags::QUEUE_OVERFLOW | ReadFlags::IGNORED) {
+                return Err(io::Error::other("changes were missed"));
+            }
+            let is_proposal = event.file_name().is_some_and(|n| n.to_bytes().contains(&b'.'));
+            match self.watched.get(&event.wd()) {
+                Some(&volume) => changed.extend((!is_proposal).then_some(volume)),
+                None => self.look_for_new = true,
+            }
+        }
+        if std::mem::take(&mut self.look_for_new) {
+            let known = self.watched.values().copied().collect();
+            for &volume in self.map.volumes()?.difference(&known) {
+                let dir = self.map.history(volume).0;
+                self.watched
+                    .insert(inotify::add_watch(&self.inotify, dir, WatchFlags::CREATE)?, volume);
+                changed.insert(volume);
+            }
+        }
+        Ok(changed)
+    }
+}
+
+impl Watch for Watcher {
+    fn next(&mut self, timeout: Duration) -> Result<Vec<Placement>, Error> {
+        let changed = self.changed(timeout).map_err(|e| self.map.failed(e))?;
+        self.map.read_all(changed)
+    }
+}
+
+fn names(dir: &Path) -> io::Result<Vec<String>> {
+    fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use emberfs_types::{Epoch, NodeId};
+
+    use super::*;
+
+    fn in_epoch(epoch: u64) -> Placement {
+        Placement {
+            volume: VolumeId::ROOT,
+            path: "/".into(),
+            junction: None,
+            epoch: Epoch(epoch),
+            primary: NodeId(1),
+            copies: vec![NodeId(1)],
+        }
+    }
+
+    #[test]
+    fn a_swap_frozen_half_way_blocks_nobody_and_loses_however_late_it_wakes() {
+        for overtakers in 1..4 {
+            let dir = tempfile::tempdir().unwrap();
+            let map = Embedded::open(dir.path()).unwrap();
+            map.create(&in_epoch(0)).unwrap();
+            let history = map.history(VolumeId::ROOT);
+            let entry = format::encode(&in_epoch(99));
+            let frozen = history.propose(2, &entry).unwrap().unwrap();
+
+            for epoch in 0..overtakers {
+                assert_eq!(map.swap(&in_epoch(epoch), &in_epoch(epoch + 1)).unwrap(), Swap::Won);
+            }
+
+            assert!(!history.adopt(2, &frozen).unwrap());
+            assert!(history.propose(2, &entry).unwrap().is_none());
+            assert_eq!(map.read(VolumeId::ROOT).unwrap(), Some(in_epoch(overtakers)));
+            assert_eq!(names(&history.0).unwrap().len(), 1, "old generations are removed");
+        }
+    }
+
+    #[test]
+    fn an_entry_of_an_unknown_version_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let map = Embedded::open(dir.path()).unwrap();
+        map.create(&in_epoch(0)).unwrap();
+        fs::write(dir.path().join("0/2"), r#"{"version":2,"placement":7}"#).unwrap();
+        assert!(matches!(map.read(VolumeId::ROOT), Err(Error::Version(2))));
+    }
+}

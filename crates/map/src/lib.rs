@@ -1,0 +1,119 @@
+//! The map: one [`Placement`] for each volume, changed only by compare-and-swap.
+//!
+//! [`Map`] is the blocking interface that the backends share, and [`Service`] puts it on threads of
+//! its own so that a node's core never waits for it. Nothing here decides anything: safety rests
+//! on epochs (R12), and needs only that reads and swaps are linearizable and durable.
+
+#![forbid(unsafe_code)]
+
+mod embedded;
+mod format;
+mod service;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use emberfs_types::{Placement, VolumeId};
+use serde::{Deserialize, Serialize};
+
+pub use embedded::Embedded;
+pub use service::{REQUEST_TIMEOUT, Service};
+
+/// Why the map gave no answer. A swap or a creation that fails may still have happened.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The embedded map's directory could not be used.
+    #[error("cannot use the map in {0}: {1}")]
+    Io(PathBuf, io::Error),
+    /// No member of the etcd cluster answered.
+    #[error("etcd does not answer: {0}")]
+    Unreachable(String),
+    /// The settings cannot work, whatever the map does.
+    #[error("the map's settings are wrong: {0}")]
+    Settings(String),
+    /// An entry is not a placement.
+    #[error("an entry of the map is damaged: {0}")]
+    Damaged(String),
+    /// An entry was written by another version.
+    #[error("the map has an entry in format {0}, which this emberfs does not know; upgrade it")]
+    Version(u32),
+    /// A swap named a volume that was never created.
+    #[error("the map has no volume {0}")]
+    NoVolume(VolumeId),
+}
+
+/// How a swap ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Swap {
+    /// The new entry is stored.
+    Won,
+    /// The entry had changed, and was this at some moment during the call.
+    Lost(Placement),
+}
+
+/// A store of placements. Whatever a call returns is durable.
+pub trait Map: Send + Sync {
+    /// A volume's entry, as it was at some moment during the call.
+    fn read(&self, volume: VolumeId) -> Result<Option<Placement>, Error>;
+
+    /// Stores `new` if the volume's entry is still `old`.
+    fn swap(&self, old: &Placement, new: &Placement) -> Result<Swap, Error>;
+
+    /// Stores a volume's first entry. Returns false, and changes nothing, if it has one.
+    fn create(&self, placement: &Placement) -> Result<bool, Error>;
+
+    /// Every entry, in order of volume.
+    fn list(&self) -> Result<Vec<Placement>, Error>;
+
+    /// Starts to follow the map.
+    fn watch(&self) -> Result<Box<dyn Watch>, Error>;
+}
+
+/// News of a map. After an error it may have missed some: start another.
+pub trait Watch: Send {
+    /// At first every entry, and then those that have changed, or none once `timeout` has passed.
+    /// An entry that was soon replaced may be skipped.
+    fn next(&mut self, timeout: Duration) -> Result<Vec<Placement>, Error>;
+}
+
+/// Where a cluster's map is, as a node's configuration gives it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Location {
+    /// In a directory that the nodes of one machine share.
+    Embedded(PathBuf),
+    /// In etcd.
+    Etcd(EtcdSettings),
+}
+
+/// How to reach etcd.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EtcdSettings {
+    /// The members' client URLs, such as `https://10.0.0.1:2379`.
+    pub endpoints: Vec<String>,
+    /// Starts every key, so that clusters can share an etcd.
+    pub prefix: String,
+    /// The authority that signed the members' certificates, in PEM.
+    pub ca: Option<PathBuf>,
+    /// A client certificate, in PEM.
+    pub certificate: Option<PathBuf>,
+    /// Its private key, in PEM.
+    pub key: Option<PathBuf>,
+    /// A user of etcd.
+    pub user: Option<String>,
+    /// A file that holds the user's password.
+    pub password_file: Option<PathBuf>,
+}
+
+impl Location {
+    /// Prepares to use the map. This succeeds even while the map is down.
+    pub fn open(&self) -> Result<Arc<dyn Map>, Error> {
+        match self {
+            Self::Embedded(dir) => Ok(Arc::new(Embedded::open(dir)?)),
+            Self::Etcd(_) => Err(Error::Settings("this build cannot use etcd".into())),
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! The map as a node's core sees it: requests go in without waiting, and events come out.
+//!
+//! Every request gets exactly one answer within [`REQUEST_TIMEOUT`], even if the backend hangs.
+//! Requests run side by side, because all the volumes of a dead node are claimed together. While the
+//! map is down they are retried until their time is up, so a core that asks again at once after a
+//! failure does not spin.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use emberfs_types::{MapEvent, MapRequest, VolumeId};
+use tracing::{info, warn};
+
+use crate::{Error, Map, Swap};
+
+/// How long a request may take before it is answered with [`MapEvent::Failed`].
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+const WORKERS: usize = 16;
+/// Further requests fail at once.
+const MAX_PENDING: usize = 1 << 16;
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// How soon the watcher notices that the service was dropped.
+const WATCH_SLICE: Duration = Duration::from_secs(1);
+
+/// Threads that serve one node's requests and follow the map for it. They end after it is dropped.
+pub struct Service {
+    shared: Arc<Shared>,
+    events: mpsc::Receiver<MapEvent>,
+}
+
+struct Shared {
+    map: Arc<dyn Map>,
+    requests: Mutex<Requests>,
+    submitted: Condvar,
+    first_pending: Condvar,
+    events: mpsc::Sender<MapEvent>,
+    wake: Box<dyn Fn() + Send + Sync>,
+}
+
+/// Requests are numbered as they come, so the lowest ticket has the earliest deadline.
+type Ticket = u64;
+
+#[derive(Default)]
+struct Requests {
+    last_ticket: Ticket,
+    /// Not yet taken by a worker.
+    queue: VecDeque<(Ticket, MapRequest)>,
+    /// Not yet answered. Whoever removes a ticket gives the answer.
+    pending: BTreeMap<Ticket, (VolumeId, Instant)>,
+    stopped: bool,
+}
+
+impl Service {
+    /// Starts the threads. Every placement arrives as [`MapEvent::Seen`] as soon as the map
+    /// answers, and again when it changes. `wake` is called after each event becomes ready.
+    pub fn start(map: Arc<dyn Map>, wake: impl Fn() + Send + Sync + 'static) -> io::Result<Self> {
+        let (sender, events) = mpsc::channel();
+        let shared = Arc::new(Shared {
+            map,
+            requests: Mutex::default(),
+            submitted: Condvar::new(),
+            first_pending: Condvar::new(),
+            events: sender,
+            wake: Box::new(wake),
+        });
+        let service = Self { shared, events };
+        service.spawn("map-watch", Shared::follow)?;
+        service.spawn("map-timer", Shared::expire)?;
+        for _ in 0..WORKERS {
+            service.spawn("map-request", Shared::serve)?;
+        }
+        Ok(service)
+    }
+
+    fn spawn(&self, name: &str, body: fn(&Shared)) -> io::Result<()> {
+        let shared = Arc::clone(&self.shared);
+        thread::Builder::new().name(name.into()).spawn(move || body(&shared)).map(drop)
+    }
+
+    /// Hands in a request, without waiting.
+    pub fn submit(&self, request: MapRequest) {
+        let volume = volume_of(&request);
+        let mut requests = self.shared.lock();
+        if requests.pending.len() >= MAX_PENDING {
+            drop(requests);
+            return self.shared.emit(MapEvent::Failed(volume));
+        }
+        requests.last_ticket += 1;
+        let ticket = requests.last_ticket;
+        if requests.pending.is_empty() {
+            self.shared.first_pending.notify_one();
+        }
+        requests.pending.insert(ticket, (volume, Instant::now() + REQUEST_TIMEOUT));
+        requests.queue.push_back((ticket, request));
+        self.shared.submitted.notify_one();
+    }
+
+    /// The next event, if one is ready. Takes no lock and makes no system call.
+    pub fn try_recv(&self) -> Option<MapEvent> {
+        self.events.try_recv().ok()
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        self.shared.lock().stopped = true;
+        self.shared.submitted.notify_all();
+        self.shared.first_pending.notify_all();
+    }
+}
+
+impl Shared {
+    fn lock(&self) -> MutexGuard<'_, Requests> {
+        self.requests.lock().expect(UNPOISONED)
+    }
+
+    fn emit(&self, event: MapEvent) {
+        if self.events.send(event).is_ok() {
+            (self.wake)();
+        }
+    }
+
+    fn serve(&self) {
+        loop {
+            let idle = |requests: &mut Requests| requests.queue.is_empty() && !requests.stopped;
+            let next =
+                self.submitted.wait_while(self.lock(), idle).expect(UNPOISONED).queue.pop_front();
+            let Some((ticket, request)) = next else { return };
+            if let Some(event) = self.persist(ticket, &request)
+                && { self.lock().pending.remove(&ticket).is_some() }
+            {
+                self.emit(event);
+            }
+        }
+    }
+
+    /// Tries a request until it has an answer or has expired.
+    fn persist(&self, ticket: Ticket, request: &MapRequest) -> Option<MapEvent> {
+        let mut in_doubt = false;
+        loop {
+            let requests = self.lock();
+            if requests.stopped || !requests.pending.contains_key(&ticket) {
+                return None;
+            }
+            drop(requests);
+            match self.attempt(request, in_doubt) {
+                Ok(event) => return Some(event),
+                Err(error) if !in_doubt => warn!(volume = %volume_of(request), "{error}"),
+                Err(_) => {}
+            }
+            in_doubt = true;
+            thread::sleep(RETRY_PAUSE);
+        }
+    }
+
+    fn attempt(&self, request: &MapRequest, in_doubt: bool) -> Result<MapEvent, Error> {
+        Ok(match request {
+            MapRequest::Read(volume) => {
+                MapEvent::Read(self.map.read(*volume)?.ok_or(Error::NoVolume(*volume))?)
+            }
+            MapRequest::Swap { old, new } => match self.map.swap(old, new)? {
+                Swap::Won => MapEvent::Swapped((**new).clone()),
+                // It may have lost to its own earlier attempt.
+                Swap::Lost(_) if in_doubt => MapEvent::Failed(old.volume),
+                Swap::Lost(found) => MapEvent::Read(found),
+            },
+        })
+    }
+
+    fn expire(&self) {
+        let mut requests = self.lock();
+        while !requests.stopped {
+            let Some((&ticket, &(volume, deadline))) = requests.pending.first_key_value() else {
+                requests = self.first_pending.wait(requests).expect(UNPOISONED);
+                continue;
+            };
+            if let Some(left) = deadline.checked_duration_since(Instant::now()) {
+                requests = self.first_pending.wait_timeout(requests, left).expect(UNPOISONED).0;
+                continue;
+            }
+            requests.pending.remove(&ticket);
+            requests.queue.pop_front_if(|(queued, _)| *queued == ticket);
+            drop(requests);
+            self.emit(MapEvent::Failed(volume));
+            requests = self.lock();
+        }
+    }
+
+    fn follow(&self) {
+        let mut down = false;
+        while let Err(error) = self.relay_news(&mut down) {
+            if !std::mem::replace(&mut down, true) {
+                warn!("{error}; reads and fsyncs go on, but takeovers and moves wait for the map");
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+    }
+
+    /// Passes on what one watch reports, until it fails or the service is dropped.
+    fn relay_news(&self, down: &mut bool) -> Result<(), Error> {
+        if self.lock().stopped {
+            return Ok(());
+        }
+        let mut watch = self.map.watch()?;
+        while !self.lock().stopped {
+            for placement in watch.next(WATCH_SLICE)? {
+                self.emit(MapEvent::Seen(placement));
+            }
+            if std::mem::take(down) {
+                info!("the map answers again");
+            }
+        }
+        Ok(())
+    }
+}
+
+const UNPOISONED: &str = "nothing panics while it holds the requests";
+
+fn volume_of(request: &MapRequest) -> VolumeId {
+    match request {
+        MapRequest::Read(volume) => *volume,
+        MapRequest::Swap { old, .. } => old.volume,
+    }
+}
