@@ -167,6 +167,9 @@ pub enum StoreEvent {
     ExportFailed(ExportId),
     /// A chunk has been applied, and the copy is now as described.
     Imported(VolumeId, StoredCopy),
+    /// A chunk was malformed, out of order or of too old a snapshot. Its import has ended, and the
+    /// copy is as described.
+    ImportFailed(VolumeId, StoredCopy),
     /// A job or the scrub met damage.
     Damaged(Damage),
     /// Whether the disk is so full that only deleting should be allowed.
