@@ -1,0 +1,95 @@
+//! `/dev/fuse`: each read gives one whole request, and each write is one whole message.
+
+use std::io::{self, IoSlice};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use emberfs_types::{Errno, IO_MAX};
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno as Os;
+use zerocopy::IntoBytes;
+
+use crate::abi;
+use crate::decode::Arguments;
+
+/// Why no more requests will come.
+#[derive(Debug, thiserror::Error)]
+pub enum DeviceError {
+    /// The mount was removed, or its connection aborted.
+    #[error("the file system was unmounted")]
+    Unmounted,
+    /// The device failed.
+    #[error("cannot read /dev/fuse: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// A descriptor of a mount's connection.
+#[derive(Debug)]
+pub struct Device(OwnedFd);
+
+impl Device {
+    /// Opens the device, not yet attached to a mount.
+    pub fn open() -> io::Result<OwnedFd> {
+        rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())
+            .map_err(|error| io::Error::new(error.kind(), format!("/dev/fuse: {error}")))
+    }
+
+    /// Makes the descriptor, and all its copies, non-blocking.
+    pub fn new(fd: OwnedFd) -> io::Result<Self> {
+        rustix::fs::fcntl_setfl(&fd, OFlags::NONBLOCK)?;
+        Ok(Self(fd))
+    }
+
+    /// Room for the longest request, without which the kernel gives none.
+    pub fn buffer() -> Box<[u8]> {
+        vec![0; IO_MAX + 4096].into()
+    }
+
+    /// The next request, if one is waiting.
+    pub fn read<'a>(
+        &self,
+        buffer: &'a mut [u8],
+    ) -> Result<Option<(abi::InHeader, Arguments<'a>)>, DeviceError> {
+        let mut args = match rustix::io::read(&self.0, &mut *buffer) {
+            Ok(len) => Arguments(&buffer[..len]),
+            Err(Os::AGAIN | Os::INTR) => return Ok(None),
+            Err(Os::NODEV | Os::CONNABORTED) => return Err(DeviceError::Unmounted),
+            Err(error) => return Err(DeviceError::Io(error.into())),
+        };
+        let header: abi::InHeader = args.take().map_err(io::Error::from)?;
+        tracing::trace!(header.unique, header.opcode, header.node, header.pid, "request");
+        Ok(Some((header, args)))
+    }
+
+    /// Ends a request.
+    pub fn reply(&self, unique: u64, body: Result<&[u8], Errno>) {
+        let (error, body) = body.map_or_else(|errno| (-errno.0, &[][..]), |body| (0, body));
+        tracing::trace!(unique, error, "reply");
+        match self.send(unique, error, body) {
+            // After an unmount nobody is waiting, and the next read says so.
+            Ok(()) | Err(Os::NOENT | Os::NODEV) => {}
+            Err(error) => tracing::error!(unique, %error, "the kernel refused a reply"),
+        }
+    }
+
+    /// Has the kernel queue again whatever was read and not answered. False if it is too old to.
+    pub fn resend(&self) -> io::Result<bool> {
+        match self.send(0, abi::NOTIFY_RESEND, &[]) {
+            Ok(()) => Ok(true),
+            Err(Os::INVAL) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn send(&self, unique: u64, error: i32, body: &[u8]) -> Result<(), Os> {
+        let len = (size_of::<abi::OutHeader>() + body.len()) as u32;
+        let header = abi::OutHeader { len, error, unique };
+        rustix::io::writev(&self.0, &[IoSlice::new(header.as_bytes()), IoSlice::new(body)])?;
+        Ok(())
+    }
+}
+
+impl AsFd for Device {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}

@@ -1,0 +1,130 @@
+//! From replies to the bytes that the kernel expects. Every timeout in them is zero (R10).
+
+use emberfs_types::{Cookie, Entry, FileId, Handle, Inode, InodeId, Kind, Lock, LockMode};
+use emberfs_types::{Name, Reply};
+use zerocopy::{Immutable, IntoBytes};
+
+use crate::abi;
+
+/// What `stat` recommends as the size of a read or write, and so what stdio buffers. Each one is a
+/// round trip to the daemon.
+const BLOCK_SIZE: u32 = 64 << 10;
+
+/// The form that a successful reply takes, with what it needs of the request.
+#[derive(Clone, Copy, Debug)]
+pub enum Shape {
+    Empty,
+    Entry,
+    Attributes,
+    OpenFile(Handle),
+    EntryAndOpenFile(Handle),
+    OpenDirectory(Handle),
+    Data,
+    Written(u32),
+    Listing { dir: FileId, after: Cookie, room: u32 },
+    Conflict,
+}
+
+/// The body of a reply. Data is sent from where it lies; anything else is laid out in `out`.
+pub fn encode<'a>(shape: Shape, reply: &'a Reply, out: &'a mut Vec<u8>) -> &'a [u8] {
+    out.clear();
+    match (shape, reply) {
+        (Shape::Empty, _) => {}
+        (Shape::Data, Reply::Data(data)) => return data,
+        (Shape::Entry, Reply::Found(file, inode)) => put(out, &entry(*file, inode)),
+        (Shape::Attributes, Reply::Found(file, inode)) => {
+            put(out, &abi::AttrOut { attr: attributes(*file, inode), ..Default::default() });
+        }
+        (Shape::OpenFile(handle), _) => put(out, &open_file(handle)),
+        (Shape::EntryAndOpenFile(handle), Reply::Found(file, inode)) => {
+            put(out, &entry(*file, inode));
+            put(out, &open_file(handle));
+        }
+        (Shape::OpenDirectory(handle), _) => {
+            put(out, &abi::OpenOut { fh: handle.0, ..Default::default() });
+        }
+        (Shape::Written(size), _) => put(out, &abi::WriteOut { size, padding: 0 }),
+        (Shape::Listing { dir, after, room }, Reply::Listing { parent, entries }) => {
+            listing(dir, *parent, entries, after, room as usize, out);
+        }
+        (Shape::Conflict, Reply::Conflict(lock)) => put(out, &conflict(*lock)),
+        _ => panic!("the engine gave {reply:?} where the kernel expects {shape:?}"),
+    }
+    out
+}
+
+fn put(out: &mut Vec<u8>, value: &(impl IntoBytes + Immutable)) {
+    out.extend_from_slice(value.as_bytes());
+}
+
+fn attributes(file: FileId, inode: &Inode) -> abi::Attr {
+    abi::Attr {
+        ino: file.number(),
+        size: inode.size,
+        blocks: inode.stored.div_ceil(512),
+        atime: inode.atime.seconds,
+        mtime: inode.mtime.seconds,
+        ctime: inode.ctime.seconds,
+        atime_nanos: inode.atime.nanos,
+        mtime_nanos: inode.mtime.nanos,
+        ctime_nanos: inode.ctime.nanos,
+        mode: inode.kind.mode_bits() | u32::from(inode.mode),
+        links: inode.links,
+        uid: inode.uid,
+        gid: inode.gid,
+        device: inode.device,
+        block_size: BLOCK_SIZE,
+        flags: 0,
+    }
+}
+
+fn entry(file: FileId, inode: &Inode) -> abi::EntryOut {
+    abi::EntryOut { node: file.number(), attr: attributes(file, inode), ..Default::default() }
+}
+
+const fn open_file(handle: Handle) -> abi::OpenOut {
+    let open_flags = abi::FOPEN_DIRECT_IO | abi::FOPEN_PARALLEL_DIRECT_WRITES;
+    abi::OpenOut { fh: handle.0, open_flags, padding: 0 }
+}
+
+/// Lays out as many names as fit. Each carries its cookie, which is where the kernel will ask to
+/// go on from.
+fn listing(
+    dir: FileId,
+    parent: InodeId,
+    entries: &[(Name, Entry)],
+    after: Cookie,
+    room: usize,
+    out: &mut Vec<u8>,
+) {
+    let directory = |inode| Entry { inode, kind: Kind::Directory };
+    let dots = [
+        (&b"."[..], Cookie::DOT, directory(dir.inode)),
+        (&b".."[..], Cookie::DOT_DOT, directory(parent)),
+    ];
+    let dots = dots.into_iter().filter(|&(_, cookie, _)| cookie > after);
+    let names = entries.iter().map(|(name, entry)| (name.as_bytes(), name.cookie(), *entry));
+    for (name, cookie, entry) in dots.chain(names) {
+        let end = (out.len() + size_of::<abi::Dirent>() + name.len()).next_multiple_of(8);
+        if end > room {
+            break;
+        }
+        let dirent = abi::Dirent {
+            ino: FileId { inode: entry.inode, ..dir }.number(),
+            offset: cookie.0,
+            name_len: name.len() as u32,
+            kind: entry.kind.mode_bits() >> 12,
+        };
+        put(out, &dirent);
+        out.extend_from_slice(name);
+        out.resize(end, 0);
+    }
+}
+
+fn conflict(lock: Option<Lock>) -> abi::FileLock {
+    let Some(Lock { mode, start, end, pid, .. }) = lock else {
+        return abi::FileLock { kind: libc::F_UNLCK, ..Default::default() };
+    };
+    let kind = if mode == LockMode::Shared { libc::F_RDLCK } else { libc::F_WRLCK };
+    abi::FileLock { start, end, kind, pid }
+}

@@ -1,0 +1,30 @@
+//! The mount: the kernel's FUSE protocol, translated to and from [`emberfs_types::Call`].
+//!
+//! A supervisor calls [`mount`] and keeps the descriptor. Each daemon that it starts makes a
+//! [`Session`] of a copy, and drives it from the thread that runs the engine: this crate has no
+//! threads, and never blocks.
+//!
+//! Invariants:
+//! - The kernel is allowed to cache no name, attribute or data (R10), so nothing has to be
+//!   invalidated, and a frozen daemon leaves nothing behind that answers.
+//! - A node id is a [`emberfs_types::FileId::number`] and a file handle is a
+//!   [`emberfs_types::Handle`]. No table stands behind either, so a new daemon inherits nothing.
+
+mod abi;
+mod decode;
+mod device;
+mod encode;
+mod handles;
+mod mount;
+mod opening;
+mod outage;
+mod processes;
+mod session;
+mod sys;
+
+pub use device::DeviceError;
+pub use handles::Handles;
+pub use mount::{MountError, Options, mount, unmount};
+pub use outage::Outage;
+pub use processes::Processes;
+pub use session::{Request, Session, Space};

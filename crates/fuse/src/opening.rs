@@ -1,0 +1,130 @@
+//! `open`, the one request that can take several calls.
+//!
+//! `O_TRUNC` is a truncation and then an open. `O_CREAT` is harder. The kernel looks the name up,
+//! and asks to create it if it is missing; its lock on the directory keeps out this machine's
+//! processes but not another's. If one of those gets in between, the file must be opened instead.
+//!
+//! The kernel believes that whatever it gets back is new, and checks no permission on it. So the
+//! file is opened here only in the plain case: a regular file that the caller owns and whose owner
+//! may do what is asked. Otherwise the answer is `ESTALE`, upon which the kernel walks the path
+//! again and judges for itself. It does that only once, which is why `ESTALE` is not enough alone.
+
+use bytes::Bytes;
+use emberfs_types::{
+    Answer, Create, Errno, FileId, Handle, Inode, Kind, Name, Op, Reply, SetAttr, SetTime,
+};
+
+use crate::abi;
+use crate::decode::permissions;
+use crate::encode::Shape;
+
+/// How often the name may come and go under one `open` before it gives up with `ESTALE`.
+const ATTEMPTS_MAX: u8 = 100;
+
+/// An `open` that has not been answered yet.
+#[derive(Debug)]
+pub struct Opening {
+    handle: Handle,
+    flags: i32,
+    drop_setid: bool,
+    /// For `O_CREAT`: the directory, the name and the mode.
+    new: Option<(FileId, Name, u16)>,
+    attempts: u8,
+    step: Step,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Create,
+    Lookup,
+    Truncate(FileId),
+    Open(FileId),
+}
+
+impl Opening {
+    /// Opens a file that the kernel has found, and checked the caller's right to.
+    pub fn existing(file: FileId, request: abi::OpenIn, handle: Handle) -> Self {
+        let abi::OpenIn { flags, open_flags } = request;
+        let drop_setid = open_flags & abi::OPEN_KILL_SUIDGID != 0;
+        Self { handle, flags, drop_setid, new: None, attempts: 0, step: found(file, flags) }
+    }
+
+    /// Opens a name that the kernel found missing.
+    pub fn named(dir: FileId, name: Name, request: abi::CreateIn, handle: Handle) -> Self {
+        let abi::CreateIn { flags, mode, open_flags, .. } = request;
+        let drop_setid = open_flags & abi::OPEN_KILL_SUIDGID != 0;
+        let new = Some((dir, name, permissions(mode)));
+        Self { handle, flags, drop_setid, new, attempts: 0, step: Step::Create }
+    }
+
+    /// The call to make now.
+    pub fn call(&self) -> (FileId, Option<Handle>, Op) {
+        match (self.step, self.new.clone()) {
+            (Step::Create, Some((dir, name, mode))) => {
+                let create =
+                    Create { name, kind: Kind::File, mode, device: 0, target: Bytes::new() };
+                (dir, Some(self.handle), Op::Create(create))
+            }
+            (Step::Lookup, Some((dir, name, _))) => (dir, None, Op::Lookup(name)),
+            (Step::Create | Step::Lookup, None) => unreachable!("only `O_CREAT` has these steps"),
+            (Step::Truncate(file), _) => {
+                let (size, mtime, drop_setid) = (Some(0), Some(SetTime::Now), self.drop_setid);
+                (file, None, Op::SetAttr(SetAttr { size, mtime, drop_setid, ..SetAttr::default() }))
+            }
+            (Step::Open(file), _) => (file, Some(self.handle), Op::Open { access: self.access() }),
+        }
+    }
+
+    /// Takes the answer to that call, by the user `uid`. Gives the answer to the `open`, or `None`
+    /// if there is another call to make.
+    pub fn advance(&mut self, answer: Answer, uid: u32) -> Option<Answer> {
+        self.step = match (self.step, answer) {
+            (Step::Create, Err(Errno::EEXIST)) if self.flags & libc::O_EXCL == 0 => Step::Lookup,
+            (Step::Lookup, Ok(Reply::Found(file, inode))) if self.plainly_may_open(&inode, uid) => {
+                found(file, self.flags)
+            }
+            (Step::Lookup, Ok(_)) => return Some(Err(Errno::ESTALE)),
+            (Step::Truncate(file), Ok(_)) => Step::Open(file),
+            (
+                Step::Lookup | Step::Truncate(_) | Step::Open(_),
+                Err(Errno::ENOENT | Errno::ESTALE),
+            ) if self.new.is_some() => {
+                self.attempts += 1;
+                if self.attempts == ATTEMPTS_MAX {
+                    return Some(Err(Errno::ESTALE));
+                }
+                Step::Create
+            }
+            (_, answer) => return Some(answer),
+        };
+        None
+    }
+
+    /// The form of a successful answer.
+    pub fn shape(&self) -> Shape {
+        if self.new.is_some() {
+            Shape::EntryAndOpenFile(self.handle)
+        } else {
+            Shape::OpenFile(self.handle)
+        }
+    }
+
+    fn access(&self) -> u8 {
+        match self.flags & libc::O_ACCMODE {
+            libc::O_RDONLY => libc::R_OK as u8,
+            libc::O_WRONLY => libc::W_OK as u8,
+            _ => (libc::R_OK | libc::W_OK) as u8,
+        }
+    }
+
+    fn plainly_may_open(&self, inode: &Inode, uid: u32) -> bool {
+        let truncates = if self.flags & libc::O_TRUNC == 0 { 0 } else { libc::W_OK as u8 };
+        let needed = u16::from(self.access() | truncates) << 6;
+        inode.kind == Kind::File && inode.uid == uid && inode.mode & needed == needed
+    }
+}
+
+/// The first step once the file is known. Truncating first leaves no handle behind if it fails.
+const fn found(file: FileId, flags: i32) -> Step {
+    if flags & libc::O_TRUNC == 0 { Step::Open(file) } else { Step::Truncate(file) }
+}

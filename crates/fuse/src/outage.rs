@@ -1,0 +1,51 @@
+//! Standing in for a daemon that stays away, so that nobody waits for it without end (R11).
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use emberfs_types::Errno;
+
+use crate::abi::opcode;
+use crate::device::{Device, DeviceError};
+
+/// How many requests are refused at a time, so that a flood cannot keep the supervisor here.
+const BATCH: usize = 256;
+
+/// Fails every call with `EIO`. It must not exist at the same time as a [`crate::Session`]. As a
+/// descriptor, it is readable while requests are waiting.
+///
+/// Nobody waits for a release, and it ends locks, so it is left for the next daemon if the kernel
+/// can send it again.
+#[derive(Debug)]
+pub struct Outage {
+    device: Device,
+    buffer: Box<[u8]>,
+    keeps_releases: bool,
+}
+
+impl Outage {
+    /// Takes over the mount, with whatever the last daemon left unanswered.
+    pub fn begin(device: BorrowedFd) -> io::Result<Self> {
+        let device = Device::new(device.try_clone_to_owned()?)?;
+        Ok(Self { keeps_releases: device.resend()?, device, buffer: Device::buffer() })
+    }
+
+    /// Fails some of the calls that are waiting. Never waits.
+    pub fn refuse(&mut self) -> Result<(), DeviceError> {
+        for _ in 0..BATCH {
+            let Some((header, _)) = self.device.read(&mut self.buffer)? else { break };
+            match header.opcode {
+                opcode::FORGET | opcode::BATCH_FORGET | opcode::INTERRUPT => {}
+                opcode::RELEASE | opcode::RELEASEDIR if self.keeps_releases => {}
+                _ => self.device.reply(header.unique, Err(Errno::EIO)),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl AsFd for Outage {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.device.as_fd()
+    }
+}

@@ -1,0 +1,160 @@
+//! Which process made a call, and when it ends.
+//!
+//! The kernel names the calling *thread*, by a number that it reuses. Each process that has called
+//! is held here by a pidfd, which cannot come to mean another process, and a remembered number is
+//! trusted only while that pidfd shows the process alive.
+//!
+//! [`ProcessId::started`] is the pidfd's inode number, not the start time in `/proc/PID/stat`.
+//! Reading that file waits for a lock that `execve` holds while it closes files, and closing a file
+//! waits for this daemon. Before Linux 6.9 all pidfds share one inode, so there a process that
+//! takes over a pid while the daemon is not looking is taken for the pid's last holder.
+
+use std::io;
+use std::mem::{self, MaybeUninit};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use emberfs_types::{Errno, ProcessId};
+use rustc_hash::FxHashMap;
+use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
+use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, setrlimit};
+
+use crate::sys;
+
+/// Beyond this many live processes, or half the limit on open files, new ones get `ENFILE`.
+const PROCESSES_MAX: u64 = 1 << 16;
+/// Beyond this many threads, all are forgotten and looked up again.
+const THREADS_MAX: usize = 1 << 14;
+
+const NO_WAIT: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
+
+/// The live processes that have used the file system. As a descriptor, it is readable when one of
+/// them has ended.
+#[derive(Debug)]
+pub struct Processes {
+    exits: OwnedFd,
+    by_pid: FxHashMap<u32, Watched>,
+    capacity: usize,
+    /// The last known process of threads other than main threads.
+    pid_of_thread: FxHashMap<u32, u32>,
+    /// Found dead on the way, and not yet reported.
+    ended: Vec<ProcessId>,
+}
+
+#[derive(Debug)]
+struct Watched {
+    id: ProcessId,
+    pidfd: OwnedFd,
+}
+
+impl Processes {
+    /// Stands for the kernel itself, and for every process outside the daemon's pid namespace. It
+    /// never ends.
+    pub const UNKNOWN: ProcessId = ProcessId { pid: 0, started: 0 };
+
+    /// An empty table. Raises the limit on open files as far as it may, since each entry is one.
+    pub fn new() -> io::Result<Self> {
+        let files = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files })?;
+        Ok(Self {
+            exits: epoll::create(epoll::CreateFlags::CLOEXEC)?,
+            by_pid: FxHashMap::default(),
+            capacity: files.map_or(PROCESSES_MAX, |files| PROCESSES_MAX.min(files / 2)) as usize,
+            pid_of_thread: FxHashMap::default(),
+            ended: Vec::new(),
+        })
+    }
+
+    /// The process of a thread, which is watched from now on. A pid names its main thread. For 0,
+    /// and for a thread that is already gone, it is [`Self::UNKNOWN`].
+    pub fn identify(&mut self, tid: u32) -> Result<ProcessId, Errno> {
+        if tid == 0 {
+            return Ok(Self::UNKNOWN);
+        }
+        let pid = self.pid_of_thread.get(&tid).copied().filter(|&pid| sys::is_thread_of(tid, pid));
+        if let Some(id) = self.by_main_thread(pid.unwrap_or(tid))? {
+            return Ok(id);
+        }
+        let Some(pid) = thread_group(tid)? else { return Ok(Self::UNKNOWN) };
+        if self.pid_of_thread.len() == THREADS_MAX {
+            self.pid_of_thread.clear();
+        }
+        self.pid_of_thread.insert(tid, pid);
+        Ok(self.by_main_thread(pid)?.unwrap_or(Self::UNKNOWN))
+    }
+
+    /// Watches a process that an earlier daemon knew. False if it has ended.
+    pub fn watch(&mut self, process: ProcessId) -> bool {
+        // One that there is no room to watch is not thereby dead.
+        process == Self::UNKNOWN
+            || self.by_main_thread(process.pid).map_or(true, |found| found == Some(process))
+    }
+
+    /// Processes that have ended, each reported once. Never waits. If many have, the descriptor
+    /// stays readable for the rest.
+    pub fn exited(&mut self) -> Vec<ProcessId> {
+        let mut events = [MaybeUninit::uninit(); 64];
+        if let Ok((events, _)) = epoll::wait(&self.exits, &mut events, Some(&NO_WAIT)) {
+            for event in events {
+                self.forget(event.data.u64() as u32);
+            }
+        }
+        mem::take(&mut self.ended)
+    }
+
+    /// The live process whose main thread is `pid`, if there is one.
+    fn by_main_thread(&mut self, pid: u32) -> Result<Option<ProcessId>, Errno> {
+        match self.by_pid.get(&pid) {
+            Some(watched) if is_alive(&watched.pidfd) => return Ok(Some(watched.id)),
+            Some(_) => self.forget(pid),
+            None => {}
+        }
+        let Some(raw) = Pid::from_raw(pid.cast_signed()) else { return Ok(None) };
+        let pidfd = match pidfd_open(raw, PidfdFlags::empty()) {
+            Ok(pidfd) if is_alive(&pidfd) => pidfd,
+            Err(error) if is_shortage(error.raw_os_error()) => return Err(Errno::ENFILE),
+            _ => return Ok(None),
+        };
+        if self.by_pid.len() == self.capacity {
+            return Err(Errno::ENFILE);
+        }
+        let started = rustix::fs::fstat(&pidfd).map_err(|_| Errno::EIO)?.st_ino;
+        let key = epoll::EventData::new_u64(pid.into());
+        epoll::add(&self.exits, &pidfd, key, epoll::EventFlags::IN).map_err(|_| Errno::ENFILE)?;
+        let id = ProcessId { pid, started };
+        self.by_pid.insert(pid, Watched { id, pidfd });
+        Ok(Some(id))
+    }
+
+    fn forget(&mut self, pid: u32) {
+        let watched = self.by_pid.remove(&pid).expect("only watched processes are forgotten");
+        // Closing would not be enough while a child that is about to `exec` shares the descriptor.
+        epoll::delete(&self.exits, &watched.pidfd).expect("a watched process is in the set");
+        self.ended.push(watched.id);
+    }
+}
+
+impl AsFd for Processes {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.exits.as_fd()
+    }
+}
+
+fn is_alive(pidfd: &OwnedFd) -> bool {
+    poll(&mut [PollFd::new(pidfd, PollFlags::IN)], Some(&NO_WAIT)) != Ok(1)
+}
+
+const fn is_shortage(errno: i32) -> bool {
+    matches!(errno, libc::EMFILE | libc::ENFILE | libc::ENOMEM)
+}
+
+/// The pid of a thread's process, unless the thread is gone.
+fn thread_group(tid: u32) -> Result<Option<u32>, Errno> {
+    match std::fs::read(format!("/proc/{tid}/status")) {
+        // A thread's name, on the first line, need not be UTF-8.
+        Ok(status) => Ok(String::from_utf8_lossy(&status)
+            .lines()
+            .find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok())),
+        Err(error) if error.raw_os_error().is_some_and(is_shortage) => Err(Errno::ENFILE),
+        Err(_) => Ok(None),
+    }
+}

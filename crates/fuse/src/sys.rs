@@ -1,0 +1,25 @@
+//! The two system calls that rustix does not wrap.
+
+#![allow(unsafe_code)]
+
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
+
+/// `_IOR(229, 0, uint32_t)`
+const FUSE_DEV_IOC_CLONE: libc::Ioctl = libc::_IOR::<u32>(229, 0);
+
+/// Attaches a newly opened `/dev/fuse` to the mount that `mounted` serves.
+pub fn attach(fresh: BorrowedFd, mounted: BorrowedFd) -> io::Result<()> {
+    let mounted = mounted.as_raw_fd().cast_unsigned();
+    // SAFETY: this request reads one `u32`, which outlives the call, and writes nothing.
+    let result = unsafe { libc::ioctl(fresh.as_raw_fd(), FUSE_DEV_IOC_CLONE, &raw const mounted) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Whether `tid` is now a thread of the process `pid`.
+pub fn is_thread_of(tid: u32, pid: u32) -> bool {
+    // SAFETY: the arguments are plain integers, and signal 0 is checked but never delivered.
+    let result = unsafe { libc::syscall(libc::SYS_tgkill, pid, tid, 0) };
+    // A thread that this user may not signal exists all the same.
+    result == 0 || io::Error::last_os_error().raw_os_error() == Some(libc::EPERM)
+}
