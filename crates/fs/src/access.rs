@@ -1,0 +1,108 @@
+//! Who may do what: Linux's rules, for calls that did not pass through the kernel (R16).
+//!
+//! A caller without [`Caller::groups`] has been checked already, and passes every test here. Of the
+//! rest, user 0 has every capability and nobody else has any.
+
+use emberfs_types::{Caller, Errno, Inode, Kind, SetAttr, SetTime};
+
+use crate::draft::require;
+
+pub(crate) const READ: u8 = 4;
+pub(crate) const WRITE: u8 = 2;
+pub(crate) const EXECUTE: u8 = 1;
+
+pub(crate) const SET_UID: u16 = 0o4000;
+pub(crate) const SET_GID: u16 = 0o2000;
+const STICKY: u16 = 0o1000;
+/// Without the execute bit, set-group-id confers nothing.
+pub(crate) const RUNS_AS_GROUP: u16 = SET_GID | 0o010;
+
+/// Whether there is nothing to check.
+pub(crate) fn is_exempt(caller: &Caller) -> bool {
+    caller.groups.is_none() || caller.uid == 0
+}
+
+fn acts_as_owner(caller: &Caller, inode: &Inode) -> bool {
+    is_exempt(caller) || caller.uid == inode.uid
+}
+
+pub(crate) fn acts_in_group(caller: &Caller, gid: u32) -> bool {
+    is_exempt(caller) || caller.gid == gid || caller.groups.iter().flatten().any(|&g| g == gid)
+}
+
+/// Checks a mask of [`READ`], [`WRITE`] and [`EXECUTE`] against the inode's mode.
+pub(crate) fn permit(caller: &Caller, inode: &Inode, wanted: u8) -> Result<(), Errno> {
+    let granted = if caller.groups.is_none() {
+        0o7
+    } else if caller.uid == 0 {
+        // Not even root runs a file that nobody may run.
+        if inode.kind == Kind::Directory || inode.mode & 0o111 != 0 { 0o7 } else { 0o6 }
+    } else if caller.uid == inode.uid {
+        inode.mode >> 6
+    } else if acts_in_group(caller, inode.gid) {
+        inode.mode >> 3
+    } else {
+        inode.mode
+    };
+    require(u16::from(wanted) & !(granted & 0o7) == 0, Errno::EACCES)
+}
+
+/// Checks that a name can be added to `dir`.
+pub(crate) fn permit_adding(caller: &Caller, dir: &Inode) -> Result<(), Errno> {
+    require(dir.links > 0, Errno::ENOENT)?;
+    permit(caller, dir, WRITE | EXECUTE)
+}
+
+/// Checks that `victim`'s name can be taken out of `dir`.
+pub(crate) fn permit_removing(caller: &Caller, dir: &Inode, victim: &Inode) -> Result<(), Errno> {
+    permit(caller, dir, WRITE | EXECUTE)?;
+    let owns_either = acts_as_owner(caller, dir) || acts_as_owner(caller, victim);
+    require(dir.mode & STICKY == 0 || owns_either, Errno::EPERM)
+}
+
+/// Checks that `target` can be given another name, as with `fs.protected_hardlinks`.
+pub(crate) fn permit_linking(caller: &Caller, target: &Inode) -> Result<(), Errno> {
+    let harmless = target.kind == Kind::File
+        && target.mode & SET_UID == 0
+        && target.mode & RUNS_AS_GROUP != RUNS_AS_GROUP
+        && permit(caller, target, READ | WRITE).is_ok();
+    require(harmless || acts_as_owner(caller, target), Errno::EPERM)
+}
+
+/// The rules of `truncate`, `chown`, `chmod` and `utimensat`.
+pub(crate) fn permit_setting(caller: &Caller, inode: &Inode, set: &SetAttr) -> Result<(), Errno> {
+    if is_exempt(caller) {
+        return Ok(());
+    }
+    if set.size.is_some() && !set.opened {
+        permit(caller, inode, WRITE)?;
+    }
+    let owns = acts_as_owner(caller, inode);
+    let may_take = |gid| gid == inode.gid || acts_in_group(caller, gid);
+    require(set.uid.is_none_or(|uid| owns && uid == inode.uid), Errno::EPERM)?;
+    require(set.gid.is_none_or(|gid| owns && may_take(gid)), Errno::EPERM)?;
+    require(set.mode.is_none() || owns, Errno::EPERM)?;
+    match (set.atime, set.mtime) {
+        (None, None) => Ok(()),
+        (None, Some(SetTime::Now)) if set.size.is_some() => Ok(()),
+        (Some(SetTime::Now), Some(SetTime::Now)) if !owns => permit(caller, inode, WRITE),
+        _ => require(owns, Errno::EPERM),
+    }
+}
+
+/// Whether changing a file's contents costs it its set-id bits. Only the kernel is believed when it
+/// says that it does not.
+pub(crate) fn must_drop_setid(caller: &Caller, asked: bool) -> bool {
+    asked || !is_exempt(caller)
+}
+
+/// The mode of a file once it has lost its set-id bits. A directory keeps them.
+pub(crate) fn without_setid(caller: &Caller, inode: &Inode) -> u16 {
+    if inode.kind == Kind::Directory {
+        inode.mode
+    } else if inode.mode & RUNS_AS_GROUP == RUNS_AS_GROUP || !acts_in_group(caller, inode.gid) {
+        inode.mode & !(SET_UID | SET_GID)
+    } else {
+        inode.mode & !SET_UID
+    }
+}

@@ -1,0 +1,50 @@
+//! Calls about an inode itself: opening it, and setting its owner, mode, size and times.
+
+use emberfs_types::{Errno, Kind, Reply, SetAttr, SetTime, SharedArea};
+
+use crate::access::{self, SET_GID, WRITE};
+use crate::contents::require_regular;
+use crate::draft::{Draft, File, Outcome, require};
+
+impl<A: SharedArea> Draft<'_, A> {
+    /// The only check of the right to read, write or list: those calls come through a handle.
+    pub fn open(&mut self, file: &File, wanted: u8) -> Outcome<Reply> {
+        require(!file.is_directory() || wanted & WRITE == 0, Errno::EISDIR)?;
+        access::permit(self.caller(), &file.inode, wanted)?;
+        Ok(self.found(file))
+    }
+
+    pub fn set_attributes(&mut self, file: &File, set: &SetAttr) -> Outcome<Reply> {
+        let (caller, now) = (self.caller(), self.context.now);
+        if set.size.is_some() {
+            require_regular(file)?;
+        }
+        require(set.mode.is_none() || file.inode.kind != Kind::Symlink, Errno::EOPNOTSUPP)?;
+        access::permit_setting(caller, &file.inode, set)?;
+        if let Some(size) = set.size {
+            self.truncate(file, size)?;
+        }
+
+        let inode = self.change(file);
+        let gid = set.gid.unwrap_or(inode.gid);
+        if let Some(mode) = set.mode {
+            let allowed =
+                if access::acts_in_group(caller, gid) { 0o7777 } else { 0o7777 & !SET_GID };
+            inode.mode = mode & allowed;
+        }
+        let chown = set.uid.is_some() || set.gid.is_some();
+        if chown || set.drop_setid || (set.size.is_some() && !access::is_exempt(caller)) {
+            inode.mode = access::without_setid(caller, inode);
+        }
+        inode.uid = set.uid.unwrap_or(inode.uid);
+        inode.gid = gid;
+
+        let resolve = |time| match time {
+            SetTime::Now => now,
+            SetTime::At(time) => time,
+        };
+        inode.atime = set.atime.map_or(inode.atime, resolve);
+        inode.mtime = set.mtime.map_or(inode.mtime, resolve);
+        Ok(self.found(file))
+    }
+}

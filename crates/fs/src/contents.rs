@@ -1,0 +1,125 @@
+//! Calls about a file's bytes.
+//!
+//! Everything beyond a file's end is a hole, so growing it stores nothing. [`Inode::stored`] may
+//! count too much but never too little: archivers skip a file that claims to be all holes.
+//!
+//! [`Inode::stored`]: emberfs_types::Inode::stored
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use emberfs_types::{Change, Errno, IO_MAX, Index, Kind, Reply, SharedArea, Write};
+
+use crate::draft::{Draft, File, Outcome, require};
+use crate::{FILE_MAX, access};
+
+pub(crate) fn require_regular(file: &File) -> Result<(), Errno> {
+    require(!file.is_directory(), Errno::EISDIR)?;
+    require(file.inode.kind == Kind::File, Errno::EINVAL)
+}
+
+fn end_of(offset: u64, len: u64) -> Result<u64, Errno> {
+    offset.checked_add(len).filter(|&end| end <= FILE_MAX).ok_or(Errno::EFBIG)
+}
+
+impl<A: SharedArea> Draft<'_, A> {
+    pub fn read(&mut self, file: &File, offset: u64, len: u32) -> Outcome<Reply> {
+        if file.inode.kind != Kind::Symlink {
+            require_regular(file)?;
+        }
+        require(len as usize <= IO_MAX, Errno::EINVAL)?;
+        // Bytes wait for their commit even if they are the reader's own.
+        self.shows = self.volume.last_change(file.id);
+        let range = offset..offset.saturating_add(len.into()).min(file.inode.size);
+        Ok(Reply::Data(if range.is_empty() { Bytes::new() } else { self.bytes(file, &range)? }))
+    }
+
+    fn bytes(&self, file: &File, range: &Range<u64>) -> Outcome<Bytes> {
+        let tail = &self.volume.tail;
+        let extents = tail.file(file.id).map(|changed| &changed.extents);
+        if let Some(shared) = extents.and_then(|extents| extents.share(range)) {
+            return Ok(shared);
+        }
+        let mut buffer = vec![0; (range.end - range.start) as usize];
+        if !tail.holds_all_of(file.id) && !extents.is_some_and(|extents| extents.cover(range)) {
+            self.area.read(self.volume.id, file.id, range.start, &mut buffer)?;
+        }
+        if let Some(extents) = extents {
+            extents.overlay(range, &mut buffer);
+        }
+        Ok(buffer.into())
+    }
+
+    pub fn write(&mut self, file: &File, write: &Write) -> Outcome<Reply> {
+        require_regular(file)?;
+        require(write.data.len() <= IO_MAX, Errno::EINVAL)?;
+        let (offset, len) = (write.offset.unwrap_or(file.inode.size), write.data.len() as u64);
+        let end = end_of(offset, len)?;
+        if len > 0 {
+            // Even an overwrite needs room, until the store has dropped what it replaces.
+            self.require_space()?;
+            self.store(file, offset, write.data.clone());
+            self.drop_setid(file, write.drop_setid);
+        }
+        // If what lies beneath the write is lost then so is the write, and its author is fenced.
+        self.shows = Index(0);
+        Ok(Reply::Written { end })
+    }
+
+    pub fn store(&mut self, file: &File, offset: u64, data: Bytes) {
+        let inode = self.modify(file);
+        inode.size = inode.size.max(offset + data.len() as u64);
+        inode.stored = inode.size.min(inode.stored + data.len() as u64);
+        self.push(Change::Write { inode: file.id, offset, fresh: offset >= file.inode.size });
+        self.edit.data = data;
+    }
+
+    pub fn truncate(&mut self, file: &File, size: u64) -> Result<(), Errno> {
+        require(size <= FILE_MAX, Errno::EFBIG)?;
+        if size > file.inode.size {
+            self.require_space()?;
+        }
+        self.modify(file).size = size;
+        self.punch(file, size..file.inode.size);
+        Ok(())
+    }
+
+    /// Reserves nothing, as the store never writes in place.
+    pub fn allocate(
+        &mut self,
+        file: &File,
+        offset: u64,
+        len: u64,
+        zero: bool,
+        grow: bool,
+    ) -> Outcome<Reply> {
+        require_regular(file)?;
+        require(len > 0, Errno::EINVAL)?;
+        let end = end_of(offset, len)?;
+        let grows = grow && end > file.inode.size;
+        if grows || !zero {
+            self.require_space()?;
+        }
+        self.modify(file).size = if grows { end } else { file.inode.size };
+        if zero {
+            self.punch(file, offset..end.min(file.inode.size));
+        }
+        self.drop_setid(file, false);
+        Ok(Reply::Done)
+    }
+
+    /// Makes a hole of a range that lies within the file as it was.
+    fn punch(&mut self, file: &File, Range { start, end }: Range<u64>) {
+        if start < end {
+            let inode = self.change(file);
+            inode.stored = inode.stored.min(file.inode.size - (end - start));
+            self.push(Change::Punch { inode: file.id, start, end });
+        }
+    }
+
+    fn drop_setid(&mut self, file: &File, asked: bool) {
+        if access::must_drop_setid(self.caller(), asked) {
+            self.change(file).mode = access::without_setid(self.caller(), &file.inode);
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! A plan in the making: what a call has looked at, and what it means to change.
+//!
+//! Operations reach the volume's inodes and names only through a draft, which notes the uncommitted
+//! changes behind each. So an answer, even an early error, cannot rest on one unnoticed (R5).
+
+use emberfs_types::{
+    Caller, Change, Damage, Edit, Errno, FileId, Index, Inode, InodeId, Kind, Name, Reply,
+    SharedArea,
+};
+use smallvec::SmallVec;
+
+use crate::tail::{History, Place};
+use crate::{Context, Plan, Volume};
+
+/// Why an operation stopped.
+pub(crate) enum Stop {
+    /// This is its answer.
+    Refused(Errno),
+    /// It has no answer until the copy is repaired.
+    Damaged(Damage),
+}
+
+impl From<Errno> for Stop {
+    fn from(errno: Errno) -> Self {
+        Self::Refused(errno)
+    }
+}
+
+impl From<Damage> for Stop {
+    fn from(damage: Damage) -> Self {
+        Self::Damaged(damage)
+    }
+}
+
+pub(crate) type Outcome<T> = Result<T, Stop>;
+
+/// Fails with `errno` unless the condition holds.
+pub(crate) fn require(condition: bool, errno: Errno) -> Result<(), Errno> {
+    if condition { Ok(()) } else { Err(errno) }
+}
+
+/// An inode as it was before the call.
+pub(crate) struct File {
+    pub id: InodeId,
+    pub inode: Inode,
+}
+
+impl File {
+    pub fn is_directory(&self) -> bool {
+        self.inode.kind == Kind::Directory
+    }
+}
+
+pub(crate) struct Draft<'a, A> {
+    pub volume: &'a mut Volume,
+    pub area: &'a A,
+    pub context: &'a Context<'a>,
+    pub edit: Edit,
+    pub shows: Index,
+    seen: SmallVec<[InodeId; 4]>,
+}
+
+impl<'a, A: SharedArea> Draft<'a, A> {
+    pub fn new(volume: &'a mut Volume, area: &'a A, context: &'a Context<'a>) -> Self {
+        Self {
+            volume,
+            area,
+            context,
+            edit: Edit::default(),
+            shows: Index(0),
+            seen: SmallVec::new(),
+        }
+    }
+
+    pub fn caller(&self) -> &'a Caller {
+        self.context.caller
+    }
+
+    /// Fails if the disk is too full for something new.
+    pub fn require_space(&self) -> Result<(), Errno> {
+        require(!self.context.space_low, Errno::ENOSPC)
+    }
+
+    /// Reads an inode. The answer now depends on it, but not on the names that it holds, nor on the
+    /// size, link count and times that follow from those: for that, see [`Self::reveal`].
+    pub fn file(&mut self, id: InodeId) -> Outcome<File> {
+        if !self.seen.contains(&id) {
+            self.seen.push(id);
+        }
+        Ok(File { id, inode: self.inode(id)? })
+    }
+
+    /// As [`Self::file`], for an inode that the call only passes through.
+    pub fn inode(&mut self, id: InodeId) -> Outcome<Inode> {
+        let inode = if let Some(file) = self.volume.tail.file(id) {
+            let inode = file.inode;
+            self.depend_on(file.itself);
+            inode
+        } else if let Some(cached) = self.volume.cache.inode(id) {
+            cached
+        } else {
+            let stored = self.volume.stored_inode(self.area, id)?;
+            self.volume.cache.put_inode(id, stored);
+            stored
+        };
+        Ok(inode.ok_or(Errno::ESTALE)?)
+    }
+
+    /// Reads what a name leads to. The answer now depends on both.
+    pub fn child(&mut self, dir: &File, name: &Name) -> Outcome<Option<File>> {
+        let place = Place::new(dir.id, name);
+        let entry = if let Some(changed) = self.volume.tail.name(&place) {
+            let entry = changed.entry;
+            self.depend_on(changed.history);
+            entry
+        } else if dir.inode.size == 0 || self.volume.tail.holds_all_of(dir.id) {
+            None
+        } else if let Some(cached) = self.volume.cache.entry(&place) {
+            cached
+        } else {
+            let stored = self.area.entry(self.volume.id, dir.id, name)?;
+            self.volume.cache.put_entry(place, stored);
+            stored
+        };
+        entry.map(|entry| self.file(entry.inode)).transpose()
+    }
+
+    /// The answer depends on everything about a file, and on all the names in it.
+    pub fn reveal(&mut self, file: &File) {
+        if let Some(changed) = self.volume.tail.file(file.id) {
+            self.depend_on(changed.whole);
+        }
+    }
+
+    fn depend_on(&mut self, history: History) {
+        self.shows = self.shows.max(history.last_foreign_to(self.context.author()));
+    }
+
+    /// The reply that shows a file's attributes, as they will be after the call.
+    pub fn found(&mut self, file: &File) -> Reply {
+        self.reveal(file);
+        let inode = self.staged(file.id).map_or(file.inode, |staged| *staged);
+        Reply::Found(FileId { volume: self.volume.id, inode: file.id }, inode)
+    }
+
+    /// The inode as it will be after the call, for the call to change.
+    pub fn change(&mut self, file: &File) -> &mut Inode {
+        if self.staged(file.id).is_none() {
+            let (ctime, writer) = (self.context.now, self.context.session);
+            self.push(Change::PutInode(file.id, Inode { ctime, writer, ..file.inode }));
+        }
+        self.staged(file.id).expect("it has been staged")
+    }
+
+    /// As [`Self::change`], for a file whose contents change.
+    pub fn modify(&mut self, file: &File) -> &mut Inode {
+        let inode = self.change(file);
+        inode.mtime = inode.ctime;
+        inode
+    }
+
+    fn staged(&mut self, id: InodeId) -> Option<&mut Inode> {
+        self.edit.changes.iter_mut().find_map(|change| match change {
+            Change::PutInode(staged, inode) if *staged == id => Some(inode),
+            _ => None,
+        })
+    }
+
+    pub fn push(&mut self, change: Change) {
+        self.edit.changes.push(change);
+    }
+
+    pub fn finish(self, outcome: Outcome<Reply>) -> Result<Plan, Damage> {
+        let answer = match outcome {
+            Ok(reply) => Ok(reply),
+            Err(Stop::Refused(errno)) => Err(errno),
+            Err(Stop::Damaged(damage)) => return Err(damage),
+        };
+        let edit = (answer.is_ok() && !self.edit.changes.is_empty()).then_some(self.edit);
+        let changed = |change: &Change| match change {
+            Change::PutInode(id, _) => Some(*id),
+            _ => None,
+        };
+        let touches = match &edit {
+            Some(edit) => edit.changes.iter().filter_map(changed).collect(),
+            None => self.seen,
+        };
+        let shows = if self.shows > self.volume.committed { self.shows } else { Index(0) };
+        Ok(Plan { answer, edit, shows, touches })
+    }
+}

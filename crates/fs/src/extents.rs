@@ -1,0 +1,89 @@
+//! The bytes of one file that the tail has written or punched.
+//!
+//! Extents never overlap and are never empty. They share the memory of the records they came from.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use emberfs_types::Index;
+
+#[derive(Debug)]
+struct Extent {
+    end: u64,
+    /// `None` for a hole.
+    data: Option<Bytes>,
+    /// The record that it came from.
+    index: Index,
+}
+
+/// Extents by their first byte.
+#[derive(Debug, Default)]
+pub(crate) struct Extents(BTreeMap<u64, Extent>);
+
+impl Extents {
+    /// Lays data, or a hole, over whatever is in `range`.
+    pub fn set(&mut self, range: Range<u64>, data: Option<Bytes>, index: Index) {
+        if range.is_empty() {
+            return;
+        }
+        let appends = self.0.last_key_value().is_none_or(|(_, last)| last.end <= range.start);
+        if !appends {
+            self.split(range.start);
+            self.split(range.end);
+            self.0.extract_if(range.clone(), |_, _| true).for_each(drop);
+        }
+        self.0.insert(range.start, Extent { end: range.end, data, index });
+    }
+
+    /// Makes sure that no extent straddles `at`.
+    fn split(&mut self, at: u64) {
+        if let Some((&start, left)) = self.0.range_mut(..at).next_back()
+            && left.end > at
+        {
+            let data = left.data.as_mut().map(|data| data.split_off((at - start) as usize));
+            let right = Extent { end: left.end, data, index: left.index };
+            left.end = at;
+            self.0.insert(at, right);
+        }
+    }
+
+    /// Drops what is left of the extent that the record at `index` laid over `range`.
+    pub fn retire(&mut self, range: Range<u64>, index: Index) {
+        self.0.extract_if(range, |_, extent| extent.index == index).for_each(drop);
+    }
+
+    /// The bytes of `range` without a copy, if one write holds them all.
+    pub fn share(&self, range: &Range<u64>) -> Option<Bytes> {
+        let (start, extent) = self.0.range(..=range.start).next_back()?;
+        let data = extent.data.as_ref().filter(|_| extent.end >= range.end)?;
+        Some(data.slice((range.start - start) as usize..(range.end - start) as usize))
+    }
+
+    /// Whether every byte of `range` is here.
+    pub fn cover(&self, range: &Range<u64>) -> bool {
+        self.pieces(range).map(|(piece, _)| piece.len() as u64).sum::<u64>()
+            == range.end - range.start
+    }
+
+    /// Overwrites `buffer`, which stands for `range`, wherever an extent lies.
+    pub fn overlay(&self, range: &Range<u64>, buffer: &mut [u8]) {
+        for (piece, data) in self.pieces(range) {
+            match data {
+                Some(data) => buffer[piece].copy_from_slice(data),
+                None => buffer[piece].fill(0),
+            }
+        }
+    }
+
+    /// The extents, clipped to `range` and counted from its start, last first.
+    fn pieces(&self, range: &Range<u64>) -> impl Iterator<Item = (Range<usize>, Option<&[u8]>)> {
+        let overlapping =
+            self.0.range(..range.end).rev().take_while(|(_, extent)| extent.end > range.start);
+        overlapping.map(|(&start, extent)| {
+            let (from, to) = (start.max(range.start), extent.end.min(range.end));
+            let relative_to = |base: u64| (from - base) as usize..(to - base) as usize;
+            (relative_to(range.start), extent.data.as_ref().map(|data| &data[relative_to(start)]))
+        })
+    }
+}

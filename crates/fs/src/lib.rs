@@ -1,0 +1,86 @@
+//! What each call means: the POSIX semantics of one volume, at its primary.
+//!
+//! A call takes two steps. [`Volume::plan`] works out its answer and the [`Edit`] that it makes,
+//! and changes nothing. If the edit enters the stream, [`Volume::apply`] makes it part of what
+//! later calls see. That state has three layers, and the first that knows a fact is right:
+//!
+//! ```text
+//! tail     what the records since the last digest changed, and who made each change
+//! cache    inodes and names that were read from the shared area, or have left the tail
+//! area     the shared area, at any point from the last reported digest on
+//! ```
+//!
+//! The tail holds records that could still be lost, so a plan also says how much of the stream must
+//! commit before its answer may be given (R5).
+//!
+//! Nothing here does I/O, reads a clock, or knows of open files, locks and leases.
+
+#![forbid(unsafe_code)]
+
+mod access;
+mod attributes;
+mod cache;
+mod contents;
+mod draft;
+mod extents;
+mod listing;
+mod names;
+mod numbers;
+mod tail;
+mod volume;
+
+use emberfs_types::{Answer, Caller, Edit, Index, InodeId, ProcessId, SessionId, Timestamp};
+use smallvec::SmallVec;
+
+pub use volume::Volume;
+
+/// The greatest size of a file.
+pub const FILE_MAX: u64 = i64::MAX as u64;
+
+/// The most names that a file can have. A directory can have any number of subdirectories.
+pub const LINK_MAX: u32 = 65_000;
+
+/// The longest target of a symbolic link.
+pub const TARGET_MAX: usize = 4095;
+
+/// Who made a change. A process may see its own names and attributes before they commit (R5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Author {
+    /// The session of the process's node.
+    pub session: SessionId,
+    /// The process.
+    pub process: ProcessId,
+}
+
+/// The circumstances of a call.
+#[derive(Clone, Copy, Debug)]
+pub struct Context<'a> {
+    /// Who makes it.
+    pub caller: &'a Caller,
+    /// The session of the caller's node.
+    pub session: SessionId,
+    /// The time to put in inodes.
+    pub now: Timestamp,
+    /// The disk is nearly full, so whatever needs more room fails with `ENOSPC`.
+    pub space_low: bool,
+}
+
+impl Context<'_> {
+    /// The author of what the call changes.
+    pub const fn author(&self) -> Author {
+        Author { session: self.session, process: self.caller.process }
+    }
+}
+
+/// What a call would do. It holds until the next [`Volume::apply`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// What to tell the caller.
+    pub answer: Answer,
+    /// What to add to the stream. A call that fails adds nothing.
+    pub edit: Option<Edit>,
+    /// The record that must commit before the answer is given, or 0 if it can be given now (R5).
+    pub shows: Index,
+    /// The inodes that the edit changes or, if there is none, those that the answer reflects.
+    pub touches: SmallVec<[InodeId; 4]>,
+}

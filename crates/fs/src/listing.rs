@@ -1,0 +1,50 @@
+//! Listing a directory: a merge of the shared area's names with the tail's.
+//!
+//! Both are in order of cookie and are entered at the caller's, so a page costs its own length plus
+//! the removed names that it steps over, wherever in the directory it lies.
+
+use emberfs_types::{Cookie, Errno, Reply, SharedArea};
+
+use crate::draft::{Draft, File, Outcome, require};
+
+/// The most names in a page, which keeps a reply well below the size of a read.
+const PAGE_MAX: usize = 2048;
+
+/// The fewest names to ask the area for, in case the tail has removed many in a row.
+const BATCH_MIN: usize = 32;
+
+impl<A: SharedArea> Draft<'_, A> {
+    pub fn list(&mut self, dir: &File, after: Cookie, limit: usize) -> Outcome<Reply> {
+        require(dir.is_directory(), Errno::ENOTDIR)?;
+        self.reveal(dir);
+        let limit = limit.min(PAGE_MAX);
+        let batch_len = limit.max(BATCH_MIN);
+        let tail = &self.volume.tail;
+        let mut changed = tail.names(dir.id, after).peekable();
+        let mut entries = Vec::new();
+
+        // Where the area's next batch starts, while it may have one.
+        let mut cursor = (dir.inode.size > 0 && !tail.holds_all_of(dir.id)).then_some(after);
+        while let Some(after) = cursor.filter(|_| entries.len() < limit) {
+            let batch = self.area.list(self.volume.id, dir.id, after, batch_len)?;
+            cursor = batch.get(batch_len - 1).map(|(name, _)| name.cookie());
+            for (name, entry) in batch {
+                let stored = (name.cookie(), &name);
+                let mut superseded = false;
+                while entries.len() < limit
+                    && let Some((place, entry)) =
+                        changed.next_if(|(place, _)| (place.cookie, &place.name) <= stored)
+                {
+                    superseded = place.name == name;
+                    entries.extend(entry.map(|entry| (place.name.clone(), entry)));
+                }
+                if !superseded && entries.len() < limit {
+                    entries.push((name, entry));
+                }
+            }
+        }
+        let rest = changed.filter_map(|(place, entry)| Some((place.name.clone(), entry?)));
+        entries.extend(rest.take(limit - entries.len()));
+        Ok(Reply::Listing { parent: dir.inode.parent, entries })
+    }
+}

@@ -1,0 +1,265 @@
+//! What the undigested records changed: the newest value of each inode, name and byte.
+//!
+//! Removals and holes are values too. The shared area is somewhere between the last reported digest
+//! and the end of the stream, and wherever that is, it differs from the present only in what is
+//! kept here. A value may leave once the record that set it is digested, and not before.
+
+use std::collections::{BTreeMap, VecDeque, btree_map, hash_map};
+use std::hash::{Hash, Hasher};
+use std::ops::Range;
+
+use bytes::Bytes;
+use emberfs_types::{Change, Cookie, Edit, Entry, Index, Inode, InodeId, Name};
+use rustc_hash::FxHashMap;
+
+use crate::Author;
+use crate::cache::Cache;
+use crate::extents::Extents;
+
+/// A name in a directory. Places sort as listings do.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place {
+    pub dir: InodeId,
+    pub cookie: Cookie,
+    pub name: Name,
+}
+
+impl Place {
+    pub fn new(dir: InodeId, name: &Name) -> Self {
+        Self { dir, cookie: name.cookie(), name: name.clone() }
+    }
+}
+
+impl Hash for Place {
+    /// The cookie is already a strong hash of the name.
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.dir, self.cookie).hash(state);
+    }
+}
+
+/// Enough of a value's history to tell any process the last change that was not its own.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct History {
+    last: Index,
+    author: Option<Author>,
+    /// The last change by anyone but `author`.
+    other: Index,
+}
+
+impl History {
+    fn record(&mut self, index: Index, author: Option<Author>) {
+        if author != self.author {
+            self.other = self.last;
+            self.author = author;
+        }
+        self.last = index;
+    }
+
+    pub fn last(&self) -> Index {
+        self.last
+    }
+
+    pub fn last_foreign_to(&self, viewer: Author) -> Index {
+        if self.author == Some(viewer) { self.other } else { self.last }
+    }
+}
+
+/// An inode that the tail has changed.
+#[derive(Debug, Default)]
+pub(crate) struct TailFile {
+    /// `None` once it is reclaimed.
+    pub inode: Option<Inode>,
+    /// Every change.
+    pub whole: History,
+    /// Every change but the coming and going of names in a directory. A call about one name depends
+    /// on this, so that it need not wait for the others.
+    pub itself: History,
+    pub extents: Extents,
+    /// The record that created it, or 0 if that was not in the tail.
+    born: Index,
+}
+
+/// A name that the tail has changed.
+#[derive(Debug, Default)]
+pub(crate) struct TailName {
+    /// `None` if it was removed.
+    pub entry: Option<Entry>,
+    pub history: History,
+}
+
+/// What one change set.
+#[derive(Debug)]
+enum Key {
+    Inode(InodeId),
+    Name(Place),
+    Bytes(InodeId, Range<u64>),
+}
+
+/// The changes of one volume's undigested records. Bounded, like them, by the journal.
+#[derive(Debug, Default)]
+pub(crate) struct Tail {
+    files: FxHashMap<InodeId, TailFile>,
+    names: BTreeMap<Place, TailName>,
+    /// In the order of the stream, which is the order in which they retire.
+    changes: VecDeque<(Index, Key)>,
+    digested: Index,
+}
+
+impl Tail {
+    pub fn file(&self, inode: InodeId) -> Option<&TailFile> {
+        self.files.get(&inode)
+    }
+
+    pub fn name(&self, place: &Place) -> Option<&TailName> {
+        self.names.get(place)
+    }
+
+    /// The changed names of a directory whose cookies are greater than `after`, in order.
+    pub fn names(
+        &self,
+        dir: InodeId,
+        after: Cookie,
+    ) -> impl Iterator<Item = (&Place, Option<Entry>)> {
+        let least = Bytes::from_static(b"\x01").try_into().expect("it is a name");
+        self.names
+            .range(Place { dir, cookie: after, name: least }..)
+            .take_while(move |(place, _)| place.dir == dir)
+            .skip_while(move |(place, _)| place.cookie == after)
+            .map(|(place, name)| (place, name.entry))
+    }
+
+    /// Whether the inode's whole life is here, so that the area can add nothing about it.
+    pub fn holds_all_of(&self, inode: InodeId) -> bool {
+        self.file(inode).is_some_and(|file| file.born > self.digested)
+    }
+
+    /// Adds a record. Inodes from `first_unused` up did not exist before it.
+    pub fn push(
+        &mut self,
+        index: Index,
+        edit: &Edit,
+        author: Option<Author>,
+        first_unused: InodeId,
+    ) {
+        for change in &edit.changes {
+            let key = match change {
+                Change::PutInode(id, inode) => {
+                    let file = self.set_inode(*id, Some(*inode), index, author);
+                    if !changes_names_in(edit, *id) {
+                        file.itself.record(index, author);
+                    }
+                    if *id >= first_unused {
+                        file.born = index;
+                    }
+                    Key::Inode(*id)
+                }
+                Change::RemoveInode { inode, .. } => {
+                    self.set_inode(*inode, None, index, author).itself.record(index, author);
+                    Key::Inode(*inode)
+                }
+                Change::PutEntry { dir, name, entry } => {
+                    self.set_name(Place::new(*dir, name), Some(*entry), index, author)
+                }
+                Change::RemoveEntry { dir, name } => {
+                    self.set_name(Place::new(*dir, name), None, index, author)
+                }
+                Change::Write { inode, offset, .. } => {
+                    let range = *offset..offset + edit.data.len() as u64;
+                    self.set_bytes(*inode, range, Some(edit.data.clone()), index)
+                }
+                Change::Punch { inode, start, end } => {
+                    self.set_bytes(*inode, *start..*end, None, index)
+                }
+                Change::PutNote(..) | Change::RemoveNote(_) => continue,
+            };
+            self.changes.push_back((index, key));
+        }
+    }
+
+    fn set_inode(
+        &mut self,
+        id: InodeId,
+        inode: Option<Inode>,
+        index: Index,
+        author: Option<Author>,
+    ) -> &mut TailFile {
+        let file = self.files.entry(id).or_default();
+        file.inode = inode;
+        file.whole.record(index, author);
+        file
+    }
+
+    fn set_name(
+        &mut self,
+        place: Place,
+        entry: Option<Entry>,
+        index: Index,
+        author: Option<Author>,
+    ) -> Key {
+        let name = self.names.entry(place.clone()).or_default();
+        name.entry = entry;
+        name.history.record(index, author);
+        Key::Name(place)
+    }
+
+    /// The same edit also puts the inode, so the file is not left without one.
+    fn set_bytes(
+        &mut self,
+        inode: InodeId,
+        range: Range<u64>,
+        data: Option<Bytes>,
+        index: Index,
+    ) -> Key {
+        self.files.entry(inode).or_default().extents.set(range.clone(), data, index);
+        Key::Bytes(inode, range)
+    }
+
+    pub fn digested(&mut self, index: Index) {
+        self.digested = self.digested.max(index);
+    }
+
+    /// Lets go of at most `budget` digested changes, and says whether more are left.
+    pub fn retire(&mut self, budget: usize, cache: &mut Cache) -> bool {
+        let digested = self.digested;
+        for _ in 0..budget {
+            let Some((index, key)) = self.changes.pop_front_if(|(index, _)| *index <= digested)
+            else {
+                return false;
+            };
+            self.retire_change(index, key, cache);
+        }
+        self.changes.front().is_some_and(|(index, _)| *index <= digested)
+    }
+
+    /// A value that a later record has replaced stays, and leaves with that record.
+    fn retire_change(&mut self, index: Index, key: Key, cache: &mut Cache) {
+        match key {
+            Key::Inode(id) => {
+                if let hash_map::Entry::Occupied(file) = self.files.entry(id)
+                    && file.get().whole.last == index
+                {
+                    cache.put_inode(id, file.remove().inode);
+                }
+            }
+            Key::Name(place) => {
+                if let btree_map::Entry::Occupied(name) = self.names.entry(place)
+                    && name.get().history.last == index
+                {
+                    let (place, name) = name.remove_entry();
+                    cache.put_entry(place, name.entry);
+                }
+            }
+            Key::Bytes(id, range) => {
+                if let Some(file) = self.files.get_mut(&id) {
+                    file.extents.retire(range, index);
+                }
+            }
+        }
+    }
+}
+
+fn changes_names_in(edit: &Edit, inode: InodeId) -> bool {
+    edit.changes.iter().any(|change| {
+        matches!(change, Change::PutEntry { dir, .. } | Change::RemoveEntry { dir, .. } if *dir == inode)
+    })
+}

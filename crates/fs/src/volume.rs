@@ -1,0 +1,212 @@
+//! One volume as its primary sees it.
+//!
+//! Every record of the stream is applied exactly once, in order, and the shared area never holds a
+//! record that has not been. So a fact that the tail does not know is the same in every state that
+//! the area can be in, which is what makes it safe to cache.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use emberfs_types::{
+    Change, Damage, Edit, Errno, Index, Inode, InodeId, Kind, NoteKey, Op, Record, Reply,
+    SessionId, SharedArea, Timestamp, VolumeId, read_note,
+};
+
+use crate::cache::Cache;
+use crate::draft::{Draft, Outcome};
+use crate::numbers::Numbers;
+use crate::tail::Tail;
+use crate::{Author, Context, Plan};
+
+/// How many changes one [`Volume::tidy`] retires, since commits wait while it runs.
+const TIDY_STEP: usize = 256;
+
+/// The top directory of a volume, until something changes it.
+const EMPTY_ROOT: Inode = {
+    let never = Timestamp { seconds: 0, nanos: 0 };
+    Inode {
+        kind: Kind::Directory,
+        mode: 0o755,
+        uid: 0,
+        gid: 0,
+        links: 2,
+        device: 0,
+        size: 0,
+        stored: 0,
+        atime: never,
+        mtime: never,
+        ctime: never,
+        parent: InodeId::ROOT,
+        writer: SessionId(0),
+    }
+};
+
+/// The state of one volume, for one epoch of its primary.
+#[derive(Debug)]
+pub struct Volume {
+    pub(crate) id: VolumeId,
+    pub(crate) tail: Tail,
+    pub(crate) cache: Cache,
+    pub(crate) numbers: Numbers,
+    pub(crate) applied: Index,
+    pub(crate) committed: Index,
+    orphans: BTreeSet<InodeId>,
+}
+
+impl Volume {
+    /// Takes up a volume, and gives all its notes as of the end of `tail`.
+    ///
+    /// `tail` runs without a gap to the end of the stream, from no later than the first record that
+    /// `area` lacks. None of it counts as committed or digested until the volume is told so.
+    pub fn load(
+        area: &impl SharedArea,
+        id: VolumeId,
+        tail: &[Record],
+        cache_bytes: usize,
+    ) -> Result<(Self, BTreeMap<NoteKey, Bytes>), Damage> {
+        let mut volume = Self {
+            id,
+            tail: Tail::default(),
+            cache: Cache::new(cache_bytes),
+            numbers: Numbers::default(),
+            applied: Index(0),
+            committed: Index(0),
+            orphans: BTreeSet::new(),
+        };
+        let mut notes: BTreeMap<_, _> = area.notes(id)?.into_iter().collect();
+        for (&key, value) in &notes {
+            volume.put_note(key, value);
+        }
+        for record in tail {
+            let edit = Edit::decode(&record.body).expect("a checksummed record holds an edit");
+            volume.numbers.enter(record.position.epoch);
+            volume.apply(record.position.index, &edit, None);
+            for change in edit.changes {
+                match change {
+                    Change::PutNote(key, value) => notes.insert(key, value),
+                    Change::RemoveNote(key) => notes.remove(&key),
+                    _ => None,
+                };
+            }
+        }
+        Ok((volume, notes))
+    }
+
+    /// Works out what a call on `inode` would do. The plan may be thrown away.
+    ///
+    /// Handles, syncs and locks are not the volume's business, and give `ENOSYS`.
+    pub fn plan(
+        &mut self,
+        area: &impl SharedArea,
+        context: &Context<'_>,
+        inode: InodeId,
+        op: &Op,
+    ) -> Result<Plan, Damage> {
+        let mut draft = Draft::new(self, area, context);
+        let outcome = execute(&mut draft, inode, op);
+        draft.finish(outcome)
+    }
+
+    /// Takes in the next record of the stream. A change without an author is foreign to everyone.
+    pub fn apply(&mut self, index: Index, edit: &Edit, author: Option<Author>) {
+        assert!(index > self.applied, "record {index} is applied after {}", self.applied);
+        self.applied = index;
+        self.tail.push(index, edit, author, self.numbers.first_unused());
+        for change in &edit.changes {
+            match change {
+                Change::PutNote(key, value) => self.put_note(*key, value),
+                Change::RemoveNote(NoteKey::Orphan(inode)) => _ = self.orphans.remove(inode),
+                _ => {}
+            }
+        }
+        // Retiring faster than changes arrive keeps the tail bounded, whoever else tidies.
+        self.tail.retire(2 * edit.changes.len(), &mut self.cache);
+    }
+
+    fn put_note(&mut self, key: NoteKey, value: &[u8]) {
+        match key {
+            NoteKey::EpochStart(epoch) => self.numbers.enter(epoch),
+            NoteKey::NextInode => self.numbers.restore(read_note(value)),
+            NoteKey::Orphan(inode) => _ = self.orphans.insert(inode),
+            _ => {}
+        }
+    }
+
+    /// The records up to and including `index` can no longer be lost.
+    pub fn committed(&mut self, index: Index) {
+        self.committed = self.committed.max(index);
+    }
+
+    /// Reads of the shared area now see the records up to and including `index`.
+    pub fn digested(&mut self, index: Index) {
+        self.committed(index);
+        self.tail.digested(index);
+        self.tidy();
+    }
+
+    /// Frees a little of what has been digested, and says whether more is left. Answers never
+    /// depend on it, but a volume that falls idle after a burst holds that memory until it is done.
+    pub fn tidy(&mut self) -> bool {
+        self.tail.retire(TIDY_STEP, &mut self.cache)
+    }
+
+    /// An inode as it is now, committed or not.
+    pub fn inode(&self, area: &impl SharedArea, inode: InodeId) -> Result<Option<Inode>, Damage> {
+        match self.tail.file(inode).map(|file| file.inode).or_else(|| self.cache.inode(inode)) {
+            Some(known) => Ok(known),
+            None => self.stored_inode(area, inode),
+        }
+    }
+
+    pub(crate) fn stored_inode(
+        &self,
+        area: &impl SharedArea,
+        inode: InodeId,
+    ) -> Result<Option<Inode>, Damage> {
+        Ok(area.inode(self.id, inode)?.or((inode == InodeId::ROOT).then_some(EMPTY_ROOT)))
+    }
+
+    /// The last record that changed an inode, or 0 if that has left the tail.
+    pub fn last_change(&self, inode: InodeId) -> Index {
+        self.tail.file(inode).map_or(Index(0), |file| file.whole.last())
+    }
+
+    /// The files that have lost their last name and have not been reclaimed, in order.
+    pub fn orphans(&self) -> impl Iterator<Item = InodeId> {
+        self.orphans.iter().copied()
+    }
+
+    /// An edit that removes those of `inodes` that are orphans. Nobody may have them open.
+    pub fn plan_reclaim(&self, area: &impl SharedArea, inodes: &[InodeId]) -> Result<Edit, Damage> {
+        let mut edit = Edit::default();
+        for &inode in inodes.iter().filter(|inode| self.orphans.contains(inode)) {
+            let size = self.inode(area, inode)?.map_or(0, |orphan| orphan.size);
+            edit.changes.push(Change::RemoveInode { inode, size });
+            edit.changes.push(Change::RemoveNote(NoteKey::Orphan(inode)));
+        }
+        Ok(edit)
+    }
+}
+
+fn execute(draft: &mut Draft<'_, impl SharedArea>, inode: InodeId, op: &Op) -> Outcome<Reply> {
+    let file = &draft.file(inode)?;
+    match op {
+        Op::GetAttr => Ok(draft.found(file)),
+        Op::Open { access } => draft.open(file, *access),
+        Op::SetAttr(set) => draft.set_attributes(file, set),
+        Op::Read { offset, len } => draft.read(file, *offset, *len),
+        Op::Write(write) => draft.write(file, write),
+        Op::Allocate { offset, len, zero, grow } => {
+            draft.allocate(file, *offset, *len, *zero, *grow)
+        }
+        Op::List { after, limit } => draft.list(file, *after, *limit as usize),
+        Op::Lookup(name) => draft.lookup(file, name),
+        Op::Create(create) => draft.create(file, create),
+        Op::Link { name, target } => draft.link(file, name, *target),
+        Op::Remove { name, directory } => draft.remove(file, name, *directory),
+        Op::Rename { name, to_dir, to_name, mode } => {
+            draft.rename(file, name, *to_dir, to_name, *mode)
+        }
+        Op::Release | Op::Sync | Op::Lock { .. } | Op::TestLock(_) => Err(Errno::ENOSYS.into()),
+    }
+}
