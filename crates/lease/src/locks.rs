@@ -1,0 +1,329 @@
+//! The advisory locks of one volume: `fcntl` byte ranges, and `flock`.
+//!
+//! Held locks never conflict, and those of one owner never overlap. They are kept in the stream as
+//! one note a file, so they survive a takeover. Waiters are not: their calls are sent again.
+//!
+//! Waiters are served in order of arrival, and a request does not overtake one that it conflicts
+//! with, so readers cannot starve a writer. The exception is a process that already holds a lock,
+//! which waits for held locks alone. Otherwise the queue itself could close a cycle, and a program
+//! that is free of deadlock on a local file system would hang here.
+//!
+//! After anything that frees a lock or removes a waiter, call [`LockTable::grant_next`] until it
+//! gives nothing.
+
+use std::collections::{BTreeMap, VecDeque, btree_map};
+
+use emberfs_types::{
+    Change, Errno, InodeId, Lock, LockMode, LockOwner, NoteKey, ProcessId, SessionId, read_note,
+};
+use serde::{Deserialize, Serialize};
+
+/// The most locks on one file. At up to 60 bytes each, they keep its note under 64 KB.
+pub const HELD_MAX: usize = 1024;
+
+/// The most calls waiting for one file.
+pub const WAITERS_MAX: usize = 16_384;
+
+/// How many owners the search for a deadlock visits before it gives up and lets the call wait.
+const SEARCH_MAX: usize = 64;
+
+/// The process that took a lock, and that is fenced if the lock is lost (R6).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Holder {
+    /// The session of its node.
+    pub session: SessionId,
+    /// The process.
+    pub process: ProcessId,
+}
+
+/// Whom a lock belongs to, among all machines.
+type Owner = (SessionId, LockOwner);
+
+/// A lock that is held or wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Claim {
+    holder: Holder,
+    lock: Lock,
+    /// A held `flock` whose owner waits to convert it. Linux drops such a lock at once, so that two
+    /// readers can both upgrade. Here it goes when somebody takes its place.
+    #[serde(skip)]
+    forfeit: bool,
+}
+
+impl Claim {
+    fn new(holder: Holder, mut lock: Lock) -> Result<Self, Errno> {
+        if is_flock(lock.owner) {
+            (lock.start, lock.end) = (0, Lock::END);
+        }
+        if lock.start > lock.end || lock.end > Lock::END {
+            return Err(Errno::EINVAL);
+        }
+        Ok(Self { holder, lock, forfeit: false })
+    }
+
+    fn owner(&self) -> Owner {
+        (self.holder.session, self.lock.owner)
+    }
+
+    fn conflicts(&self, other: &Self) -> bool {
+        use LockMode::{Exclusive, Shared};
+        let (ours, theirs) = (&self.lock, &other.lock);
+        matches!((ours.mode, theirs.mode), (Exclusive, Exclusive | Shared) | (Shared, Exclusive))
+            && ours.start <= theirs.end
+            && theirs.start <= ours.end
+            && is_flock(ours.owner) == is_flock(theirs.owner)
+            && self.owner() != other.owner()
+    }
+}
+
+fn is_flock(owner: LockOwner) -> bool {
+    matches!(owner, LockOwner::Flock(_))
+}
+
+#[derive(Debug)]
+struct Waiter<W> {
+    claim: Claim,
+    ticket: u64,
+    token: W,
+}
+
+/// The locks of one volume. `W` stands for a waiting call.
+#[derive(Debug)]
+pub struct LockTable<W> {
+    /// Each file's locks, by owner and then by start. Never empty.
+    held: BTreeMap<InodeId, Vec<Claim>>,
+    /// Each file's waiters, oldest first. Never empty.
+    queues: BTreeMap<InodeId, VecDeque<Waiter<W>>>,
+    /// How many of `held` each process took.
+    counts: BTreeMap<Holder, usize>,
+    /// `queues` again, by owner and ticket, for following who waits for whom.
+    waits: BTreeMap<(Owner, u64), (InodeId, Claim)>,
+    tickets: u64,
+}
+
+impl<W> Default for LockTable<W> {
+    fn default() -> Self {
+        Self {
+            held: BTreeMap::new(),
+            queues: BTreeMap::new(),
+            counts: BTreeMap::new(),
+            waits: BTreeMap::new(),
+            tickets: 0,
+        }
+    }
+}
+
+impl<W: Clone + Eq> LockTable<W> {
+    /// Takes a file's locks from what [`Self::note`] wrote.
+    pub fn restore(&mut self, inode: InodeId, note: &[u8]) {
+        self.replace(inode, read_note(note));
+    }
+
+    /// The change that records a file's locks as they are now.
+    pub fn note(&self, inode: InodeId) -> Change {
+        match self.held(inode) {
+            [] => Change::RemoveNote(NoteKey::Locks(inode)),
+            held => Change::put_note(NoteKey::Locks(inode), &held),
+        }
+    }
+
+    /// A held lock that stands in the way of `lock`, as for `F_GETLK`.
+    pub fn test(&self, inode: InodeId, session: SessionId, lock: &Lock) -> Option<Lock> {
+        let claim = Claim::new(Holder { session, process: ProcessId::default() }, *lock).ok()?;
+        blockers(self.held(inode), &claim).next().map(|blocker| blocker.lock)
+    }
+
+    /// Whether the owner holds any lock on the file.
+    pub fn holds(&self, inode: InodeId, session: SessionId, owner: LockOwner) -> bool {
+        self.held(inode).iter().any(|held| held.owner() == (session, owner))
+    }
+
+    /// Every lock that is held.
+    pub fn locks(&self) -> impl Iterator<Item = (InodeId, Holder, Lock)> {
+        self.held
+            .iter()
+            .flat_map(|(&inode, held)| held.iter().map(move |held| (inode, held.holder, held.lock)))
+    }
+
+    /// Takes, changes or gives up a lock, and says whether the file's note has changed.
+    ///
+    /// Fails with `EAGAIN` if it would have to wait, and with `ENOLCK` beyond [`HELD_MAX`].
+    pub fn set(&mut self, inode: InodeId, holder: Holder, lock: Lock) -> Result<bool, Errno> {
+        let claim = Claim::new(holder, lock)?;
+        let held = self.held(inode);
+        if !self.admits(held, &claim, self.queues.get(&inode).into_iter().flatten()) {
+            return Err(Errno::EAGAIN);
+        }
+        let after = with_claim(held, claim).ok_or(Errno::ENOLCK)?;
+        let changed = after != held;
+        self.replace(inode, after);
+        Ok(changed)
+    }
+
+    /// Queues a call that [`Self::set`] refused with `EAGAIN`.
+    ///
+    /// Fails with `EDEADLK` if it would wait for itself, and with `ENOLCK` beyond [`WAITERS_MAX`].
+    pub fn wait(
+        &mut self,
+        inode: InodeId,
+        holder: Holder,
+        lock: Lock,
+        token: W,
+    ) -> Result<(), Errno> {
+        let claim = Claim::new(holder, lock)?;
+        if !is_flock(lock.owner) && self.would_deadlock(inode, claim) {
+            return Err(Errno::EDEADLK);
+        }
+        let queue = self.queues.entry(inode).or_default();
+        if queue.len() >= WAITERS_MAX {
+            return Err(Errno::ENOLCK);
+        }
+        self.tickets += 1;
+        queue.push_back(Waiter { claim, ticket: self.tickets, token });
+        self.waits.insert((claim.owner(), self.tickets), (inode, claim));
+        self.set_forfeit(inode, &claim, true);
+        Ok(())
+    }
+
+    /// Takes a call out of the queue, and says whether it was there.
+    pub fn cancel(&mut self, inode: InodeId, token: &W) -> bool {
+        let place = |queue: &VecDeque<Waiter<W>>| queue.iter().position(|w| w.token == *token);
+        self.queues.get(&inode).and_then(place).map(|place| self.dequeue(inode, place)).is_some()
+    }
+
+    /// Gives its lock to the first waiter that can now have it. The file's note has then changed.
+    pub fn grant_next(&mut self, inode: InodeId) -> Option<(W, Holder, Lock)> {
+        let (queue, held) = (self.queues.get(&inode)?, self.held(inode));
+        let (place, after) = queue
+            .iter()
+            .enumerate()
+            .filter(|(place, waiter)| self.admits(held, &waiter.claim, queue.range(..place)))
+            .find_map(|(place, waiter)| Some((place, with_claim(held, waiter.claim)?)))?;
+        self.replace(inode, after);
+        let Waiter { claim, token, .. } = self.dequeue(inode, place);
+        Some((token, claim.holder, claim.lock))
+    }
+
+    /// Drops a session's locks and waiters, and gives the files that had any, in order.
+    pub fn end_session(&mut self, session: SessionId) -> Vec<InodeId> {
+        let ends = |claim: &Claim| claim.holder.session == session;
+        let locked = self.held.iter().filter(|(_, held)| held.iter().any(ends));
+        let awaited = self.waits.extract_if(.., |_, (_, claim)| ends(claim));
+        let mut inodes: Vec<_> =
+            locked.map(|(&inode, _)| inode).chain(awaited.map(|(_, (inode, _))| inode)).collect();
+        inodes.sort_unstable();
+        inodes.dedup();
+        for &inode in &inodes {
+            self.replace(inode, self.held(inode).iter().copied().filter(|c| !ends(c)).collect());
+        }
+        self.queues.retain(|_, queue| {
+            queue.retain(|waiter| !ends(&waiter.claim));
+            !queue.is_empty()
+        });
+        inodes
+    }
+
+    fn held(&self, inode: InodeId) -> &[Claim] {
+        self.held.get(&inode).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether a claim can be granted now, with these waiters ahead of it.
+    fn admits<'a>(
+        &'a self,
+        held: &[Claim],
+        claim: &Claim,
+        mut ahead: impl Iterator<Item = &'a Waiter<W>>,
+    ) -> bool {
+        let may_overtake = || {
+            self.counts.contains_key(&claim.holder)
+                || held.iter().any(|held| held.owner() == claim.owner())
+        };
+        blockers(held, claim).next().is_none()
+            && (!ahead.any(|waiter| waiter.claim.conflicts(claim)) || may_overtake())
+    }
+
+    /// Whether a chain of owners, each waiting for the next one's lock, leads back to the claim's.
+    fn would_deadlock(&self, inode: InodeId, claim: Claim) -> bool {
+        let mut visited = Vec::new();
+        let mut pending = vec![(inode, claim)];
+        while let Some((inode, waiting)) = pending.pop() {
+            for owner in blockers(self.held(inode), &waiting).map(Claim::owner) {
+                if owner == claim.owner() {
+                    return true;
+                }
+                if visited.len() < SEARCH_MAX && !visited.contains(&owner) {
+                    visited.push(owner);
+                    pending.extend(self.waits.range((owner, 0)..=(owner, u64::MAX)).map(|w| *w.1));
+                }
+            }
+        }
+        false
+    }
+
+    fn dequeue(&mut self, inode: InodeId, place: usize) -> Waiter<W> {
+        let queue = self.queues.get_mut(&inode).expect("the file has waiters");
+        let waiter = queue.remove(place).expect("the place is in the queue");
+        if queue.is_empty() {
+            self.queues.remove(&inode);
+        }
+        self.waits.remove(&(waiter.claim.owner(), waiter.ticket));
+        self.set_forfeit(inode, &waiter.claim, false);
+        waiter
+    }
+
+    fn set_forfeit(&mut self, inode: InodeId, waiting: &Claim, forfeit: bool) {
+        if is_flock(waiting.lock.owner) {
+            let held = self.held.get_mut(&inode).into_iter().flatten();
+            held.filter(|held| held.owner() == waiting.owner()).for_each(|c| c.forfeit = forfeit);
+        }
+    }
+
+    fn replace(&mut self, inode: InodeId, held: Vec<Claim>) {
+        for claim in &held {
+            *self.counts.entry(claim.holder).or_default() += 1;
+        }
+        let before =
+            if held.is_empty() { self.held.remove(&inode) } else { self.held.insert(inode, held) };
+        for claim in before.into_iter().flatten() {
+            if let btree_map::Entry::Occupied(mut count) = self.counts.entry(claim.holder) {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    count.remove();
+                }
+            }
+        }
+    }
+}
+
+fn blockers<'a>(held: &'a [Claim], claim: &'a Claim) -> impl Iterator<Item = &'a Claim> {
+    held.iter().filter(|held| !held.forfeit && held.conflicts(claim))
+}
+
+/// A file's locks once an admitted claim is granted, unless they would be too many. The owner's
+/// locks of the same mode merge with it where they touch, and its others make way.
+fn with_claim(held: &[Claim], mut claim: Claim) -> Option<Vec<Claim>> {
+    let asked = claim;
+    let Lock { start, end, mode, .. } = asked.lock;
+    let mut after = Vec::with_capacity(held.len() + 2);
+    for &old in held.iter().filter(|old| !old.conflicts(&asked)) {
+        let lock = old.lock;
+        if old.owner() != asked.owner() || lock.end + 1 < start || end + 1 < lock.start {
+            after.push(old);
+        } else if lock.mode == mode {
+            claim.lock.start = claim.lock.start.min(lock.start);
+            claim.lock.end = claim.lock.end.max(lock.end);
+        } else {
+            if lock.start < start {
+                after.push(Claim { lock: Lock { end: start - 1, ..lock }, ..old });
+            }
+            if lock.end > end {
+                after.push(Claim { lock: Lock { start: end + 1, ..lock }, ..old });
+            }
+        }
+    }
+    if mode != LockMode::Unlocked {
+        after.push(claim);
+    }
+    after.sort_by_key(|held| (held.owner(), held.lock.start));
+    (after.len() <= HELD_MAX).then_some(after)
+}
