@@ -1,0 +1,153 @@
+//! One TCP connection, with or without TLS, as a non-blocking stream of plain bytes.
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+use emberfs_types::{Instant, NodeId};
+use rustix::event::epoll::EventFlags;
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
+
+use crate::Lane;
+use crate::frame::{BadFrame, Decoder};
+use crate::hello::Refusal;
+
+/// TCP doubles its wait with every lost retransmission, so a link that was cut for seconds would
+/// stay dead for seconds after it healed. We end a connection that has retransmitted for this
+/// long, and dial anew at a steady pace.
+const UNACKNOWLEDGED_MAX: Duration = Duration::from_millis(300);
+/// The most that one write encrypts, so that a bulk transfer does not hold up the caller's turn.
+const WRITE_MAX: usize = 256 << 10;
+
+/// Why a connection ends.
+#[derive(Debug, thiserror::Error)]
+pub enum Closed {
+    #[error("the other end closed it")]
+    Hangup,
+    #[error("the other end is silent")]
+    Silent,
+    #[error("another connection takes its place")]
+    Superseded,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("TLS: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Frame(#[from] BadFrame),
+}
+
+impl Closed {
+    /// Whether somebody is misconfigured or hostile, as opposed to merely away.
+    pub const fn is_misconduct(&self) -> bool {
+        matches!(self, Self::Tls(_) | Self::Refused(_) | Self::Frame(_))
+    }
+}
+
+/// How far a connection has come.
+pub enum Phase {
+    /// TCP is connecting.
+    Dialing,
+    /// Waiting for the rest of the other end's hello.
+    Greeting(Vec<u8>),
+    /// Carrying frames.
+    Open(Decoder),
+}
+
+pub struct Connection {
+    pub stream: Stream,
+    pub phase: Phase,
+    /// Whom it leads to. An accepted connection has no link until its hello has been believed.
+    pub link: Option<(NodeId, Lane)>,
+    pub dialed: bool,
+    pub address: SocketAddr,
+    pub since: Instant,
+    /// What epoll is watching it for.
+    pub interest: EventFlags,
+}
+
+/// Begins to connect.
+pub fn dial(address: SocketAddr) -> io::Result<TcpStream> {
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket = net::socket_with(family, SocketType::STREAM, flags, None)?;
+    // The port that the kernel lends this socket must not keep a local node from listening.
+    sockopt::set_socket_reuseaddr(&socket, true)?;
+    match net::connect(&socket, &address) {
+        Ok(()) | Err(Errno::INPROGRESS) => Ok(socket.into()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+pub struct Stream {
+    pub socket: TcpStream,
+    pub tls: Option<Box<rustls::Connection>>,
+}
+
+impl Stream {
+    /// Readies a connected socket.
+    pub fn begin(&mut self, tls: Option<rustls::Connection>) -> io::Result<()> {
+        self.socket.set_nonblocking(true)?;
+        self.socket.set_nodelay(true)?;
+        sockopt::set_tcp_user_timeout(&self.socket, UNACKNOWLEDGED_MAX.as_millis() as u32)?;
+        self.tls = tls.map(|mut tls| {
+            tls.set_buffer_limit(Some(WRITE_MAX));
+            Box::new(tls)
+        });
+        Ok(())
+    }
+
+    /// Reads the socket once, and passes on the plain bytes that this yields.
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        mut take: impl FnMut(&[u8]) -> Result<(), Closed>,
+    ) -> Result<(), Closed> {
+        let mut bytes = match self.socket.read(scratch) {
+            Ok(0) => return Err(Closed::Hangup),
+            result => &scratch[..or_zero(result)?],
+        };
+        let Some(tls) = &mut self.tls else { return take(bytes) };
+        while !bytes.is_empty() {
+            if tls.read_tls(&mut bytes)? == 0 {
+                return Err(Closed::Hangup);
+            }
+            tls.process_new_packets()?;
+            let mut reader = tls.reader();
+            while let Ok(plain @ [_, ..]) = reader.fill_buf() {
+                let count = plain.len();
+                take(plain)?;
+                reader.consume(count);
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the socket at most once, and returns how many of the plain bytes were taken.
+    pub fn write(&mut self, plain: &[u8]) -> io::Result<usize> {
+        let Some(tls) = &mut self.tls else {
+            return if plain.is_empty() { Ok(0) } else { or_zero(self.socket.write(plain)) };
+        };
+        let taken = tls.writer().write(plain)?;
+        if tls.wants_write() {
+            or_zero(tls.write_tls(&mut self.socket))?;
+        }
+        Ok(taken)
+    }
+
+    /// Whether bytes that were taken have yet to reach the socket.
+    pub fn is_behind(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+    }
+}
+
+fn or_zero(result: io::Result<usize>) -> io::Result<usize> {
+    match result {
+        Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
+            Ok(0)
+        }
+        other => other,
+    }
+}

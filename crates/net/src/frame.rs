@@ -1,0 +1,215 @@
+//! Messages as frames in a stream of bytes.
+//!
+//! ```text
+//! ┌──────────────┬──────────────┬────────────────────┐
+//! │ length (u32) │ CRC32C (u32) │ message (postcard) │   little-endian
+//! └──────────────┴──────────────┴────────────────────┘
+//! ```
+//!
+//! Under TLS the checksum is zero, since every record is authenticated already.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The most bytes in one encoded message.
+pub const FRAME_MAX: usize = 8 << 20;
+const HEADER: usize = 8;
+/// A buffer that a burst has grown beyond this is given back once it is empty.
+const BUFFER_KEPT: usize = 4 << 20;
+
+/// What is wrong with a frame.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadFrame {
+    #[error("a frame of {0} bytes is over the limit of {FRAME_MAX}")]
+    Oversized(usize),
+    #[error("a frame fails its checksum")]
+    Checksum,
+    #[error("a frame does not hold one message")]
+    Malformed,
+}
+
+fn checksum(checked: bool, body: &[u8]) -> u32 {
+    if checked { crc_fast::crc32_iscsi(body) } else { 0 }
+}
+
+/// Frames that wait to be sent.
+#[derive(Default)]
+pub struct Outbox {
+    bytes: Vec<u8>,
+    sent: usize,
+}
+
+impl Outbox {
+    /// Appends a frame, and returns its size.
+    pub fn push(&mut self, message: &impl Serialize, checked: bool) -> Result<usize, BadFrame> {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&[0; HEADER]);
+        postcard::to_io(message, &mut self.bytes).expect("a message can be encoded");
+        let (header, body) = self.bytes[start..].split_at_mut(HEADER);
+        let length = body.len();
+        if length > FRAME_MAX {
+            self.bytes.truncate(start);
+            return Err(BadFrame::Oversized(length));
+        }
+        header[..4].copy_from_slice(&(length as u32).to_le_bytes());
+        header[4..].copy_from_slice(&checksum(checked, body).to_le_bytes());
+        Ok(HEADER + length)
+    }
+
+    pub fn pending(&self) -> &[u8] {
+        &self.bytes[self.sent..]
+    }
+
+    /// Forgets the first `count` pending bytes.
+    pub fn consume(&mut self, count: usize) {
+        self.sent += count;
+        if self.sent == self.bytes.len() {
+            self.clear();
+        } else if self.sent >= self.pending().len() {
+            // Moving no more than has been sent keeps the cost linear.
+            self.bytes.drain(..self.sent);
+            self.sent = 0;
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.bytes.shrink_to(BUFFER_KEPT);
+        self.sent = 0;
+    }
+}
+
+/// Finds the messages in a stream. Only a frame that arrives in pieces is copied, and memory is
+/// taken for the bytes that have come, never for a length that is merely claimed.
+pub struct Decoder {
+    checked: bool,
+    partial: Vec<u8>,
+}
+
+impl Decoder {
+    pub const fn new(checked: bool) -> Self {
+        Self { checked, partial: Vec::new() }
+    }
+
+    /// Takes the next bytes of the stream, and delivers each message that they complete with the
+    /// size of its frame. After an error the stream cannot go on.
+    pub fn feed<M: DeserializeOwned>(
+        &mut self,
+        mut bytes: &[u8],
+        mut deliver: impl FnMut(M, usize),
+    ) -> Result<(), BadFrame> {
+        while !bytes.is_empty() {
+            if self.partial.is_empty()
+                && let Some((frame, rest)) = bytes.split_at_checked(needed(bytes)?)
+            {
+                deliver(self.decode(frame)?, frame.len());
+                bytes = rest;
+                continue;
+            }
+            let missing = needed(&self.partial)? - self.partial.len();
+            let (piece, rest) = bytes.split_at(missing.min(bytes.len()));
+            self.partial.extend_from_slice(piece);
+            bytes = rest;
+            if self.partial.len() == needed(&self.partial)? {
+                deliver(self.decode(&self.partial)?, self.partial.len());
+                self.partial.clear();
+                self.partial.shrink_to(BUFFER_KEPT);
+            }
+        }
+        Ok(())
+    }
+
+    fn decode<M: DeserializeOwned>(&self, frame: &[u8]) -> Result<M, BadFrame> {
+        let (header, body) = frame.split_at(HEADER);
+        if header[4..] != checksum(self.checked, body).to_le_bytes() {
+            return Err(BadFrame::Checksum);
+        }
+        match postcard::take_from_bytes(body) {
+            Ok((message, [])) => Ok(message),
+            _ => Err(BadFrame::Malformed),
+        }
+    }
+}
+
+/// The size of the frame that starts with `prefix`, as far as can be told from it.
+fn needed(prefix: &[u8]) -> Result<usize, BadFrame> {
+    match prefix.first_chunk().map_or(0, |&length| u32::from_le_bytes(length) as usize) {
+        length if length > FRAME_MAX => Err(BadFrame::Oversized(length)),
+        length => Ok(HEADER + length),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+
+    use super::*;
+
+    type Message = (u64, Option<String>, Vec<Vec<u8>>);
+
+    fn encode(messages: &[Message], checked: bool) -> Vec<u8> {
+        let mut outbox = Outbox::default();
+        for message in messages {
+            outbox.push(message, checked).unwrap();
+        }
+        outbox.pending().to_vec()
+    }
+
+    fn decode(stream: &[u8], piece: usize, checked: bool) -> (Vec<Message>, Option<BadFrame>) {
+        let (mut decoder, mut messages) = (Decoder::new(checked), Vec::new());
+        let error = stream
+            .chunks(piece)
+            .find_map(|bytes| decoder.feed(bytes, |message, _| messages.push(message)).err());
+        assert!(decoder.partial.len() <= stream.len());
+        (messages, error)
+    }
+
+    fn messages() -> impl Strategy<Value = Vec<Message>> {
+        vec((any::<u64>(), any::<Option<String>>(), vec(vec(any::<u8>(), 0..40), 0..4)), 1..6)
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(4000))]
+
+        #[test]
+        fn messages_survive_any_split(sent in messages(), piece in 1..300usize, checked: bool) {
+            prop_assert_eq!(decode(&encode(&sent, checked), piece, checked), (sent, None));
+        }
+
+        #[test]
+        fn a_changed_byte_never_gives_a_wrong_message(
+            sent in messages(), at: Index, flip in 1..=255u8, piece in 1..300usize,
+        ) {
+            let mut stream = encode(&sent, true);
+            *at.get_mut(&mut stream) ^= flip;
+            let (received, _) = decode(&stream, piece, true);
+            prop_assert!(received.len() < sent.len() && sent.starts_with(&received));
+        }
+
+        #[test]
+        fn mutated_frames_decode_alike_however_they_are_split(
+            sent in messages(), changes in vec(any::<(Index, u8)>(), 1..8), piece in 1..300usize,
+        ) {
+            let mut stream = encode(&sent, false);
+            for (at, byte) in changes {
+                *at.get_mut(&mut stream) = byte;
+            }
+            prop_assert_eq!(decode(&stream, piece, false), decode(&stream, stream.len(), false));
+        }
+
+        #[test]
+        fn noise_in_a_good_frame_is_one_message_or_malformed(body in vec(any::<u8>(), 0..200)) {
+            let stream = [&(body.len() as u64).to_le_bytes()[..], &body].concat();
+            let (received, error) = decode(&stream, 7, false);
+            prop_assert_eq!(error, received.is_empty().then_some(BadFrame::Malformed));
+        }
+    }
+
+    #[test]
+    fn an_oversized_frame_is_refused_by_its_length_alone() {
+        let length = (FRAME_MAX as u32 + 1).to_le_bytes();
+        assert_eq!(decode(&length, 1, true).1, Some(BadFrame::Oversized(FRAME_MAX + 1)));
+    }
+}

@@ -1,0 +1,132 @@
+//! The first bytes each way on a connection, inside TLS if that is on.
+//!
+//! ```text
+//! ┌───────────┬─────────────┬──────────┬────────┬──────────┬─────────────────────────┐
+//! │ magic (8) │ version (4) │ from (4) │ to (4) │ lane (1) │ cluster (63, NUL-padded)│
+//! └───────────┴─────────────┴──────────┴────────┴──────────┴─────────────────────────┘
+//! ```
+//!
+//! The magic and the version will never move, and are judged before the rest has arrived, so any
+//! two versions can at least tell each other that they differ.
+
+use emberfs_types::NodeId;
+use zerocopy::little_endian::U32;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::Lane;
+
+const MAGIC: [u8; 8] = *b"emberfs\0";
+/// Covers the framing and the encoding of every message.
+const VERSION: u32 = 1;
+const CLUSTER_MAX: usize = 63;
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Layout {
+    magic: [u8; 8],
+    version: U32,
+    from: U32,
+    to: U32,
+    lane: u8,
+    cluster: [u8; CLUSTER_MAX],
+}
+
+/// The size of a hello.
+pub const HELLO_BYTES: usize = size_of::<Layout>();
+
+/// Why the other end is not one to talk to.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("it does not speak emberfs, or only one side uses TLS")]
+    Protocol,
+    #[error("it speaks version {0} of the wire protocol, and this node only {VERSION}")]
+    Version(u32),
+    #[error("it belongs to the cluster {0:?}")]
+    Cluster(String),
+    #[error("it wants node {0}: check `peers` on both sides")]
+    Misdirected(NodeId),
+    #[error("it is node {0}, which is not expected there: check `peers` on both sides")]
+    Unexpected(NodeId),
+    #[error("it claims to be node {0}, but its certificate does not say so")]
+    Impostor(NodeId),
+}
+
+/// Who this node is.
+pub struct Identity {
+    pub cluster: String,
+    pub node: NodeId,
+}
+
+impl Identity {
+    /// What this node says to `to`.
+    pub fn hello(&self, to: NodeId, lane: Lane) -> [u8; HELLO_BYTES] {
+        zerocopy::transmute!(Layout {
+            magic: MAGIC,
+            version: VERSION.into(),
+            from: self.node.0.into(),
+            to: to.0.into(),
+            lane: lane as u8,
+            cluster: self.padded_cluster(),
+        })
+    }
+
+    /// Who the other end says it is, or `None` while `heard` is too short to tell.
+    pub fn judge(&self, heard: &[u8]) -> Result<Option<(NodeId, Lane)>, Refusal> {
+        if heard.iter().zip(MAGIC).any(|(&byte, magic)| byte != magic) {
+            return Err(Refusal::Protocol);
+        }
+        let version = heard.get(MAGIC.len()..).and_then(<[u8]>::first_chunk).copied();
+        if let Some(version) = version.map(u32::from_le_bytes).filter(|&theirs| theirs != VERSION) {
+            return Err(Refusal::Version(version));
+        }
+        let Ok(hello) = Layout::ref_from_bytes(heard) else { return Ok(None) };
+        let (from, to) = (NodeId(hello.from.get()), NodeId(hello.to.get()));
+        if hello.cluster != self.padded_cluster() {
+            let name = String::from_utf8_lossy(&hello.cluster);
+            return Err(Refusal::Cluster(name.trim_end_matches('\0').into()));
+        }
+        if to != self.node {
+            return Err(Refusal::Misdirected(to));
+        }
+        if from == self.node {
+            return Err(Refusal::Unexpected(from));
+        }
+        let lane = Lane::ALL.get(usize::from(hello.lane)).ok_or(Refusal::Protocol)?;
+        Ok(Some((from, *lane)))
+    }
+
+    fn padded_cluster(&self) -> [u8; CLUSTER_MAX] {
+        let mut padded = [0; CLUSTER_MAX];
+        padded[..self.cluster.len()].copy_from_slice(self.cluster.as_bytes());
+        padded
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn node(cluster: &str, node: u32) -> Identity {
+        Identity { cluster: cluster.into(), node: NodeId(node) }
+    }
+
+    #[test]
+    fn an_unknown_version_is_refused_before_the_rest_arrives() {
+        assert_eq!(node("a", 1).judge(b"emberfs\0\x09\0\0\0"), Err(Refusal::Version(9)));
+    }
+
+    #[test]
+    fn no_changed_hello_passes_for_the_original() {
+        let (me, hello) = (node("a", 1), node("a", 2).hello(NodeId(1), Lane::Data));
+        let verdict = Ok(Some((NodeId(2), Lane::Data)));
+        assert_eq!(me.judge(&hello), verdict);
+        for at in 0..HELLO_BYTES {
+            assert_eq!(me.judge(&hello[..at]), Ok(None));
+            for flip in 1..=u8::MAX {
+                let mut changed = hello;
+                changed[at] ^= flip;
+                assert_ne!(me.judge(&changed), verdict);
+            }
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! How connections come and go.
+//!
+//! A link has one connection, used both ways so that TCP's acknowledgements ride on the answers.
+//! Whichever end first has something to say dials. It greets, and sends no message until it has
+//! been greeted back, so a connection that is turned down loses nothing.
+//!
+//! A connection that arrives replaces the one that stands, since the peer evidently has lost that.
+//! The exception is when both ends dial at once: then the lower node's connection is kept.
+
+use std::io::{self, ErrorKind};
+use std::mem;
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+use emberfs_types::{Instant, NodeId};
+use rustix::event::epoll::{self, EventData, EventFlags};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Net, deliver};
+use crate::connection::{self, Closed, Connection, Phase, Stream};
+use crate::frame::Decoder;
+use crate::hello::{HELLO_BYTES, Refusal};
+use crate::{Lane, tls};
+
+/// The wait after a connection has ended or been declined.
+const REDIAL: Duration = Duration::from_millis(20);
+/// The wait after a dial that has had no answer. The kernel would take a second to repeat it, so we
+/// dial again beside it, and take whichever connects first.
+const REDIAL_UNANSWERED: Duration = Duration::from_millis(100);
+/// The wait after a refusal, which a person must put right.
+const REDIAL_REFUSED: Duration = Duration::from_millis(500);
+/// How long a connection may take to open.
+const OPENING_MAX: Duration = Duration::from_secs(2);
+/// Dials this close together are taken to have crossed.
+const CROSSING: Duration = Duration::from_millis(250);
+/// How long messages wait for a connection. By then they have been sent again or are stale.
+const WAITING_MAX: Duration = Duration::from_millis(500);
+const SWEEP_EVERY: Duration = Duration::from_millis(250);
+/// The most accepted connections that have yet to prove who they are. The oldest makes way.
+const STRANGERS_MAX: usize = 128;
+const ACCEPTS_PER_TURN: usize = 8;
+
+impl<M: Serialize + DeserializeOwned> Net<M> {
+    /// Dials if the link has messages but no connection, and returns when to see to it again.
+    pub(super) fn seek_connection(
+        &mut self,
+        node: NodeId,
+        lane: Lane,
+        now: Instant,
+    ) -> Option<Instant> {
+        let peer = self.peer(node);
+        let link = &mut peer.links[lane as usize];
+        if link.connection.is_some() || link.outbox.pending().is_empty() {
+            return None;
+        }
+        if now - *link.waiting_since.get_or_insert(now) > WAITING_MAX {
+            link.outbox.clear();
+            link.waiting_since = None;
+            return None;
+        }
+        if now < link.next_dial {
+            return Some(link.next_dial);
+        }
+        let (address, lookup) = (peer.address.pick(), peer.address.lookup_due(now));
+        self.lookups.extend(lookup.map(|name| (node, name)));
+        let dialed = address.is_some_and(|address| {
+            connection::dial(address)
+                .and_then(|socket| self.register(socket, address, Some((node, lane)), now))
+                .inspect_err(|error| tracing::debug!(peer = node.0, "cannot dial: {error}"))
+                .is_ok()
+        });
+        let next_dial = now + if dialed { REDIAL_UNANSWERED } else { REDIAL };
+        self.peer(node).link(lane).next_dial = next_dial;
+        Some(next_dial)
+    }
+
+    /// A dial has had its answer.
+    pub(super) fn connected(&mut self, token: u64) -> Result<(), Closed> {
+        let connection = self.connection(token);
+        if let Some(error) = connection.stream.socket.take_error()? {
+            return Err(error.into());
+        }
+        let (peer, lane) = connection.link.expect("we know whom we dial");
+        if *self.peer(peer).link(lane).connection.get_or_insert(token) != token {
+            return Err(Closed::Superseded);
+        }
+        let tls = self.tls.as_ref().map(|tls| tls.dial(&self.identity.cluster, peer));
+        let connection = self.connection(token);
+        connection.stream.begin(tls.transpose()?)?;
+        connection.phase = Phase::Greeting(Vec::new());
+        self.say_hello(token, peer, lane)
+    }
+
+    pub(super) fn accept(&mut self, now: Instant) {
+        for _ in 0..ACCEPTS_PER_TURN {
+            let (socket, address) = match self.listener.accept() {
+                Ok(accepted) => accepted,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(error) => {
+                    // Out of descriptors, most likely. Rest until the sweep rather than spin.
+                    self.complaints.log(now, format_args!("cannot accept a connection: {error}"));
+                    self.watch_listener(EventFlags::empty());
+                    self.next_sweep = self.next_sweep.min(now + SWEEP_EVERY);
+                    return;
+                }
+            };
+            self.make_room_for_stranger(now);
+            let Ok(token) = self.register(socket, address, None, now) else { continue };
+            let tls = self.tls.as_ref().map(tls::Tls::accept).transpose().map_err(Closed::from);
+            if let Err(why) = tls.and_then(|tls| Ok(self.connection(token).stream.begin(tls)?)) {
+                self.close(token, &why, now);
+            }
+        }
+    }
+
+    /// Reads a connection that is not yet open, and opens it once its hello is whole and true.
+    pub(super) fn greet(
+        &mut self,
+        token: u64,
+        now: Instant,
+        inbox: &mut Vec<(NodeId, M)>,
+    ) -> Result<(), Closed> {
+        let Some(Connection { stream, phase: Phase::Greeting(heard), dialed, .. }) =
+            self.connections.get_mut(&token)
+        else {
+            unreachable!("the connection is greeting");
+        };
+        stream.read(&mut self.scratch, |bytes| {
+            heard.extend_from_slice(bytes);
+            Ok(())
+        })?;
+        let (peer, lane) = match self.identity.judge(&heard[..heard.len().min(HELLO_BYTES)]) {
+            Ok(Some(claim)) => claim,
+            Ok(None) => return Ok(()),
+            Err(refusal) => {
+                if !*dialed && refusal != Refusal::Protocol {
+                    // Our hello lets the other end log what is wrong as plainly as we do.
+                    self.say_hello(token, NodeId(0), Lane::Data)?;
+                }
+                return Err(refusal.into());
+            }
+        };
+        let early = heard.split_off(HELLO_BYTES);
+        self.believe(token, peer, lane)?;
+        if !self.connection(token).dialed {
+            self.adopt(token, peer, lane, now)?;
+        }
+        tracing::debug!(peer = peer.0, ?lane, "connected");
+        let mut decoder = Decoder::new(self.tls.is_none());
+        self.peer(peer).link(lane).waiting_since = None;
+        decoder.feed(&early, deliver(peer, &mut self.peer(peer).traffic, inbox))?;
+        self.connection(token).phase = Phase::Open(decoder);
+        Ok(())
+    }
+
+    /// Ends the connections that have taken too long to open.
+    pub(super) fn sweep(&mut self, now: Instant) {
+        self.watch_listener(EventFlags::IN);
+        let opening = self.connections.iter().filter(|(_, c)| !matches!(c.phase, Phase::Open(_)));
+        let opening: Vec<_> = opening.map(|(&token, c)| (token, c.since)).collect();
+        self.next_sweep = if opening.is_empty() { Instant::NEVER } else { now + SWEEP_EVERY };
+        for (token, since) in opening {
+            if now - since > OPENING_MAX {
+                self.close(token, &Closed::Silent, now);
+            }
+        }
+    }
+
+    pub(super) fn close(&mut self, token: u64, why: &Closed, now: Instant) {
+        let mut connection = self.connections.remove(&token).expect("it is closed only once");
+        let (address, was_open) = (connection.address, matches!(connection.phase, Phase::Open(_)));
+        if why.is_misconduct() {
+            // TLS may have an alert that tells the other end why.
+            _ = connection.stream.write(&[]);
+            self.complaints.log(now, format_args!("refused the connection with {address}: {why}"));
+        }
+        // Closing is not enough if a child that is between fork and exec shares the socket.
+        _ = epoll::delete(&self.epoll, &connection.stream.socket);
+        let Some((peer, lane)) = connection.link else { return };
+        let link = self.peer(peer).link(lane);
+        link.connection.take_if(|current| *current == token);
+        link.next_dial = now + if why.is_misconduct() { REDIAL_REFUSED } else { REDIAL };
+        if was_open {
+            // The first frame may be half sent.
+            link.outbox.clear();
+            tracing::info!(peer = peer.0, ?lane, "lost a connection: {why}");
+        } else {
+            self.mark_due(peer, lane);
+        }
+    }
+
+    fn register(
+        &mut self,
+        socket: TcpStream,
+        address: SocketAddr,
+        link: Option<(NodeId, Lane)>,
+        now: Instant,
+    ) -> io::Result<u64> {
+        let dialed = link.is_some();
+        let (phase, interest) = if dialed {
+            (Phase::Dialing, EventFlags::OUT)
+        } else {
+            (Phase::Greeting(Vec::new()), EventFlags::IN)
+        };
+        self.last_token += 1;
+        epoll::add(&self.epoll, &socket, EventData::new_u64(self.last_token), interest)?;
+        let stream = Stream { socket, tls: None };
+        let connection = Connection { stream, phase, link, dialed, address, since: now, interest };
+        self.connections.insert(self.last_token, connection);
+        self.next_sweep = self.next_sweep.min(now + SWEEP_EVERY);
+        Ok(self.last_token)
+    }
+
+    fn say_hello(&mut self, token: u64, to: NodeId, lane: Lane) -> Result<(), Closed> {
+        let hello = self.identity.hello(to, lane);
+        // Nothing was written before it, so a healthy socket has room.
+        if self.connection(token).stream.write(&hello)? < hello.len() {
+            return Err(Closed::Silent);
+        }
+        Ok(())
+    }
+
+    /// Checks that a connection may speak for the node that its hello names.
+    fn believe(&self, token: u64, peer: NodeId, lane: Lane) -> Result<(), Refusal> {
+        let connection = &self.connections[&token];
+        if connection.link.is_some_and(|dialed| dialed != (peer, lane)) {
+            return Err(Refusal::Unexpected(peer));
+        }
+        match &connection.stream.tls {
+            Some(session) if tls::proves(session, &self.identity.cluster, peer) => Ok(()),
+            Some(_) => Err(Refusal::Impostor(peer)),
+            None if self.directory.contains_key(&peer) => Ok(()),
+            None => Err(Refusal::Unexpected(peer)),
+        }
+    }
+
+    /// Makes an accepted connection its link's, unless it has crossed with a dial that wins.
+    fn adopt(&mut self, token: u64, peer: NodeId, lane: Lane, now: Instant) -> Result<(), Closed> {
+        if let Some(standing) = self.peer(peer).link(lane).connection {
+            let Connection { dialed, since, .. } = self.connections[&standing];
+            if dialed && self.identity.node < peer && now - since < CROSSING {
+                return Err(Closed::Superseded);
+            }
+            self.close(standing, &Closed::Superseded, now);
+        }
+        self.connection(token).link = Some((peer, lane));
+        self.peer(peer).link(lane).connection = Some(token);
+        self.say_hello(token, peer, lane)
+    }
+
+    fn make_room_for_stranger(&mut self, now: Instant) {
+        let strangers = self.connections.iter().filter(|(_, c)| c.link.is_none());
+        let strangers = strangers.map(|(&token, _)| token);
+        if strangers.clone().count() >= STRANGERS_MAX {
+            let oldest = strangers.min().expect("there are many");
+            self.close(oldest, &Closed::Superseded, now);
+        }
+    }
+
+    fn watch_listener(&self, interest: EventFlags) {
+        let token = EventData::new_u64(self.listener_token);
+        epoll::modify(&self.epoll, &self.listener, token, interest).expect("it is in the set");
+    }
+}
+
+/// Keeps whoever can reach the port from flooding the log.
+#[derive(Default)]
+pub struct Complaints {
+    window_ends: Instant,
+    in_window: u32,
+    unlogged: u64,
+}
+
+impl Complaints {
+    const WINDOW: Duration = Duration::from_secs(10);
+    const PER_WINDOW: u32 = 10;
+
+    fn log(&mut self, now: Instant, complaint: std::fmt::Arguments) {
+        if now >= self.window_ends {
+            (self.window_ends, self.in_window) = (now + Self::WINDOW, 0);
+        }
+        if self.in_window < Self::PER_WINDOW {
+            self.in_window += 1;
+            tracing::warn!(unlogged = mem::take(&mut self.unlogged), "{complaint}");
+        } else {
+            self.unlogged += 1;
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! The links of one node: queueing, writing and reading. How connections come and go is in
+//! [`lifecycle`].
+
+mod lifecycle;
+
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::{io, mem};
+
+use emberfs_types::{Instant, NodeId};
+use rustc_hash::FxHashMap;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::connection::{Closed, Connection, Phase};
+use crate::hello::Identity;
+use crate::link::{Address, Peer};
+use crate::{Lane, Tls, Traffic};
+
+/// The most that is read from one connection at a time, so that none starves the others.
+const READ_MAX: usize = 256 << 10;
+const LISTEN_BACKLOG: i32 = 1024;
+
+/// Who a node is, and whom it knows.
+#[derive(Clone)]
+pub struct Settings {
+    /// The cluster's name, of at most 63 bytes.
+    pub cluster: String,
+    /// This node.
+    pub node: NodeId,
+    /// Where to listen.
+    pub listen: SocketAddr,
+    /// Each peer's `host:port`. With TLS, a certified node that is not listed may still dial in.
+    pub peers: BTreeMap<NodeId, String>,
+    /// `None` for plain TCP.
+    pub tls: Option<Tls>,
+}
+
+/// A node's links with its peers, carrying messages of type `M`.
+///
+/// The owner passes each epoll event with one of our tokens to [`Self::ready`], queues messages
+/// with [`Self::send`], and ends every turn with [`Self::flush`].
+pub struct Net<M> {
+    identity: Identity,
+    tls: Option<Tls>,
+    directory: BTreeMap<NodeId, String>,
+    epoll: Arc<OwnedFd>,
+    listener: TcpListener,
+    listener_token: u64,
+    last_token: u64,
+    connections: FxHashMap<u64, Connection>,
+    peers: FxHashMap<NodeId, Peer>,
+    /// Links with something to write, or to dial for.
+    due: Vec<(NodeId, Lane)>,
+    lookups: Vec<(NodeId, String)>,
+    /// When connections that are not yet open are next looked over.
+    next_sweep: Instant,
+    complaints: lifecycle::Complaints,
+    scratch: Box<[u8]>,
+    message: PhantomData<fn(M) -> M>,
+}
+
+impl<M: Serialize + DeserializeOwned> Net<M> {
+    /// Starts to listen. Sockets join `epoll` with tokens from `first_token` up, never reused.
+    pub fn new(settings: Settings, epoll: Arc<OwnedFd>, first_token: u64) -> io::Result<Self> {
+        let listener = TcpListener::bind(settings.listen)?;
+        listener.set_nonblocking(true)?;
+        rustix::net::listen(&listener, LISTEN_BACKLOG)?;
+        epoll::add(&epoll, &listener, EventData::new_u64(first_token), EventFlags::IN)?;
+        Ok(Self {
+            identity: Identity { cluster: settings.cluster, node: settings.node },
+            tls: settings.tls,
+            directory: settings.peers,
+            epoll,
+            listener,
+            listener_token: first_token,
+            last_token: first_token,
+            connections: FxHashMap::default(),
+            peers: FxHashMap::default(),
+            due: Vec::new(),
+            lookups: Vec::new(),
+            next_sweep: Instant::NEVER,
+            complaints: lifecycle::Complaints::default(),
+            scratch: vec![0; READ_MAX].into(),
+            message: PhantomData,
+        })
+    }
+
+    /// Where the node listens.
+    pub fn local_address(&self) -> io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    /// Queues a message, or drops it if too much is waiting.
+    pub fn send(&mut self, to: NodeId, lane: Lane, message: &M) {
+        let checked = self.tls.is_none();
+        let Peer { links, traffic, .. } = self.peer(to);
+        let outbox = &mut links[lane as usize].outbox;
+        if traffic.cut_to {
+            return;
+        }
+        if outbox.pending().len() >= lane.backlog_max() {
+            traffic.dropped_messages += 1;
+            return;
+        }
+        match outbox.push(message, checked) {
+            Ok(size) => traffic.sent_bytes += size as u64,
+            Err(error) => tracing::error!(peer = to.0, "a message cannot be sent: {error}"),
+        }
+        self.mark_due(to, lane);
+    }
+
+    /// Writes each link that has messages once, and dials where there is none. Returns when it must
+    /// be called again at the latest.
+    pub fn flush(&mut self, now: Instant) -> Instant {
+        if now >= self.next_sweep {
+            self.sweep(now);
+        }
+        let mut deadline = Instant::NEVER;
+        let mut due = mem::take(&mut self.due);
+        due.retain(|&(peer, lane)| {
+            if let Some(token) = self.peer(peer).link(lane).connection {
+                self.write(token, now);
+            }
+            let again = self.seek_connection(peer, lane, now);
+            deadline = deadline.min(again.unwrap_or(Instant::NEVER));
+            self.peer(peer).link(lane).due = again.is_some();
+            again.is_some()
+        });
+        due.append(&mut self.due);
+        self.due = due;
+        deadline.min(self.next_sweep)
+    }
+
+    /// Serves a socket that epoll has reported, and adds what it brings to `inbox`.
+    pub fn ready(
+        &mut self,
+        token: u64,
+        flags: EventFlags,
+        now: Instant,
+        inbox: &mut Vec<(NodeId, M)>,
+    ) {
+        if token == self.listener_token {
+            return self.accept(now);
+        }
+        let Some(connection) = self.connections.get(&token) else { return };
+        let (result, write) = match connection.phase {
+            Phase::Dialing => (self.connected(token), true),
+            Phase::Greeting(_) => (self.greet(token, now, inbox), true),
+            Phase::Open(_) => (self.read(token, inbox), flags.contains(EventFlags::OUT)),
+        };
+        match result {
+            Ok(()) if write => self.write(token, now),
+            Ok(()) => {}
+            Err(why) => self.close(token, &why, now),
+        }
+    }
+
+    /// A `host:port` to look up, off this thread. The result goes to [`Self::set_addresses`].
+    pub fn pop_lookup(&mut self) -> Option<(NodeId, String)> {
+        self.lookups.pop()
+    }
+
+    /// Says where a peer's name leads.
+    pub fn set_addresses(&mut self, peer: NodeId, addresses: Vec<SocketAddr>) {
+        self.peer(peer).address.known = addresses;
+    }
+
+    /// Injects a fault: silently drops the messages to a peer, or stops doing so.
+    pub fn cut_to(&mut self, peer: NodeId, cut: bool) {
+        self.peer(peer).traffic.cut_to = cut;
+    }
+
+    /// Injects a fault: silently drops the messages from a peer, or stops doing so.
+    pub fn cut_from(&mut self, peer: NodeId, cut: bool) {
+        self.peer(peer).traffic.cut_from = cut;
+    }
+
+    /// The peers that this node has had to do with.
+    pub fn traffic(&self) -> BTreeMap<NodeId, Traffic> {
+        let is_open = |token| matches!(self.connections[&token].phase, Phase::Open(_));
+        let traffic = |peer: &Peer| Traffic {
+            connected: peer.links.iter().any(|link| link.connection.is_some_and(is_open)),
+            ..peer.traffic
+        };
+        self.peers.iter().map(|(&node, peer)| (node, traffic(peer))).collect()
+    }
+
+    fn peer(&mut self, node: NodeId) -> &mut Peer {
+        self.peers.entry(node).or_insert_with(|| Peer {
+            address: self.directory.get(&node).map(|text| Address::new(text)).unwrap_or_default(),
+            ..Peer::default()
+        })
+    }
+
+    fn connection(&mut self, token: u64) -> &mut Connection {
+        self.connections.get_mut(&token).expect("the token's connection has not been closed")
+    }
+
+    fn mark_due(&mut self, peer: NodeId, lane: Lane) {
+        if !mem::replace(&mut self.peer(peer).link(lane).due, true) {
+            self.due.push((peer, lane));
+        }
+    }
+
+    fn read(&mut self, token: u64, inbox: &mut Vec<(NodeId, M)>) -> Result<(), Closed> {
+        let Some(Connection { stream, phase: Phase::Open(decoder), link: Some((from, _)), .. }) =
+            self.connections.get_mut(&token)
+        else {
+            unreachable!("an open connection has a link");
+        };
+        let traffic = &mut self.peers.get_mut(from).expect("a link has a peer").traffic;
+        stream.read(&mut self.scratch, |bytes| {
+            Ok(decoder.feed(bytes, deliver(*from, traffic, inbox))?)
+        })
+    }
+
+    fn write(&mut self, token: u64, now: Instant) {
+        if let Err(error) = self.try_write(token) {
+            self.close(token, &error.into(), now);
+        }
+    }
+
+    /// Writes once, and has epoll say when there is room for the rest.
+    fn try_write(&mut self, token: u64) -> io::Result<()> {
+        let connection = self.connections.get_mut(&token).expect("the connection stands");
+        let mut more = false;
+        if let (Phase::Open(_), Some((peer, lane))) = (&connection.phase, connection.link) {
+            let outbox = &mut self.peers.get_mut(&peer).expect("it has a link").link(lane).outbox;
+            outbox.consume(connection.stream.write(outbox.pending())?);
+            more = !outbox.pending().is_empty();
+        } else {
+            connection.stream.write(&[])?;
+        }
+        let mut interest = EventFlags::IN;
+        interest.set(EventFlags::OUT, more || connection.stream.is_behind());
+        if mem::replace(&mut connection.interest, interest) != interest {
+            let token = EventData::new_u64(token);
+            epoll::modify(&self.epoll, &connection.stream.socket, token, interest)?;
+        }
+        Ok(())
+    }
+}
+
+fn deliver<M>(
+    from: NodeId,
+    traffic: &mut Traffic,
+    inbox: &mut Vec<(NodeId, M)>,
+) -> impl FnMut(M, usize) {
+    move |message, size| {
+        if !traffic.cut_from {
+            traffic.received_bytes += size as u64;
+            inbox.push((from, message));
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Mutual TLS 1.3. Each side must show a certificate from the cluster's authority that names the
+//! node it says it is.
+
+use std::sync::Arc;
+
+use emberfs_types::NodeId;
+use rustls::client::{Resumption, verify_server_name};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
+use rustls::{
+    ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection,
+};
+
+use crate::Credentials;
+use crate::authority::certified_name;
+
+/// Why credentials cannot be made or used.
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialsError {
+    /// They cannot be made.
+    #[error("cannot make a certificate: {0}")]
+    Issue(#[from] rcgen::Error),
+    /// A file does not hold what it should.
+    #[error("the {0} is not in PEM form: {1}")]
+    Pem(&'static str, pem::Error),
+    /// The authority's certificate is of no use.
+    #[error("the authority's certificate is unusable: {0}")]
+    Authority(#[from] VerifierBuilderError),
+    /// They are expired, from another authority, for another node, or not a pair.
+    #[error("{0}")]
+    Invalid(#[from] rustls::Error),
+}
+
+/// A node's credentials, ready for use.
+#[derive(Clone)]
+pub struct Tls {
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+    verifier: Arc<dyn ClientCertVerifier>,
+    certificate: CertificateDer<'static>,
+}
+
+impl Tls {
+    /// Parses credentials.
+    pub fn new(credentials: &Credentials) -> Result<Self, CredentialsError> {
+        let mut roots = RootCertStore::empty();
+        for authority in CertificateDer::pem_slice_iter(credentials.authority.as_bytes()) {
+            roots.add(authority.map_err(|error| CredentialsError::Pem("authority", error))?)?;
+        }
+        let roots = Arc::new(roots);
+        let certificate = CertificateDer::from_pem_slice(credentials.certificate.as_bytes())
+            .map_err(|error| CredentialsError::Pem("certificate", error))?;
+        let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())
+            .map_err(|error| CredentialsError::Pem("key", error))?;
+
+        // Both ends are ours, so there is nothing to negotiate: take the cheapest cipher.
+        let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let provider = Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier.clone())
+            .with_single_cert(vec![certificate.clone()], key.clone_key())?;
+        let mut client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![certificate.clone()], key)?;
+        // A resumed session would skip the check of the certificate's expiry.
+        server.send_tls13_tickets = 0;
+        client.resumption = Resumption::disabled();
+        Ok(Self { client: client.into(), server: server.into(), verifier, certificate })
+    }
+
+    /// Checks these credentials as a peer would, so that a mistake shows at start.
+    pub fn check(&self, cluster: &str, node: NodeId) -> Result<(), CredentialsError> {
+        self.verifier.verify_client_cert(&self.certificate, &[], UnixTime::now())?;
+        Ok(check_name(&self.certificate, cluster, node)?)
+    }
+
+    pub(crate) fn dial(&self, cluster: &str, peer: NodeId) -> Result<Connection, rustls::Error> {
+        Ok(ClientConnection::new(self.client.clone(), server_name(cluster, peer)?)?.into())
+    }
+
+    pub(crate) fn accept(&self) -> Result<Connection, rustls::Error> {
+        Ok(ServerConnection::new(self.server.clone())?.into())
+    }
+}
+
+/// Whether the certificate that the other end has shown names this node.
+pub fn proves(session: &Connection, cluster: &str, node: NodeId) -> bool {
+    let certificate = session.peer_certificates().and_then(<[_]>::first);
+    certificate.is_some_and(|certificate| check_name(certificate, cluster, node).is_ok())
+}
+
+fn check_name(
+    certificate: &CertificateDer,
+    cluster: &str,
+    node: NodeId,
+) -> Result<(), rustls::Error> {
+    verify_server_name(&ParsedCertificate::try_from(certificate)?, &server_name(cluster, node)?)
+}
+
+fn server_name(cluster: &str, node: NodeId) -> Result<ServerName<'static>, rustls::Error> {
+    let name = certified_name(cluster, node);
+    name.try_into().map_err(|_| rustls::Error::UnsupportedNameType)
+}

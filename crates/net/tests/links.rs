@@ -1,0 +1,253 @@
+//! Real sockets on loopback, driven as a node drives them.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use emberfs_net::{Authority, Credentials, FRAME_MAX, Lane, Net, Settings, Tls};
+use emberfs_types::{Instant, NodeId};
+use rustix::buffer::spare_capacity;
+use rustix::event::{Timespec, epoll};
+use rustix::time::{ClockId, clock_gettime};
+
+const CLUSTER: &str = "mail";
+const ONE: NodeId = NodeId(1);
+const TWO: NodeId = NodeId(2);
+
+struct End {
+    net: Net<Bytes>,
+    epoll: Arc<OwnedFd>,
+    inbox: Vec<(NodeId, Bytes)>,
+}
+
+impl End {
+    fn new(cluster: &str, node: NodeId, credentials: Option<&Credentials>) -> Self {
+        Self::at("127.0.0.1:0".parse().unwrap(), cluster, node, credentials)
+    }
+
+    fn at(listen: SocketAddr, cluster: &str, node: NodeId, keys: Option<&Credentials>) -> Self {
+        let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC).unwrap());
+        let peers = (1..=3).map(|peer| (NodeId(peer), format!("mail{peer}:7400"))).collect();
+        let tls = keys.map(|credentials| Tls::new(credentials).unwrap());
+        let settings = Settings { cluster: cluster.into(), node, listen, peers, tls };
+        Self { net: Net::new(settings, epoll.clone(), 100).unwrap(), epoll, inbox: Vec::new() }
+    }
+
+    fn address(&self) -> SocketAddr {
+        self.net.local_address().unwrap()
+    }
+
+    fn send(&mut self, to: NodeId, text: &'static str) {
+        self.net.send(to, Lane::Data, &Bytes::from(text));
+    }
+
+    fn turn(&mut self) {
+        let now = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap();
+        let now = Instant::default() + now;
+        let mut events = Vec::with_capacity(16);
+        let wait = Timespec { tv_sec: 0, tv_nsec: 100_000 };
+        epoll::wait(&self.epoll, spare_capacity(&mut events), Some(&wait)).unwrap();
+        for event in events {
+            self.net.ready(event.data.u64(), event.flags, now, &mut self.inbox);
+        }
+        self.net.flush(now);
+    }
+}
+
+fn introduce(one: &mut End, two: &mut End) {
+    one.net.set_addresses(TWO, vec![two.address()]);
+    two.net.set_addresses(ONE, vec![one.address()]);
+}
+
+fn pair(tls: bool) -> (End, End) {
+    let authority = Authority::generate(CLUSTER).unwrap();
+    let [mut one, mut two] = [ONE, TWO].map(|node| {
+        End::new(CLUSTER, node, tls.then(|| authority.issue(CLUSTER, node).unwrap()).as_ref())
+    });
+    introduce(&mut one, &mut two);
+    (one, two)
+}
+
+#[track_caller]
+fn run(one: &mut End, two: &mut End, mut done: impl FnMut(&mut End, &mut End) -> bool) {
+    let start = std::time::Instant::now();
+    while !done(one, two) {
+        assert!(start.elapsed() < Duration::from_secs(30), "it never happened");
+        one.turn();
+        two.turn();
+    }
+}
+
+/// Sends from the first to the second until a message arrives.
+#[track_caller]
+fn assert_reaches(one: &mut End, two: &mut End) {
+    two.inbox.clear();
+    run(one, two, |one, two| {
+        one.send(TWO, "again");
+        !two.inbox.is_empty()
+    });
+}
+
+fn is_closed(socket: &mut TcpStream) -> bool {
+    socket.set_nonblocking(true).unwrap();
+    match socket.read(&mut [0; 256]) {
+        Ok(count) => count == 0,
+        Err(error) => error.kind() != ErrorKind::WouldBlock,
+    }
+}
+
+#[test]
+fn messages_of_every_size_arrive_in_order_when_both_ends_dial_at_once() {
+    for tls in [false, true] {
+        let (mut one, mut two) = pair(tls);
+        let sizes = [0, 1, 5000, 70_000, FRAME_MAX - 4, 3];
+        let messages = sizes.map(|size| (0..size).map(|at| (at % 251) as u8).collect::<Bytes>());
+        introduce(&mut one, &mut two);
+        for message in &messages {
+            one.net.send(TWO, Lane::Data, message);
+            two.net.send(ONE, Lane::Data, message);
+        }
+        run(&mut one, &mut two, |one, two| one.inbox.len() + two.inbox.len() == 2 * sizes.len());
+        assert!(one.inbox == messages.clone().map(|message| (TWO, message)));
+        assert!(two.inbox == messages.map(|message| (ONE, message)));
+    }
+}
+
+#[test]
+fn a_full_buffer_drops_data_and_does_not_hold_up_heartbeats() {
+    let (mut one, mut two) = pair(true);
+    let bulk = Bytes::from(vec![7; 1 << 20]);
+    for _ in 0..100 {
+        one.net.send(TWO, Lane::Data, &bulk);
+    }
+    one.net.send(TWO, Lane::Heartbeat, &Bytes::new());
+    assert_eq!(one.net.traffic()[&TWO].dropped_messages, 68);
+    run(&mut one, &mut two, |_, two| two.inbox.len() == 33);
+    assert!(two.inbox[..16].iter().any(|(_, message)| message.is_empty()));
+}
+
+#[test]
+fn a_peer_that_restarts_is_reached_again() {
+    let (mut one, mut two) = pair(false);
+    assert_reaches(&mut one, &mut two);
+    let address = two.address();
+    drop(two);
+    for _ in 0..50 {
+        one.send(TWO, "lost");
+        one.turn();
+    }
+    assert_reaches(&mut one, &mut End::at(address, CLUSTER, TWO, None));
+}
+
+#[test]
+fn a_peer_that_accepts_but_never_answers_is_dialed_again() {
+    let (mut one, mut two) = pair(true);
+    let mute = TcpListener::bind("127.0.0.1:0").unwrap();
+    one.net.set_addresses(TWO, vec![mute.local_addr().unwrap()]);
+    one.send(TWO, "unheard");
+    one.turn();
+    assert_eq!(one.net.pop_lookup(), Some((TWO, "mail2:7400".into())));
+    introduce(&mut one, &mut two);
+    assert_reaches(&mut one, &mut two);
+}
+
+#[test]
+fn a_cut_drops_one_direction_until_it_is_healed() {
+    let (mut one, mut two) = pair(false);
+    assert_reaches(&mut one, &mut two);
+    one.net.cut_to(TWO, true);
+    one.send(TWO, "cut");
+    two.send(ONE, "heard");
+    run(&mut one, &mut two, |one, _| !one.inbox.is_empty());
+    one.net.cut_to(TWO, false);
+    one.net.cut_from(TWO, true);
+    one.send(TWO, "healed");
+    two.send(ONE, "cut");
+    run(&mut one, &mut two, |_, two| two.inbox.contains(&(ONE, "healed".into())));
+    (0..20).for_each(|_| one.turn());
+    assert!(!two.inbox.contains(&(ONE, "cut".into())));
+    assert_eq!(one.inbox, [(TWO, "heard".into())]);
+}
+
+#[test]
+fn bad_bytes_close_that_connection_and_nothing_else() {
+    let hello = |version: u8, from: u8, cluster: &[u8]| {
+        let mut hello = b"emberfs\0".to_vec();
+        hello.extend([version, 0, 0, 0, from, 0, 0, 0, 2, 0, 0, 0, 0].iter().chain(cluster));
+        hello.resize(84, 0);
+        hello
+    };
+    let (mut one, mut two) = pair(false);
+    assert_reaches(&mut one, &mut two);
+    let mut good = TcpStream::connect(two.address()).unwrap();
+    good.write_all(&hello(1, 3, b"mail")).unwrap();
+    run(&mut one, &mut two, |_, two| {
+        two.net.traffic().get(&NodeId(3)).is_some_and(|t| t.connected)
+    });
+    for bytes in [
+        b"GET / HTTP/1.1\r\n\r\n".to_vec(),
+        hello(2, 3, b"mail"),
+        hello(1, 3, b"other"),
+        hello(1, 9, b"mail"),
+        [hello(1, 3, b"mail"), vec![0xff; 8]].concat(),
+        [hello(1, 3, b"mail"), vec![1, 0, 0, 0, 1, 2, 3, 4, 0]].concat(),
+    ] {
+        let mut socket = TcpStream::connect(two.address()).unwrap();
+        socket.write_all(&bytes).unwrap();
+        run(&mut one, &mut two, |_, _| is_closed(&mut socket));
+        assert!(two.net.traffic()[&ONE].connected);
+        assert!(two.inbox.iter().all(|(from, _)| *from == ONE));
+    }
+    assert_reaches(&mut one, &mut two);
+}
+
+#[test]
+fn silent_strangers_neither_stay_nor_keep_a_peer_out() {
+    let (mut one, mut two) = pair(true);
+    let mut crowd: Vec<_> = (0..200).map(|_| TcpStream::connect(two.address()).unwrap()).collect();
+    assert_reaches(&mut one, &mut two);
+    assert!(crowd[..72].iter_mut().all(is_closed));
+    run(&mut one, &mut two, |_, _| crowd.iter_mut().all(is_closed));
+}
+
+#[test]
+fn only_a_current_certificate_for_that_node_of_this_cluster_opens_the_door() {
+    let ours = Authority::generate(CLUSTER).unwrap();
+    let ours = Authority::load(ours.certificate_pem(), &ours.key_pem()).unwrap();
+    let theirs = Authority::generate(CLUSTER).unwrap();
+    let trusting_us = |keys| Credentials { authority: ours.certificate_pem().into(), ..keys };
+    let an_hour_ago = SystemTime::now() - Duration::from_hours(1);
+    let cases = [
+        ("genuine", CLUSTER, Some(ours.issue(CLUSTER, ONE).unwrap())),
+        ("plain", CLUSTER, None),
+        ("stranger", CLUSTER, Some(trusting_us(theirs.issue(CLUSTER, ONE).unwrap()))),
+        ("expired", CLUSTER, Some(ours.issue_until(CLUSTER, ONE, an_hour_ago).unwrap())),
+        ("impostor", CLUSTER, Some(ours.issue(CLUSTER, NodeId(3)).unwrap())),
+        ("foreigner", "other", Some(ours.issue("other", ONE).unwrap())),
+    ];
+    for (case, cluster, credentials) in cases {
+        let genuine = case == "genuine";
+        if let Some(credentials) = &credentials {
+            assert_eq!(Tls::new(credentials).unwrap().check(CLUSTER, ONE).is_ok(), genuine);
+        }
+        for dials in [true, false] {
+            let mut one = End::new(cluster, ONE, credentials.as_ref());
+            let mut two = End::new(CLUSTER, TWO, Some(&ours.issue(CLUSTER, TWO).unwrap()));
+            introduce(&mut one, &mut two);
+            if dials {
+                one.send(TWO, "in");
+            } else {
+                two.send(ONE, "out");
+            }
+            // A handshake takes a fixed number of turns, however slow the machine is.
+            for _ in 0..100 {
+                one.turn();
+                two.turn();
+            }
+            assert_eq!(one.inbox.len() + two.inbox.len(), usize::from(genuine), "{case}");
+        }
+    }
+}
