@@ -1,0 +1,121 @@
+//! Three real members of etcd.
+
+use std::fs::{self, File};
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use crate::{Port, tool, wait_for};
+
+/// An etcd cluster on loopback, whose members are numbered from 0. They end when it is dropped, or
+/// when the thread that started them does.
+#[derive(Debug)]
+pub struct EtcdCluster {
+    members: Vec<Member>,
+    scheme: &'static str,
+    flags: Vec<String>,
+    dir: TempDir,
+}
+
+#[derive(Debug)]
+struct Member {
+    client: Port,
+    peer: Port,
+    process: Option<Child>,
+}
+
+impl EtcdCluster {
+    /// How many members there are.
+    pub const MEMBERS: usize = 3;
+
+    /// Starts the members with these extra flags, and waits until they have a leader. With a
+    /// `--cert-file` among the flags, clients must use TLS.
+    pub fn start(flags: &[String]) -> Result<Self> {
+        let member =
+            |_| Ok(Member { client: Port::reserve()?, peer: Port::reserve()?, process: None });
+        let tls = flags.iter().any(|flag| flag.starts_with("--cert-file"));
+        let mut cluster = Self {
+            members: (0..Self::MEMBERS).map(member).collect::<Result<_>>()?,
+            scheme: if tls { "https" } else { "http" },
+            flags: flags.to_vec(),
+            dir: tempfile::Builder::new().prefix("emberfs-etcd-").tempdir()?,
+        };
+        (0..Self::MEMBERS).try_for_each(|member| cluster.restart(member))?;
+        for (index, member) in cluster.members.iter().enumerate() {
+            let log = || fs::read_to_string(cluster.log(index)).unwrap_or_default();
+            let serving = || {
+                let ready = log().contains("ready to serve client requests");
+                TcpStream::connect(member.client.address()).ok().filter(|_| ready)
+            };
+            wait_for("etcd to start", serving).with_context(log)?;
+        }
+        Ok(cluster)
+    }
+
+    /// The members' client URLs.
+    pub fn endpoints(&self) -> Vec<String> {
+        self.members.iter().map(|m| format!("{}://{}", self.scheme, m.client.address())).collect()
+    }
+
+    /// Starts a member that is down, without waiting for it.
+    pub fn restart(&mut self, member: usize) -> Result<()> {
+        let peer_url = |index: usize| format!("http://{}", self.members[index].peer.address());
+        let all: Vec<_> = (0..Self::MEMBERS).map(|i| format!("m{i}={}", peer_url(i))).collect();
+        let (client, peer) = (&self.endpoints()[member], &peer_url(member));
+        let process = Command::new("setpriv")
+            .arg("--pdeathsig=KILL")
+            .arg(tool("etcd")?)
+            .args(["--name", &format!("m{member}"), "--initial-cluster", &all.join(",")])
+            .args(["--listen-client-urls", client, "--advertise-client-urls", client])
+            .args(["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer])
+            .arg("--data-dir")
+            .arg(self.dir.path().join(member.to_string()))
+            .args(&self.flags)
+            .stdout(Stdio::null())
+            .stderr(File::create(self.log(member))?)
+            .spawn()
+            .context("cannot start etcd through setpriv")?;
+        self.members[member].process = Some(process);
+        Ok(())
+    }
+
+    /// Kills a member, unless it is down.
+    pub fn kill(&mut self, member: usize) -> Result<()> {
+        if let Some(mut process) = self.members[member].process.take() {
+            process.kill()?;
+            process.wait()?;
+        }
+        Ok(())
+    }
+
+    /// Freezes a member, so that its connections stand but nothing answers.
+    pub fn pause(&self, member: usize) -> Result<()> {
+        self.signal(member, Signal::STOP)
+    }
+
+    /// Lets a frozen member go on.
+    pub fn resume(&self, member: usize) -> Result<()> {
+        self.signal(member, Signal::CONT)
+    }
+
+    fn signal(&self, member: usize, signal: Signal) -> Result<()> {
+        let process = self.members[member].process.as_ref().context("the member is down")?;
+        Ok(kill_process(Pid::from_child(process), signal)?)
+    }
+
+    fn log(&self, member: usize) -> PathBuf {
+        self.dir.path().join(format!("{member}.log"))
+    }
+}
+
+impl Drop for EtcdCluster {
+    fn drop(&mut self) {
+        for member in 0..Self::MEMBERS {
+            let _ = self.kill(member);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Real clusters on one machine, for tests, benchmarks and the checker.
+//!
+//! A [`Cluster`] drives the `emberfs` command as a script would, and links none of the node. It
+//! leaves nothing behind: not when it is dropped, and not when its process is killed.
+//!
+//! ```no_run
+//! use emberfs_harness::Cluster;
+//!
+//! let cluster = Cluster::builder("target/release/emberfs").start()?;
+//! std::fs::write(cluster.mount(1).join("mail"), "hello")?;
+//! cluster.kill(1)?;
+//! cluster.wait_for_takeover(2, 1)?;
+//! # anyhow::Ok(())
+//! ```
+
+#![forbid(unsafe_code)]
+
+mod cluster;
+mod etcd;
+mod port;
+mod slot;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use anyhow::{Result, bail};
+
+pub use cluster::{Builder, Cluster, Direction, Located, SavedDisk};
+pub use etcd::EtcdCluster;
+pub use port::Port;
+pub use rustix::process::Signal;
+
+/// How long to wait for what should take seconds. It judges liveness, never speed.
+pub const PATIENCE: Duration = Duration::from_mins(1);
+
+/// Asks until the answer is `Some`, for at most [`PATIENCE`].
+pub fn wait_for<T>(what: &str, mut ask: impl FnMut() -> Option<T>) -> Result<T> {
+    let start = Instant::now();
+    loop {
+        if let Some(answer) = ask() {
+            return Ok(answer);
+        }
+        if start.elapsed() > PATIENCE {
+            bail!("waited {PATIENCE:?} in vain for {what}");
+        }
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Finds a program that `make test` installs: in the source tree's `.tools/bin`, or on the path.
+pub fn tool(name: &str) -> Result<PathBuf> {
+    let installed = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.tools/bin");
+    let path = env::var_os("PATH").unwrap_or_default();
+    let dirs = [installed].into_iter().chain(env::split_paths(&path));
+    match dirs.map(|dir| dir.join(name)).find(|program| program.is_file()) {
+        Some(program) => Ok(program),
+        None => bail!("{name} is not installed; `make tools` installs it"),
+    }
+}

@@ -1,0 +1,33 @@
+//! Loopback ports that stay free while their server is down.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::ops::Range;
+
+/// Below the range from which the kernel gives ports to outgoing connections.
+const PORTS: Range<u16> = 10_000..32_000;
+const ATTEMPTS: usize = 1000;
+
+/// A TCP port that no other `Port` on this machine will have until this one is dropped.
+#[derive(Debug)]
+pub struct Port {
+    /// The UDP port of the same number, held as a token.
+    token: UdpSocket,
+}
+
+impl Port {
+    /// Finds a port on which nothing listens.
+    pub fn reserve() -> io::Result<Self> {
+        let attempt = |_| {
+            let address = (Ipv4Addr::LOCALHOST, rand::random_range(PORTS));
+            let token = UdpSocket::bind(address).ok()?;
+            TcpListener::bind(address).ok().map(|_| Self { token })
+        };
+        (0..ATTEMPTS).find_map(attempt).ok_or_else(|| io::Error::other("no loopback port is free"))
+    }
+
+    /// The address to listen on.
+    pub fn address(&self) -> SocketAddr {
+        self.token.local_addr().expect("a bound socket has an address")
+    }
+}
