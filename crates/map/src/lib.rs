@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod embedded;
+mod etcd;
 mod format;
 mod service;
 
@@ -19,6 +20,7 @@ use emberfs_types::{Placement, VolumeId};
 use serde::{Deserialize, Serialize};
 
 pub use embedded::Embedded;
+pub use etcd::Etcd;
 pub use service::{REQUEST_TIMEOUT, Service};
 
 /// Why the map gave no answer. A swap or a creation that fails may still have happened.
@@ -113,7 +115,7 @@ impl Location {
     pub fn open(&self) -> Result<Arc<dyn Map>, Error> {
         match self {
             Self::Embedded(dir) => Ok(Arc::new(Embedded::open(dir)?)),
-            Self::Etcd(_) => Err(Error::Settings("this build cannot use etcd".into())),
+            Self::Etcd(settings) => Ok(Arc::new(Etcd::open(settings)?)),
         }
     }
 }

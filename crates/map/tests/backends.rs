@@ -1,0 +1,270 @@
+//! What every backend promises, and how the one in etcd fares when members are lost.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+use std::{fs, thread};
+
+use emberfs_harness::{EtcdCluster, wait_for};
+use emberfs_map::{Embedded, Error, EtcdSettings, Location, Map, Service, Swap, Watch};
+use emberfs_types::{Epoch, FileId, MapEvent, MapRequest, Name, NodeId, Placement, VolumeId};
+use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
+
+fn placement(volume: u32, epoch: u64, primary: u32) -> Placement {
+    Placement {
+        volume: VolumeId(volume),
+        path: format!("/{volume}"),
+        junction: Some((FileId::ROOT, Name::new(b"not UTF-8: \xff").unwrap())),
+        epoch: Epoch(epoch),
+        primary: NodeId(primary),
+        copies: [1, 2, 3].map(NodeId).into(),
+    }
+}
+
+fn claim(old: &Placement) -> (MapRequest, Placement) {
+    let new = Placement { epoch: old.epoch.next(), ..old.clone() };
+    (MapRequest::Swap { old: old.clone().into(), new: new.clone().into() }, new)
+}
+
+fn settings(etcd: &EtcdCluster) -> EtcdSettings {
+    EtcdSettings { endpoints: etcd.endpoints(), prefix: "/test".into(), ..EtcdSettings::default() }
+}
+
+/// Repeats a call that a busy machine may time out.
+fn patiently<T>(mut call: impl FnMut() -> Result<T, Error>) -> T {
+    wait_for("the map", || call().ok()).unwrap()
+}
+
+fn next_answer(service: &Service) -> MapEvent {
+    let is_answer = |event: &MapEvent| !matches!(event, MapEvent::Seen(_));
+    wait_for("an answer", || std::iter::from_fn(|| service.try_recv()).find(is_answer)).unwrap()
+}
+
+fn wait_to_see(service: &Service, wanted: &Placement) {
+    let wanted = MapEvent::Seen(wanted.clone());
+    wait_for("news", || std::iter::from_fn(|| service.try_recv()).find(|e| *e == wanted)).unwrap();
+}
+
+fn check_basics(map: &dyn Map) {
+    let (first, second) = (placement(10, 0, 1), placement(10, 1, 2));
+    assert_eq!(map.read(first.volume).unwrap(), None);
+    assert!(matches!(map.swap(&first, &second), Err(Error::NoVolume(_))));
+    assert!(map.create(&first).unwrap());
+    assert!(!map.create(&second).unwrap());
+
+    let mut watch = map.watch().unwrap();
+    let mut news = || wait_for("news", || watch.next(Duration::ZERO).unwrap().pop()).unwrap();
+    assert_eq!(news(), first);
+    assert_eq!(map.swap(&first, &second).unwrap(), Swap::Won);
+    assert_eq!(news(), second);
+    assert_eq!(map.swap(&first, &placement(10, 1, 3)).unwrap(), Swap::Lost(second.clone()));
+    assert!(map.create(&placement(9, 0, 1)).unwrap());
+    assert_eq!(news(), placement(9, 0, 1));
+    assert_eq!(map.list().unwrap(), [placement(9, 0, 1), second]);
+}
+
+fn check_each_epoch_has_one_winner(location: &Location) {
+    const EPOCHS: u64 = 60;
+    location.open().unwrap().create(&placement(0, 0, 1)).unwrap();
+    let compete = |node| {
+        let map = location.open().unwrap();
+        let mut won = Vec::new();
+        loop {
+            let old = map.read(VolumeId::ROOT).unwrap().unwrap();
+            if old.epoch.0 == EPOCHS {
+                return won;
+            }
+            if map.swap(&old, &placement(0, old.epoch.0 + 1, node)).unwrap() == Swap::Won {
+                won.push(old.epoch.0 + 1);
+            }
+        }
+    };
+    let mut won: Vec<u64> = thread::scope(|scope| {
+        let claimants: Vec<_> = (1..=6).map(|node| scope.spawn(move || compete(node))).collect();
+        claimants.into_iter().flat_map(|claimant| claimant.join().unwrap()).collect()
+    });
+    won.sort_unstable();
+    assert_eq!(won, Vec::from_iter(1..=EPOCHS));
+}
+
+#[test]
+fn the_embedded_map_swaps_lists_and_watches() {
+    let dir = tempfile::tempdir().unwrap();
+    let location = Location::Embedded(dir.path().join("map"));
+    check_basics(&*location.open().unwrap());
+    check_each_epoch_has_one_winner(&location);
+}
+
+#[test]
+fn the_map_in_etcd_swaps_lists_and_watches() {
+    let etcd = EtcdCluster::start(&[]).unwrap();
+    let location = Location::Etcd(settings(&etcd));
+    let map = location.open().unwrap();
+    check_basics(&*map);
+    check_each_epoch_has_one_winner(&location);
+
+    // More than one page of a listing.
+    thread::scope(|scope| {
+        for batch in 1..=21 {
+            let map = &map;
+            let create = move |volume| patiently(|| map.create(&placement(volume, 0, 1)));
+            scope.spawn(move || (batch * 50..(batch + 1) * 50).map(create).count());
+        }
+    });
+    assert_eq!(map.list().unwrap().len(), 3 + 21 * 50);
+}
+
+#[test]
+fn claims_and_news_go_on_whichever_member_of_etcd_is_lost() {
+    let mut etcd = EtcdCluster::start(&[]).unwrap();
+    let location = Location::Etcd(settings(&etcd));
+    let map = location.open().unwrap();
+    map.create(&placement(0, 0, 1)).unwrap();
+    let observer = Service::start(location.open().unwrap(), || ()).unwrap();
+    wait_to_see(&observer, &placement(0, 0, 1));
+    let claim_and_see = || {
+        let new = patiently(|| {
+            let old = map.read(VolumeId::ROOT)?.unwrap();
+            let new = claim(&old).1;
+            map.swap(&old, &new).map(|_| new)
+        });
+        wait_to_see(&observer, &new);
+    };
+
+    // The first member is the one that both were using.
+    etcd.pause(0).unwrap();
+    claim_and_see();
+    etcd.resume(0).unwrap();
+    for member in 0..EtcdCluster::MEMBERS {
+        etcd.kill(member).unwrap();
+        claim_and_see();
+        etcd.restart(member).unwrap();
+    }
+
+    (0..EtcdCluster::MEMBERS).for_each(|member| etcd.kill(member).unwrap());
+    observer.submit(MapRequest::Read(VolumeId::ROOT));
+    assert_eq!(next_answer(&observer), MapEvent::Failed(VolumeId::ROOT));
+    (0..EtcdCluster::MEMBERS).for_each(|member| etcd.restart(member).unwrap());
+    claim_and_see();
+}
+
+fn run(dir: &Path, line: &str) {
+    let mut words = line.split_whitespace();
+    let output = Command::new(words.next().unwrap()).args(words).current_dir(dir).output().unwrap();
+    assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+fn require_password(
+    etcd: &EtcdCluster,
+    dir: &Path,
+    password: &str,
+) -> Result<(), etcd_client::Error> {
+    let read = |name| fs::read(dir.join(name));
+    let tls = TlsOptions::new()
+        .ca_certificate(Certificate::from_pem(read("ca.pem")?))
+        .identity(Identity::from_pem(read("pem")?, read("key")?));
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let options = ConnectOptions::new().with_tls(tls);
+        let mut client = Client::connect(etcd.endpoints(), Some(options)).await?;
+        client.user_add("root", password, None).await?;
+        client.user_grant_role("root", "root").await?;
+        client.auth_enable().await.map(drop)
+    })
+}
+
+#[test]
+fn a_guarded_etcd_wants_the_certificate_and_the_password() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, file) = (dir.path(), |name: &str| dir.path().join(name));
+    let request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1";
+    run(dir, &format!("{request} -subj /O=ca -keyout ca.key -out ca.pem"));
+    let leaf = "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE";
+    run(
+        dir,
+        &format!("{request} -subj /O=leaf -CA ca.pem -CAkey ca.key {leaf} -keyout key -out pem"),
+    );
+    let flag = |name, path| format!("--{name}={}", file(path).display());
+    let flags =
+        [flag("cert-file", "pem"), flag("key-file", "key"), flag("trusted-ca-file", "ca.pem")];
+    let etcd = EtcdCluster::start(
+        &[&flags[..], &["--client-cert-auth".into(), "--bcrypt-cost=4".into()]].concat(),
+    )
+    .unwrap();
+    require_password(&etcd, dir, "secret").unwrap();
+    fs::write(file("right"), "secret\n").unwrap();
+    fs::write(file("wrong"), "guess\n").unwrap();
+
+    let right = EtcdSettings {
+        ca: Some(file("ca.pem")),
+        certificate: Some(file("pem")),
+        key: Some(file("key")),
+        user: Some("root".into()),
+        password_file: Some(file("right")),
+        ..settings(&etcd)
+    };
+    check_basics(&*Location::Etcd(right.clone()).open().unwrap());
+    for wrong in [
+        EtcdSettings { certificate: None, key: None, ..right.clone() },
+        EtcdSettings { password_file: Some(file("wrong")), ..right.clone() },
+        EtcdSettings { user: None, password_file: None, ..right },
+    ] {
+        assert!(Location::Etcd(wrong).open().unwrap().list().is_err());
+    }
+}
+
+/// A map on which reads of the root volume hang until released.
+struct Hanging(Embedded, AtomicBool);
+
+impl Map for Hanging {
+    fn read(&self, volume: VolumeId) -> Result<Option<Placement>, Error> {
+        while volume == VolumeId::ROOT && self.1.load(SeqCst) {
+            thread::sleep(Duration::from_millis(10));
+        }
+        self.0.read(volume)
+    }
+
+    fn swap(&self, old: &Placement, new: &Placement) -> Result<Swap, Error> {
+        self.0.swap(old, new)
+    }
+
+    fn create(&self, placement: &Placement) -> Result<bool, Error> {
+        self.0.create(placement)
+    }
+
+    fn list(&self) -> Result<Vec<Placement>, Error> {
+        self.0.list()
+    }
+
+    fn watch(&self) -> Result<Box<dyn Watch>, Error> {
+        self.0.watch()
+    }
+}
+
+#[test]
+fn a_request_that_hangs_fails_once_and_holds_up_no_other() {
+    let dir = tempfile::tempdir().unwrap();
+    let map = Arc::new(Hanging(Embedded::open(dir.path()).unwrap(), AtomicBool::new(true)));
+    (0..=32).for_each(|volume| assert!(map.create(&placement(volume, 0, 1)).unwrap()));
+    let service = Service::start(map.clone(), || ()).unwrap();
+
+    service.submit(MapRequest::Read(VolumeId::ROOT));
+    let mut expected = BTreeMap::from([(VolumeId::ROOT, MapEvent::Failed(VolumeId::ROOT))]);
+    for volume in 1..=32 {
+        let (request, new) = claim(&placement(volume, 0, 1));
+        service.submit(request);
+        expected.insert(new.volume, MapEvent::Swapped(new));
+    }
+    while !expected.is_empty() {
+        let (answer, before) = (next_answer(&service), expected.len());
+        expected.retain(|_, wanted| *wanted != answer);
+        assert_eq!(expected.len(), before - 1, "{answer:?} was not expected");
+    }
+
+    map.1.store(false, SeqCst);
+    thread::sleep(Duration::from_millis(100));
+    service.submit(claim(&placement(1, 0, 1)).0);
+    assert_eq!(next_answer(&service), MapEvent::Read(placement(1, 1, 1)));
+}
