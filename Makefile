@@ -1,0 +1,48 @@
+# make run       build, and start a cluster of three nodes in $(DIR)
+# make test      formatting, lints and every test
+# make planted   target/planted/emberfs, in which EMBERFS_PLANT=BUG switches a bug on
+#
+# RocksDB takes half an hour of one core to compile, and cargo compiles it again for each profile
+# and each selection of features. So whatever links it is built in the release profile alone, and
+# always as part of the whole workspace.
+
+DIR ?= .cluster
+
+export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
+
+# Tested in the dev profile, whose assertions allow bugs to be planted. None may link RocksDB.
+PURE := $(notdir $(wildcard $(addprefix crates/,types fs lease replication store engine sim model)))
+RELEASE := --release --locked --workspace
+
+.NOTPARALLEL:
+.PHONY: run build test lint test-pure test-shell planted tools
+
+run: build
+	target/release/emberfs dev --dir $(DIR)
+
+build:
+	@scripts/install build
+	@ls target/release/build/librocksdb-sys-*/output >/dev/null 2>&1 || \
+		echo "The first build compiles RocksDB, which takes about 26 minutes of one core."
+	cargo build $(RELEASE)
+
+test: lint test-pure test-shell
+
+tools:
+	@scripts/install test
+
+lint: tools
+	cargo fmt --all --check
+	cargo clippy $(RELEASE) --all-targets -- -D warnings
+	RUSTDOCFLAGS="-D warnings" cargo doc $(RELEASE) --no-deps --document-private-items
+
+test-pure: tools
+	cargo test --locked --no-fail-fast $(PURE:%=-p emberfs-%)
+
+test-shell: tools build
+	cargo test $(RELEASE) --no-fail-fast $(PURE:%=--exclude emberfs-%)
+
+planted: build
+	cargo build $(RELEASE) --example planted \
+		--config profile.release.package.emberfs-types.debug-assertions=true
+	install -D target/release/examples/planted target/planted/emberfs
