@@ -87,7 +87,7 @@ fn check_each_epoch_has_one_winner(location: &Location) {
         claimants.into_iter().flat_map(|claimant| claimant.join().unwrap()).collect()
     });
     won.sort_unstable();
-    assert_eq!(won, Vec::from_iter(1..=EPOCHS));
+    assert_eq!(won, (1..=EPOCHS).collect::<Vec<_>>());
 }
 
 #[test]
@@ -110,8 +110,8 @@ fn the_map_in_etcd_swaps_lists_and_watches() {
     thread::scope(|scope| {
         for batch in 1..=21 {
             let map = &map;
-            let create = move |volume| patiently(|| map.create(&placement(volume, 0, 1)));
-            scope.spawn(move || (batch * 50..(batch + 1) * 50).map(create).count());
+            let create = move |volume| _ = patiently(|| map.create(&placement(volume, 0, 1)));
+            scope.spawn(move || (batch * 50..(batch + 1) * 50).for_each(create));
         }
     });
     assert_eq!(map.list().unwrap().len(), 3 + 21 * 50);
