@@ -46,6 +46,10 @@ pub trait Journal {
 
     /// The share of the journal that cannot be written now, from 0 to 1.
     fn fill(&self) -> f64;
+
+    /// A record whose body is shorter than this can be appended now. Each record uses up the length
+    /// of its body, and less than 128 bytes more.
+    fn room(&self) -> usize;
 }
 
 /// What a journal held of one volume when its node started.
