@@ -1,0 +1,26 @@
+//! What a node keeps in mapped files: the journal and the ledger.
+//!
+//! [`Log`] is the journal's logic, and does no I/O but through a [`Medium`]. A node runs it as a
+//! [`FileJournal`], which adds a file and the threads that flush it. The simulator runs the same
+//! code on a [`SimMedium`], which loses unflushed pages.
+//!
+//! What is assumed of a disk: a flush that succeeds makes its pages durable, and writing one page
+//! never harms another. A page that is written but not yet flushed may come back as anything.
+
+mod file;
+mod flusher;
+mod format;
+mod ledger;
+mod live;
+mod log;
+mod mapping;
+mod medium;
+mod recover;
+
+pub use file::{FileJournal, Options, lose_unflushed};
+pub use format::PAGE;
+pub use ledger::{MappedLedger, MemoryLedger};
+pub use log::{Flush, Log};
+pub use mapping::Method;
+pub use medium::{Medium, SimMedium};
+pub use recover::{Damaged, OpenError, Recovery};

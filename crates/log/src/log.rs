@@ -1,0 +1,337 @@
+//! The journal's logic: appending, cutting batches to flush, and reclaiming the ring (R3, R4).
+//!
+//! Invariants:
+//!
+//! - A page is not written again between being handed to a flush and being reclaimed, so a torn
+//!   write cannot harm what was confirmed. Each batch therefore starts on a fresh page.
+//! - The tail moves in three steps, with a flush after each of the first two: what is live in the
+//!   oldest segments is copied forward, an anchor names the new tail, and the space is reused.
+//! - Records stop short of the ring's end, leaving room for seals and truncations. Those stop short
+//!   too, leaving room to copy forward. So a volume that releases nothing costs only its own bytes.
+
+use std::io;
+use std::ops::Range;
+
+use emberfs_types::{Index, Journal, JournalEntry, JournalFull, JournalMark, RECORD_MAX, VolumeId};
+use zerocopy::IntoBytes;
+
+use crate::format::{self, Anchor, Cursor, HEADER, Header, Label, Ring, entry_size, kind};
+use crate::live::Live;
+use crate::recover::{self, Start};
+use crate::{Damaged, Medium, OpenError, PAGE, Recovery};
+
+const SIZE_MIN: u64 = 64 * PAGE;
+
+/// A batch of pages on its way to being durable.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Flush {
+    /// What is durable once this batch and all before it are.
+    pub mark: JournalMark,
+    /// The address at which its entries end.
+    pub(crate) end: u64,
+    /// Its entries, those that wrapped around, and its anchor.
+    pages: [Range<u64>; 3],
+}
+
+impl Flush {
+    pub(crate) fn pages(&self) -> impl Iterator<Item = Range<u64>> {
+        self.pages.iter().filter(|pages| !pages.is_empty()).cloned()
+    }
+}
+
+/// The sizes that follow from a ring's capacity.
+#[derive(Clone, Copy, Debug)]
+struct Geometry {
+    segment: u64,
+    body_max: u64,
+    /// What only copies may use.
+    copy_reserve: u64,
+    /// What records may not use.
+    reserve: u64,
+}
+
+impl Geometry {
+    fn new(size: u64, capacity: u64) -> Self {
+        // Longer segments need more room to copy one, and shorter ones more for padding.
+        let segment = 1 << (size * PAGE).isqrt().ilog2();
+        let body_max = (size / 8).min(RECORD_MAX as u64);
+        let copy_padding = copy_padding(capacity, segment);
+        let copy_reserve = segment + entry_size(body_max) + copy_padding;
+        // Seals must be able to leave enough dead space behind for copying to be worth starting.
+        let reserve = copy_reserve + copy_padding + (capacity / 256).max(4 * PAGE);
+        Self { segment, body_max, copy_reserve, reserve }
+    }
+}
+
+/// What copying `bytes` forward, a segment at a time, may lose by ending each batch mid-page.
+fn copy_padding(bytes: u64, segment: u64) -> u64 {
+    (bytes / segment + 2) * PAGE
+}
+
+/// How far the tail has got in moving. Each step waits for a mark to be flushed.
+#[derive(Clone, Copy, Debug)]
+enum Reclaim {
+    Idle,
+    Copied(JournalMark),
+    Anchored(JournalMark),
+}
+
+/// A journal on any medium.
+#[derive(Clone, Debug)]
+pub struct Log<M> {
+    ring: Ring<M>,
+    geometry: Geometry,
+    live: Live,
+    /// The last anchor written, and its page if no batch has taken that yet.
+    anchor: Anchor,
+    anchor_page: Range<u64>,
+    reclaim: Reclaim,
+    /// Addresses: the end of the flushed entries, the start of the open batch, the next entry, and
+    /// the first byte that may not be written yet.
+    confirmed: u64,
+    batch: u64,
+    head: Cursor,
+    limit: u64,
+    /// Marks, which count entries and anchors: all written, all in a batch, and all durable.
+    written: JournalMark,
+    batched: JournalMark,
+    flushed: JournalMark,
+}
+
+impl<M: Medium> Log<M> {
+    /// Recovers the journal on `medium`, or makes one there. `seed` is a fresh random number.
+    pub fn open(mut medium: M, seed: u64) -> Result<(Self, Recovery), OpenError> {
+        let size = medium.size();
+        if size < SIZE_MIN {
+            return Err(OpenError::TooSmall(size));
+        }
+        let (salt, mut anchor, blank) = match recover::find_start(&medium)? {
+            Start::Anchored { salt, anchor } => (salt, anchor, None),
+            start => (seed, Anchor::default(), Some(start)),
+        };
+        if blank.is_some() {
+            // Whatever the ring holds is cut off by a chain that starts from a new number.
+            anchor.tail_previous = format::checksum(seed, &[]).into();
+        } else {
+            // If only the daemon died, what is about to be recovered may not be on the disk yet.
+            medium.flush(0..size)?;
+        }
+        let mut ring = Ring::new(medium, salt);
+        let geometry = Geometry::new(size, ring.capacity);
+        let mut live = Live::new(geometry.segment, anchor.tail());
+        let (end, mut recovery) = match blank {
+            None => recover::replay(&ring, anchor, &mut live),
+            Some(_) => (anchor.tail(), Recovery::default()),
+        };
+
+        // Both anchors name this run, so that losing either cannot bring an earlier run back.
+        anchor.run = (format::checksum(seed, &[anchor.as_bytes()]) as u32).into();
+        anchor.resumed = end.address.into();
+        for _ in 0..2 {
+            let page = anchor.write_next(&mut ring);
+            ring.medium.flush(page)?;
+        }
+        if let Some(start) = blank {
+            let (magic, version) = (format::MAGIC, format::VERSION.into());
+            let label = Label { magic, version, size: size.into(), salt: salt.into() };
+            ring.medium.write(0, label.as_bytes());
+            ring.medium.flush(0..PAGE)?;
+            recovery.damage = matches!(start, Start::Unreadable).then_some(Damaged::Whole);
+        }
+
+        let head = Cursor { address: end.address.next_multiple_of(PAGE), ..end };
+        let log = Self {
+            limit: limit(&ring, &anchor),
+            ring,
+            geometry,
+            live,
+            anchor,
+            anchor_page: 0..0,
+            reclaim: Reclaim::Idle,
+            confirmed: end.address,
+            batch: head.address,
+            head,
+            written: JournalMark(0),
+            batched: JournalMark(0),
+            flushed: JournalMark(0),
+        };
+        Ok((log, recovery))
+    }
+
+    /// The medium, as it is at this moment.
+    pub fn medium(&self) -> &M {
+        &self.ring.medium
+    }
+
+    /// How far the journal is durable.
+    pub fn flushed(&self) -> JournalMark {
+        self.flushed
+    }
+
+    /// Closes a batch of all that has been written since the last, if anything has. Reclaiming
+    /// happens here too, so call it after releasing and after a flush, and not only after appending.
+    pub fn begin_flush(&mut self) -> Option<Flush> {
+        self.reclaim();
+        if self.written == self.batched {
+            return None;
+        }
+        self.batched = self.written;
+        let end = self.batch_end();
+        if !self.ring.medium.is_volatile() {
+            self.head.address = self.head.address.next_multiple_of(PAGE);
+        }
+        let [entries, wrapped] = self.ring.locate(self.batch..self.head.address);
+        self.batch = self.head.address;
+        let pages = [entries, wrapped, std::mem::take(&mut self.anchor_page)];
+        Some(Flush { mark: self.written, end, pages })
+    }
+
+    /// Flushes a batch on this thread. Batches complete in the order in which they began.
+    pub fn complete(&mut self, flush: &Flush) -> io::Result<()> {
+        flush.pages().try_for_each(|pages| self.ring.medium.flush(pages))?;
+        self.confirm(flush);
+        Ok(())
+    }
+
+    /// Takes note that this batch and all before it are durable.
+    pub(crate) fn confirm(&mut self, flush: &Flush) {
+        assert!(flush.mark > self.flushed, "batches complete in order");
+        self.flushed = flush.mark;
+        self.confirmed = self.confirmed.max(flush.end);
+        if matches!(self.reclaim, Reclaim::Anchored(mark) if mark <= self.flushed) {
+            self.limit = limit(&self.ring, &self.anchor);
+            self.reclaim = Reclaim::Idle;
+        }
+    }
+
+    /// Whether [`Self::begin_flush`] has anything to do.
+    pub(crate) fn has_work(&self) -> bool {
+        self.written > self.batched
+            || match self.reclaim {
+                Reclaim::Idle => self.should_drop_oldest(),
+                Reclaim::Copied(mark) => mark <= self.flushed,
+                Reclaim::Anchored(_) => false,
+            }
+    }
+
+    pub(crate) fn confirmed(&self) -> u64 {
+        self.confirmed
+    }
+
+    /// Where the open batch's entries end, or 0 if it has none.
+    fn batch_end(&self) -> u64 {
+        if self.head.address > self.batch { self.head.address } else { 0 }
+    }
+
+    fn free(&self) -> u64 {
+        self.limit - self.head.address
+    }
+
+    fn write(&mut self, mut header: Header, body: &[u8]) {
+        header.previous = self.head.previous.into();
+        header.address = self.head.address.into();
+        header.confirmed = self.confirmed.into();
+        header.run = self.anchor.run;
+        header.body_len = (body.len() as u32).into();
+        assert!(header.size() <= self.free(), "the head does not overrun the tail");
+        header.checksum = header.sum(self.ring.salt, body).into();
+        self.ring.write(&header, body);
+        self.live.apply(&header);
+        self.head = header.end();
+        self.written.0 += 1;
+    }
+
+    fn reclaim(&mut self) {
+        if matches!(self.reclaim, Reclaim::Idle) {
+            // About a segment is copied at a time, since commits wait behind it.
+            let enough = self.head.address + self.geometry.segment;
+            while self.head.address < enough && self.should_drop_oldest() {
+                self.copy_oldest_forward();
+                self.live.drop_oldest();
+                // Besides the copies, this covers the seals and truncations that made entries dead.
+                self.reclaim = Reclaim::Copied(self.written);
+            }
+        }
+        if matches!(self.reclaim, Reclaim::Copied(mark) if mark <= self.flushed) {
+            let tail = self.live.tail();
+            self.anchor.tail = tail.address.into();
+            self.anchor.tail_previous = tail.previous.into();
+            self.anchor_page = self.anchor.write_next(&mut self.ring);
+            self.written.0 += 1;
+            self.reclaim = Reclaim::Anchored(self.written);
+        }
+    }
+
+    /// Records that are merely waiting for digestion are not worth copying: they are about to be
+    /// released. What gives a stuck volume away is the dead space that piles up behind it.
+    fn should_drop_oldest(&self) -> bool {
+        let Some(cost) = self.live.oldest_bytes() else { return false };
+        let Geometry { segment, reserve, .. } = self.geometry;
+        let used = self.head.address - self.live.tail().address;
+        let dead = used - self.live.bytes();
+        let room = self.ring.capacity.saturating_sub(used + reserve);
+        let trivial = cost <= segment / 64;
+        let mostly_dead = used > self.ring.capacity / 4 && dead > used / 4 * 3;
+        let cramped = dead > 2 * room && dead > copy_padding(self.live.bytes(), segment);
+        cost <= self.free() && (trivial || mostly_dead || cramped)
+    }
+
+    fn copy_oldest_forward(&mut self) {
+        let mut cursor = self.live.tail();
+        while self.live.oldest_bytes() != Some(0) {
+            let mut header = recover::successor(&self.ring, cursor).expect("the chain is whole");
+            cursor = header.end();
+            if self.live.contains(&header) {
+                let body = self.ring.body(&header).expect("a live entry is as it was written");
+                if header.kind == kind::RECORD {
+                    header.kind = kind::COPY.into();
+                }
+                self.write(header, &body);
+            }
+        }
+    }
+}
+
+/// The head may come up to the page that holds a durable anchor's tail.
+fn limit<M>(ring: &Ring<M>, anchor: &Anchor) -> u64 {
+    anchor.tail.get() / PAGE * PAGE + ring.capacity
+}
+
+impl<M: Medium> Journal for Log<M> {
+    fn append(
+        &mut self,
+        volume: VolumeId,
+        entry: &JournalEntry,
+    ) -> Result<JournalMark, JournalFull> {
+        let Geometry { body_max, copy_reserve, reserve, .. } = self.geometry;
+        let (kind, epoch, index, body, reserve) = match entry {
+            JournalEntry::Record(record) => {
+                let position = record.position;
+                (kind::RECORD, position.epoch.0, position.index.0, &record.body[..], reserve)
+            }
+            JournalEntry::Truncate(index) => (kind::TRUNCATE, 0, index.0, &[][..], copy_reserve),
+            JournalEntry::Seal(epoch) => (kind::SEAL, epoch.0, 0, &[][..], copy_reserve),
+        };
+        assert!(body.len() as u64 <= body_max, "a record is at most an eighth of the journal");
+        if entry_size(body.len() as u64) + reserve > self.free() {
+            return Err(JournalFull);
+        }
+        let (kind, volume, epoch, index) =
+            (kind.into(), volume.0.into(), epoch.into(), index.into());
+        self.write(Header { kind, volume, epoch, index, ..Header::default() }, body);
+        Ok(self.written)
+    }
+
+    fn release(&mut self, volume: VolumeId, index: Index) {
+        self.live.release(volume, index);
+    }
+
+    fn fill(&self) -> f64 {
+        let usable = self.ring.capacity - self.geometry.reserve;
+        1.0 - self.free().saturating_sub(self.geometry.reserve) as f64 / usable as f64
+    }
+
+    fn room(&self) -> usize {
+        self.free().saturating_sub(self.geometry.reserve + 2 * HEADER) as usize
+    }
+}

@@ -1,0 +1,145 @@
+//! Reading a journal back (R3): the longest chain of good entries from the anchor's tail.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use emberfs_types::{Epoch, Index, JournalCopy, Position, RECORD_MAX, Record, VolumeId};
+use zerocopy::IntoBytes;
+
+use crate::format::{self, Anchor, Cursor, HEADER, Header, Label, MAGIC, Ring, VERSION};
+use crate::live::Live;
+use crate::{Medium, PAGE};
+
+/// What a journal held when it was opened. All of it is durable, and none of it is released.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Recovery {
+    /// What there is of each volume.
+    pub copies: BTreeMap<VolumeId, JournalCopy>,
+    /// Set if confirmed entries are known to be missing, in which case records may have gaps. Damage
+    /// to the very last entries cannot be told from a crash, so no copy is trusted at start (R13).
+    pub damage: Option<Damaged>,
+}
+
+/// Harm to a journal that no crash explains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Damaged {
+    /// Nothing could be read, and the journal has been made anew.
+    #[error("the journal's label or anchors are damaged, so all of it is lost")]
+    Whole,
+    /// The entries from one on are lost.
+    #[error("an entry of the journal is damaged, so at least {0} confirmed bytes are lost")]
+    Entries(u64),
+}
+
+/// Why a journal or ledger could not be opened.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// Another release wrote it.
+    #[error("its format is version {0}, and this emberfs reads only version {VERSION}")]
+    UnknownVersion(u32),
+    /// The size asked for is too small, at all or for what the journal holds now.
+    #[error("a journal of {0} bytes is too small")]
+    TooSmall(u64),
+    /// Another process has it open.
+    #[error("another daemon is using it")]
+    InUse,
+    /// The file system failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// What the first three pages say.
+pub(crate) enum Start {
+    Blank,
+    Unreadable,
+    Anchored { salt: u64, anchor: Anchor },
+}
+
+pub(crate) fn find_start(medium: &impl Medium) -> Result<Start, OpenError> {
+    let label: Label = format::read(medium, 0);
+    if label.as_bytes().iter().all(|&byte| byte == 0) {
+        return Ok(Start::Blank);
+    }
+    if label.magic != MAGIC {
+        return Ok(Start::Unreadable);
+    }
+    if label.version != VERSION {
+        return Err(OpenError::UnknownVersion(label.version.get()));
+    }
+    let salt = label.salt.get();
+    let newest = (0..2)
+        .map(|slot| format::read::<Anchor>(medium, Anchor::page(slot).start))
+        .filter(|anchor| label.size == medium.size() && anchor.checksum == anchor.sum(salt))
+        .max_by_key(|anchor| anchor.sequence.get());
+    Ok(newest.map_or(Start::Unreadable, |anchor| Start::Anchored { salt, anchor }))
+}
+
+/// The header that claims to follow on from `cursor`.
+///
+/// The next page is tried first. If both places hold a successor, the nearer one was torn by a
+/// crash and given up, and the bytes that were later written over its end happen to complete it.
+pub(crate) fn successor(ring: &Ring<impl Medium>, cursor: Cursor) -> Option<Header> {
+    [cursor.address.next_multiple_of(PAGE), cursor.address]
+        .into_iter()
+        .filter_map(|address| ring.header(address))
+        .find(|header| header.previous == cursor.previous)
+}
+
+/// The good entries, in order, with their bodies.
+pub(crate) fn chain(
+    ring: &Ring<impl Medium>,
+    anchor: Anchor,
+) -> impl Iterator<Item = (Header, Vec<u8>)> {
+    let mut cursor = anchor.tail();
+    std::iter::from_fn(move || {
+        let header = successor(ring, cursor)
+            .filter(|header| header.address < anchor.resumed || header.run == anchor.run)?;
+        let body = ring.body(&header)?;
+        cursor = header.end();
+        Some((header, body))
+    })
+}
+
+/// Replays the chain into `live`, and returns where it ends.
+pub(crate) fn replay(
+    ring: &Ring<impl Medium>,
+    anchor: Anchor,
+    live: &mut Live,
+) -> (Cursor, Recovery) {
+    let mut end = anchor.tail();
+    let mut entries = Vec::new();
+    for (header, body) in chain(ring, anchor) {
+        live.apply(&header);
+        end = header.end();
+        let position =
+            Position { epoch: Epoch(header.epoch.get()), index: Index(header.index.get()) };
+        entries.push((header.address.get(), Record { position, body: body.into() }));
+    }
+    let mut take = |address| {
+        let at = entries.binary_search_by_key(&address, |(address, _)| *address);
+        let Record { position, body } = &mut entries[at.expect("a live entry was replayed")].1;
+        Record { position: *position, body: std::mem::take(body) }
+    };
+    let copies = live.volumes().map(|(volume, sealed, addresses)| {
+        (volume, JournalCopy { sealed, records: addresses.map(&mut take).collect() })
+    });
+    let lost = confirmed(ring, anchor, end.address).saturating_sub(end.address);
+    (
+        end,
+        Recovery { copies: copies.collect(), damage: (lost > 0).then_some(Damaged::Entries(lost)) },
+    )
+}
+
+/// How far the journal had been flushed, going by the anchor and by good entries beyond `end`.
+fn confirmed(ring: &Ring<impl Medium>, anchor: Anchor, end: u64) -> u64 {
+    // Close by, every place is tried. Further on it is enough to try where a batch would start.
+    let far = (end + ring.capacity.min(2 * RECORD_MAX as u64)).next_multiple_of(PAGE);
+    let near = (end / HEADER..far / HEADER).map(|n| n * HEADER);
+    let further = (far / PAGE..(end + 2 * ring.capacity) / PAGE).map(|n| n * PAGE);
+    let witness = near
+        .chain(further)
+        .filter_map(|address| ring.header(address))
+        .filter(|header| header.run == anchor.run && header.confirmed.get() > end)
+        .rfind(|header| ring.body(header).is_some());
+    witness.map_or(anchor.resumed, |header| header.confirmed).get()
+}
