@@ -8,7 +8,7 @@ use crate::abi;
 
 /// What `stat` recommends as the size of a read or write, and so what stdio buffers. Each one is a
 /// round trip to the daemon.
-const BLOCK_SIZE: u32 = 64 << 10;
+pub const BLOCK_SIZE: u32 = 64 << 10;
 
 /// The form that a successful reply takes, with what it needs of the request.
 #[derive(Clone, Copy, Debug)]

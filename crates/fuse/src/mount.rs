@@ -193,3 +193,20 @@ fn handshake(device: &OwnedFd, options: &Options) -> io::Result<Result<(), Mount
     device.reply(header.unique, Ok(choice.as_bytes()));
     Ok(Ok(()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As root, every other test mounts directly.
+    #[test]
+    fn the_helper_mounts_with_a_source_that_needs_escaping() {
+        let dir = tempfile::tempdir().unwrap();
+        let device = mount_through_helper(dir.path(), "/run/a,b").unwrap();
+        let agreed = handshake(&device, &Options::default());
+        let mounts = std::fs::read_to_string("/proc/self/mountinfo");
+        unmount(dir.path()).unwrap();
+        agreed.unwrap().unwrap();
+        assert!(mounts.unwrap().contains(" - fuse.emberfs /run/a,b "));
+    }
+}

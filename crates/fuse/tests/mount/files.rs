@@ -1,0 +1,116 @@
+//! A few files in memory, to stand in for the engine. It trusts the kernel's checks entirely.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use emberfs_types::{
+    Answer, Call, Entry, Errno, FileId, Inode, InodeId, Kind, Name, Op, Reply, SessionId, Timestamp,
+};
+
+pub struct Files {
+    inodes: Vec<(Inode, Vec<u8>)>,
+    names: BTreeMap<(InodeId, Name), InodeId>,
+}
+
+impl Files {
+    pub fn new() -> Self {
+        let root = (inode(Kind::Directory, 0o777, 0), Vec::new());
+        Self { inodes: vec![root], names: BTreeMap::new() }
+    }
+
+    /// Makes a file in the top directory, behind the kernel's back.
+    pub fn plant(&mut self, name: &str, uid: u32, mode: u16, contents: &[u8]) {
+        let name = Name::new(name.as_bytes()).unwrap();
+        self.add(InodeId::ROOT, name, inode(Kind::File, mode, uid), contents);
+    }
+
+    pub fn execute(&mut self, call: &Call) -> Answer {
+        let id = call.file.inode;
+        let (attributes, contents) = &mut self.inodes[id.0 as usize - 1];
+        Ok(match &call.op {
+            Op::Lookup(name) => {
+                self.found(*self.names.get(&(id, name.clone())).ok_or(Errno::ENOENT)?)
+            }
+            Op::GetAttr | Op::Open { .. } => self.found(id),
+            Op::Read { offset, len } => {
+                let rest = contents.get(*offset as usize..).unwrap_or_default();
+                Reply::Data(Bytes::copy_from_slice(&rest[..rest.len().min(*len as usize)]))
+            }
+            Op::Write(write) => {
+                let start = write.offset.map_or(contents.len(), |offset| offset as usize);
+                let end = start + write.data.len();
+                contents.resize(contents.len().max(end), 0);
+                contents[start..end].copy_from_slice(&write.data);
+                Reply::Written { end: end as u64 }
+            }
+            Op::SetAttr(change) => {
+                contents.resize(change.size.map_or(contents.len(), |size| size as usize), 0);
+                attributes.mode = change.mode.unwrap_or(attributes.mode);
+                self.found(id)
+            }
+            Op::Create(new) if self.names.contains_key(&(id, new.name.clone())) => {
+                return Err(Errno::EEXIST);
+            }
+            Op::Create(new) => {
+                let attributes = inode(new.kind, new.mode, call.caller.uid);
+                let new = self.add(id, new.name.clone(), attributes, &new.target);
+                self.found(new)
+            }
+            Op::Remove { name, .. } => {
+                self.names.remove(&(id, name.clone())).ok_or(Errno::ENOENT)?;
+                Reply::Done
+            }
+            Op::Rename { name, to_dir, to_name, .. } => {
+                let moved = self.names.remove(&(id, name.clone())).ok_or(Errno::ENOENT)?;
+                self.names.insert((*to_dir, to_name.clone()), moved);
+                Reply::Done
+            }
+            Op::List { after, limit } => {
+                let entry = |inode| Entry { inode, kind: self.inodes[inode.0 as usize - 1].0.kind };
+                let mut entries: Vec<_> = (self.names.iter())
+                    .filter(|((dir, name), _)| *dir == id && name.cookie() > *after)
+                    .map(|((_, name), &inode)| (name.clone(), entry(inode)))
+                    .collect();
+                entries.sort_by_cached_key(|(name, _)| name.cookie());
+                entries.truncate(*limit as usize);
+                Reply::Listing { parent: InodeId::ROOT, entries }
+            }
+            Op::TestLock(_) => Reply::Conflict(None),
+            Op::Release | Op::Sync | Op::Lock { .. } | Op::Allocate { .. } => Reply::Done,
+            Op::Link { .. } => return Err(Errno::EPERM),
+        })
+    }
+
+    fn add(&mut self, dir: InodeId, name: Name, inode: Inode, contents: &[u8]) -> InodeId {
+        self.inodes.push((inode, contents.to_vec()));
+        let id = InodeId(self.inodes.len() as u64);
+        self.names.insert((dir, name), id);
+        id
+    }
+
+    fn found(&self, id: InodeId) -> Reply {
+        let (inode, contents) = &self.inodes[id.0 as usize - 1];
+        let file = FileId { inode: id, ..FileId::ROOT };
+        Reply::Found(file, Inode { size: contents.len() as u64, ..*inode })
+    }
+}
+
+/// Its times never change, so that they cannot be what keeps the kernel's caches fresh.
+pub fn inode(kind: Kind, mode: u16, uid: u32) -> Inode {
+    let time = Timestamp::default();
+    Inode {
+        kind,
+        mode,
+        uid,
+        gid: 0,
+        links: 1,
+        device: 0,
+        size: 0,
+        stored: 0,
+        atime: time,
+        mtime: time,
+        ctime: time,
+        parent: InodeId::ROOT,
+        writer: SessionId(0),
+    }
+}

@@ -1,0 +1,159 @@
+//! A real mount, served by a thread that can be told to stall, meddle and die.
+
+use std::collections::BTreeSet;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use emberfs_fuse::{Handles, MountError, Options, Processes, Request, Session, Space};
+use emberfs_types::{Answer, Call, Errno};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tempfile::TempDir;
+
+use crate::files::Files;
+
+pub const SPACE: Space = Space { total: 1 << 40, available: 1 << 30 };
+
+/// Answers a call, or leaves it waiting until it is interrupted.
+type Answerer = Box<dyn FnMut(&mut Files, &Call) -> Option<Answer> + Send>;
+
+struct Shared {
+    files: Arc<Mutex<Files>>,
+    calls: Mutex<Vec<Call>>,
+    answerer: Mutex<Answerer>,
+    stop: AtomicBool,
+}
+
+pub struct Machine {
+    pub device: OwnedFd,
+    dir: TempDir,
+    shared: Arc<Shared>,
+    daemon: Option<JoinHandle<()>>,
+}
+
+impl Machine {
+    pub fn new() -> Self {
+        Self::try_with(&Options { source: "test".into(), shared_mappings: false }).unwrap()
+    }
+
+    pub fn try_with(options: &Options) -> Result<Self, MountError> {
+        Self::serving(Arc::new(Mutex::new(Files::new())), options)
+    }
+
+    /// Another mount of the same files, of which this one's kernel state knows nothing.
+    pub fn neighbour(&self) -> Self {
+        let options = Options { source: "neighbour".into(), shared_mappings: false };
+        Self::serving(self.shared.files.clone(), &options).unwrap()
+    }
+
+    fn serving(files: Arc<Mutex<Files>>, options: &Options) -> Result<Self, MountError> {
+        let dir = TempDir::new().unwrap();
+        let device = emberfs_fuse::mount(dir.path(), options)?;
+        let answerer: Mutex<Answerer> =
+            Mutex::new(Box::new(|files, call| Some(files.execute(call))));
+        let shared = Shared { files, calls: Mutex::default(), answerer, stop: false.into() };
+        let mut machine = Self { device, dir, shared: Arc::new(shared), daemon: None };
+        machine.start();
+        Ok(machine)
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn answer_with(
+        &self,
+        answerer: impl FnMut(&mut Files, &Call) -> Option<Answer> + Send + 'static,
+    ) {
+        *self.shared.answerer.lock().unwrap() = Box::new(answerer);
+    }
+
+    /// The calls made since the last time.
+    pub fn take_calls(&self) -> Vec<Call> {
+        std::mem::take(&mut self.shared.calls.lock().unwrap())
+    }
+
+    /// Waits for a call, and forgets it and those before it.
+    pub fn await_call(&self, wanted: impl Fn(&Call) -> bool) -> Call {
+        eventually(|| {
+            let mut calls = self.shared.calls.lock().unwrap();
+            let index = calls.iter().position(&wanted)?;
+            calls.drain(..=index).next_back()
+        })
+    }
+
+    pub fn start(&mut self) {
+        self.serve(Session::resume(self.device.try_clone().unwrap()).unwrap());
+    }
+
+    pub fn start_as_on_an_old_kernel(&mut self) {
+        self.serve(Session::resume_without_resending(self.device.as_fd()).unwrap());
+    }
+
+    fn serve(&mut self, session: Session) {
+        let shared = self.shared.clone();
+        shared.stop.store(false, Ordering::SeqCst);
+        self.daemon = Some(thread::spawn(move || daemon(session, &shared)));
+    }
+
+    /// Ends the daemon without a word to the kernel.
+    pub fn kill(&mut self) {
+        self.shared.stop.store(true, Ordering::SeqCst);
+        if let Some(daemon) = self.daemon.take() {
+            daemon.join().unwrap();
+        }
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        emberfs_fuse::unmount(self.dir.path()).unwrap();
+        self.kill();
+    }
+}
+
+fn daemon(mut session: Session, shared: &Shared) {
+    let (mut processes, mut handles) = (Processes::new().unwrap(), Handles::default());
+    let mut waiting = BTreeSet::new();
+    while !shared.stop.load(Ordering::SeqCst) {
+        let (id, mut next) = match session.receive(&mut processes, &mut handles) {
+            Ok(Some(Request::Call(id, call))) => (id, Some(call)),
+            Ok(Some(Request::Interrupt(id))) if waiting.remove(&id) => {
+                (id, session.answer(id, Err(Errno::EINTR)))
+            }
+            Ok(Some(Request::StatFs(id))) => {
+                session.answer_statfs(id, SPACE);
+                continue;
+            }
+            Ok(_) => {
+                let pause = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
+                let _ = poll(&mut [PollFd::new(&session, PollFlags::IN)], Some(&pause));
+                continue;
+            }
+            Err(_) => return,
+        };
+        assert_eq!(id.0 >> 63, 0);
+        while let Some(call) = next.take() {
+            let answer = shared.answerer.lock().unwrap()(&mut shared.files.lock().unwrap(), &call);
+            shared.calls.lock().unwrap().push(call);
+            match answer {
+                Some(answer) => next = session.answer(id, answer),
+                None => drop(waiting.insert(id)),
+            }
+        }
+    }
+}
+
+pub fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    loop {
+        if let Some(value) = attempt() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "it never happened");
+        thread::sleep(Duration::from_millis(1));
+    }
+}

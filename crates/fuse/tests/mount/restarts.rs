@@ -1,0 +1,106 @@
+//! The mount outlives its daemon, and nobody is left waiting.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+use std::thread::{self, JoinHandle};
+
+use emberfs_fuse::{MountError, Options, Outage, mount, unmount};
+use emberfs_types::{Arrival, Call, Op};
+
+use crate::errno;
+use crate::machine::{Machine, eventually};
+
+fn is_write(call: &Call) -> bool {
+    matches!(call.op, Op::Write(_))
+}
+
+/// Kills the daemon while it holds a write, and gives the thread that waits for it.
+fn kill_during_a_write(machine: &mut Machine, file: &'static File) -> JoinHandle<io::Result<()>> {
+    machine.answer_with(|files, call| (!is_write(call)).then(|| files.execute(call)));
+    let writer = thread::spawn(|| file.write_all_at(b"held", 0));
+    assert_eq!(machine.await_call(is_write).arrival, Arrival::Waiting);
+    machine.kill();
+    machine.answer_with(|files, call| Some(files.execute(call)));
+    writer
+}
+
+/// A file that is never closed, since closing waits for a daemon.
+fn kept_open(machine: &Machine) -> &'static File {
+    Box::leak(Box::new(File::create(machine.path("file")).unwrap()))
+}
+
+fn kernel_resends() -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let mut version = release.split(['.', '-']).map(|number| number.parse::<u32>().unwrap());
+    (version.next(), version.next()) >= (Some(6), Some(9))
+}
+
+#[test]
+fn the_next_daemon_is_given_the_calls_that_the_last_one_held() {
+    let mut machine = Machine::new();
+    let file = kept_open(&machine);
+    let writer = kill_during_a_write(&mut machine, file);
+    machine.start();
+    if kernel_resends() {
+        writer.join().unwrap().unwrap();
+        assert_eq!(machine.await_call(is_write).arrival, Arrival::Repeated);
+        assert_eq!(fs::read(machine.path("file")).unwrap(), b"held");
+    } else {
+        assert_eq!(errno(writer.join().unwrap()), libc::ECONNABORTED);
+    }
+}
+
+#[test]
+fn without_resending_held_calls_fail_and_open_files_go_on_working() {
+    let mut machine = Machine::new();
+    machine.kill();
+    machine.start_as_on_an_old_kernel();
+    let file = kept_open(&machine);
+    let writer = kill_during_a_write(&mut machine, file);
+    machine.start_as_on_an_old_kernel();
+    assert_eq!(errno(writer.join().unwrap()), libc::ECONNABORTED);
+    file.write_all_at(b"later", 0).unwrap();
+    assert_eq!(fs::read(machine.path("file")).unwrap(), b"later");
+}
+
+#[test]
+fn an_outage_fails_calls_and_keeps_releases_for_the_next_daemon() {
+    let mut machine = Machine::new();
+    let closed = File::create(machine.path("closed")).unwrap();
+    let handle = machine.await_call(|call| matches!(call.op, Op::Create(_))).handle;
+    let file = kept_open(&machine);
+    let writer = kill_during_a_write(&mut machine, file);
+
+    let mut outage = Outage::begin(machine.device.as_fd()).unwrap();
+    let path = machine.path("file");
+    let caller = thread::spawn(move || {
+        drop(closed);
+        fs::metadata(path)
+    });
+    eventually(|| outage.refuse().ok().filter(|()| caller.is_finished() && writer.is_finished()));
+    assert_eq!(errno(caller.join().unwrap()), libc::EIO);
+    assert!(writer.join().unwrap().is_err());
+
+    drop(outage);
+    machine.start();
+    if kernel_resends() {
+        machine.await_call(|call| call.op == Op::Release && call.handle == handle);
+    }
+}
+
+#[test]
+fn a_dead_mount_is_replaced_and_a_live_one_is_not() {
+    let options = Options { source: "test".into(), shared_mappings: false };
+    let machine = Machine::new();
+    assert!(matches!(mount(&machine.path(""), &options), Err(MountError::Busy(_))));
+
+    let dir = tempfile::tempdir().unwrap();
+    drop(mount(dir.path(), &options).unwrap());
+    let dead = fs::metadata(dir.path());
+    let replaced = mount(dir.path(), &options);
+    unmount(dir.path()).unwrap();
+    assert!(dead.is_err() && replaced.is_ok());
+    assert!(fs::metadata(dir.path()).is_ok(), "only one mount was left to remove");
+}
