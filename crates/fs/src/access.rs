@@ -30,8 +30,8 @@ pub(crate) fn acts_in_group(caller: &Caller, gid: u32) -> bool {
     is_exempt(caller) || caller.gid == gid || caller.groups.iter().flatten().any(|&g| g == gid)
 }
 
-/// Checks a mask of [`READ`], [`WRITE`] and [`EXECUTE`] against the inode's mode.
-pub(crate) fn permit(caller: &Caller, inode: &Inode, wanted: u8) -> Result<(), Errno> {
+/// Whether the inode's mode grants the caller a mask of `R_OK`, `W_OK` and `X_OK`.
+pub fn permits(caller: &Caller, inode: &Inode, wanted: u8) -> bool {
     let granted = if caller.groups.is_none() {
         0o7
     } else if caller.uid == 0 {
@@ -44,7 +44,11 @@ pub(crate) fn permit(caller: &Caller, inode: &Inode, wanted: u8) -> Result<(), E
     } else {
         inode.mode
     };
-    require(u16::from(wanted) & !(granted & 0o7) == 0, Errno::EACCES)
+    u16::from(wanted) & !(granted & 0o7) == 0
+}
+
+pub(crate) fn permit(caller: &Caller, inode: &Inode, wanted: u8) -> Result<(), Errno> {
+    require(permits(caller, inode, wanted), Errno::EACCES)
 }
 
 /// Checks that a name can be added to `dir`.
@@ -65,7 +69,7 @@ pub(crate) fn permit_linking(caller: &Caller, target: &Inode) -> Result<(), Errn
     let harmless = target.kind == Kind::File
         && target.mode & SET_UID == 0
         && target.mode & RUNS_AS_GROUP != RUNS_AS_GROUP
-        && permit(caller, target, READ | WRITE).is_ok();
+        && permits(caller, target, READ | WRITE);
     require(harmless || acts_as_owner(caller, target), Errno::EPERM)
 }
 

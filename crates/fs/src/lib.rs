@@ -32,6 +32,7 @@ mod volume;
 use emberfs_types::{Answer, Caller, Edit, Index, InodeId, ProcessId, SessionId, Timestamp};
 use smallvec::SmallVec;
 
+pub use access::permits;
 pub use volume::Volume;
 
 /// The greatest size of a file.
