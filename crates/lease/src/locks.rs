@@ -206,7 +206,12 @@ impl<W: Clone + Eq> LockTable<W> {
 
     /// Drops a session's locks and waiters, and gives the files that had any, in order.
     pub fn end_session(&mut self, session: SessionId) -> Vec<InodeId> {
-        let ends = |claim: &Claim| claim.holder.session == session;
+        self.retain_sessions(|other| other != session)
+    }
+
+    /// As [`Self::end_session`], for every session that `keep` does not accept.
+    pub fn retain_sessions(&mut self, keep: impl Fn(SessionId) -> bool) -> Vec<InodeId> {
+        let ends = |claim: &Claim| !keep(claim.holder.session);
         let locked = self.held.iter().filter(|(_, held)| held.iter().any(ends));
         let awaited = self.waits.extract_if(.., |_, (_, claim)| ends(claim));
         let mut inodes: Vec<_> =
