@@ -5,8 +5,8 @@
 //! trusted only while that pidfd shows the process alive.
 //!
 //! [`ProcessId::started`] is the pidfd's inode number, not the start time in `/proc/PID/stat`.
-//! Reading that file waits for a lock that `execve` holds while it closes files, and closing a file
-//! waits for this daemon. Before Linux 6.9 all pidfds share one inode, so there a process that
+//! That file is guarded by a lock that some kernels hold while `execve` closes files, and closing a
+//! file waits for this daemon. Before Linux 6.9 all pidfds share one inode, so there a process that
 //! takes over a pid while the daemon is not looking is taken for the pid's last holder.
 
 use std::io;

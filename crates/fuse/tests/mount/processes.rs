@@ -19,7 +19,7 @@ fn the_threads_of_a_process_are_one_writer() {
     }
 }
 
-/// The child's first request is made from inside `execve`, with locks held that `/proc` needs.
+/// The child's first request is made from inside `execve`, where parts of `/proc` can block.
 #[test]
 fn a_child_that_closes_a_file_by_exec_is_served() {
     let machine = Machine::new();

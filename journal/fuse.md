@@ -1,0 +1,85 @@
+# The mount
+
+Figures are from Linux 7.3 on a 32-core virtual machine. Each behaviour was seen on a real mount,
+unless it says otherwise; most are now tests in `crates/fuse/tests`.
+
+## Speaking the protocol ourselves
+
+The first choice was fuser. It was dropped without being measured, for its shape:
+
+- It reads `/dev/fuse` on threads of its own. The engine belongs to one thread, so every call would
+  be handed over, and waking a sleeping thread costs 42 to 75 µs where the whole network round trip
+  costs 17.
+- It begins with the `INIT` handshake, which the kernel makes once per mount. A new daemon could not
+  take over the mount of a dead one.
+
+What we need of the protocol is 32 opcodes and 23 fixed layouts. They are declared with zerocopy in
+`abi.rs`, and the core polls the device like a socket.
+
+## Round trips
+
+| system call | requests that it waits for |
+| --- | --- |
+| `write` of up to 1 MiB less a page; `fsync` | 1 each |
+| `open`, also with `O_TRUNC` | 2 for each component of the path, and 2 |
+| `close` | 1; the release follows in the background |
+
+Half of an `open` is `GETATTR`: with `default_permissions` and no attribute timeout, the kernel
+fetches each directory again before it searches it. Checking modes in the daemon would save those,
+but a request carries neither the caller's other groups nor its capabilities, and reading them from
+`/proc/PID/status` took 7.4 µs a time. That was not built: the library is the way to fast opens.
+
+Two more savings were turned down. Without `FLUSH`, a `close` would not drop `fcntl` locks. Without
+`OPENDIR`, a directory could not be held open past its removal, and the kernel would cache listings.
+
+## What the kernel serializes
+
+Four threads made a call each while the daemon answered none. How many requests arrived:
+
+| overwrites of a file | lookups in a directory | appends to a file | fsyncs of a file | creates in a directory | renames between unrelated directories (of 2) |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 4 | 1 | 1 | 1 | 1 |
+
+So through one mount, the appenders of a hot file cannot share a commit by waiting together; they
+share it because records are shipped before anyone asks. And a rename on a dead volume stalls the
+renames of all others, which is why a deadline runs from when the peer fell silent (R11).
+
+## Where direct I/O is not direct
+
+We expected direct I/O and zero timeouts to leave the kernel nothing to be wrong about. With two
+mounts of the same files, it held for reads past the old end, `SEEK_END`, appends, lookups, listings,
+links, `exec`, new private mappings, and directories that had swapped places. It did not for:
+
+- `sendfile`, which reads the page cache: it gave `old` after the other mount had written `new`.
+  `copy_file_range` stopped at the size last seen (10,001 of 20,000 bytes). No request is made, so
+  the daemon cannot refuse. Invalidating when a lease is recalled would narrow this but not close
+  it, as a frozen daemon invalidates nothing. `open` drops the cache, and we ask the kernel to drop
+  it too whenever a `stat` shows a change.
+- The offset after an append. The data lands at the true end, but the kernel adds the length to the
+  end that it last saw (8,193 instead of 10,001), and a reply has no field to correct it.
+
+Both are in `docs/semantics.md`.
+
+## A create that loses a race
+
+`O_CREAT` without `O_EXCL` must open the file if another machine has just made it. `ESTALE` makes
+the kernel start again, but only once, and a lock file can come and go twice. Opening it ourselves
+always works, but the kernel then checks no permission, since it believes the file new. So we open it
+ourselves when the caller owns it and the owner's bits allow it, and give `ESTALE` otherwise.
+
+## Calls in flight when the daemon dies
+
+Linux 6.9 can send them again. For older kernels the plan was a table of request ids in memory
+shared with the supervisor, which leaves a gap between reading a request and noting it. Instead each
+daemon reads through its own clone of the device: when that closes, the kernel itself fails what was
+read through it. This path is tested by forcing it; no older kernel was at hand.
+
+## Who is calling
+
+A request names a thread, by a number that is reused. We hold a pidfd for each process and check it
+on every call: 0.25 µs for a main thread and 0.40 µs for another, against 7.4 µs for `/proc`.
+
+The start time in `/proc/PID/stat` was to tell apart the holders of a pid. We feared a deadlock
+there: `execve` closes files, which waits for us, under a lock that reading the file needs. On this
+kernel the read did not block. FUSE daemons have hung on `/proc` during `execve` on others (libfuse
+issue 206), so we use the pidfd's inode number, which needs no `/proc` at all.
