@@ -1,0 +1,182 @@
+//! What an export says, and the checks that a chunk passes before any of it is believed.
+//!
+//! ```text
+//! ┌──────────────┬────────────┬─────────────────┐
+//! │ checksum u32 │ format u32 │ Body (postcard) │
+//! └──────────────┴────────────┴─────────────────┘
+//! ```
+//!
+//! Every item states how some part of the snapshot *is*, not how it changed, and leaves out only
+//! what no record after `since` has touched. That is why an import can start again from a newer
+//! snapshot: whatever an abandoned one wrote had changed after `since`, and so is stated again.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use emberfs_types::{Chunk, Entry, Index, InodeId, Name, NoteKey, Position, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::FORMAT;
+use crate::key::{self, Key, Versioned};
+
+#[derive(Serialize, Deserialize)]
+pub struct Body {
+    pub volume: VolumeId,
+    pub since: Index,
+    pub snapshot: Position,
+    pub last: bool,
+    /// The checksum of the chunk before, so that one that is lost, repeated or from another export
+    /// does not fit.
+    pub follows: Option<u32>,
+    /// In order of inode, and no two about the same one.
+    pub items: Vec<Item>,
+    /// Notes come after all inodes.
+    pub notes: Option<Page<NoteKey, Bytes>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Item {
+    /// None of these inodes exists.
+    Absent(Range<InodeId>),
+    /// An inode that has changed, and all or the next part of its contents.
+    File { id: InodeId, row: Versioned, holes: Vec<Range<u64>>, extents: Vec<(u64, Index, Bytes)> },
+    /// A directory that has changed, and all or the next part of its listing.
+    Directory { id: InodeId, row: Versioned, listing: Page<Name, Entry> },
+}
+
+/// All the rows that there are from just after `after` to the last of `rows`, or to the very end.
+#[derive(Serialize, Deserialize)]
+pub struct Page<K, V> {
+    pub after: Option<K>,
+    pub rows: Vec<(K, V)>,
+    pub ends: bool,
+}
+
+impl<K, V> Page<K, V> {
+    fn is_ordered(&self, key: impl Fn(&K) -> Key) -> bool {
+        let keys = self.after.iter().chain(self.rows.iter().map(|(name, _)| name)).map(key);
+        (self.ends || !self.rows.is_empty()) && keys.is_sorted_by(|a, b| a < b)
+    }
+}
+
+impl Body {
+    /// The chunk that carries this, and its checksum.
+    pub fn seal(&self) -> (Chunk, u32) {
+        let header = [[0; 4], FORMAT.to_le_bytes()].concat();
+        let mut body = postcard::to_extend(self, header).expect("a vector grows");
+        let checksum = crc_fast::crc32_iscsi(&body[4..]);
+        body[..4].copy_from_slice(&checksum.to_le_bytes());
+        (Chunk { snapshot: self.snapshot, last: self.last, body: body.into() }, checksum)
+    }
+
+    /// The inverse of [`Self::seal`], if the chunk is well formed.
+    pub fn open(chunk: &Chunk) -> Option<(Self, u32)> {
+        let (checksum, rest) = chunk.body.split_first_chunk()?;
+        let (format, body) = rest.split_first_chunk()?;
+        let checksum = u32::from_le_bytes(*checksum);
+        if checksum != crc_fast::crc32_iscsi(rest) || u32::from_le_bytes(*format) != FORMAT {
+            return None;
+        }
+        let body: Self = postcard::from_bytes(body).ok()?;
+        let agrees = body.snapshot == chunk.snapshot && body.last == chunk.last;
+        (agrees && body.is_well_formed()).then_some((body, checksum))
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let volume = self.volume;
+        let mut next = InodeId(0);
+        let items = self.items.iter().all(|item| {
+            let one = |id: InodeId| id..InodeId(id.0.saturating_add(1));
+            let (inodes, sound) = match item {
+                Item::Absent(inodes) => (inodes.clone(), true),
+                Item::File { id, extents, .. } => {
+                    let fits = |(offset, _, bytes): &(u64, Index, Bytes)| {
+                        offset.checked_add(bytes.len() as u64).is_some()
+                    };
+                    (one(*id), extents.iter().all(fits))
+                }
+                Item::Directory { id, listing, .. } => {
+                    (one(*id), listing.is_ordered(|name| key::entry(volume, *id, name)))
+                }
+            };
+            let ordered = next <= inodes.start && inodes.start < inodes.end;
+            next = inodes.end;
+            sound && ordered
+        });
+        items && self.notes.iter().all(|page| page.is_ordered(|&note| key::note(volume, note)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use emberfs_types::{Epoch, Inode, Kind, SessionId, StoreEvent, Timestamp};
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{Memory, Writer};
+
+    fn sample() -> Body {
+        let time = Timestamp::default();
+        let inode = Inode {
+            kind: Kind::File,
+            mode: 0,
+            uid: 0,
+            gid: 0,
+            links: 1,
+            device: 0,
+            size: 9,
+            stored: 9,
+            atime: time,
+            mtime: time,
+            ctime: time,
+            parent: InodeId::ROOT,
+            writer: SessionId(0),
+        };
+        let row = Versioned { version: Index(1), inode };
+        let entry = Entry { inode: InodeId(3), kind: Kind::File };
+        let rows = vec![(Name::new(b"a").unwrap(), entry)];
+        let extents = vec![(u64::MAX - 9, Index(1), Bytes::from_static(b"mail"))];
+        let notes = vec![(NoteKey::NextInode, Bytes::from_static(b"4"))];
+        Body {
+            volume: VolumeId::ROOT,
+            since: Index(0),
+            snapshot: Position { epoch: Epoch(1), index: Index(1) },
+            last: true,
+            follows: None,
+            items: vec![
+                Item::Directory {
+                    id: InodeId(1),
+                    row,
+                    listing: Page { after: None, rows, ends: true },
+                },
+                Item::Absent(InodeId(2)..InodeId(3)),
+                Item::File { id: InodeId(3), row, holes: vec![0..5, 7..9], extents },
+                Item::Absent(InodeId(4)..InodeId(u64::MAX)),
+            ],
+            notes: Some(Page { after: None, rows: notes, ends: true }),
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn nonsense_under_a_good_checksum_never_panics(
+            edits in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
+        ) {
+            let (sound, _) = sample().seal();
+            let mut body = sound.body.to_vec();
+            for (at, byte) in edits {
+                *at.get_mut(&mut body[8..]) = byte;
+            }
+            let checksum = crc_fast::crc32_iscsi(&body[4..]);
+            body[..4].copy_from_slice(&checksum.to_le_bytes());
+
+            let mut writer = Writer::open(Memory::new()).unwrap();
+            let imported = writer.import(VolumeId::ROOT, &sound);
+            prop_assert!(matches!(imported, Ok(StoreEvent::Imported(..))));
+            let chunk = Chunk { body: body.into(), ..sound };
+            prop_assert!(writer.import(VolumeId::ROOT, &chunk).is_ok());
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! The net change to one file's contents, gathered in memory and then laid over what is stored.
+//!
+//! What is overwritten or punched before it is laid down never reaches the medium. Stored extents
+//! are looked at only under the ranges that were cleared, so an append reads nothing.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use emberfs_types::{Damage, Index, InodeId, VolumeId};
+
+use crate::extent::{EXTENT_MAX, Extent};
+use crate::{Batch, Rows, View, key};
+
+#[derive(Default)]
+pub struct Contents {
+    /// Where stored bytes must go, as start and end. The ranges neither overlap nor touch.
+    cleared: BTreeMap<u64, u64>,
+    /// New bytes, by offset. They do not overlap each other, nor any stored byte that stays.
+    pieces: BTreeMap<u64, Piece>,
+}
+
+struct Piece {
+    stamp: Index,
+    bytes: Bytes,
+}
+
+impl Contents {
+    /// Adds bytes where there are none.
+    pub fn add(&mut self, offset: u64, stamp: Index, bytes: Bytes) {
+        if !bytes.is_empty() {
+            self.pieces.insert(offset, Piece { stamp, bytes });
+        }
+    }
+
+    /// Adds bytes in place of whatever is there.
+    pub fn overwrite(&mut self, offset: u64, stamp: Index, bytes: Bytes) {
+        self.punch(offset..offset + bytes.len() as u64);
+        self.add(offset, stamp, bytes);
+    }
+
+    /// Makes a hole.
+    pub fn punch(&mut self, hole: Range<u64>) {
+        if hole.is_empty() {
+            return;
+        }
+        self.split_at(hole.start);
+        self.split_at(hole.end);
+        self.pieces.extract_if(hole.clone(), |_, _| true).for_each(drop);
+
+        let Range { mut start, mut end } = hole;
+        while let Some((&from, &to)) = self.cleared.range(..=end).next_back()
+            && to >= start
+        {
+            self.cleared.remove(&from);
+            (start, end) = (start.min(from), end.max(to));
+        }
+        self.cleared.insert(start, end);
+    }
+
+    fn split_at(&mut self, offset: u64) {
+        if let Some((&start, piece)) = self.pieces.range_mut(..offset).next_back()
+            && offset - start < piece.bytes.len() as u64
+        {
+            let (stamp, bytes) = (piece.stamp, piece.bytes.split_off((offset - start) as usize));
+            self.pieces.insert(offset, Piece { stamp, bytes });
+        }
+    }
+
+    /// Joins neighbouring pieces under the later stamp. Stored extents are never joined, so a stamp
+    /// is late by at most one digest, and an export sends at most that much that it need not.
+    pub fn coalesce(&mut self) {
+        if self.pieces.len() < 2 {
+            return;
+        }
+        let mut pieces = std::mem::take(&mut self.pieces).into_iter().peekable();
+        while let Some((start, Piece { mut stamp, bytes })) = pieces.next() {
+            let mut len = bytes.len();
+            let mut run = vec![bytes];
+            while let Some((_, next)) = pieces.next_if(|(offset, next)| {
+                *offset == start + len as u64 && len + next.bytes.len() <= EXTENT_MAX
+            }) {
+                stamp = stamp.max(next.stamp);
+                len += next.bytes.len();
+                run.push(next.bytes);
+            }
+            let bytes = if run.len() == 1 { run.remove(0) } else { run.concat().into() };
+            self.pieces.insert(start, Piece { stamp, bytes });
+        }
+    }
+
+    /// Adds the change to `batch`, which must hold no other change to this file's contents.
+    pub fn apply(
+        &self,
+        view: &impl View,
+        batch: &mut impl Batch,
+        volume: VolumeId,
+        inode: InodeId,
+    ) -> Result<(), Damage> {
+        self.cut(view, batch, volume, inode)?;
+        for (&offset, Piece { stamp, bytes }) in &self.pieces {
+            for start in (0..bytes.len()).step_by(EXTENT_MAX) {
+                let end = bytes.len().min(start + EXTENT_MAX);
+                let key = key::extent(volume, inode, offset + end as u64);
+                Extent::put(batch, &key, *stamp, &bytes.slice(start..end));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the cleared ranges out of the stored extents.
+    fn cut(
+        &self,
+        view: &impl View,
+        batch: &mut impl Batch,
+        volume: VolumeId,
+        inode: InodeId,
+    ) -> Result<(), Damage> {
+        let key_at = |end| key::extent(volume, inode, end);
+        // An extent may lie under several ranges. It is cut once, for all of them.
+        let mut done = 0;
+        for (&start, &end) in &self.cleared {
+            if end <= done {
+                continue;
+            }
+            let keys = Extent::keys(volume, inode, &(start.max(done)..end));
+            let mut rows = view.scan(key::borrow(&keys));
+            let mut count = 0;
+            while let Some((key, value)) = rows.next()? {
+                let (span, extent) = Extent::parse(key, value)?;
+                if span.start >= end {
+                    break;
+                }
+                count += 1;
+                if count <= key::POINT_DELETES_MAX || span.end > end {
+                    batch.delete(key);
+                }
+                let mut lost = span.end - span.start;
+                for kept in self.outside_cleared(&span) {
+                    let len = kept.end - kept.start;
+                    let remains = extent.narrow(kept.start - span.start, len);
+                    batch.put(&key_at(kept.end), &key::encode(&remains));
+                    lost -= len;
+                }
+                extent.free(batch, lost);
+                done = span.end;
+            }
+            if count > key::POINT_DELETES_MAX {
+                // Nothing that remains of an extent ends inside a cleared range.
+                let inside = key::following(&key_at(start))..key::following(&key_at(end));
+                batch.delete_range(key::borrow(&inside));
+            }
+        }
+        Ok(())
+    }
+
+    /// The parts of `span` that are not cleared, last first.
+    fn outside_cleared(&self, span: &Range<u64>) -> Vec<Range<u64>> {
+        let mut parts = Vec::new();
+        let mut end = span.end;
+        let overlapping = self.cleared.range(..span.end).rev();
+        for (&from, &to) in overlapping.take_while(|&(_, &to)| to > span.start) {
+            if to < end {
+                parts.push(to..end);
+            }
+            end = from;
+        }
+        if span.start < end {
+            parts.push(span.start..end);
+        }
+        parts
+    }
+}

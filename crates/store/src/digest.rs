@@ -1,0 +1,88 @@
+//! Folds a run of records into their net effect, so that only that is written (R4).
+
+use std::collections::BTreeMap;
+
+use emberfs_types::{Change, Damage, Edit, InodeId, Record, VolumeId};
+
+use crate::contents::Contents;
+use crate::key::{self, Key, Versioned};
+use crate::{Batch, View};
+
+pub struct Digest {
+    volume: VolumeId,
+    rows: BTreeMap<Key, Fate>,
+    files: BTreeMap<InodeId, Contents>,
+}
+
+/// What becomes of an inode's, an entry's or a note's row.
+enum Fate {
+    Put(Vec<u8>),
+    Removed,
+    /// Put and then removed, like a name in a Maildir's `tmp`. It was probably never stored.
+    Fleeting,
+}
+
+impl Digest {
+    pub fn new(volume: VolumeId) -> Self {
+        Self { volume, rows: BTreeMap::new(), files: BTreeMap::new() }
+    }
+
+    pub fn fold(&mut self, record: &Record) {
+        let (volume, index) = (self.volume, record.position.index);
+        let Edit { changes, data } =
+            Edit::decode(&record.body).expect("a committed record holds an edit");
+        for change in changes {
+            match change {
+                Change::PutInode(id, inode) => {
+                    let value = key::encode(&Versioned { version: index, inode });
+                    self.put(key::inode(volume, id), value);
+                }
+                Change::RemoveInode { inode, size } => {
+                    self.remove(key::inode(volume, inode));
+                    self.file(inode).punch(0..size);
+                }
+                Change::PutEntry { dir, name, entry } => {
+                    self.put(key::entry(volume, dir, &name), key::encode(&entry));
+                }
+                Change::RemoveEntry { dir, name } => self.remove(key::entry(volume, dir, &name)),
+                Change::Write { inode, offset, fresh: true } => {
+                    self.file(inode).add(offset, index, data.clone());
+                }
+                Change::Write { inode, offset, fresh: false } => {
+                    self.file(inode).overwrite(offset, index, data.clone());
+                }
+                Change::Punch { inode, start, end } => self.file(inode).punch(start..end),
+                Change::PutNote(note, value) => self.put(key::note(volume, note), value.into()),
+                Change::RemoveNote(note) => self.remove(key::note(volume, note)),
+            }
+        }
+    }
+
+    pub fn apply(self, view: &impl View, batch: &mut impl Batch) -> Result<(), Damage> {
+        for (key, fate) in &self.rows {
+            match fate {
+                Fate::Put(value) => batch.put(key, value),
+                // One lookup now spares every later listing a tombstone.
+                Fate::Fleeting if view.get(key, |_| ())?.is_none() => {}
+                Fate::Fleeting | Fate::Removed => batch.delete(key),
+            }
+        }
+        for (inode, mut contents) in self.files {
+            contents.coalesce();
+            contents.apply(view, batch, self.volume, inode)?;
+        }
+        Ok(())
+    }
+
+    fn put(&mut self, key: Key, value: Vec<u8>) {
+        self.rows.insert(key, Fate::Put(value));
+    }
+
+    fn remove(&mut self, key: Key) {
+        self.rows.entry(key).and_modify(|fate| *fate = Fate::Fleeting).or_insert(Fate::Removed);
+    }
+
+    fn file(&mut self, inode: InodeId) -> &mut Contents {
+        self.files.entry(inode).or_default()
+    }
+}

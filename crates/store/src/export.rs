@@ -1,0 +1,247 @@
+//! Describes a snapshot to a copy that is behind, knowing only how far that copy got (R14).
+//!
+//! An export walks the inodes in order, and then the notes. Each chunk is bounded both in bytes and
+//! in rows looked at, and between chunks only the snapshot and a place in it are kept.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::Bytes;
+use emberfs_types::{
+    Chunk, Damage, ExportId, Index, InodeId, Kind, Name, NoteKey, StoreEvent, StoredCopy, VolumeId,
+    Wanted,
+};
+
+use crate::chunk::{Body, Item, Page};
+use crate::extent::Extent;
+use crate::key::{self, Key, Versioned};
+use crate::{Rows, View};
+
+/// What a chunk may spend: one for each byte that it carries, and [`ROW_COST`] for each row.
+const CHUNK_BUDGET: usize = 1 << 20;
+const ROW_COST: usize = 32;
+
+/// Beyond every inode.
+const END: InodeId = InodeId(u64::MAX);
+
+/// The exports under way.
+pub struct Exports<S> {
+    open: BTreeMap<ExportId, Export<S>>,
+    budget: usize,
+}
+
+impl<S: View> Default for Exports<S> {
+    fn default() -> Self {
+        Self { open: BTreeMap::new(), budget: CHUNK_BUDGET }
+    }
+}
+
+impl<S: View> Exports<S> {
+    /// Makes chunks of about this size, so that a small volume can be cut off in mid-import.
+    pub fn set_chunk_bytes(&mut self, bytes: usize) {
+        self.budget = bytes.max(1);
+    }
+
+    /// Starts an export. What is wrong with it, if anything, is reported by [`Self::next`].
+    pub fn begin(&mut self, id: ExportId, snapshot: S, volume: VolumeId, wanted: Wanted) {
+        let export = Export {
+            snapshot,
+            volume,
+            since: wanted.since,
+            damaged: wanted.damaged.into_iter().collect(),
+            place: Place::default(),
+            previous: None,
+        };
+        self.open.insert(id, export);
+    }
+
+    /// Produces an export's next chunk. An export fails if its copy is incomplete or damaged.
+    pub fn next(&mut self, id: ExportId) -> Vec<StoreEvent> {
+        let budget = Budget(self.budget);
+        let chunk = self.open.get_mut(&id).map_or(Ok(None), |export| export.next(budget));
+        if !matches!(chunk, Ok(Some(Chunk { last: false, .. }))) {
+            self.end(id);
+        }
+        match chunk {
+            Ok(Some(chunk)) => vec![StoreEvent::Exported(id, chunk)],
+            Ok(None) => vec![StoreEvent::ExportFailed(id)],
+            Err(damage) => vec![StoreEvent::Damaged(damage), StoreEvent::ExportFailed(id)],
+        }
+    }
+
+    /// Lets go of an export's snapshot.
+    pub fn end(&mut self, id: ExportId) {
+        self.open.remove(&id);
+    }
+}
+
+struct Export<S> {
+    snapshot: S,
+    volume: VolumeId,
+    since: Index,
+    damaged: BTreeSet<InodeId>,
+    place: Place,
+    /// The checksum of the last chunk.
+    previous: Option<u32>,
+}
+
+/// Everything before this has been described.
+#[derive(Default)]
+struct Place {
+    inode: InodeId,
+    /// How far into that inode, if it is a file.
+    offset: u64,
+    /// How far into it, if it is a directory.
+    name: Option<Name>,
+    note: Option<NoteKey>,
+}
+
+struct Budget(usize);
+
+impl Budget {
+    fn spend_on_row(&mut self, bytes: usize) {
+        self.0 = self.0.saturating_sub(ROW_COST + bytes);
+    }
+
+    fn is_spent(&self) -> bool {
+        self.0 == 0
+    }
+}
+
+impl<S: View> Export<S> {
+    fn next(&mut self, mut budget: Budget) -> Result<Option<Chunk>, Damage> {
+        let copy = self.snapshot.get(&key::copy(self.volume), |value| key::decode(value))?;
+        let copy: StoredCopy = copy.transpose()?.unwrap_or_default();
+        if copy.incomplete.is_some() {
+            return Ok(None);
+        }
+
+        let mut place = std::mem::take(&mut self.place);
+        let items = self.inodes(&mut place, &mut budget)?;
+        let mut notes = None;
+        if place.inode == END {
+            let keys = key::notes(self.volume, place.note);
+            let parse =
+                |key: &[u8], value: &[u8]| Ok((key::note_of(key)?, Bytes::copy_from_slice(value)));
+            notes = Some(self.page(&keys, &mut place.note, &mut budget, parse)?);
+        }
+        self.place = place;
+
+        let body = Body {
+            volume: self.volume,
+            since: self.since,
+            snapshot: copy.digested,
+            last: notes.as_ref().is_some_and(|page| page.ends),
+            follows: self.previous,
+            items,
+            notes,
+        };
+        let (chunk, checksum) = body.seal();
+        self.previous = Some(checksum);
+        Ok(Some(chunk))
+    }
+
+    fn inodes(&self, place: &mut Place, budget: &mut Budget) -> Result<Vec<Item>, Damage> {
+        let keys = key::inode(self.volume, place.inode)..key::inode(self.volume, END);
+        let mut rows = self.snapshot.scan(key::borrow(&keys));
+        let mut items = Vec::new();
+        while !budget.is_spent() {
+            let found = rows.next()?;
+            let id = found.map_or(Ok(END), |(key, _)| key::inode_of(key))?;
+            if place.inode < id {
+                items.push(Item::Absent(place.inode..id));
+                place.inode = id;
+            }
+            let Some((_, value)) = found else { break };
+            let row: Versioned = key::decode(value)?;
+            let since = if self.damaged.contains(&id) { Index(0) } else { self.since };
+            let changed = row.version > since;
+            budget.spend_on_row(if changed { value.len() } else { 0 });
+            if changed {
+                let (item, ends) = match row.inode.kind {
+                    Kind::Directory => self.directory(place, row, budget)?,
+                    _ => self.file(place, row, since, budget)?,
+                };
+                items.push(item);
+                if !ends {
+                    break;
+                }
+            }
+            *place = Place { inode: id.next(), ..Place::default() };
+        }
+        Ok(items)
+    }
+
+    /// The next part of a file, and whether it is the last. Extents that the other copy has are not
+    /// even named: they are what lies between the holes and the extents that are sent.
+    fn file(
+        &self,
+        place: &mut Place,
+        row: Versioned,
+        since: Index,
+        budget: &mut Budget,
+    ) -> Result<(Item, bool), Damage> {
+        let id = place.inode;
+        let keys = Extent::keys(self.volume, id, &(place.offset..u64::MAX));
+        let mut rows = self.snapshot.scan(key::borrow(&keys));
+        let (mut holes, mut extents) = (Vec::new(), Vec::new());
+        let ends = loop {
+            let Some((key, value)) = rows.next()? else {
+                holes.push(place.offset..u64::MAX);
+                break true;
+            };
+            let (span, extent) = Extent::parse(key, value)?;
+            if place.offset < span.start {
+                holes.push(place.offset..span.start);
+            }
+            place.offset = span.end;
+            if extent.stamp > since {
+                let bytes = extent.bytes(&self.snapshot).ok_or(Damage::File(self.volume, id))?;
+                budget.spend_on_row(bytes.len());
+                extents.push((span.start, extent.stamp, bytes));
+            } else {
+                budget.spend_on_row(0);
+            }
+            if budget.is_spent() {
+                break false;
+            }
+        };
+        Ok((Item::File { id, row, holes, extents }, ends))
+    }
+
+    /// The next part of a directory, and whether it is the last.
+    fn directory(
+        &self,
+        place: &mut Place,
+        row: Versioned,
+        budget: &mut Budget,
+    ) -> Result<(Item, bool), Damage> {
+        let keys = key::listing(self.volume, place.inode, place.name.as_ref());
+        let parse = |key: &[u8], value: &[u8]| Ok((key::name_of(key)?, key::decode(value)?));
+        let listing = self.page(&keys, &mut place.name, budget, parse)?;
+        let ends = listing.ends;
+        Ok((Item::Directory { id: place.inode, row, listing }, ends))
+    }
+
+    /// The first rows of `keys`, at least one if there are any. Moves `reached` past them.
+    fn page<K: Clone, V>(
+        &self,
+        keys: &Range<Key>,
+        reached: &mut Option<K>,
+        budget: &mut Budget,
+        parse: impl Fn(&[u8], &[u8]) -> Result<(K, V), Damage>,
+    ) -> Result<Page<K, V>, Damage> {
+        let mut page = Page { after: reached.take(), rows: Vec::new(), ends: true };
+        let mut rows = self.snapshot.scan(key::borrow(keys));
+        while let Some((key, value)) = rows.next()? {
+            if budget.is_spent() && !page.rows.is_empty() {
+                page.ends = false;
+                break;
+            }
+            page.rows.push(parse(key, value)?);
+            budget.spend_on_row(key.len() + value.len());
+        }
+        *reached = page.rows.last().map(|(name, _)| name.clone());
+        Ok(page)
+    }
+}

@@ -1,0 +1,111 @@
+//! Makes part of a copy match what an export says of it. Doing so twice changes nothing.
+//!
+//! No file or directory ever holds anything without its inode, even in an incomplete copy. So where
+//! there are no inodes there is nothing else to remove.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use emberfs_types::{Damage, InodeId, NoteKey, VolumeId};
+
+use crate::chunk::{Item, Page};
+use crate::contents::Contents;
+use crate::extent::Extent;
+use crate::key::{self, Key, Table};
+use crate::{Batch, Rows, View};
+
+pub fn item(
+    view: &impl View,
+    batch: &mut impl Batch,
+    volume: VolumeId,
+    item: &Item,
+) -> Result<(), Damage> {
+    match item {
+        Item::Absent(inodes) => remove(view, batch, volume, inodes),
+        Item::File { id, row, holes, extents } => {
+            batch.put(&key::inode(volume, *id), &key::encode(row));
+            let mut contents = Contents::default();
+            for hole in holes {
+                contents.punch(hole.clone());
+            }
+            for (offset, stamp, bytes) in extents {
+                contents.overwrite(*offset, *stamp, bytes.clone());
+            }
+            contents.apply(view, batch, volume, *id)
+        }
+        Item::Directory { id, row, listing } => {
+            batch.put(&key::inode(volume, *id), &key::encode(row));
+            let rows = listing.rows.iter();
+            let rows =
+                rows.map(|(name, entry)| (key::entry(volume, *id, name), key::encode(entry)));
+            let keys = key::listing(volume, *id, listing.after.as_ref());
+            replace(view, batch, keys, &rows.collect(), listing.ends)
+        }
+    }
+}
+
+pub fn notes(
+    view: &impl View,
+    batch: &mut impl Batch,
+    volume: VolumeId,
+    page: &Page<NoteKey, Bytes>,
+) -> Result<(), Damage> {
+    let rows = page.rows.iter().map(|(note, value)| (key::note(volume, *note), value.to_vec()));
+    replace(view, batch, key::notes(volume, page.after), &rows.collect(), page.ends)
+}
+
+fn remove(
+    view: &impl View,
+    batch: &mut impl Batch,
+    volume: VolumeId,
+    inodes: &Range<InodeId>,
+) -> Result<(), Damage> {
+    let keys =
+        |table| key::group(volume, table, inodes.start)..key::group(volume, table, inodes.end);
+    if key::clear(view, batch, key::borrow(&keys(Table::Inodes)), |_, _, _| Ok(()))? {
+        key::clear(view, batch, key::borrow(&keys(Table::Entries)), |_, _, _| Ok(()))?;
+        key::clear(view, batch, key::borrow(&keys(Table::Extents)), |batch, key, value| {
+            let (span, extent) = Extent::parse(key, value)?;
+            extent.free(batch, span.end - span.start);
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+/// Makes `wanted` the only rows in `keys`: all the way if the page `ends`, else up to the last of
+/// them. Rows that are right already are left alone.
+fn replace(
+    view: &impl View,
+    batch: &mut impl Batch,
+    mut keys: Range<Key>,
+    wanted: &BTreeMap<Key, Vec<u8>>,
+    ends: bool,
+) -> Result<(), Damage> {
+    if !ends && let Some((last, _)) = wanted.last_key_value() {
+        keys.end = key::following(last);
+    }
+    let mut missing: BTreeMap<_, _> = wanted.iter().map(|(key, value)| (&key[..], value)).collect();
+    let mut stale = 0;
+    let mut rows = view.scan(key::borrow(&keys));
+    while let Some((key, value)) = rows.next()? {
+        match missing.get(key) {
+            Some(&right) if right == value => drop(missing.remove(key)),
+            Some(_) => {}
+            None if stale < key::POINT_DELETES_MAX => {
+                stale += 1;
+                batch.delete(key);
+            }
+            None => {
+                batch.delete_range(key::borrow(&keys));
+                missing.extend(wanted.iter().map(|(key, value)| (&key[..], value)));
+                break;
+            }
+        }
+    }
+    for (key, value) in missing {
+        batch.put(key, value);
+    }
+    Ok(())
+}

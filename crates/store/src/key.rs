@@ -1,0 +1,180 @@
+//! The rows of the shared area. Numbers in keys are big-endian, and values are postcard.
+//!
+//! ```text
+//! 'c' volume                          StoredCopy
+//! 'f'                                 the format
+//! 'v' volume 'd' inode cookie name    Entry
+//! 'v' volume 'i' inode                Versioned inode
+//! 'v' volume 'n' note                 the note's bytes
+//! 'v' volume 'x' inode end            Extent
+//! ```
+//!
+//! Inodes lie together, apart from what they hold, so that a cached block of them serves many
+//! `stat`s and an export can compare versions without passing over contents. An extent is keyed by
+//! where it *ends*, so that the first one at or after any offset is found by a forward seek.
+
+use std::ops::Range;
+
+use emberfs_types::{Cookie, Damage, Index, Inode, InodeId, Name, NoteKey, VolumeId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Batch, Rows, View};
+
+/// The rows of one file or directory agree in this many leading bytes, and most scans stay within
+/// such a group. A medium can use that to skip what holds nothing of it.
+pub const GROUP_PREFIX: usize = 14;
+
+/// Keys that start with this byte are left to the medium.
+pub const MEDIUM_KEYS: u8 = b'm';
+
+pub const FORMAT: &[u8] = b"f";
+pub const COPIES: Range<&[u8]> = b"c"..b"d";
+pub const VOLUMES: Range<&[u8]> = b"v"..b"w";
+
+/// How many rows are removed one by one before a range is removed instead.
+pub const POINT_DELETES_MAX: usize = 1024;
+
+pub type Key = SmallVec<[u8; 32]>;
+
+/// The kinds of row that a volume has.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Table {
+    Entries = b'd',
+    Inodes = b'i',
+    Notes = b'n',
+    Extents = b'x',
+}
+
+/// An inode, and the record that last changed it or anything it holds.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Versioned {
+    pub version: Index,
+    pub inode: Inode,
+}
+
+pub fn copy(volume: VolumeId) -> Key {
+    join(&[b"c", &volume.0.to_be_bytes()])
+}
+
+pub fn table(volume: VolumeId, table: Table) -> Key {
+    join(&[b"v", &volume.0.to_be_bytes(), &[table as u8]])
+}
+
+pub fn group(volume: VolumeId, table: Table, inode: InodeId) -> Key {
+    join(&[b"v", &volume.0.to_be_bytes(), &[table as u8], &inode.0.to_be_bytes()])
+}
+
+pub fn inode(volume: VolumeId, inode: InodeId) -> Key {
+    group(volume, Table::Inodes, inode)
+}
+
+pub fn entry(volume: VolumeId, dir: InodeId, name: &Name) -> Key {
+    join(&[&cookie(volume, dir, name.cookie()), name.as_bytes()])
+}
+
+/// Just before the entries with this cookie.
+pub fn cookie(volume: VolumeId, dir: InodeId, cookie: Cookie) -> Key {
+    join(&[&group(volume, Table::Entries, dir), &cookie.0.to_be_bytes()])
+}
+
+/// The keys of a directory's entries, from just after `after` on.
+pub fn listing(volume: VolumeId, dir: InodeId, after: Option<&Name>) -> Range<Key> {
+    let start = match after {
+        Some(name) => following(&entry(volume, dir, name)),
+        None => cookie(volume, dir, Cookie::START),
+    };
+    start..cookie(volume, dir, Cookie(u64::MAX))
+}
+
+pub fn note(volume: VolumeId, note: NoteKey) -> Key {
+    join(&[&table(volume, Table::Notes), &encode(&note)])
+}
+
+/// The keys of a volume's notes, from just after `after` on.
+pub fn notes(volume: VolumeId, after: Option<NoteKey>) -> Range<Key> {
+    let all = table(volume, Table::Notes);
+    let end = join(&[&all, &[u8::MAX]]);
+    after.map_or(all, |after| following(&note(volume, after)))..end
+}
+
+pub fn extent(volume: VolumeId, inode: InodeId, end: u64) -> Key {
+    join(&[&group(volume, Table::Extents, inode), &end.to_be_bytes()])
+}
+
+/// The least key that is greater than `key`.
+pub fn following(key: &[u8]) -> Key {
+    join(&[key, &[0]])
+}
+
+pub fn borrow(keys: &Range<Key>) -> Range<&[u8]> {
+    &keys.start..&keys.end
+}
+
+fn join(parts: &[&[u8]]) -> Key {
+    let mut key = Key::new();
+    for part in parts {
+        key.extend_from_slice(part);
+    }
+    key
+}
+
+pub fn volume_of(key: &[u8]) -> Result<VolumeId, Damage> {
+    field(key, 1).map(|bytes| VolumeId(u32::from_be_bytes(bytes)))
+}
+
+pub fn is_extent(key: &[u8]) -> bool {
+    key.get(5) == Some(&(Table::Extents as u8))
+}
+
+pub fn inode_of(key: &[u8]) -> Result<InodeId, Damage> {
+    field(key, 6).map(|bytes| InodeId(u64::from_be_bytes(bytes)))
+}
+
+pub fn end_of(key: &[u8]) -> Result<u64, Damage> {
+    field(key, GROUP_PREFIX).map(u64::from_be_bytes)
+}
+
+pub fn name_of(key: &[u8]) -> Result<Name, Damage> {
+    Name::new(key.get(GROUP_PREFIX + 8..).unwrap_or_default()).map_err(|_| Damage::Store)
+}
+
+pub fn note_of(key: &[u8]) -> Result<NoteKey, Damage> {
+    decode(key.get(6..).unwrap_or_default())
+}
+
+fn field<const N: usize>(key: &[u8], at: usize) -> Result<[u8; N], Damage> {
+    key.get(at..).and_then(<[u8]>::first_chunk).copied().ok_or(Damage::Store)
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, Vec::with_capacity(96)).expect("a vector grows")
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(value: &'a [u8]) -> Result<T, Damage> {
+    postcard::from_bytes(value).map_err(|_| Damage::Store)
+}
+
+/// Removes the rows with these keys, showing each to `each`, and says whether there were any.
+/// However many there are, the batch stays small.
+pub fn clear<B: Batch>(
+    view: &impl View,
+    batch: &mut B,
+    keys: Range<&[u8]>,
+    mut each: impl FnMut(&mut B, &[u8], &[u8]) -> Result<(), Damage>,
+) -> Result<bool, Damage> {
+    let mut rows = view.scan(keys.clone());
+    let mut count = 0;
+    while let Some((key, value)) = rows.next()? {
+        each(batch, key, value)?;
+        count += 1;
+        if count <= POINT_DELETES_MAX {
+            batch.delete(key);
+        }
+    }
+    if count > POINT_DELETES_MAX {
+        batch.delete_range(keys);
+    }
+    Ok(count > 0)
+}

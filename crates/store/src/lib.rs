@@ -1,0 +1,37 @@
+//! The shared area: the inodes, names, contents and notes of every copy on a node.
+//!
+//! All of its logic is here, over a [`Medium`] that only keeps ordered rows and blobs. So the
+//! simulator, on [`Memory`], runs the code that ships.
+//!
+//! - A [`Reader`] answers the core's reads.
+//! - The [`Writer`] digests and imports. There is one, and only it changes the medium.
+//! - [`Exports`] describe snapshots to copies that are behind.
+//! - A [`Sweep`] walks everything a step at a time, to scrub it or to empty a segment.
+//!
+//! A [`Worker`] runs them one job after another; a node gives them threads of their own.
+
+#![forbid(unsafe_code)]
+
+mod chunk;
+mod contents;
+mod digest;
+mod export;
+mod extent;
+mod import;
+mod key;
+mod medium;
+mod memory;
+mod reader;
+mod sweep;
+mod worker;
+mod writer;
+
+pub use export::Exports;
+pub use extent::INLINE_MAX;
+pub use key::{GROUP_PREFIX, MEDIUM_KEYS};
+pub use medium::{Address, Batch, Fault, Medium, Rows, View};
+pub use memory::Memory;
+pub use reader::Reader;
+pub use sweep::{Move, Step, Sweep};
+pub use worker::Worker;
+pub use writer::{FORMAT, OpenError, Writer};

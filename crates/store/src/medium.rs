@@ -1,0 +1,89 @@
+//! What the shared area asks of the thing it is kept on: ordered rows, and blobs that rows point to.
+//!
+//! Batches are atomic, and become durable in order: a crash keeps some prefix of them, with their
+//! blobs. A medium vouches for its rows. It need not vouch for blobs, whose checksums are in rows.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use emberfs_types::Damage;
+use serde::{Deserialize, Serialize};
+
+/// Where a medium put a blob.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Address {
+    /// The unit in which the medium takes space back.
+    pub segment: u64,
+    /// The blob's first byte there.
+    pub offset: u64,
+}
+
+/// Why a change was not made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    /// There is no room. The same job may be tried again.
+    #[error("the disk is full")]
+    Full,
+    /// The medium cannot be trusted.
+    #[error(transparent)]
+    Damaged(#[from] Damage),
+}
+
+/// A handle on a medium. Its clones are the same medium.
+pub trait Medium: Clone {
+    /// See [`Self::snapshot`].
+    type Snapshot: View;
+
+    /// A cheap view, for a moment's use. Each of its gets and scans sees whole batches, but two of
+    /// them may see different ones.
+    fn view(&self) -> impl View;
+
+    /// A view that never changes, for long walks. What it reads is not worth caching.
+    fn snapshot(&self) -> Self::Snapshot;
+
+    /// Starts a batch. There is one at a time, and views do not see it until it is committed.
+    fn batch(&self) -> impl Batch;
+
+    /// Makes every committed batch durable.
+    fn make_durable(&self) -> Result<(), Fault>;
+}
+
+/// Reads of a medium. A blob that a view's row points to stays loadable while the view lives.
+pub trait View {
+    /// The value of one row, passed through `read`.
+    fn get<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, Damage>;
+
+    /// The rows with these keys, in order.
+    fn scan(&self, keys: Range<&[u8]>) -> impl Rows;
+
+    /// Fills `into` with the blob at `address`, and says whether it could.
+    fn load(&self, address: Address, into: &mut [u8]) -> bool;
+}
+
+/// A scan in progress.
+pub trait Rows {
+    /// The next key and value.
+    #[expect(clippy::type_complexity, reason = "a name for the pair would say less")]
+    fn next(&mut self) -> Result<Option<(&[u8], &[u8])>, Damage>;
+}
+
+/// Changes that take effect together, in order, or not at all.
+pub trait Batch {
+    /// Creates or replaces a row.
+    fn put(&mut self, key: &[u8], value: &[u8]);
+
+    /// Removes a row.
+    fn delete(&mut self, key: &[u8]);
+
+    /// Removes many rows. Cheap to write, but a burden on later reads: use it rarely.
+    fn delete_range(&mut self, keys: Range<&[u8]>);
+
+    /// Adds a blob, all of whose bytes are in use.
+    fn store(&mut self, blob: Bytes) -> Address;
+
+    /// Says that this many more of a blob's bytes are out of use. When all are, it may go.
+    fn free(&mut self, address: Address, bytes: u32);
+
+    /// Applies the batch.
+    fn commit(self) -> Result<(), Fault>;
+}

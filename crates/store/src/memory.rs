@@ -1,0 +1,204 @@
+//! A medium in memory, for the simulator and for tests. It can crash, be copied and be damaged.
+//!
+//! Its state is made of persistent maps, so a snapshot, a checkpoint or a copy costs nothing.
+
+use std::ops::{Bound, Range};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use emberfs_types::{Damage, InodeId, VolumeId};
+use rpds::RedBlackTreeMapSync as Map;
+
+use crate::extent::Extent;
+use crate::key::{self, Key};
+use crate::{Address, Batch, Fault, Medium, Rows, View};
+
+/// A disk in memory. Its clones are the same disk; see [`Self::fork`].
+#[derive(Clone, Default)]
+pub struct Memory(Arc<Mutex<Disk>>);
+
+#[derive(Clone, Default)]
+struct Disk {
+    now: State,
+    durable: State,
+}
+
+/// All that a [`Memory`] held at one moment.
+#[derive(Clone, Default)]
+pub struct State {
+    rows: Map<Key, Bytes>,
+    /// Each blob is a segment of its own. Beside it is how many of its bytes are in use.
+    blobs: Map<u64, (Bytes, u32)>,
+    blobs_made: u64,
+    damaged: bool,
+}
+
+impl Memory {
+    /// An empty disk.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Another disk with the same contents, durable and not.
+    #[must_use]
+    pub fn fork(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.disk().clone())))
+    }
+
+    /// Makes everything durable, as a real medium may at any time without being asked.
+    pub fn sync(&self) {
+        let mut disk = self.disk();
+        disk.durable = disk.now.clone();
+    }
+
+    /// Loses what is not durable. Whatever had the disk open must be opened again.
+    pub fn crash(&self) {
+        let mut disk = self.disk();
+        disk.now = disk.durable.clone();
+    }
+
+    /// Damages the first extent of a file, and says whether it had one.
+    pub fn damage_file(&self, volume: VolumeId, inode: InodeId) -> bool {
+        let mut disk = self.disk();
+        disk.durable.damage_file(volume, inode);
+        disk.now.damage_file(volume, inode)
+    }
+
+    /// Makes every read of a row fail, for good.
+    pub fn damage_store(&self) {
+        let mut disk = self.disk();
+        disk.durable.damaged = true;
+        disk.now.damaged = true;
+    }
+
+    /// How many rows there are, and how many bytes of blobs are in use.
+    pub fn usage(&self) -> (usize, u64) {
+        let now = self.snapshot();
+        (now.rows.size(), now.blobs.values().map(|&(_, used)| u64::from(used)).sum())
+    }
+
+    fn disk(&self) -> MutexGuard<'_, Disk> {
+        self.0.lock().expect("nothing panics while it holds the disk")
+    }
+}
+
+impl State {
+    fn damage_file(&mut self, volume: VolumeId, inode: InodeId) -> bool {
+        let first = self.rows.range(Extent::keys(volume, inode, &(0..u64::MAX))).next();
+        let Some((key, value)) = first else { return false };
+        let (_, extent) = Extent::parse(key, value).expect("the row is an extent");
+        self.rows.insert_mut(key.clone(), key::encode(&extent.spoiled()).into());
+        true
+    }
+
+    fn range(&self, keys: Range<&[u8]>) -> impl Iterator<Item = (&Key, &Bytes)> {
+        let bounds = (Bound::Included(Key::from(keys.start)), Bound::Excluded(Key::from(keys.end)));
+        (keys.start < keys.end).then(|| self.rows.range(bounds)).into_iter().flatten()
+    }
+}
+
+impl Medium for Memory {
+    type Snapshot = State;
+
+    fn view(&self) -> impl View {
+        self.snapshot()
+    }
+
+    fn snapshot(&self) -> State {
+        self.disk().now.clone()
+    }
+
+    fn batch(&self) -> impl Batch {
+        Draft { memory: self, state: self.snapshot() }
+    }
+
+    fn make_durable(&self) -> Result<(), Fault> {
+        if self.disk().now.damaged {
+            return Err(Damage::Store.into());
+        }
+        self.sync();
+        Ok(())
+    }
+}
+
+impl View for State {
+    fn get<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, Damage> {
+        if self.damaged {
+            return Err(Damage::Store);
+        }
+        Ok(self.rows.get(key).map(|value| read(value)))
+    }
+
+    fn scan(&self, keys: Range<&[u8]>) -> impl Rows {
+        Scan {
+            rows: self.range(keys).map(|(key, value)| (key.clone(), value.clone())),
+            at: None,
+            damaged: self.damaged,
+        }
+    }
+
+    fn load(&self, address: Address, into: &mut [u8]) -> bool {
+        self.blobs.get(&address.segment).map(|(blob, _)| into.copy_from_slice(blob)).is_some()
+    }
+}
+
+struct Scan<I> {
+    rows: I,
+    at: Option<(Key, Bytes)>,
+    damaged: bool,
+}
+
+impl<I: Iterator<Item = (Key, Bytes)>> Rows for Scan<I> {
+    fn next(&mut self) -> Result<Option<(&[u8], &[u8])>, Damage> {
+        if self.damaged {
+            return Err(Damage::Store);
+        }
+        self.at = self.rows.next();
+        Ok(self.at.as_ref().map(|(key, value)| (&key[..], &value[..])))
+    }
+}
+
+/// The state as it will be if the batch is committed.
+struct Draft<'a> {
+    memory: &'a Memory,
+    state: State,
+}
+
+impl Batch for Draft<'_> {
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.state.rows.insert_mut(key.into(), Bytes::copy_from_slice(value));
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.state.rows.remove_mut(key);
+    }
+
+    fn delete_range(&mut self, keys: Range<&[u8]>) {
+        for (key, _) in self.state.clone().range(keys) {
+            self.delete(key);
+        }
+    }
+
+    fn store(&mut self, blob: Bytes) -> Address {
+        let (segment, used) = (self.state.blobs_made, blob.len() as u32);
+        self.state.blobs_made += 1;
+        self.state.blobs.insert_mut(segment, (blob, used));
+        Address { segment, offset: 0 }
+    }
+
+    fn free(&mut self, address: Address, bytes: u32) {
+        let (_, used) = self.state.blobs.get_mut(&address.segment).expect("the blob is in use");
+        *used = used.checked_sub(bytes).expect("a byte is freed once");
+        if *used == 0 {
+            self.state.blobs.remove_mut(&address.segment);
+        }
+    }
+
+    fn commit(self) -> Result<(), Fault> {
+        if self.state.damaged {
+            return Err(Damage::Store.into());
+        }
+        self.memory.disk().now = self.state;
+        Ok(())
+    }
+}

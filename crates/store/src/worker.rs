@@ -1,0 +1,87 @@
+//! The whole shared area on one thread: a job goes in, and its events come out.
+
+use std::collections::BTreeMap;
+
+use emberfs_types::{StoreEvent, StoreJob, StoredCopy, VolumeId};
+
+use crate::Medium;
+use crate::{Exports, Fault, Memory, OpenError, Reader, Sweep, Writer};
+
+/// How much one step of the scrub reads.
+const SCRUB_STEP: usize = 1 << 20;
+
+/// Runs every [`StoreJob`] to its end, on a medium that never fills up.
+pub struct Worker<M: Medium = Memory> {
+    medium: M,
+    writer: Writer<M>,
+    exports: Exports<M::Snapshot>,
+    scrub: Sweep,
+}
+
+impl<M: Medium> Worker<M> {
+    /// Takes charge of a medium, which may be empty.
+    pub fn open(medium: M) -> Result<Self, OpenError> {
+        let writer = Writer::open(medium.clone())?;
+        Ok(Self { medium, writer, exports: Exports::default(), scrub: Sweep::default() })
+    }
+
+    /// See [`Exports::set_chunk_bytes`].
+    pub fn set_chunk_bytes(&mut self, bytes: usize) {
+        self.exports.set_chunk_bytes(bytes);
+    }
+
+    /// A reader of the same medium.
+    pub fn reader(&self) -> Reader<M> {
+        self.writer.reader()
+    }
+
+    /// What is held of each volume.
+    pub fn stored(&self) -> BTreeMap<VolumeId, StoredCopy> {
+        self.writer.stored()
+    }
+
+    /// Does a job, and returns what it has to report.
+    pub fn run(&mut self, job: StoreJob) -> Vec<StoreEvent> {
+        match self.try_run(job) {
+            Ok(events) => events,
+            Err(Fault::Damaged(damage)) => vec![StoreEvent::Damaged(damage)],
+            Err(Fault::Full) => panic!("a worker cannot wait for room"),
+        }
+    }
+
+    /// Checks the next megabyte or so, and reports any damage. After the end it starts again.
+    pub fn scrub(&mut self) -> Vec<StoreEvent> {
+        let step = self.scrub.scrub(&self.medium.snapshot(), SCRUB_STEP);
+        step.damage.into_iter().map(StoreEvent::Damaged).collect()
+    }
+
+    fn try_run(&mut self, job: StoreJob) -> Result<Vec<StoreEvent>, Fault> {
+        Ok(match job {
+            StoreJob::Digest(volume, records) => vec![self.writer.digest(volume, &records)?],
+            StoreJob::Checkpoint => {
+                self.medium.make_durable()?;
+                vec![StoreEvent::Checkpointed(self.writer.digested())]
+            }
+            StoreJob::BeginExport(id, volume, wanted) => {
+                self.exports.begin(id, self.medium.snapshot(), volume, wanted);
+                Vec::new()
+            }
+            StoreJob::Export(id) => self.exports.next(id),
+            StoreJob::EndExport(id) => {
+                self.exports.end(id);
+                Vec::new()
+            }
+            StoreJob::Import(volume, chunk) => {
+                let event = self.writer.import(volume, &chunk)?;
+                if chunk.last {
+                    self.medium.make_durable()?;
+                }
+                vec![event]
+            }
+            StoreJob::Warm(volume, ranges) => {
+                self.reader().warm(volume, &ranges)?;
+                Vec::new()
+            }
+        })
+    }
+}

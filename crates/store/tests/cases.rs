@@ -1,0 +1,224 @@
+//! What random histories are too small or too kind to show: size, damage and bad chunks.
+
+mod support;
+
+use emberfs_store::{Batch, Medium, Memory, OpenError, Worker};
+use emberfs_types::{
+    Chunk, Damage, ExportId, Index, InodeId, Kind, Name, SharedArea, StoreEvent, StoreJob, Wanted,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use support::{History, VOLUME, export};
+
+/// A copy of the history as it now stands.
+fn copy_of(history: &History) -> (Memory, Worker) {
+    let disk = Memory::new();
+    let mut worker = Worker::open(disk.clone()).unwrap();
+    worker.run(history.after(Index(0)));
+    (disk, worker)
+}
+
+fn since(since: Index) -> Wanted {
+    Wanted { since, damaged: Vec::new() }
+}
+
+fn takes(worker: &mut Worker, chunk: &Chunk) -> bool {
+    match worker.run(StoreJob::Import(VOLUME, chunk.clone()))[..] {
+        [StoreEvent::Imported(..)] => true,
+        [StoreEvent::ImportFailed(..)] => false,
+        ref other => panic!("{other:?}"),
+    }
+}
+
+fn one_file(len: usize) -> (History, InodeId) {
+    let mut history = History::default();
+    let file = history.create(Kind::File);
+    history.append(file, len);
+    (history, file)
+}
+
+fn name(number: u32) -> Name {
+    Name::new(number.to_string().as_bytes()).unwrap()
+}
+
+#[test]
+fn small_appends_in_one_digest_become_one_extent() {
+    let (mut history, file) = one_file(100);
+    for _ in 0..99 {
+        history.append(file, 100);
+    }
+    assert_eq!(copy_of(&history).0.usage(), (4, 10_000));
+}
+
+#[test]
+fn a_sparse_file_costs_only_what_is_written() {
+    let (mut history, file) = one_file(1000);
+    history.write(file, 1 << 60, 1000);
+    let (disk, mut source) = copy_of(&history);
+    assert_eq!(disk.usage(), (5, 2000));
+
+    let mut behind = Worker::open(Memory::new()).unwrap();
+    assert!(export(&mut source, since(Index(0))).iter().all(|chunk| takes(&mut behind, chunk)));
+    let mut bytes = [0; 1002];
+    behind.reader().read(VOLUME, file, (1 << 60) - 1, &mut bytes).unwrap();
+    assert!(bytes[0] == 0 && !bytes[1..1001].contains(&0) && bytes[1001] == 0);
+}
+
+#[test]
+fn removing_thousands_of_rows_at_once_spares_their_neighbours() {
+    let mut history = History::default();
+    let [file, dir, doomed_file, doomed_dir] =
+        [Kind::File, Kind::Directory, Kind::File, Kind::Directory].map(|kind| history.create(kind));
+    let doomed: Vec<_> = (0..1500).map(|_| history.create(Kind::File)).collect();
+    history.create(Kind::File);
+    for number in 0..3000 {
+        history.write(file, u64::from(number) * 700, 600);
+        history.write(doomed_file, u64::from(number) * 700, 600);
+        history.link(dir, name(number), file);
+        history.link(doomed_dir, name(number), file);
+    }
+    let ((disk, mut source), (behind_disk, mut behind)) = (copy_of(&history), copy_of(&history));
+    let start = history.end();
+
+    history.punch(file, 1000, 2_000_000);
+    for number in 10..3000 {
+        history.unlink(dir, name(number));
+    }
+    for inode in [doomed_file, doomed_dir].into_iter().chain(doomed) {
+        history.remove(inode);
+    }
+    source.run(history.after(start));
+    assert!(export(&mut source, since(start)).iter().all(|chunk| takes(&mut behind, chunk)));
+
+    history.check(&source.reader(), history.records.len());
+    history.check(&behind.reader(), history.records.len());
+    assert_eq!(disk.usage(), behind_disk.usage());
+}
+
+#[test]
+fn an_export_moves_little_more_than_the_blocks_that_changed() {
+    const BLOCK: usize = 4096;
+    let mut history = History::default();
+    let files: Vec<_> = (0..16).map(|_| history.create(Kind::File)).collect();
+    for &file in &files {
+        history.append(file, 256 * BLOCK);
+    }
+    let ((_, mut source), (_, mut behind)) = (copy_of(&history), copy_of(&history));
+    let start = history.end();
+
+    let mut rng = SmallRng::seed_from_u64(1);
+    let mut changed = std::collections::BTreeSet::new();
+    for _ in 0..500 {
+        let (file, block) = (files[rng.random_range(0..16)], rng.random_range(0..256));
+        history.write(file, (block * BLOCK) as u64, BLOCK);
+        changed.insert((file, block));
+    }
+    source.run(history.after(start));
+
+    let chunks = export(&mut source, since(start));
+    let moved: usize = chunks.iter().map(|chunk| chunk.body.len()).sum();
+    assert!(moved < changed.len() * BLOCK * 101 / 100, "{moved} bytes moved");
+    assert!(chunks.iter().all(|chunk| chunk.body.len() < 1200 << 10 && takes(&mut behind, chunk)));
+    history.check(&behind.reader(), history.records.len());
+}
+
+#[test]
+fn a_damaged_file_stays_refused_through_overwrites_until_it_is_imported() {
+    for len in [300, 30_000] {
+        let (mut history, file) = one_file(len);
+        let ((_, mut source), (disk, mut hurt)) = (copy_of(&history), copy_of(&history));
+        assert!(disk.damage_file(VOLUME, file));
+        let damage = Damage::File(VOLUME, file);
+
+        let start = history.end();
+        history.write(file, 100, 100);
+        assert_eq!(hurt.run(history.after(start)), source.run(history.after(start)));
+        assert_eq!(hurt.reader().read(VOLUME, file, 100, &mut [0; 100]), Ok(()));
+        assert_eq!(hurt.reader().read(VOLUME, file, 199, &mut [0; 2]), Err(damage));
+        assert_eq!(hurt.scrub(), [StoreEvent::Damaged(damage)]);
+        hurt.run(StoreJob::BeginExport(ExportId(1), VOLUME, since(Index(0))));
+        assert_eq!(
+            hurt.run(StoreJob::Export(ExportId(1))),
+            [StoreEvent::Damaged(damage), StoreEvent::ExportFailed(ExportId(1))]
+        );
+
+        let chunks = export(&mut source, Wanted { since: history.end(), damaged: vec![file] });
+        assert!(chunks.iter().all(|chunk| takes(&mut hurt, chunk)));
+        history.check(&hurt.reader(), history.records.len());
+        assert_eq!(hurt.scrub(), []);
+    }
+}
+
+#[test]
+fn a_damaged_store_confirms_nothing() {
+    let (mut history, file) = one_file(10);
+    let (disk, mut worker) = copy_of(&history);
+    disk.damage_store();
+    for _ in 0..2 {
+        let start = history.end();
+        history.append(file, 10);
+        assert_eq!(worker.run(history.after(start)), [StoreEvent::Damaged(Damage::Store)]);
+    }
+    assert_eq!(worker.run(StoreJob::Checkpoint), [StoreEvent::Damaged(Damage::Store)]);
+    assert_eq!(worker.reader().inode(VOLUME, file), Err(Damage::Store));
+    assert_eq!(Worker::open(disk).err(), Some(OpenError::Damaged(Damage::Store)));
+}
+
+#[test]
+fn a_chunk_that_is_bent_skipped_or_repeated_ends_its_import() {
+    let (history, _) = one_file(4 << 20);
+    let chunks = export(&mut copy_of(&history).1, since(Index(0)));
+    let mut bent = chunks[1].body.to_vec();
+    bent[500_000] ^= 1;
+    let wrong = [
+        Chunk { body: bent.into(), ..chunks[1].clone() },
+        Chunk { body: chunks[1].body.slice(..3), ..chunks[1].clone() },
+        Chunk { last: true, ..chunks[1].clone() },
+        chunks[2].clone(),
+    ];
+    let mut behind = Worker::open(Memory::new()).unwrap();
+    for wrong in &wrong {
+        assert!(takes(&mut behind, &chunks[0]));
+        assert!(!takes(&mut behind, wrong));
+        assert!(!takes(&mut behind, &chunks[1]));
+    }
+    assert!(takes(&mut behind, &chunks[0]) && takes(&mut behind, &chunks[1]));
+    assert!(!takes(&mut behind, &chunks[1]));
+}
+
+#[test]
+fn an_import_that_could_not_converge_is_refused() {
+    let (mut history, file) = one_file(2 << 20);
+    let (old, start) = (export(&mut copy_of(&history).1, since(Index(0))), history.end());
+    history.append(file, 10);
+    let (_, mut source) = copy_of(&history);
+
+    let mut behind = Worker::open(Memory::new()).unwrap();
+    assert!(!takes(&mut behind, &export(&mut source, since(start))[0]), "it leaves too much out");
+    assert!(takes(&mut behind, &export(&mut source, since(Index(0)))[0]));
+    assert!(!takes(&mut behind, &old[0]), "it is older than what the copy holds");
+}
+
+#[test]
+fn an_incomplete_copy_is_no_source_even_after_a_crash() {
+    let (history, _) = one_file(2 << 20);
+    let disk = Memory::new();
+    let chunks = export(&mut copy_of(&history).1, since(Index(0)));
+    assert!(takes(&mut Worker::open(disk.clone()).unwrap(), &chunks[0]));
+    disk.sync();
+    disk.crash();
+
+    let mut worker = Worker::open(disk).unwrap();
+    assert_eq!(worker.stored()[&VOLUME].incomplete, Some(history.end()));
+    worker.run(StoreJob::BeginExport(ExportId(1), VOLUME, since(Index(0))));
+    assert_eq!(worker.run(StoreJob::Export(ExportId(1))), [StoreEvent::ExportFailed(ExportId(1))]);
+}
+
+#[test]
+fn an_unknown_format_is_refused() {
+    let disk = Memory::new();
+    let mut batch = disk.batch();
+    batch.put(b"f", &[2]);
+    batch.commit().unwrap();
+    assert_eq!(Worker::open(disk.clone()).err(), Some(OpenError::Format(2)));
+}
