@@ -1,0 +1,116 @@
+//! The few things that are configured, and everything that follows from them.
+
+use std::time::Duration;
+
+use emberfs_store::GROUP_PREFIX;
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Env, LogLevel, Options,
+    SliceTransform,
+};
+
+const MIB: u64 = 1 << 20;
+
+/// How a shared area is run.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// All the memory that the index may use: memtables, blocks, block indexes and filters. File
+    /// contents are cached by the kernel, in memory that it takes back as needed.
+    pub cache_bytes: usize,
+    /// The size of the journal. Room is kept on the disk for all that it may hold.
+    pub log_bytes: usize,
+    /// How fast the scrub reads. Zero turns it off.
+    pub scrub_bytes_per_second: u64,
+    /// How long the scrub rests before each pass.
+    pub scrub_rest: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 512 << 20,
+            log_bytes: 256 << 20,
+            scrub_bytes_per_second: 2 * MIB,
+            scrub_rest: Duration::from_secs(10),
+        }
+    }
+}
+
+/// Sizes that follow from the size of the disk, so that a small one works as a large one does.
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    /// A segment is closed once it is this long.
+    pub segment: u64,
+    pub ballast: u64,
+    /// With less than this available, space is low.
+    pub low: u64,
+    /// With more than this, it no longer is.
+    pub ample: u64,
+}
+
+impl Sizes {
+    pub fn new(config: &Config, disk: u64) -> Self {
+        // For compacting and cleaning, and for what arrives before the primaries have heard.
+        let slack = (disk / 16).min(1024 * MIB);
+        let low = (config.log_bytes as u64 + slack).min(disk / 2);
+        Self {
+            segment: (disk / 128).clamp(MIB, 64 * MIB),
+            ballast: (disk / 16).min(64 * MIB),
+            low,
+            ample: low + slack / 4,
+        }
+    }
+}
+
+/// RocksDB's options for the index.
+pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::Error> {
+    // Closing is no different from crashing, and nothing is allocated on a disk that may be full.
+    let mut options = Options::default()
+        .get_options_from_string("avoid_flush_during_shutdown=true;allow_fallocate=false")?;
+    options.set_compression_type(DBCompressionType::None);
+    options.set_log_level(LogLevel::Warn);
+    options.set_max_log_file_size(MIB as usize);
+    options.set_keep_log_file_num(2);
+    options.set_max_manifest_file_size((sizes.segment / 8) as usize);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+
+    let memtable = (config.cache_bytes / 16).min(sizes.ballast as usize / 2).max(256 << 10);
+    options.set_write_buffer_size(memtable);
+    options.set_max_write_buffer_number(4);
+    options.set_allow_concurrent_memtable_write(false);
+    options.set_prefix_extractor(SliceTransform::create_fixed_prefix(GROUP_PREFIX));
+    options.set_memtable_prefix_bloom_ratio(0.02);
+    options.set_memtable_whole_key_filtering(true);
+
+    // Block indexes and filters are cached in pieces like any block, so they do not add up with the
+    // number of files. This cache takes no locks, so a background thread cannot hold up a read.
+    let blocks = config.cache_bytes.saturating_sub(4 * memtable).max(MIB as usize);
+    let mut table = BlockBasedOptions::default();
+    table.set_block_cache(&Cache::new_hyper_clock_cache(blocks, 0));
+    table.set_cache_index_and_filter_blocks(true);
+    table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_partition_filters(true);
+    table.set_bloom_filter(10.0, false);
+    options.set_block_based_table_factory(&table);
+
+    // Every checkpoint makes a small table, several a second in a burst.
+    options.set_level_zero_file_num_compaction_trigger(8);
+    options.set_level_zero_slowdown_writes_trigger(64);
+    options.set_level_zero_stop_writes_trigger(96);
+    options.set_target_file_size_base(sizes.segment / 2);
+    options.set_max_bytes_for_level_base(2 * sizes.segment);
+    options.set_max_compaction_bytes(4 * sizes.segment);
+    // A Maildir leaves runs of tombstones, which every listing would have to step over.
+    options.add_compact_on_deletion_collector_factory(1024, 768, 0.5);
+    options.set_bytes_per_sync(crate::writeback::STEP);
+    options.set_avoid_unnecessary_blocking_io(true);
+
+    // A checkpoint waits for a flush, but nothing waits for a compaction.
+    let mut env = Env::new()?;
+    env.lower_thread_pool_cpu_priority();
+    env.lower_thread_pool_io_priority();
+    options.set_env(&env);
+    options.set_max_background_jobs(4);
+    Ok(options)
+}

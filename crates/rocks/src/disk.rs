@@ -1,0 +1,357 @@
+//! The medium that ships: rows in RocksDB, and blobs in segments.
+//!
+//! A batch's blobs are written before its rows, and every flush of the index, whoever asked for it,
+//! first syncs the segments. So a durable row never points to bytes that are not.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use emberfs_store::{Address, Batch, Fault, GROUP_PREFIX, MEDIUM_KEYS, Medium, Rows, View};
+use emberfs_types::Damage;
+use rocksdb::{DB, DBRawIterator, ErrorKind, ReadOptions, WriteBatch, WriteOptions};
+
+use crate::config::{Config, Sizes, index_options};
+use crate::segments::{Pin, Segments, Usage};
+use crate::{OpenError, lock, sys};
+
+/// A handle on an open store. The store closes when the last one is dropped.
+#[derive(Clone)]
+pub struct Disk(Arc<Open>);
+
+struct Open {
+    index: DB,
+    segments: Segments,
+    segment_bytes: u64,
+    table: Mutex<Table>,
+}
+
+/// The segments as of the last batch that was committed.
+struct Table {
+    usage: BTreeMap<u64, Usage>,
+    /// Where the next blob goes.
+    tail: Address,
+    /// That segment, once it has been created.
+    file: Option<Arc<File>>,
+}
+
+impl Table {
+    fn closed(&self) -> impl Iterator<Item = (u64, Usage)> {
+        self.usage.range(..self.tail.segment).map(|(&segment, &usage)| (segment, usage))
+    }
+}
+
+impl Disk {
+    pub(crate) fn open(dir: &Path, config: &Config, sizes: Sizes) -> Result<Self, OpenError> {
+        let segments = Segments::open(&dir.join("segments"))?;
+        let found = segments.list()?;
+        let index = dir.join("index");
+        if !found.is_empty() && !index.join("CURRENT").exists() {
+            return Err(OpenError::Damaged("its index is missing".into()));
+        }
+
+        let mut options = index_options(config, sizes).map_err(io::Error::other)?;
+        options.create_if_missing(true);
+        let writeback = Arc::clone(&segments.writeback);
+        sys::before_each_flush(&mut options, move || writeback.sync());
+        let index = DB::open(&options, &index).map_err(|error| {
+            if is_damage(&error) {
+                OpenError::Damaged(error.into_string())
+            } else {
+                io::Error::other(error).into()
+            }
+        })?;
+        crate::sync_parent(index.path())?;
+
+        let usage = read_usage(&index).map_err(emberfs_store::OpenError::from)?;
+        let last = found.iter().chain(usage.keys()).max();
+        let tail = Address { segment: last.map_or(0, |last| last + 1), offset: 0 };
+        let table = Mutex::new(Table { usage, tail, file: None });
+        Ok(Self(Arc::new(Open { index, segments, segment_bytes: sizes.segment, table })))
+    }
+
+    /// Gives back what a crash left behind. Only for a store whose format is known.
+    pub(crate) fn tidy(&self) -> io::Result<()> {
+        self.0.segments.trim(&self.0.segments.list()?, &lock(&self.0.table).usage)
+    }
+
+    pub(crate) fn segments(&self) -> &Segments {
+        &self.0.segments
+    }
+
+    /// The segments that are no longer appended to.
+    pub(crate) fn closed_segments(&self) -> Vec<(u64, Usage)> {
+        lock(&self.0.table).closed().collect()
+    }
+
+    /// All segments together.
+    pub(crate) fn usage(&self) -> Usage {
+        let add = |a: Usage, b: &Usage| Usage { len: a.len + b.len, used: a.used + b.used };
+        lock(&self.0.table).usage.values().fold(Usage::default(), add)
+    }
+
+    /// One of the figures that RocksDB keeps.
+    pub(crate) fn figure(&self, name: &rocksdb::properties::PropName) -> u64 {
+        self.0.index.property_int_value(name).ok().flatten().unwrap_or(0)
+    }
+}
+
+fn usage_key(segment: u64) -> Vec<u8> {
+    [&[MEDIUM_KEYS][..], &segment.to_be_bytes()].concat()
+}
+
+fn read_usage(index: &DB) -> Result<BTreeMap<u64, Usage>, Damage> {
+    let mut usage = BTreeMap::new();
+    let mut rows = Scan::new(index, ReadOptions::default(), &[MEDIUM_KEYS]..&[MEDIUM_KEYS + 1]);
+    while let Some((key, value)) = rows.next()? {
+        let segment = key[1..].try_into().map(u64::from_be_bytes).map_err(|_| Damage::Store)?;
+        usage.insert(segment, postcard::from_bytes(value).map_err(|_| Damage::Store)?);
+    }
+    Ok(usage)
+}
+
+impl Medium for Disk {
+    type Snapshot = Snapshot;
+
+    fn view(&self) -> impl View {
+        Latest { open: &self.0, _pin: self.0.segments.pin() }
+    }
+
+    fn snapshot(&self) -> Snapshot {
+        let pin = self.0.segments.pin();
+        Snapshot { rows: Frozen::new(Arc::clone(&self.0), |open| open.index.snapshot()), _pin: pin }
+    }
+
+    fn batch(&self) -> impl Batch {
+        let start = lock(&self.0.table).tail;
+        let (rows, blobs, freed) = Default::default();
+        Draft { open: &self.0, rows, blobs, freed, start, end: start }
+    }
+
+    fn make_durable(&self) -> Result<(), Fault> {
+        let mut empty = self.closed_segments();
+        empty.retain(|(_, usage)| usage.used == 0);
+        self.0.index.flush().map_err(|error| fault(&error))?;
+        let mut table = lock(&self.0.table);
+        let empty = empty.into_iter().filter_map(|(id, _)| table.usage.remove(&id).map(|_| id));
+        self.0.segments.retire(empty.collect());
+        Ok(())
+    }
+}
+
+struct Latest<'a> {
+    open: &'a Open,
+    _pin: Pin,
+}
+
+impl View for Latest<'_> {
+    fn get<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, Damage> {
+        let value = self.open.index.get_pinned(key).map_err(|error| damage(&error))?;
+        Ok(value.map(|value| read(&value)))
+    }
+
+    fn scan(&self, keys: Range<&[u8]>) -> impl Rows {
+        Scan::new(&self.open.index, ReadOptions::default(), keys)
+    }
+
+    fn load(&self, address: Address, into: &mut [u8]) -> bool {
+        self.open.load(address, into)
+    }
+}
+
+type IndexSnapshot<'a> = rocksdb::Snapshot<'a>;
+
+self_cell::self_cell! {
+    struct Frozen {
+        owner: Arc<Open>,
+        #[covariant]
+        dependent: IndexSnapshot,
+    }
+}
+
+/// The store as it was at one moment.
+pub struct Snapshot {
+    rows: Frozen,
+    _pin: Pin,
+}
+
+impl View for Snapshot {
+    fn get<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, Damage> {
+        let value = self.rows.borrow_dependent().get_pinned(key).map_err(|error| damage(&error))?;
+        Ok(value.map(|value| read(&value)))
+    }
+
+    fn scan(&self, keys: Range<&[u8]>) -> impl Rows {
+        let mut options = ReadOptions::default();
+        options.set_snapshot(self.rows.borrow_dependent());
+        options.fill_cache(false);
+        Scan::new(&self.rows.borrow_owner().index, options, keys)
+    }
+
+    fn load(&self, address: Address, into: &mut [u8]) -> bool {
+        self.rows.borrow_owner().load(address, into)
+    }
+}
+
+impl Open {
+    fn load(&self, address: Address, into: &mut [u8]) -> bool {
+        let read = self.segments.read(address, into);
+        read.inspect_err(|error| tracing::warn!(?address, %error, "cannot read a blob")).is_ok()
+    }
+}
+
+struct Scan<'a> {
+    rows: DBRawIterator<'a>,
+    started: bool,
+}
+
+impl<'a> Scan<'a> {
+    fn new(index: &'a DB, mut options: ReadOptions, keys: Range<&[u8]>) -> Self {
+        // Within one group, filters rule out the tables that have nothing of it.
+        let group = keys.start.get(..GROUP_PREFIX).filter(|group| keys.end.starts_with(group));
+        options.set_total_order_seek(group.is_none());
+        options.set_prefix_same_as_start(group.is_some());
+        options.set_iterate_upper_bound(keys.end);
+        let mut rows = index.raw_iterator_opt(options);
+        rows.seek(keys.start);
+        Self { rows, started: false }
+    }
+}
+
+impl Rows for Scan<'_> {
+    fn next(&mut self) -> Result<Option<(&[u8], &[u8])>, Damage> {
+        if std::mem::replace(&mut self.started, true) {
+            self.rows.next();
+        }
+        match self.rows.item() {
+            None => self.rows.status().map(|()| None).map_err(|error| damage(&error)),
+            row => Ok(row),
+        }
+    }
+}
+
+/// A batch in memory. Its blobs will lie from `start` to `end`.
+struct Draft<'a> {
+    open: &'a Open,
+    rows: WriteBatch,
+    blobs: Vec<Bytes>,
+    /// By segment.
+    freed: BTreeMap<u64, u64>,
+    start: Address,
+    end: Address,
+}
+
+impl Batch for Draft<'_> {
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.rows.put(key, value);
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.rows.delete(key);
+    }
+
+    fn delete_range(&mut self, keys: Range<&[u8]>) {
+        self.rows.delete_range(keys.start, keys.end);
+    }
+
+    fn store(&mut self, blob: Bytes) -> Address {
+        let address = self.end;
+        self.end.offset += blob.len() as u64;
+        self.blobs.push(blob);
+        address
+    }
+
+    fn free(&mut self, address: Address, bytes: u32) {
+        *self.freed.entry(address.segment).or_default() += u64::from(bytes);
+    }
+
+    fn commit(mut self) -> Result<(), Fault> {
+        self.write_blobs().map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Fault::Full,
+            _ => panic!("cannot write a segment of the shared area: {error}"),
+        })?;
+
+        let changed = self.changed_usage()?;
+        for (&segment, usage) in &changed {
+            if usage.used == 0 {
+                self.rows.delete(usage_key(segment));
+            } else {
+                let value = postcard::to_stdvec(usage).expect("a vector grows");
+                self.rows.put(usage_key(segment), value);
+            }
+        }
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        self.open.index.write_opt(self.rows, &options).map_err(|error| fault(&error))?;
+
+        let mut table = lock(&self.open.table);
+        table.usage.extend(changed);
+        table.tail = self.end;
+        if self.end.offset >= self.open.segment_bytes {
+            table.tail = Address { segment: self.end.segment + 1, offset: 0 };
+            table.file = None;
+        }
+        Ok(())
+    }
+}
+
+impl Draft<'_> {
+    /// If the batch then fails, the tail stays where it was and the next writes over these.
+    fn write_blobs(&self) -> io::Result<()> {
+        if self.blobs.is_empty() {
+            return Ok(());
+        }
+        let segments = &self.open.segments;
+        let file = lock(&self.open.table).file.clone();
+        let file = file.map_or_else(|| segments.create(self.start.segment), Ok)?;
+        lock(&self.open.table).file = Some(Arc::clone(&file));
+        // Half a batch is of no use, and on a full disk the index needs the room more.
+        let give_back = |_: &io::Error| drop(file.set_len(self.start.offset));
+        segments.write(&file, self.start, &self.blobs).inspect_err(give_back)
+    }
+
+    /// The usage of each segment that the batch touches, as it will be.
+    fn changed_usage(&self) -> Result<BTreeMap<u64, Usage>, Damage> {
+        let table = lock(&self.open.table);
+        assert_eq!(table.tail, self.start, "there is one batch at a time");
+        let before = |segment| table.usage.get(&segment).copied().unwrap_or_default();
+        let mut changed = BTreeMap::new();
+        if self.end != self.start {
+            let used = before(self.end.segment).used + self.end.offset - self.start.offset;
+            changed.insert(self.end.segment, Usage { len: self.end.offset, used });
+        }
+        for (&segment, &freed) in &self.freed {
+            let usage = changed.entry(segment).or_insert_with(|| before(segment));
+            usage.used = usage.used.checked_sub(freed).ok_or(Damage::Store)?;
+        }
+        Ok(changed)
+    }
+}
+
+/// RocksDB tells the causes of an I/O error apart only in words.
+fn says(error: &rocksdb::Error, phrases: [&str; 2]) -> bool {
+    phrases.iter().any(|phrase| error.as_ref().contains(phrase))
+}
+
+fn is_damage(error: &rocksdb::Error) -> bool {
+    matches!(error.kind(), ErrorKind::Corruption | ErrorKind::NotFound)
+        || says(error, ["Input/output error", "No such file or directory"])
+}
+
+fn damage(error: &rocksdb::Error) -> Damage {
+    tracing::error!(%error, "the index of the shared area is damaged");
+    Damage::Store
+}
+
+/// Damage costs the node all its copies, so a mere shortage must not be taken for it.
+fn fault(error: &rocksdb::Error) -> Fault {
+    if says(error, ["No space left on device", "Disk quota exceeded"]) {
+        return Fault::Full;
+    }
+    assert!(is_damage(error), "cannot write the index of the shared area: {error}");
+    damage(error).into()
+}

@@ -1,0 +1,159 @@
+//! The threads that take jobs from a queue. Each ends when its queue is closed and empty.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::{Duration, Instant};
+
+use emberfs_store::{Exports, Fault, INLINE_MAX, Medium};
+use emberfs_types::{Damage, ExportId, StoreEvent, StoreJob, VolumeId, Wanted};
+
+use crate::disk::Snapshot;
+use crate::service::Shared;
+use crate::{Reader, lock};
+
+/// How often a job that waits for room is tried again.
+const RETRY: Duration = Duration::from_millis(100);
+
+/// How soon a change to the limit on digestion is noticed.
+const LIMIT_STEP: Duration = Duration::from_millis(20);
+
+pub enum ExportJob {
+    Begin(ExportId, Snapshot, VolumeId, Wanted),
+    Next(ExportId),
+    End(ExportId),
+}
+
+/// The service is stopping, and a job could not be finished. Later ones must not be started.
+struct Stopped;
+
+/// Digests and imports, and hands the other jobs on in their turn.
+pub fn digest(
+    shared: &Shared,
+    jobs: &Receiver<StoreJob>,
+    once_durable: &Sender<StoreEvent>,
+    exports: &Sender<ExportJob>,
+) {
+    let run = |job| -> Result<(), Stopped> {
+        match job {
+            StoreJob::Digest(volume, records) => {
+                let sizes = || records.iter().map(|record| record.body.len() as u64);
+                let blobs = sizes().filter(|&size| size > INLINE_MAX as u64).sum();
+                hold_to_limit(shared, sizes().sum())?;
+                let event =
+                    with_room(shared, blobs, || lock(&shared.writer).digest(volume, &records))?;
+                let mut counters = lock(&shared.counters);
+                counters.digested_records += records.len() as u64;
+                counters.digested_bytes += sizes().sum::<u64>();
+                drop(counters);
+                shared.report(event.unwrap_or_else(StoreEvent::Damaged));
+            }
+            StoreJob::Import(volume, chunk) => {
+                let bytes = chunk.body.len() as u64;
+                let event =
+                    with_room(shared, bytes, || lock(&shared.writer).import(volume, &chunk))?;
+                lock(&shared.counters).imported_bytes += bytes;
+                match event.unwrap_or_else(StoreEvent::Damaged) {
+                    event @ StoreEvent::Imported(..) if chunk.last => hand(once_durable, event)?,
+                    event => shared.report(event),
+                }
+            }
+            StoreJob::Checkpoint => {
+                hand(once_durable, StoreEvent::Checkpointed(lock(&shared.writer).digested()))?;
+            }
+            StoreJob::BeginExport(id, volume, wanted) => {
+                hand(exports, ExportJob::Begin(id, shared.disk.snapshot(), volume, wanted))?;
+            }
+            StoreJob::Export(id) => hand(exports, ExportJob::Next(id))?,
+            StoreJob::EndExport(id) => hand(exports, ExportJob::End(id))?,
+            StoreJob::Warm(..) => unreachable!("hints have a queue of their own"),
+        }
+        Ok(())
+    };
+    let (Ok(()) | Err(Stopped)) = jobs.iter().try_for_each(run);
+}
+
+/// Passes on events once everything before them is durable. Those that wait share one flush.
+pub fn checkpoint(shared: &Shared, once_durable: &Receiver<StoreEvent>) {
+    while let Ok(first) = once_durable.recv() {
+        let waiting: Vec<_> = std::iter::once(first).chain(once_durable.try_iter()).collect();
+        match with_room(shared, 0, || shared.disk.make_durable()) {
+            Ok(Ok(())) => {
+                lock(&shared.counters).checkpoints += 1;
+                for event in waiting {
+                    shared.report(event);
+                }
+            }
+            Ok(Err(damage)) => shared.report(StoreEvent::Damaged(damage)),
+            Err(Stopped) => return,
+        }
+    }
+}
+
+pub fn export(shared: &Shared, jobs: &Receiver<ExportJob>) {
+    let mut exports = Exports::default();
+    for job in jobs {
+        match job {
+            ExportJob::Begin(id, snapshot, volume, wanted) => {
+                exports.begin(id, snapshot, volume, wanted);
+            }
+            ExportJob::Next(id) => {
+                for event in exports.next(id) {
+                    if let StoreEvent::Exported(_, chunk) = &event {
+                        lock(&shared.counters).exported_bytes += chunk.body.len() as u64;
+                    }
+                    shared.report(event);
+                }
+            }
+            ExportJob::End(id) => exports.end(id),
+        }
+    }
+}
+
+pub fn warm(shared: &Shared, reader: &Reader, hints: &Receiver<StoreJob>) {
+    for hint in hints {
+        if let StoreJob::Warm(volume, ranges) = hint
+            && let Err(damage) = reader.warm(volume, &ranges)
+        {
+            shared.report(StoreEvent::Damaged(damage));
+        }
+    }
+}
+
+fn hand<T>(queue: &Sender<T>, job: T) -> Result<(), Stopped> {
+    queue.send(job).map_err(|_| Stopped)
+}
+
+/// Does a job that writes up to `contents` bytes to segments, waiting for room as long as it takes.
+fn with_room<T>(
+    shared: &Shared,
+    contents: u64,
+    mut job: impl FnMut() -> Result<T, Fault>,
+) -> Result<Result<T, Damage>, Stopped> {
+    loop {
+        shared.look_at_space();
+        if contents == 0 || lock(&shared.gauge).make_room(contents) {
+            match job() {
+                Ok(done) => return Ok(Ok(done)),
+                Err(Fault::Damaged(damage)) => return Ok(Err(damage)),
+                Err(Fault::Full) => lock(&shared.gauge).release_ballast(),
+            }
+        }
+        lock(&shared.counters).waits_for_room += 1;
+        shared.rest(RETRY).then_some(()).ok_or(Stopped)?;
+    }
+}
+
+/// Waits for as long as digesting `bytes` should take, if digestion is limited.
+fn hold_to_limit(shared: &Shared, bytes: u64) -> Result<(), Stopped> {
+    let started = Instant::now();
+    loop {
+        let due = match shared.digestion_limit.load(Relaxed) {
+            0 => return Ok(()),
+            rate => Duration::from_secs_f64(bytes as f64 / rate as f64),
+        };
+        let Some(left) = due.checked_sub(started.elapsed()) else { return Ok(()) };
+        if !shared.rest(left.min(LIMIT_STEP)) && shared.digestion_limit.load(Relaxed) != 0 {
+            return Err(Stopped);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! The shared area on disk, and the threads that work on it. Its logic is in `emberfs-store`.
+//!
+//! ```text
+//! index/       RocksDB: inodes, names, notes and extent maps. No write-ahead log: the journal is that
+//! segments/    the contents of files, appended once and never compacted with the index
+//! ballast      room held back for when the disk is full
+//! ```
+//!
+//! This is the only crate that knows of RocksDB. The core thread only ever uses a [`Reader`] and
+//! the two queues of a [`Service`], and so never waits for a write.
+
+mod config;
+mod disk;
+mod janitor;
+mod lanes;
+mod segments;
+mod service;
+mod space;
+mod sys;
+mod writeback;
+
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
+use std::{fs, io};
+
+pub use config::Config;
+pub use disk::Disk;
+pub use service::{Counters, Service};
+pub use space::Space;
+
+/// Reads the shared area. It keeps the store open for as long as it lives.
+pub type Reader = emberfs_store::Reader<Disk>;
+
+/// Why the shared area did not open.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// Its structure is damaged. See [`set_aside`].
+    #[error("the shared area is damaged: {0}")]
+    Damaged(String),
+    /// Another version of emberfs wrote it.
+    #[error(transparent)]
+    Format(emberfs_store::OpenError),
+    /// It is in use, or the system refused something.
+    #[error("cannot open the shared area: {0}")]
+    Io(#[from] io::Error),
+}
+
+impl OpenError {
+    /// Whether the only way on is to [`set_aside`] the store and start empty.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Damaged(_))
+    }
+}
+
+impl From<emberfs_store::OpenError> for OpenError {
+    fn from(error: emberfs_store::OpenError) -> Self {
+        match error {
+            emberfs_store::OpenError::Format(_) => Self::Format(error),
+            emberfs_store::OpenError::Damaged(_) => Self::Damaged("a row is unreadable".into()),
+        }
+    }
+}
+
+/// Moves a damaged store, which must be closed, out of the way, and returns where it now is.
+///
+/// It is not deleted, since it may be the last trace of something: that is for the operator to do.
+pub fn set_aside(dir: &Path) -> io::Result<PathBuf> {
+    let mut number = 1;
+    while dir.with_extension(format!("damaged-{number}")).exists() {
+        number += 1;
+    }
+    let aside = dir.with_extension(format!("damaged-{number}"));
+    space::release_ballast(dir);
+    fs::rename(dir, &aside)?;
+    sync_parent(&aside)?;
+    Ok(aside)
+}
+
+/// Makes the name of a file or directory durable.
+fn sync_parent(path: &Path) -> io::Result<()> {
+    fs::File::open(path.join(".."))?.sync_all()
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic has stopped the node")
+}

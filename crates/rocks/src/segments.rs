@@ -1,0 +1,136 @@
+//! The files that hold blobs: plain bytes, end to end, with no headers.
+//!
+//! Only the newest segment is appended to, and never after a restart. How much of each is in use is
+//! kept in the index, in the batch that changes it. A segment is deleted once
+//!
+//! 1. none of it is in use,
+//! 2. the index says so durably, so that a crash cannot bring back a row that points to it, and
+//! 3. every view that is older than that has gone.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::{self, File};
+use std::io::{self, IoSlice};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, Weak};
+
+use bytes::Bytes;
+use emberfs_store::Address;
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+
+use crate::lock;
+use crate::writeback::Writeback;
+
+/// How many segments are kept open for reading.
+const OPEN_MAX: usize = 256;
+
+/// How many bytes a segment has, and how many of them rows point to.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub len: u64,
+    pub used: u64,
+}
+
+impl Usage {
+    pub fn garbage(self) -> u64 {
+        self.len - self.used
+    }
+}
+
+/// While this lives, no segment that was in use when it was made is deleted.
+pub type Pin = Arc<()>;
+
+pub struct Segments {
+    dir: PathBuf,
+    open: Cache<u64, Arc<File>>,
+    pub writeback: Arc<Writeback>,
+    /// The pin that new views share. It is replaced whenever segments are retired.
+    pin: Mutex<Pin>,
+    /// Segments that wait, in order, for the views that hold a pin.
+    retired: Mutex<VecDeque<(Weak<()>, Vec<u64>)>>,
+}
+
+impl Segments {
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        fs::create_dir_all(dir)?;
+        Ok(Self {
+            dir: dir.to_owned(),
+            open: Cache::new(OPEN_MAX),
+            writeback: Arc::new(Writeback::new(File::open(dir)?)),
+            pin: Mutex::default(),
+            retired: Mutex::default(),
+        })
+    }
+
+    /// The segments that are on the disk.
+    pub fn list(&self) -> io::Result<Vec<u64>> {
+        let mut segments = Vec::new();
+        for file in fs::read_dir(&self.dir)? {
+            segments.extend(file?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
+        }
+        Ok(segments)
+    }
+
+    /// Gives back what was written after the index was last made durable.
+    pub fn trim(&self, found: &[u64], usage: &BTreeMap<u64, Usage>) -> io::Result<()> {
+        self.retire(found.iter().copied().filter(|id| !usage.contains_key(id)).collect());
+        if let Some((&last, usage)) = usage.last_key_value()
+            && let Ok(file) = File::options().write(true).open(self.path(last))
+            && file.metadata()?.len() > usage.len
+        {
+            file.set_len(usage.len)?;
+        }
+        Ok(())
+    }
+
+    pub fn read(&self, address: Address, into: &mut [u8]) -> io::Result<()> {
+        let open = || File::open(self.path(address.segment)).map(Arc::new);
+        self.open.get_or_insert_with(&address.segment, open)?.read_exact_at(into, address.offset)
+    }
+
+    pub fn create(&self, segment: u64) -> io::Result<Arc<File>> {
+        File::create_new(self.path(segment)).map(Arc::new)
+    }
+
+    /// Writes blobs one after another, starting `at` the end of what is in use.
+    pub fn write(&self, file: &Arc<File>, at: Address, blobs: &[Bytes]) -> io::Result<()> {
+        let mut slices: Vec<_> = blobs.iter().map(|blob| IoSlice::new(blob)).collect();
+        let (mut left, mut end) = (&mut slices[..], at.offset);
+        while !left.is_empty() {
+            let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, left, end))?;
+            IoSlice::advance_slices(&mut left, written);
+            end += written as u64;
+        }
+        self.writeback.wrote(at.segment, file, at.offset..end);
+        Ok(())
+    }
+
+    pub fn pin(&self) -> Pin {
+        Arc::clone(&lock(&self.pin))
+    }
+
+    /// Marks for deletion segments that the durable index no longer points to.
+    pub fn retire(&self, segments: Vec<u64>) {
+        if !segments.is_empty() {
+            let mut retired = lock(&self.retired);
+            let pin = std::mem::take(&mut *lock(&self.pin));
+            retired.push_back((Arc::downgrade(&pin), segments));
+        }
+    }
+
+    /// Deletes the retired segments that no view can reach.
+    pub fn reap(&self) {
+        let unpinned = || lock(&self.retired).pop_front_if(|(pin, _)| pin.strong_count() == 0);
+        for segment in std::iter::from_fn(unpinned).flat_map(|(_, segments)| segments) {
+            self.open.remove(&segment);
+            if let Err(error) = fs::remove_file(self.path(segment)) {
+                tracing::warn!(segment, %error, "cannot delete an empty segment");
+            }
+        }
+    }
+
+    fn path(&self, segment: u64) -> PathBuf {
+        self.dir.join(format!("{segment:010}"))
+    }
+}

@@ -1,0 +1,251 @@
+//! The shared area as a node uses it: jobs go in, events come out, and neither call waits.
+//!
+//! ```text
+//!              ┌─▶ checkpoint   waits for the disk
+//! jobs ─┬─▶ digest
+//!       │      └─▶ export       reads snapshots
+//!       └─▶ warm                          on their own: writeback, janitor, scrub
+//! ```
+//!
+//! Jobs whose order matters pass through the digest thread, which hands on at once whatever would
+//! keep it from digesting. The queues are bounded by the core: records by the journal's size, and
+//! chunks by how many it asks for.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::sync::{Arc, Condvar, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+use std::{fs, io};
+
+use emberfs_store::Writer;
+use emberfs_types::{StoreEvent, StoreJob, StoredCopy, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::space::Gauge;
+use crate::{Config, Disk, OpenError, Reader, Space, janitor, lanes, lock};
+
+/// How many [`StoreJob::Warm`]s may wait. More are dropped, as they are only hints.
+const WARM_QUEUE: usize = 64;
+
+/// What a shared area has done since it was started, and how large it is. All sizes are in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Records digested.
+    pub digested_records: u64,
+    /// The size of those.
+    pub digested_bytes: u64,
+    /// Times that everything was made durable.
+    pub checkpoints: u64,
+    /// Chunks produced.
+    pub exported_bytes: u64,
+    /// Chunks applied.
+    pub imported_bytes: u64,
+    /// Read by the scrub.
+    pub scrubbed_bytes: u64,
+    /// Moved out of segments so that those could be deleted.
+    pub relocated_bytes: u64,
+    /// Times that damage was met.
+    pub damage_found: u64,
+    /// Times that a job had to wait for room on the disk.
+    pub waits_for_room: u64,
+    /// Contents in segments.
+    pub content_bytes: u64,
+    /// What segments hold besides.
+    pub garbage_bytes: u64,
+    /// The index on the disk.
+    pub index_bytes: u64,
+    /// The index in memory.
+    pub cache_bytes: u64,
+}
+
+/// A running shared area. Dropping it stops its threads, and loses what is not durable.
+pub struct Service {
+    shared: Arc<Shared>,
+    queues: Option<(Sender<StoreJob>, SyncSender<StoreJob>)>,
+    events: Receiver<StoreEvent>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// What the threads have in common.
+pub struct Shared {
+    pub disk: Disk,
+    pub writer: Mutex<Writer<Disk>>,
+    pub gauge: Mutex<Gauge>,
+    pub counters: Mutex<Counters>,
+    /// Bytes a second, or zero for no limit.
+    pub digestion_limit: AtomicU64,
+    /// The gauge's last reading. It has a lock of its own, which is never held across a system call.
+    space: Mutex<Space>,
+    events: Sender<StoreEvent>,
+    wake: Box<dyn Fn() + Send + Sync>,
+    stopping: (Mutex<bool>, Condvar),
+    panicked: AtomicBool,
+}
+
+impl Service {
+    /// Opens or creates the shared area in `dir`, and says what it holds. `wake` is called, from
+    /// any thread, whenever there is something new for [`Self::try_recv`].
+    pub fn start(
+        dir: &Path,
+        config: Config,
+        wake: impl Fn() + Send + Sync + 'static,
+    ) -> Result<(Reader, Self, BTreeMap<VolumeId, StoredCopy>), OpenError> {
+        fs::create_dir_all(dir)?;
+        crate::sync_parent(dir)?;
+        let mut gauge = Gauge::new(dir, &config)?;
+        // Opening needs a little room too.
+        let space = gauge.look();
+        let disk = Disk::open(dir, &config, gauge.sizes)?;
+        let writer = Writer::open(disk.clone())?;
+        disk.tidy()?;
+        let (reader, stored) = (writer.reader(), writer.stored());
+
+        let (events, received) = mpsc::channel();
+        let shared = Arc::new(Shared {
+            disk,
+            writer: Mutex::new(writer),
+            gauge: Mutex::new(gauge),
+            counters: Mutex::default(),
+            digestion_limit: AtomicU64::new(0),
+            space: Mutex::new(space),
+            events,
+            wake: Box::new(wake),
+            stopping: Default::default(),
+            panicked: AtomicBool::new(false),
+        });
+        if space.low {
+            shared.report(StoreEvent::Space { low: true });
+        }
+        let mut service = Self { shared, queues: None, events: received, threads: Vec::new() };
+        service.spawn_all(config, reader.clone())?;
+        Ok((reader, service, stored))
+    }
+
+    fn spawn_all(&mut self, config: Config, reader: Reader) -> io::Result<()> {
+        let (jobs, digests) = mpsc::channel();
+        let (hints, warms) = mpsc::sync_channel(WARM_QUEUE);
+        let (to_checkpoint, checkpoints) = mpsc::channel();
+        let (to_export, exports) = mpsc::channel();
+        self.queues = Some((jobs, hints));
+        self.spawn("digest", 5, move |it| lanes::digest(it, &digests, &to_checkpoint, &to_export))?;
+        self.spawn("checkpoint", 0, move |it| lanes::checkpoint(it, &checkpoints))?;
+        self.spawn("writeback", 0, |it| it.disk.segments().writeback.run())?;
+        self.spawn("export", 5, move |it| lanes::export(it, &exports))?;
+        self.spawn("warm", 10, move |it| lanes::warm(it, &reader, &warms))?;
+        self.spawn("janitor", 10, janitor::clean)?;
+        self.spawn("scrub", 10, move |it| janitor::scrub(it, &config))
+    }
+
+    fn spawn(
+        &mut self,
+        name: &str,
+        nice: i32,
+        work: impl FnOnce(&Shared) + Send + 'static,
+    ) -> io::Result<()> {
+        let watched = Watched(Arc::clone(&self.shared));
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
+            // On Linux this is the thread's alone. If it is refused, the work is no less right.
+            let _ = rustix::process::nice(nice);
+            work(&watched.0);
+            drop(watched);
+        })?);
+        Ok(())
+    }
+
+    /// Queues a job.
+    pub fn submit(&self, job: StoreJob) {
+        let (jobs, hints) = self.queues.as_ref().expect("the service is running");
+        // A queue is closed only if its thread has panicked, which `try_recv` passes on.
+        match job {
+            StoreJob::Warm(..) => drop(hints.try_send(job)),
+            _ => drop(jobs.send(job)),
+        }
+    }
+
+    /// The next event, if there is one. Panics if one of the threads has.
+    pub fn try_recv(&self) -> Option<StoreEvent> {
+        assert!(!self.shared.panicked.load(Relaxed), "a thread of the shared area has panicked");
+        self.events.try_recv().ok()
+    }
+
+    /// How full the disk was a moment ago.
+    pub fn space(&self) -> Space {
+        *lock(&self.shared.space)
+    }
+
+    /// Figures for the operator.
+    pub fn counters(&self) -> Counters {
+        *lock(&self.shared.counters)
+    }
+
+    /// Holds digestion to so many bytes a second, or lets it go. For fault tests.
+    pub fn limit_digestion(&self, bytes_per_second: Option<u64>) {
+        self.shared.digestion_limit.store(bytes_per_second.map_or(0, |rate| rate.max(1)), Relaxed);
+    }
+
+    /// Finishes the jobs that are queued and makes them durable, if there is room, and then stops.
+    pub fn shutdown(self) {
+        self.limit_digestion(None);
+        self.submit(StoreJob::Checkpoint);
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        // Each queue's thread ends when it has run dry, and closes the queues that it feeds.
+        self.queues = None;
+        *lock(&self.shared.stopping.0) = true;
+        self.shared.stopping.1.notify_all();
+        self.shared.disk.segments().writeback.stop();
+        for thread in self.threads.drain(..) {
+            // A panic has been reported already.
+            drop(thread.join());
+        }
+    }
+}
+
+impl Shared {
+    pub fn report(&self, event: StoreEvent) {
+        if let StoreEvent::Damaged(_) = event {
+            lock(&self.counters).damage_found += 1;
+        }
+        if self.events.send(event).is_ok() {
+            (self.wake)();
+        }
+    }
+
+    /// Measures the disk, and reports when space becomes low or stops being so.
+    pub fn look_at_space(&self) -> Space {
+        // Held throughout, so that reports come in the order of the readings.
+        let mut gauge = lock(&self.gauge);
+        let space = gauge.look();
+        if std::mem::replace(&mut *lock(&self.space), space).low != space.low {
+            tracing::warn!(low = space.low, free = gauge.free(), "space on the disk has changed");
+            self.report(StoreEvent::Space { low: space.low });
+        }
+        space
+    }
+
+    /// Sleeps, and says whether to go on afterwards. Stopping the service ends the sleep.
+    #[must_use]
+    pub fn rest(&self, span: Duration) -> bool {
+        let (stopping, changed) = &self.stopping;
+        let woken = changed.wait_timeout_while(lock(stopping), span, |stopping| !*stopping);
+        woken.is_ok_and(|(stopping, _)| !*stopping)
+    }
+}
+
+/// Makes sure that a thread does not die unnoticed.
+struct Watched(Arc<Shared>);
+
+impl Drop for Watched {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.0.panicked.store(true, Relaxed);
+            (self.0.wake)();
+        }
+    }
+}

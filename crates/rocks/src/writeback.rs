@@ -1,0 +1,111 @@
+//! Gets segments to the disk without getting in the journal's way.
+//!
+//! Left to an fsync, a burst's dirty pages would reach the disk all at once, and the journal's next
+//! flush would queue behind them. So they are written as they come, one small step at a time, and a
+//! flush of the journal finds at most a step ahead of it.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Condvar, Mutex};
+
+use crate::{lock, sys};
+
+/// The most bytes that are sent to the disk at once.
+pub const STEP: u64 = 256 << 10;
+
+/// What has been written to segments and is not yet durable.
+pub struct Writeback {
+    dir: File,
+    state: Mutex<State>,
+    changed: Condvar,
+    /// Held while syncing, so that a second caller cannot return before the first has finished.
+    syncing: Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    dirty: BTreeMap<u64, Dirty>,
+    /// Whether one of those is new, so that its name is not durable either.
+    created: bool,
+    stopped: bool,
+}
+
+struct Dirty {
+    file: Arc<File>,
+    /// What has not even been sent to the disk.
+    unsent: Range<u64>,
+}
+
+impl Dirty {
+    /// The next whole step. The rest of one waits, as its last page is still being appended to.
+    fn take_step(&mut self) -> Option<Range<u64>> {
+        let end = (self.unsent.start + 1).next_multiple_of(STEP);
+        (end <= self.unsent.end).then(|| std::mem::replace(&mut self.unsent.start, end)..end)
+    }
+}
+
+impl Writeback {
+    pub fn new(dir: File) -> Self {
+        Self { dir, state: Mutex::default(), changed: Condvar::new(), syncing: Mutex::default() }
+    }
+
+    /// Notes a write. This must come before any row points to it.
+    pub fn wrote(&self, segment: u64, file: &Arc<File>, bytes: Range<u64>) {
+        let mut state = lock(&self.state);
+        state.created |= bytes.start == 0;
+        let new = || Dirty { file: Arc::clone(file), unsent: bytes.clone() };
+        state.dirty.entry(segment).or_insert_with(new).unsent.end = bytes.end;
+        if bytes.start / STEP < bytes.end / STEP {
+            self.changed.notify_one();
+        }
+    }
+
+    /// Sends steps to the disk as they fill, until stopped.
+    pub fn run(&self) {
+        let mut state = lock(&self.state);
+        while !state.stopped {
+            let next = |dirty: &mut Dirty| Some((dirty.take_step()?, Arc::clone(&dirty.file)));
+            if let Some((step, file)) = state.dirty.values_mut().find_map(next) {
+                drop(state);
+                or_stop(sys::write_back(&file, &step));
+                state = lock(&self.state);
+            } else {
+                state = self.changed.wait(state).expect("a panic has stopped the node");
+            }
+        }
+    }
+
+    pub fn stop(&self) {
+        lock(&self.state).stopped = true;
+        self.changed.notify_one();
+    }
+
+    /// Makes every write that has been noted durable.
+    pub fn sync(&self) {
+        let _only = lock(&self.syncing);
+        let (dirty, created) = {
+            let mut state = lock(&self.state);
+            (std::mem::take(&mut state.dirty), std::mem::take(&mut state.created))
+        };
+        for mut dirty in dirty.into_values() {
+            while let Some(step) = dirty.take_step() {
+                or_stop(sys::write_back(&dirty.file, &step));
+            }
+            or_stop(dirty.file.sync_data());
+        }
+        if created {
+            or_stop(self.dir.sync_all());
+        }
+    }
+}
+
+/// The kernel reports a failed write once, and then calls its pages clean. So the index must never
+/// be flushed again, and the only sure way is to stop. The journal still has the records.
+fn or_stop(written: io::Result<()>) {
+    if let Err(error) = written {
+        tracing::error!(%error, "the disk failed to write a segment of the shared area");
+        std::process::abort();
+    }
+}
