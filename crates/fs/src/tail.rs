@@ -16,6 +16,9 @@ use crate::Author;
 use crate::cache::Cache;
 use crate::extents::Extents;
 
+/// How many changes an idle tail keeps room for.
+const ROOM_KEPT: usize = 256;
+
 /// A name in a directory. Places sort as listings do.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Place {
@@ -229,6 +232,15 @@ impl Tail {
             self.retire_change(index, key, cache);
         }
         self.changes.front().is_some_and(|(index, _)| *index <= digested)
+    }
+
+    /// Gives back the room that a burst took, once little of it is in use.
+    pub fn shrink(&mut self) {
+        let wanted = self.changes.len().max(ROOM_KEPT);
+        if self.changes.capacity() > 8 * wanted {
+            self.changes.shrink_to(2 * wanted);
+            self.files.shrink_to(wanted);
+        }
     }
 
     /// A value that a later record has replaced stays, and leaves with that record.

@@ -147,7 +147,11 @@ impl Volume {
     /// Frees a little of what has been digested, and says whether more is left. Answers never
     /// depend on it, but a volume that falls idle after a burst holds that memory until it is done.
     pub fn tidy(&mut self) -> bool {
-        self.tail.retire(TIDY_STEP, &mut self.cache)
+        let more = self.tail.retire(TIDY_STEP, &mut self.cache);
+        if !more {
+            self.tail.shrink();
+        }
+        more
     }
 
     /// An inode as it is now, committed or not.
