@@ -1,0 +1,109 @@
+//! How the tail, the cache and the shared area divide the work.
+
+use emberfs_types::{Damage, Edit, Index, Kind, Op, Reply};
+
+use crate::fixture::*;
+
+#[test]
+fn hot_files_do_not_reach_the_area() {
+    let mut primary = Primary::new();
+    let file = primary.make(ROOT, "file", Kind::File);
+    primary.run(file, &write(None, "old")).unwrap();
+    primary.digest_all();
+    primary.run(ROOT, &lookup("absent")).unwrap_err();
+    primary.area.work.set(0);
+
+    primary.run(ROOT, &lookup("absent")).unwrap_err();
+    primary.run(ROOT, &lookup("file")).unwrap();
+    primary.run(file, &write(None, "a")).unwrap();
+    primary.run(file, &write(None, "b")).unwrap();
+    assert_eq!(primary.run(file, &read(3, 9)), Ok(Reply::Data("ab".into())));
+    assert_eq!(primary.area.work.get(), 0);
+}
+
+#[test]
+fn what_was_born_in_the_tail_does_not_reach_the_area() {
+    let mut primary = Primary::with_cache(0);
+    let dir = primary.make(ROOT, "dir", Kind::Directory);
+    primary.area.work.set(0);
+
+    let file = primary.make(dir, "file", Kind::File);
+    primary.run(file, &write(Some(2), "x")).unwrap();
+    assert_eq!(primary.run(file, &read(0, 9)), Ok(Reply::Data("\0\0x".into())));
+    primary.run(dir, &lookup("absent")).unwrap_err();
+    assert_eq!(primary.list(dir, 10).len(), 1);
+    assert_eq!(primary.area.work.get(), 0);
+}
+
+#[test]
+fn a_large_listing_is_whole_and_reads_each_stored_name_about_once() {
+    const STORED: usize = 6000;
+    let mut primary = Primary::new();
+    let mut names: Vec<_> = (0..STORED).map(|n| n.to_string()).collect();
+    names.sort_by_key(|text| name(text).cookie());
+    for text in &names {
+        primary.make(ROOT, text, Kind::File);
+    }
+    primary.digest_all();
+    // A run of removed names that is many pages long, and new ones scattered all over.
+    for text in names.drain(1000..4000) {
+        primary.run(ROOT, &unlink(&text)).unwrap();
+    }
+    for text in (0..500).map(|n| format!("new{n}")) {
+        primary.make(ROOT, &text, Kind::File);
+        names.push(text);
+    }
+    names.sort_by_key(|text| name(text).cookie());
+
+    primary.area.work.set(0);
+    let listed = primary.list(ROOT, 50);
+    assert!(listed.into_iter().map(|(name, _)| name).eq(names.iter().map(|text| name(text))));
+    assert!(primary.area.work.get() < 2 * STORED);
+}
+
+#[test]
+fn a_large_digest_retires_in_steps_and_reads_are_right_meanwhile() {
+    let mut primary = Primary::new();
+    let file = primary.make(ROOT, "file", Kind::File);
+    let contents: Vec<u8> = (0..251).cycle().take(3000).collect();
+    for &byte in &contents {
+        primary.run(file, &write(None, vec![byte])).unwrap();
+    }
+    primary.store(primary.stream.len());
+    primary.volume.digested(primary.last());
+    assert_eq!(primary.volume.last_change(file), primary.last());
+    while primary.volume.tidy() {
+        assert_eq!(primary.run(file, &read(0, 9000)), Ok(Reply::Data(contents.clone().into())));
+    }
+    assert_eq!(primary.volume.last_change(file), Index(0));
+}
+
+#[test]
+fn damage_is_reported_and_never_read_as_a_hole() {
+    let mut primary = Primary::new();
+    let file = primary.make(ROOT, "file", Kind::File);
+    primary.run(file, &write(None, "contents")).unwrap();
+    primary.digest_all();
+    assert!(primary.disk.damage_file(VOLUME, file));
+    assert_eq!(primary.try_plan(&process(1), file, &read(0, 9)), Err(Damage::File(VOLUME, file)));
+    assert!(primary.try_plan(&process(1), file, &Op::GetAttr).is_ok());
+}
+
+#[test]
+fn a_lost_number_is_not_reused_however_many_epochs_leave_nothing() {
+    let mut primary = Primary::new();
+    let mut shown = ROOT;
+    for _ in 0..4 {
+        let file = primary.make(ROOT, "file", Kind::File);
+        assert!(file > shown);
+        shown = file;
+        primary.take_over(0, 0);
+    }
+}
+
+#[test]
+fn a_number_is_not_shown_further_ahead_than_the_next_epoch_skips() {
+    let mut primary = Primary::new();
+    primary.volume.apply(Index((1 << 20) + 9), &Edit::default(), None);
+    assert_eq!(primary.plan(&process(1), ROOT, &create("x", Kind::File, 0)).shows, Index(10));
+}

@@ -1,0 +1,209 @@
+//! Random calls against the model, while the stream commits, is digested and loses its end.
+
+use std::collections::BTreeSet;
+
+use emberfs_types::{
+    Change, Cookie, Index, InodeId, Kind, NoteKey, Op, RenameMode, Reply, SharedArea,
+};
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::fixture::*;
+use crate::model::{Model, seen};
+
+struct Run {
+    seed: u64,
+    rng: StdRng,
+    primary: Primary,
+    /// The model after each prefix of the stream.
+    history: Vec<Model>,
+    committed: usize,
+    /// Every number that was ever shown, lost or not.
+    numbers: BTreeSet<InodeId>,
+    /// How far writes reach: a few bytes, for many overlaps, or enough to span the store's blocks.
+    reach: u64,
+}
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let primary = Primary::with_cache(*[0, 2000, 1 << 20].choose(&mut rng).unwrap());
+        let reach = *[16, 16, 200, 200, 40_000].choose(&mut rng).unwrap();
+        let history = vec![Model::new(); 2];
+        Self { seed, rng, primary, history, committed: 0, numbers: [ROOT].into(), reach }
+    }
+
+    fn model(&self) -> &Model {
+        self.history.last().unwrap()
+    }
+
+    /// Mostly one of the first few of this kind, so that calls collide; sometimes anything.
+    fn pick(&mut self, kind: Kind) -> InodeId {
+        let nodes = self.history.last().unwrap().nodes.iter();
+        let fitting = nodes.filter(|(_, node)| node.kind == kind).map(|(id, _)| id).take(4);
+        let fitting = fitting.choose(&mut self.rng).filter(|_| self.rng.random_ratio(9, 10));
+        *fitting.or_else(|| self.numbers.iter().choose(&mut self.rng)).unwrap()
+    }
+
+    fn draw(&mut self) -> (InodeId, Op) {
+        let (file, dir) = (self.pick(Kind::File), self.pick(Kind::Directory));
+        let to_dir = self.pick(Kind::Directory);
+        let rng = &mut self.rng;
+        let [a, b] = [(); 2].map(|()| *["a", "b", "c", "d", "e"].choose(rng).unwrap());
+        let (offset, len) = (rng.random_range(0..self.reach), rng.random_range(0..self.reach / 2));
+        match rng.random_range(0..24) {
+            0 | 1 => (dir, create(a, Kind::File, 0o644)),
+            2 => (dir, create(a, Kind::Directory, 0o755)),
+            3 => (
+                dir,
+                create(
+                    a,
+                    *[Kind::Symlink, Kind::Fifo, Kind::Directory].choose(rng).unwrap(),
+                    0o600,
+                ),
+            ),
+            4 => (dir, link(a, file)),
+            5 | 6 => (dir, unlink(a)),
+            7 => (dir, rmdir(a)),
+            8..=10 => {
+                let modes = [RenameMode::Replace, RenameMode::NoReplace, RenameMode::Exchange];
+                let mode = *modes.choose(rng).unwrap();
+                (dir, Op::Rename { name: name(a), to_dir, to_name: name(b), mode })
+            }
+            11 | 12 => (dir, lookup(a)),
+            13 => {
+                let after = if rng.random() { Cookie::START } else { name(a).cookie() };
+                (dir, Op::List { after, limit: rng.random_range(0..6) })
+            }
+            14..=17 => {
+                let mut data = vec![0; len as usize];
+                rng.fill(&mut data[..]);
+                (file, write(rng.random_ratio(3, 4).then_some(offset), data))
+            }
+            18 => (file, truncate(offset)),
+            19 => (file, Op::Allocate { offset, len, zero: rng.random(), grow: rng.random() }),
+            20 => (if rng.random() { file } else { dir }, chmod(rng.random_range(0..0o1000))),
+            21 => (if rng.random() { file } else { dir }, Op::GetAttr),
+            _ => (file, read(offset, len as u32)),
+        }
+    }
+
+    fn call(&mut self) {
+        let (seed, (inode, op)) = (self.seed, self.draw());
+        let onlooker = self.primary.plan(&process(99), inode, &op);
+        let plan = self.primary.call(&process(self.rng.random_range(1..3)), inode, &op);
+        let new = match (&op, &plan.answer) {
+            (Op::Create(_), Ok(Reply::Found(file, _))) => {
+                assert!(self.numbers.insert(file.inode), "seed {seed}: a number is reused");
+                file.inode
+            }
+            _ => InodeId(0),
+        };
+
+        // R5: the answer would be the same if everything beyond what it shows were lost.
+        if !matches!((&op, &onlooker.answer), (Op::Write(_), Ok(_))) {
+            let mut survivor = self.history[self.committed.max(onlooker.shows.0 as usize)].clone();
+            let expected = survivor.call(inode, &op, new);
+            assert_eq!(seen(onlooker.answer), expected, "seed {seed}: {op:?} shows too little");
+        }
+
+        let mut model = self.model().clone();
+        assert_eq!(seen(plan.answer), model.call(inode, &op, new), "seed {seed}: {inode} {op:?}");
+        if let Some(edit) = plan.edit {
+            for change in &edit.changes {
+                if let Change::PutEntry { dir: id, .. }
+                | Change::RemoveEntry { dir: id, .. }
+                | Change::Write { inode: id, .. }
+                | Change::Punch { inode: id, .. }
+                | Change::PutInode(id, _) = change
+                {
+                    assert!(plan.touches.contains(id), "seed {seed}: {change:?} goes unannounced");
+                    assert_eq!(self.primary.volume.last_change(*id), self.primary.last());
+                }
+            }
+            self.history.push(model);
+        }
+    }
+
+    fn reclaim(&mut self) {
+        let mut model = self.model().clone();
+        let orphans = model.orphans();
+        assert_eq!(self.primary.volume.orphans().collect::<Vec<_>>(), orphans);
+        let asked: Vec<_> = model.nodes.keys().copied().filter(|_| self.rng.random()).collect();
+        let edit = self.primary.volume.plan_reclaim(&self.primary.area, &asked).unwrap();
+        self.primary.append(&process(0), &edit);
+        model.nodes.retain(|id, _| !(asked.contains(id) && orphans.contains(id)));
+        self.history.push(model);
+    }
+
+    fn take_over(&mut self) {
+        let kept = self.rng.random_range(self.committed..=self.primary.stream.len());
+        let notes = self.primary.take_over(kept, self.rng.random_range(0..=self.primary.stored));
+        self.primary.volume.committed(Index(self.committed as u64));
+        self.history.truncate(kept + 1);
+        self.history.push(self.model().clone());
+        let orphans = notes.into_keys().filter_map(|key| match key {
+            NoteKey::Orphan(inode) => Some(inode),
+            _ => None,
+        });
+        assert_eq!(orphans.collect::<Vec<_>>(), self.model().orphans(), "seed {}", self.seed);
+    }
+
+    fn compare_everything(&mut self) {
+        let (seed, mut model) = (self.seed, self.model().clone());
+        for &id in &self.numbers {
+            for op in [Op::GetAttr, LIST, read(0, 1 << 20)] {
+                let answer = self.primary.run(id, &op);
+                match (&answer, model.parent(id)) {
+                    (Ok(Reply::Listing { parent, .. }), Some(up)) => assert_eq!(*parent, up),
+                    (Ok(Reply::Found(_, inode)), _) if model.nodes.contains_key(&id) => {
+                        let written =
+                            model.nodes[&id].data.iter().filter(|&&byte| byte != 0).count();
+                        assert!(
+                            (written as u64..=inode.size).contains(&inode.stored),
+                            "seed {seed}"
+                        );
+                    }
+                    _ => {}
+                }
+                assert_eq!(seen(answer), model.call(id, &op, id), "seed {seed}: {id} {op:?}");
+            }
+        }
+    }
+
+    fn step(&mut self) {
+        let primary = &mut self.primary;
+        match self.rng.random_range(0..100) {
+            0..6 => {
+                self.committed = self.rng.random_range(self.committed..=primary.stream.len());
+                primary.volume.committed(Index(self.committed as u64));
+            }
+            6..11 => primary.store(self.rng.random_range(primary.stored..=self.committed)),
+            11..16 => {
+                primary.volume.digested(Index(self.rng.random_range(0..=primary.stored) as u64));
+            }
+            16 => self.take_over(),
+            17 | 18 => self.reclaim(),
+            19 => self.compare_everything(),
+            _ => self.call(),
+        }
+    }
+}
+
+#[test]
+fn random_calls_agree_with_the_model_whatever_is_digested_or_lost() {
+    for seed in 0..400 {
+        let mut run = Run::new(seed);
+        for _ in 0..600 {
+            run.step();
+        }
+        run.primary.digest_all();
+        run.compare_everything();
+        for &id in &run.numbers {
+            assert_eq!(run.primary.volume.last_change(id), Index(0), "seed {seed}: the tail leaks");
+            let stored = run.primary.area.inode(VOLUME, id).unwrap().is_some();
+            assert!(id == ROOT || stored == run.model().nodes.contains_key(&id), "seed {seed}");
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! What the model leaves out: times, limits and a full disk.
+
+use emberfs_fs::{FILE_MAX, LINK_MAX};
+use emberfs_types::{Errno, Kind, Op, Reply, SetAttr, SetTime, Timestamp};
+
+use crate::fixture::*;
+
+#[test]
+fn each_call_sets_the_times_that_posix_says() {
+    let mut primary = Primary::new();
+    let dir = primary.make(ROOT, "dir", Kind::Directory);
+    let file = primary.make(dir, "file", Kind::File);
+    let touch = SetAttr { atime: Some(SetTime::Now), ..SetAttr::default() };
+    let cases = [
+        (file, write(None, "x"), ["", "mc"]),
+        (file, write(None, ""), ["", ""]),
+        (file, read(0, 1), ["", ""]),
+        (file, truncate(1), ["", "mc"]),
+        (file, Op::Allocate { offset: 0, len: 9, zero: false, grow: true }, ["", "mc"]),
+        (file, chmod(0o600), ["", "c"]),
+        (file, chown(None, None), ["", "c"]),
+        (file, Op::SetAttr(touch), ["", "ac"]),
+        (dir, create("other", Kind::File, 0o600), ["mc", ""]),
+        (dir, link("alias", file), ["mc", "c"]),
+        (dir, link("alias", file), ["", ""]),
+        (dir, rename("alias", dir, "file"), ["", ""]),
+        (dir, rename("alias", ROOT, "moved"), ["mc", "c"]),
+        (dir, rename("other", ROOT, "moved"), ["mc", "c"]),
+        (dir, unlink("file"), ["mc", "c"]),
+    ];
+    for (inode, op, expected) in cases {
+        _ = primary.run(inode, &op);
+        let now = primary.now;
+        let set = [dir, file].map(|inode| {
+            let inode = primary.stat(inode);
+            let times = [('a', inode.atime), ('m', inode.mtime), ('c', inode.ctime)];
+            times
+                .iter()
+                .filter(|(_, time)| *time == now)
+                .map(|(letter, _)| letter)
+                .collect::<String>()
+        });
+        assert_eq!(set, expected, "{op:?}");
+    }
+}
+
+#[test]
+fn a_chosen_time_wins_over_that_of_a_truncation() {
+    let mut primary = Primary::new();
+    let file = primary.make(ROOT, "file", Kind::File);
+    let time = Timestamp { seconds: -5, nanos: 7 };
+    let set = SetAttr { size: Some(3), mtime: Some(SetTime::At(time)), ..SetAttr::default() };
+    assert_eq!(found(primary.run(file, &Op::SetAttr(set))).1.mtime, time);
+}
+
+#[test]
+fn a_change_stamps_its_inodes_with_the_session() {
+    let mut primary = Primary::new();
+    assert_ne!(primary.stat(ROOT).writer, SESSION);
+    let file = primary.make(ROOT, "file", Kind::File);
+    assert_eq!([ROOT, file].map(|inode| primary.stat(inode).writer), [SESSION; 2]);
+}
+
+#[test]
+fn a_file_can_reach_the_greatest_size_and_no_further() {
+    let mut primary = Primary::new();
+    let file = primary.make(ROOT, "file", Kind::File);
+    primary.run(file, &write(Some(FILE_MAX - 1), "x")).unwrap();
+    let allocate = Op::Allocate { offset: u64::MAX, len: 2, zero: false, grow: true };
+    for op in [write(None, "x"), write(Some(u64::MAX), "x"), truncate(FILE_MAX + 1), allocate] {
+        assert_eq!(primary.run(file, &op), Err(Errno::EFBIG), "{op:?}");
+    }
+    primary.digest_all();
+    assert_eq!(primary.stat(file).stored, 1);
+    assert_eq!(primary.run(file, &read(FILE_MAX - 2, 9)), Ok(Reply::Data("\0x".into())));
+    assert_eq!(primary.run(file, &read(u64::MAX, 9)), Ok(Reply::Data("".into())));
+}
+
+#[test]
+fn links_are_limited() {
+    let mut primary = Primary::new();
+    let file = primary.make(ROOT, "file", Kind::File);
+    for n in 1..LINK_MAX {
+        primary.run(ROOT, &link(&n.to_string(), file)).unwrap();
+    }
+    assert_eq!(primary.run(ROOT, &link("more", file)), Err(Errno::EMLINK));
+}
+
+#[test]
+fn the_check_for_a_loop_is_bounded() {
+    let mut primary = Primary::new();
+    primary.make(ROOT, "moved", Kind::Directory);
+    let deep = (0..5000).fold(ROOT, |dir, _| primary.make(dir, "d", Kind::Directory));
+    assert_eq!(primary.run(ROOT, &rename("moved", deep, "x")), Err(Errno::ELOOP));
+}
+
+#[test]
+fn a_full_disk_refuses_growth_and_allows_deleting() {
+    let mut primary = Primary::new();
+    let file = primary.make(ROOT, "file", Kind::File);
+    primary.run(file, &write(None, "contents")).unwrap();
+    primary.space_low = true;
+    let allocate = |zero, grow| Op::Allocate { offset: 4, len: 100, zero, grow };
+    let cases = [
+        (ROOT, create("new", Kind::File, 0o600), Err(Errno::ENOSPC)),
+        (ROOT, create("file", Kind::File, 0o600), Err(Errno::EEXIST)),
+        (ROOT, link("new", file), Err(Errno::ENOSPC)),
+        (file, write(Some(0), "x"), Err(Errno::ENOSPC)),
+        (file, truncate(100), Err(Errno::ENOSPC)),
+        (file, allocate(false, false), Err(Errno::ENOSPC)),
+        (file, allocate(true, true), Err(Errno::ENOSPC)),
+        (file, allocate(true, false), Ok(())),
+        (file, truncate(2), Ok(())),
+        (ROOT, rename("file", ROOT, "new"), Ok(())),
+        (ROOT, unlink("new"), Ok(())),
+    ];
+    for (inode, op, expected) in cases {
+        assert_eq!(primary.run(inode, &op).map(drop), expected, "{op:?}");
+    }
+}
