@@ -12,7 +12,7 @@ use std::time::{self, Duration};
 use bytes::Bytes;
 use emberfs_net::{Authority, Lane, Net, Settings, Tls};
 use emberfs_types::{Instant, NodeId};
-use rustix::event::epoll::{self, EventFlags};
+use rustix::event::epoll;
 
 const GAP: Duration = Duration::from_micros(600);
 const ROUNDS: u64 = 3000;
@@ -21,9 +21,7 @@ const FIRST_TOKEN: u64 = 0;
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Wait {
     Sleep,
-    PollEpoll,
-    /// Reads the socket that last had something, and asks epoll only now and then.
-    PollSocket,
+    Poll,
 }
 
 struct Node {
@@ -31,8 +29,6 @@ struct Node {
     epoll: Arc<OwnedFd>,
     inbox: Vec<(NodeId, (u64, Bytes))>,
     wait: Wait,
-    hot: Vec<u64>,
-    turns: usize,
     born: time::Instant,
 }
 
@@ -48,26 +44,17 @@ impl Node {
         };
         let net = Net::new(settings, epoll.clone(), FIRST_TOKEN).unwrap();
         let born = time::Instant::now();
-        Self { net, epoll, inbox: Vec::new(), wait, hot: Vec::new(), turns: 0, born }
+        Self { net, epoll, inbox: Vec::new(), wait, born }
     }
 
     fn turn(&mut self) {
         let now = Instant::default() + self.born.elapsed();
         self.net.flush(now);
-        self.turns += 1;
-        if self.wait == Wait::PollSocket && !self.hot.is_empty() && !self.turns.is_multiple_of(16) {
-            let token = self.hot[self.turns % self.hot.len()];
-            return self.net.ready(token, EventFlags::IN, now, &mut self.inbox);
-        }
         let timeout = if self.wait == Wait::Sleep { GAP } else { Duration::ZERO };
         let timeout = timeout.try_into().unwrap();
         let mut events = [MaybeUninit::uninit(); 8];
         for event in epoll::wait(&self.epoll, &mut events, Some(&timeout)).unwrap().0 {
-            let (token, before) = (event.data.u64(), self.inbox.len());
-            self.net.ready(token, event.flags, now, &mut self.inbox);
-            if self.inbox.len() > before && !self.hot.contains(&token) {
-                self.hot.push(token);
-            }
+            self.net.ready(event.data.u64(), event.flags, now, &mut self.inbox);
         }
     }
 
@@ -141,7 +128,7 @@ fn main() {
     }
     for _ in 0..3 {
         for (name, authority) in [("plain", None), ("TLS", Some(&authority))] {
-            for wait in [Wait::Sleep, Wait::PollEpoll, Wait::PollSocket] {
+            for wait in [Wait::Sleep, Wait::Poll] {
                 print!("{name:6}{:12}", format!("{wait:?}"));
                 with_cluster(authority, wait, time_rounds);
             }
