@@ -1,0 +1,152 @@
+//! The second half of a takeover, on which safety rests: sealing the old epoch (R12).
+//!
+//! A copy that has written its claim into the map asks the others to seal its epoch. Each does so
+//! only once its own promise has run out, for one claimant only, and answers only when the seal is
+//! durable. From then on it takes nothing from an older primary, so the log that it reports is
+//! final. The claimant wins if its own log is as advanced as those of a quorum.
+//!
+//! The map makes duels rare, but two claims to one epoch, as after the map has been restored from
+//! a backup, are still decided here.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use emberfs_types::{Epoch, Incarnation, Instant, NodeId};
+
+use crate::context::Cx;
+use crate::copy::{Role, VolumeCopy};
+use crate::lead::Succession;
+use crate::message::{Standing, Topic};
+
+const ASK_INTERVAL: Duration = Duration::from_millis(25);
+
+/// A claim is abandoned after this long. Each failure doubles it, three times at most, so that
+/// even very slow disks get to finish.
+const CLAIM_TIMEOUT: Duration = Duration::from_millis(750);
+
+pub(crate) struct Claim {
+    votes: BTreeMap<NodeId, Standing>,
+    is_sealed: bool,
+    ask_at: Instant,
+    deadline: Instant,
+}
+
+impl Claim {
+    pub fn forget(&mut self, node: NodeId) {
+        self.votes.remove(&node);
+    }
+}
+
+/// For whom this copy sealed an epoch. It is not kept on disk: after a restart, an epoch that was
+/// sealed is granted to nobody.
+pub(crate) struct Grant {
+    epoch: Epoch,
+    claimant: (NodeId, Option<Incarnation>),
+    is_owed: bool,
+}
+
+impl VolumeCopy {
+    /// The map has accepted this node's claim to `epoch`.
+    pub fn begin_claim(&mut self, cx: &mut Cx<'_>, epoch: Epoch) {
+        if epoch == self.epoch && self.has_read_map && matches!(self.role, Role::Waiting) {
+            let timeout = CLAIM_TIMEOUT * (1 << self.takeover.failures.min(3));
+            self.role = Role::Claiming(Claim {
+                votes: BTreeMap::new(),
+                is_sealed: false,
+                ask_at: cx.now,
+                deadline: cx.now.max(self.promise.until) + timeout,
+            });
+        }
+    }
+
+    /// Presses this copy's claim, if it has one. Returns when there is next something to do.
+    pub fn claim(&mut self, cx: &mut Cx<'_>) -> Instant {
+        let Role::Claiming(claim) = &mut self.role else { return Instant::NEVER };
+        let is_taken = !claim.is_sealed && self.log.sealed() >= self.epoch;
+        if is_taken || cx.now >= claim.deadline {
+            self.role = Role::Waiting;
+            self.takeover.failures += 1;
+            self.takeover.make_way(cx.now);
+            return cx.now;
+        }
+        if cx.now >= self.promise.until {
+            self.log.seal(self.epoch);
+            claim.is_sealed = true;
+        }
+        let should_ask = claim.ask_at <= cx.now;
+        if should_ask {
+            claim.ask_at = cx.now + ASK_INTERVAL;
+        }
+
+        let Role::Claiming(claim) = &self.role else { return Instant::NEVER };
+        let own = self.standing(cx);
+        let votes = claim.votes.iter().map(|(&node, standing)| (node, standing));
+        if claim.is_sealed
+            && self.log.is_seal_flushed()
+            && self.is_quorum(own.last, votes.chain([(cx.config.node, &own)]))
+        {
+            self.begin_leading(cx, self.succession());
+            return Instant::NEVER;
+        }
+        // Those that have voted are asked too, so that they know the claim is alive.
+        for node in self.others(cx.config.node).filter(|_| should_ask) {
+            cx.send(node, self.volume, Topic::Claim(own.clone()));
+        }
+        claim.ask_at
+    }
+
+    fn succession(&self) -> Succession {
+        let preceding = self.log.last().epoch;
+        let previous = match self.reign {
+            _ if preceding == Epoch(0) => None,
+            Some((epoch, primary)) if epoch == preceding => Some(primary),
+            _ => self.takeover.ousted,
+        };
+        Succession { previous, planned: self.takeover.was_planned(preceding) }
+    }
+
+    pub fn handle_claim(&mut self, cx: &mut Cx<'_>, from: NodeId, standing: &Standing) {
+        let epoch = standing.epoch;
+        self.learn_standing(cx, standing);
+        if epoch < self.epoch {
+            return cx.send(from, self.volume, Topic::Outdated(self.epoch));
+        }
+        if !matches!(self.role, Role::Waiting) {
+            return;
+        }
+        self.takeover.make_way(cx.now);
+        if cx.now < self.promise.until {
+            return;
+        }
+        let claimant = (from, cx.links.get(&from).and_then(|link| link.incarnation));
+        if epoch > self.log.sealed() {
+            self.log.seal(epoch);
+            self.takeover.grant = Some(Grant { epoch, claimant, is_owed: true });
+        } else if let Some(grant) = &mut self.takeover.grant {
+            grant.is_owed |= (grant.epoch, grant.claimant) == (epoch, claimant);
+        }
+    }
+
+    /// Answers a claim, once the seal is durable.
+    pub fn send_vote(&mut self, cx: &mut Cx<'_>) {
+        if let Some(grant) = &mut self.takeover.grant
+            && grant.is_owed
+            && grant.epoch == self.epoch
+            && self.log.is_seal_flushed()
+        {
+            grant.is_owed = false;
+            let (node, incarnation) = grant.claimant;
+            if cx.links.get(&node).is_some_and(|link| link.incarnation == incarnation) {
+                cx.send(node, self.volume, Topic::Vote(self.standing(cx)));
+            }
+        }
+    }
+
+    pub fn handle_vote(&mut self, from: NodeId, standing: Standing) {
+        if let Role::Claiming(claim) = &mut self.role
+            && standing.epoch == self.epoch
+        {
+            claim.votes.insert(from, standing);
+        }
+    }
+}

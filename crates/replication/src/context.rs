@@ -1,0 +1,137 @@
+//! What all the copies on one node share: the time, the journal, the links and the way out.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use emberfs_types::{
+    ExportId, Instant, Journal, JournalMark, LEASE_TERM, MapRequest, NodeId, StoreJob, VolumeId,
+};
+
+use crate::digest::Checkpoints;
+use crate::heartbeat::Link;
+use crate::log::Written;
+use crate::message::{Body, Fill, Health, Message, Topic};
+use crate::pacing::FILL_STOP;
+use crate::{Config, Notice, Output};
+
+/// A node that has not been run for this long was paused, and what it last heard is old.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// A flush that takes this long is a hung disk, not a slow one.
+const FLUSH_STALL: Duration = Duration::from_millis(2500);
+
+/// The context, with the kind of journal forgotten so that the protocol need not be generic.
+pub(crate) type Cx<'j> = Context<dyn Journal + 'j>;
+
+pub(crate) struct Context<J: ?Sized> {
+    pub config: Config,
+    pub now: Instant,
+    /// When this node last came out of a pause.
+    pub woke: Instant,
+    pub outputs: VecDeque<Output>,
+    /// One for each node that shares a volume with this one.
+    pub links: BTreeMap<NodeId, Link>,
+    /// Journal entries waiting for a flush, oldest first. Bounded by the journal.
+    pub unflushed: VecDeque<Unflushed>,
+    pub checkpoints: Checkpoints,
+    /// The weight of digested records that are kept in memory for other copies.
+    pub history: u64,
+    /// The exports that the shared area is running.
+    pub exports: BTreeMap<ExportId, VolumeId>,
+    pub given_up: BTreeSet<NodeId>,
+    pub space_low: bool,
+    serial: u64,
+    pub journal: J,
+}
+
+pub(crate) struct Unflushed {
+    pub mark: JournalMark,
+    pub at: Instant,
+    pub volume: VolumeId,
+    pub written: Written,
+}
+
+impl<J> Context<J> {
+    pub fn new(config: Config, journal: J, now: Instant) -> Self {
+        Self {
+            config,
+            now,
+            woke: Instant(0),
+            outputs: VecDeque::new(),
+            links: BTreeMap::new(),
+            unflushed: VecDeque::new(),
+            checkpoints: Checkpoints::default(),
+            history: 0,
+            exports: BTreeMap::new(),
+            given_up: BTreeSet::new(),
+            space_low: false,
+            serial: 0,
+            journal,
+        }
+    }
+}
+
+impl<J: Journal + ?Sized> Context<J> {
+    pub fn set_time(&mut self, now: Instant) {
+        if now - self.now > PAUSE {
+            self.woke = now;
+        }
+        self.now = self.now.max(now);
+    }
+
+    /// A number greater than any given before.
+    pub fn serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    pub fn send_body(&mut self, to: NodeId, body: Body) {
+        let incarnation = self.links.get(&to).and_then(|link| link.incarnation);
+        // Only a heartbeat means anything to a node whose incarnation it does not name.
+        if incarnation.is_some() || matches!(body, Body::Heartbeat(_)) {
+            let message = Message { from: self.config.incarnation, to: incarnation, body };
+            self.outputs.push_back(Output::Send(to, message));
+        }
+    }
+
+    pub fn send(&mut self, to: NodeId, volume: VolumeId, topic: Topic) {
+        self.send_body(to, Body::About(volume, topic));
+    }
+
+    pub fn store(&mut self, job: StoreJob) {
+        self.outputs.push_back(Output::Store(job));
+    }
+
+    pub fn ask_map(&mut self, request: MapRequest) {
+        self.outputs.push_back(Output::Map(request));
+    }
+
+    pub fn notify(&mut self, notice: Notice) {
+        self.outputs.push_back(Output::Notice(notice));
+    }
+
+    /// Whether messages have lately gone to that node and come back.
+    pub fn is_live(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.is_live(self.now))
+    }
+
+    /// What that node last said of its disks.
+    pub fn health_of(&self, node: NodeId) -> Health {
+        self.links.get(&node).map(|link| link.health).unwrap_or_default()
+    }
+
+    /// Whether the journal has stopped flushing, or is full behind a shared area that has stopped.
+    pub fn is_stalled(&self) -> bool {
+        self.unflushed.front().is_some_and(|oldest| self.now - oldest.at > FLUSH_STALL)
+            || (self.checkpoints.store_silence(self.now) > 2 * LEASE_TERM
+                && self.journal.fill() >= FILL_STOP)
+    }
+
+    pub fn health(&self) -> Health {
+        Health {
+            fill: Fill::new(self.journal.fill()),
+            space_low: self.space_low,
+            stalled: self.is_stalled(),
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! One node's copy of one volume, and the changes of role that every phase shares.
+//!
+//! Handlers only note what they have learned. [`VolumeCopy::advance`] then does whatever has become
+//! possible, so a batch of inputs costs one message to each peer, and no phase has to know which
+//! others its progress unblocks.
+//!
+//! Invariant (R12): `epoch` never falls, and the role is never that of an epoch before it.
+
+use std::time::Duration;
+
+use emberfs_types::planted::{Bug, is_planted};
+use emberfs_types::{
+    Epoch, Index, Instant, JournalCopy, LEASE_TERM, MapEvent, MapRequest, NodeId, Placement,
+    StoreJob, StoredCopy, VolumeId,
+};
+
+use crate::Notice;
+use crate::claim::Claim;
+use crate::context::Cx;
+use crate::digest::Area;
+use crate::export::Exports;
+use crate::follow::Following;
+use crate::heartbeat::Promise;
+use crate::import::Imports;
+use crate::lead::Leading;
+use crate::log::Log;
+use crate::message::{Condition, Topic, Trust};
+use crate::takeover::Takeover;
+
+/// How long to wait before asking the map again, when it has failed and when it is silent.
+pub(crate) const MAP_RETRY: Duration = Duration::from_millis(100);
+pub(crate) const MAP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How often to try a full journal. Room may be made by any volume, or by the journal itself.
+const JOURNAL_RETRY: Duration = Duration::from_millis(2);
+
+pub(crate) enum Role {
+    /// No primary is known in the latest epoch.
+    Waiting,
+    Following(Following),
+    Claiming(Claim),
+    Leading(Leading),
+}
+
+pub(crate) struct VolumeCopy {
+    pub volume: VolumeId,
+    /// The map's entry as last heard, which may be old.
+    pub placement: Placement,
+    /// The greatest epoch known to have been claimed.
+    pub epoch: Epoch,
+    /// The latest primary known to have won, and its epoch.
+    pub reign: Option<(Epoch, NodeId)>,
+    pub role: Role,
+    pub trust: Trust,
+    /// Whether the map has been read since this node started. Until then the copy may have
+    /// forgotten a seal, and takes no part in anything (R13).
+    pub has_read_map: bool,
+    /// When to ask the map for a read, if one is wanted.
+    pub read_map_at: Instant,
+    pub promise: Promise,
+    pub log: Log,
+    pub committed: Index,
+    /// Every copy has flushed this far.
+    pub everywhere: Index,
+    pub area: Area,
+    pub takeover: Takeover,
+    pub imports: Imports,
+    pub exports: Exports,
+    /// Whether it is listed to be advanced in the next turn.
+    pub is_stirred: bool,
+    /// When it must be advanced even if nothing happens.
+    pub deadline: Instant,
+}
+
+impl VolumeCopy {
+    pub fn new(
+        placement: Placement,
+        journal: JournalCopy,
+        stored: StoredCopy,
+        started: Instant,
+        now: Instant,
+    ) -> Self {
+        let log = Log::recover(placement.volume, journal, stored.digested, now);
+        let epoch = placement.epoch.max(log.sealed()).max(log.last().epoch);
+        Self {
+            volume: placement.volume,
+            placement,
+            epoch,
+            reign: None,
+            role: Role::Waiting,
+            trust: if is_planted(Bug::EmptyDiskVotes) { Trust::Proven } else { Trust::Unproven },
+            has_read_map: false,
+            read_map_at: now,
+            promise: Promise { epoch, until: started + LEASE_TERM },
+            log,
+            committed: stored.digested.index,
+            everywhere: Index(0),
+            area: Area::new(stored),
+            takeover: Takeover::default(),
+            imports: Imports::default(),
+            exports: Exports::default(),
+            is_stirred: false,
+            deadline: now,
+        }
+    }
+
+    /// The other nodes that hold a copy.
+    pub fn others(&self, me: NodeId) -> impl Iterator<Item = NodeId> {
+        self.placement.copies.iter().copied().filter(move |&node| node != me)
+    }
+
+    pub fn majority(&self) -> usize {
+        self.placement.copies.len() / 2 + 1
+    }
+
+    pub fn condition(&self) -> Condition {
+        if self.area.incomplete.is_some() {
+            Condition::Incomplete
+        } else if self.imports.damaged.is_empty() {
+            Condition::Sound
+        } else {
+            Condition::Damaged
+        }
+    }
+
+    /// The primary's state, once it has been promoted.
+    pub fn serving(&self) -> Option<&Leading> {
+        match &self.role {
+            Role::Leading(leading) if leading.is_serving => Some(leading),
+            _ => None,
+        }
+    }
+
+    /// Does whatever has become possible, and sets the deadline.
+    pub fn advance(&mut self, cx: &mut Cx<'_>) {
+        let mut deadline = self.read_map(cx);
+        if self.has_read_map {
+            deadline = deadline.min(self.take_over(cx)).min(self.claim(cx));
+        }
+        self.log.release(cx, self.area.durable);
+        if self.log.write(cx).is_err() {
+            deadline = deadline.min(cx.now + JOURNAL_RETRY);
+        }
+        match self.role {
+            Role::Leading(_) => deadline = deadline.min(self.lead(cx)),
+            Role::Following(_) => self.acknowledge(cx),
+            Role::Waiting | Role::Claiming(_) => {}
+        }
+        self.deadline = deadline.min(self.import(cx)).min(self.export(cx)).min(self.digest(cx));
+    }
+
+    pub fn handle_topic(&mut self, cx: &mut Cx<'_>, from: NodeId, topic: Topic) {
+        if !self.has_read_map || !self.placement.copies.contains(&from) {
+            return;
+        }
+        match topic {
+            Topic::Append(append) => self.handle_append(cx, from, append),
+            Topic::Ack(ack) => self.handle_ack(cx, from, &ack),
+            Topic::Mismatch(mismatch) => self.handle_mismatch(cx, from, mismatch),
+            Topic::Outdated(epoch) => self.learn_epoch(cx, epoch),
+            Topic::Seeking(standing) => self.handle_seeking(cx, from, standing),
+            Topic::Claim(standing) => self.handle_claim(cx, from, &standing),
+            Topic::Vote(standing) => self.handle_vote(from, standing),
+            Topic::Fetch(fetch) => self.handle_fetch(cx, from, *fetch),
+            Topic::Piece(piece) => self.handle_piece(cx, from, piece),
+            Topic::NoExport(transfer) => self.imports.handle_refusal(cx.now, transfer),
+            Topic::Warm(ranges) if self.area.incomplete.is_none() => {
+                cx.store(StoreJob::Warm(self.volume, ranges));
+            }
+            Topic::Warm(_) => {}
+        }
+    }
+
+    /// Another incarnation now speaks for `node`. What the last one said died with it (R1).
+    pub fn handle_restart(&mut self, cx: &mut Cx<'_>, node: NodeId) {
+        match &mut self.role {
+            Role::Leading(leading) => leading.forget(node, self.log.last().index, cx.now),
+            Role::Claiming(claim) => claim.forget(node),
+            Role::Waiting | Role::Following(_) => {}
+        }
+        self.takeover.forget(node);
+        self.imports.forget(cx.now, node);
+        self.exports.forget(cx, node);
+    }
+
+    /// Someone has claimed `epoch`. If that is news, the copy has done with all earlier ones.
+    pub fn learn_epoch(&mut self, cx: &mut Cx<'_>, epoch: Epoch) {
+        if epoch <= self.epoch {
+            return;
+        }
+        if let Role::Leading(leading) = &self.role {
+            // File leases rest on the lease, so it binds its holder as a promise would (R8).
+            self.promise = Promise { epoch: self.epoch, until: leading.lease(cx.now) };
+            if leading.is_serving {
+                cx.notify(Notice::Deposed { volume: self.volume, planned: false });
+            }
+        }
+        self.epoch = epoch;
+        self.role = Role::Waiting;
+        self.takeover.make_way(cx.now);
+    }
+
+    fn read_map(&mut self, cx: &mut Cx<'_>) -> Instant {
+        if self.read_map_at <= cx.now {
+            cx.ask_map(MapRequest::Read(self.volume));
+            self.read_map_at = cx.now + MAP_TIMEOUT;
+        }
+        self.read_map_at
+    }
+
+    pub fn handle_map(&mut self, cx: &mut Cx<'_>, event: MapEvent) {
+        match event {
+            // Probably just late, but the map may have been restored from a backup.
+            MapEvent::Seen(seen) if seen.epoch < self.placement.epoch => {
+                if self.read_map_at == Instant::NEVER {
+                    self.read_map_at = cx.now;
+                }
+            }
+            MapEvent::Seen(seen) => self.adopt(cx, seen),
+            MapEvent::Read(read) => {
+                self.adopt(cx, read);
+                self.read_map_at = Instant::NEVER;
+                self.takeover.end_swap(cx.now);
+                if !self.has_read_map {
+                    self.join(cx);
+                }
+                self.confirm_map(cx);
+            }
+            MapEvent::Swapped(swapped) => {
+                let epoch = swapped.epoch;
+                self.adopt(cx, swapped);
+                self.takeover.end_swap(cx.now);
+                self.begin_claim(cx, epoch);
+            }
+            MapEvent::Failed(_) => {
+                self.takeover.end_swap(cx.now + MAP_RETRY);
+                if self.read_map_at != Instant::NEVER {
+                    self.read_map_at = cx.now + MAP_RETRY;
+                }
+            }
+        }
+    }
+
+    /// Takes the map's entry. A volume keeps its copies for life, so only the epoch is news.
+    fn adopt(&mut self, cx: &mut Cx<'_>, placement: Placement) {
+        self.learn_epoch(cx, placement.epoch);
+        self.placement = placement;
+    }
+
+    /// The first read of the map. A claim is in the map before any copy seals it, so the epoch
+    /// now known is at least any that this node sealed, acknowledged or promised in a past life.
+    fn join(&mut self, cx: &mut Cx<'_>) {
+        self.has_read_map = true;
+        self.promise.epoch = self.epoch;
+        if self.epoch == Epoch(0) {
+            self.trust = Trust::Founder;
+            self.promise.until = Instant(0);
+            if self.placement.primary != cx.config.node {
+                self.takeover.defer(cx.now + LEASE_TERM);
+            }
+        }
+    }
+}

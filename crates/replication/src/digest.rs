@@ -1,0 +1,139 @@
+//! When to fold committed records into the shared area, and when to make that durable (R4).
+//!
+//! Every copy digests, and soon, so that a new primary has little to lay over its shared area.
+//! Checkpoints are dearer and so rarer: they are only needed to free the journal.
+
+use std::time::Duration;
+
+use emberfs_types::{Index, Instant, StoreJob, StoredCopy};
+
+use crate::Notice;
+use crate::context::Cx;
+use crate::copy::VolumeCopy;
+use crate::pacing::FILL_EASY;
+
+/// Records are digested when they weigh this much, or the oldest has waited this long.
+const DIGEST_WEIGHT: u64 = 4 << 20;
+const DIGEST_DELAY: Duration = Duration::from_millis(50);
+
+/// A node that has digested nothing for this long takes a checkpoint, to shorten its next start.
+const IDLE: Duration = Duration::from_secs(3);
+
+/// Where a copy's part of the shared area stands.
+pub(crate) struct Area {
+    /// Handed to the shared area; reported by it; and durable in it.
+    pub offered: Index,
+    pub digested: Index,
+    pub durable: Index,
+    /// Set from the first chunk of an import to the last, as in [`StoredCopy`].
+    pub incomplete: Option<Index>,
+    /// This copy's share of the history that the node keeps in memory.
+    pub history: u64,
+}
+
+impl Area {
+    pub fn new(stored: StoredCopy) -> Self {
+        let index = stored.digested.index;
+        let incomplete = stored.incomplete;
+        Self { offered: index, digested: index, durable: index, incomplete, history: 0 }
+    }
+
+    pub fn is_digesting(&self) -> bool {
+        self.offered > self.digested
+    }
+}
+
+impl VolumeCopy {
+    /// Starts a digest if one is due. Returns when the next will be.
+    pub fn digest(&mut self, cx: &mut Cx<'_>) -> Instant {
+        self.forget_history(cx, self.everywhere, u64::MAX);
+        let (after, through) = (self.area.offered, self.committed.min(self.log.written()));
+        let is_busy = self.area.is_digesting() || self.imports.is_active();
+        if through <= after || is_busy || self.area.incomplete.is_some() {
+            return Instant::NEVER;
+        }
+        let enough = DIGEST_WEIGHT.min(cx.config.log_bytes as u64 / 16).max(1);
+        let due =
+            self.log.arrival(after.next()).expect("undigested records are held") + DIGEST_DELAY;
+        if cx.now < due && self.log.weight(after, through) < enough {
+            return due;
+        }
+        let records: Vec<_> = self.log.batch(after, through, 2 * enough).collect();
+        self.area.offered = Index(after.0 + records.len() as u64);
+        cx.checkpoints.begin_job(cx.now);
+        cx.store(StoreJob::Digest(self.volume, records));
+        Instant::NEVER
+    }
+
+    pub fn handle_digested(&mut self, cx: &mut Cx<'_>, index: Index) {
+        cx.checkpoints.end_job(cx.now);
+        cx.checkpoints.releasable += self.log.weight(self.area.digested, index);
+        self.area.digested = index;
+        if self.serving().is_some() {
+            cx.notify(Notice::Digested { volume: self.volume, index });
+        }
+    }
+
+    /// Drops digested records up to `through` from memory, but no more than weigh `limit`.
+    pub fn forget_history(&mut self, cx: &mut Cx<'_>, through: Index, limit: u64) {
+        self.log.forget(through.min(self.area.digested), limit);
+        let history = self.log.weight(Index(0), self.area.digested);
+        cx.history = cx.history - self.area.history + history;
+        self.area.history = history;
+    }
+}
+
+/// The node's checkpoints, each of which covers all its volumes.
+#[derive(Default)]
+pub(crate) struct Checkpoints {
+    /// The weight digested since the last checkpoint was asked for.
+    releasable: u64,
+    is_running: bool,
+    /// Digests and checkpoints not yet reported, and when the shared area last showed progress.
+    jobs: usize,
+    progressed: Instant,
+}
+
+impl Checkpoints {
+    fn begin_job(&mut self, now: Instant) {
+        if self.jobs == 0 {
+            self.progressed = now;
+        }
+        self.jobs += 1;
+    }
+
+    fn end_job(&mut self, now: Instant) {
+        self.jobs -= 1;
+        self.progressed = now;
+    }
+
+    /// How long the shared area has had work and finished none.
+    pub fn store_silence(&self, now: Instant) -> Duration {
+        if self.jobs == 0 { Duration::ZERO } else { now - self.progressed }
+    }
+
+    pub fn handle_checkpointed(&mut self, now: Instant) {
+        if std::mem::take(&mut self.is_running) {
+            self.end_job(now);
+        }
+    }
+}
+
+/// Starts a checkpoint if one is due. Returns when the next will be.
+pub(crate) fn checkpoint(cx: &mut Cx<'_>) -> Instant {
+    let state = &mut cx.checkpoints;
+    if state.is_running || state.releasable == 0 {
+        return Instant::NEVER;
+    }
+    // Once writers are being slowed, any room at all is worth having.
+    let is_due = state.releasable >= cx.config.log_bytes as u64 / 4
+        || cx.journal.fill() >= FILL_EASY
+        || cx.now >= state.progressed + IDLE;
+    if !is_due {
+        return state.progressed + IDLE;
+    }
+    (state.releasable, state.is_running) = (0, true);
+    state.begin_job(cx.now);
+    cx.store(StoreJob::Checkpoint);
+    Instant::NEVER
+}

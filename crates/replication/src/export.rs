@@ -1,0 +1,142 @@
+//! Serving another copy's import from a snapshot of this one.
+//!
+//! A few pieces are in flight at once, and are kept until the importer has applied them. So the
+//! importer's disk sets the pace, and a lost piece is sent again without starting over.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use emberfs_types::{Chunk, ExportId, Instant, NodeId, StoreJob};
+
+use crate::context::Cx;
+use crate::copy::VolumeCopy;
+use crate::message::{Fetch, Piece, Topic, TransferId};
+
+pub(crate) const PIECES_IN_FLIGHT: u32 = 4;
+
+/// A snapshot pins disk space, so one whose importer has been silent this long is let go.
+const IMPORTER_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Exports {
+    /// By importer.
+    running: BTreeMap<NodeId, Export>,
+    pub bytes: u64,
+}
+
+struct Export {
+    id: ExportId,
+    transfer: TransferId,
+    /// How many pieces the importer has applied, and those made since.
+    applied: u32,
+    pieces: VecDeque<Piece>,
+    /// Whether the shared area is making a piece, and whether it has made the last.
+    is_reading: bool,
+    is_whole: bool,
+    expires: Instant,
+}
+
+impl Exports {
+    /// Ends the export to `node`, if there is one.
+    pub fn forget(&mut self, cx: &mut Cx<'_>, node: NodeId) {
+        if let Some(export) = self.running.remove(&node) {
+            release_snapshot(cx, export.id);
+        }
+    }
+}
+
+fn release_snapshot(cx: &mut Cx<'_>, id: ExportId) {
+    if cx.exports.remove(&id).is_some() {
+        cx.store(StoreJob::EndExport(id));
+    }
+}
+
+impl VolumeCopy {
+    pub fn handle_fetch(&mut self, cx: &mut Cx<'_>, from: NodeId, fetch: Fetch) {
+        let Fetch { transfer, .. } = fetch;
+        match self.exports.running.get_mut(&from) {
+            Some(export) if export.transfer > transfer => {}
+            Some(export)
+                if export.transfer == transfer && fetch.export.is_none_or(|id| id == export.id) =>
+            {
+                export.expires = cx.now + IMPORTER_TIMEOUT;
+                while export.applied < fetch.applied && export.pieces.pop_front().is_some() {
+                    export.applied += 1;
+                }
+                let is_missed = |piece: &&Piece| fetch.again && piece.number >= fetch.received;
+                for piece in export.pieces.iter().filter(is_missed) {
+                    self.exports.bytes += piece.chunk.body.len() as u64;
+                    cx.send(from, self.volume, Topic::Piece(piece.clone()));
+                }
+            }
+            _ if fetch.export.is_some()
+                || self.area.incomplete.is_some()
+                || self.committed < fetch.at_least =>
+            {
+                cx.send(from, self.volume, Topic::NoExport(transfer));
+            }
+            // It soon will have been digested, and the importer will ask again.
+            _ if self.area.offered < fetch.at_least && !self.imports.is_active() => {}
+            _ if self.area.offered < fetch.at_least => {
+                cx.send(from, self.volume, Topic::NoExport(transfer));
+            }
+            _ => self.begin_export(cx, from, fetch),
+        }
+    }
+
+    fn begin_export(&mut self, cx: &mut Cx<'_>, importer: NodeId, fetch: Fetch) {
+        self.exports.forget(cx, importer);
+        let id = ExportId(cx.serial());
+        cx.exports.insert(id, self.volume);
+        cx.store(StoreJob::BeginExport(id, self.volume, fetch.wanted));
+        let export = Export {
+            id,
+            transfer: fetch.transfer,
+            applied: 0,
+            pieces: VecDeque::new(),
+            is_reading: false,
+            is_whole: false,
+            expires: cx.now + IMPORTER_TIMEOUT,
+        };
+        self.exports.running.insert(importer, export);
+    }
+
+    /// The shared area has made the next piece, or has failed to.
+    pub fn handle_exported(&mut self, cx: &mut Cx<'_>, id: ExportId, chunk: Option<Chunk>) {
+        let found = self.exports.running.iter_mut().find(|(_, export)| export.id == id);
+        let Some((&importer, export)) = found else { return };
+        let transfer = export.transfer;
+        let Some(chunk) = chunk else {
+            cx.send(importer, self.volume, Topic::NoExport(transfer));
+            return self.exports.forget(cx, importer);
+        };
+        (export.is_reading, export.is_whole) = (false, chunk.last);
+        if chunk.last {
+            release_snapshot(cx, id);
+        }
+        self.exports.bytes += chunk.body.len() as u64;
+        let number = export.applied + export.pieces.len() as u32;
+        let piece = Piece { transfer, export: id, epoch: self.epoch, number, chunk };
+        cx.send(importer, self.volume, Topic::Piece(piece.clone()));
+        export.pieces.push_back(piece);
+    }
+
+    /// Asks for pieces that there is room for. Returns when an export will next expire.
+    pub fn export(&mut self, cx: &mut Cx<'_>) -> Instant {
+        let mut deadline = Instant::NEVER;
+        self.exports.running.retain(|_, export| {
+            if export.expires <= cx.now || (export.is_whole && export.pieces.is_empty()) {
+                release_snapshot(cx, export.id);
+                return false;
+            }
+            let has_room = export.pieces.len() < PIECES_IN_FLIGHT as usize;
+            if has_room && !export.is_reading && !export.is_whole {
+                export.is_reading = true;
+                cx.store(StoreJob::Export(export.id));
+            }
+            deadline = deadline.min(export.expires);
+            true
+        });
+        deadline
+    }
+}

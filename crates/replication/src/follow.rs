@@ -1,0 +1,140 @@
+//! A replica's side of commit: take the primary's records, and acknowledge them once flushed.
+//!
+//! Records are taken only after a position that both logs hold, so by induction two logs that
+//! share a position share everything before it. A copy truncates only at a record that the primary
+//! contradicts (R4).
+
+use emberfs_types::planted::{Bug, is_planted};
+use emberfs_types::{Edit, Epoch, Index, Instant, NodeId, Position, Record};
+
+use crate::context::Cx;
+use crate::copy::{Role, VolumeCopy};
+use crate::message::{Ack, Append, Condition, Fill, Mismatch, Topic, Trust};
+
+pub(crate) struct Following {
+    pub primary: NodeId,
+    epoch: Epoch,
+    /// The echo on which the promise was last renewed.
+    pub echo: Option<Instant>,
+    /// This log is known to be the primary's up to here.
+    matched: Index,
+    /// The end of the primary's log at some moment after this node started. Whatever this node
+    /// acknowledged in a past life lies before it (R13).
+    goal: Option<Index>,
+    /// The round of the latest `Append` that matched.
+    round: Option<u32>,
+    /// What the primary was last told, unless it has asked to be told again.
+    reported: Option<(Index, Condition)>,
+}
+
+impl VolumeCopy {
+    /// `primary` has spoken as the winner of `epoch`. Follows it, unless it is out of date.
+    pub fn recognize(&mut self, cx: &mut Cx<'_>, primary: NodeId, epoch: Epoch) -> bool {
+        if matches!(&self.role, Role::Following(following) if following.epoch == epoch) {
+            return true;
+        }
+        if epoch < self.epoch && !is_planted(Bug::SkipEpochCheck) {
+            cx.send(primary, self.volume, Topic::Outdated(self.epoch));
+            return false;
+        }
+        self.learn_epoch(cx, epoch);
+        if self.takeover.is_released(epoch) || matches!(self.role, Role::Leading(_)) {
+            return false;
+        }
+        // No promise stands in the way: whoever has won has waited for the old lease to end.
+        self.log.seal(epoch);
+        self.reign = Some((epoch, primary));
+        self.takeover.settle(cx.now);
+        self.role = Role::Following(Following {
+            primary,
+            epoch,
+            echo: None,
+            matched: self.committed,
+            goal: None,
+            round: None,
+            reported: None,
+        });
+        true
+    }
+
+    pub fn handle_append(&mut self, cx: &mut Cx<'_>, from: NodeId, append: Append) {
+        if !self.recognize(cx, from, append.epoch) {
+            return;
+        }
+        let Role::Following(following) = &mut self.role else { return };
+        following.goal.get_or_insert(append.end);
+        let Append { epoch, round, previous, .. } = append;
+
+        // Every primary has what is committed, so that matches even where it has left memory.
+        if previous.index > self.committed && !self.log.holds(previous) {
+            if append.is_oldest && is_planted(Bug::KeepCacheOnRejoin) {
+                self.skip_to(cx, previous);
+            } else if append.is_oldest {
+                self.imports.behind = Some(previous.index);
+            }
+            let hint = self.log.last_within(previous).unwrap_or(self.log.base());
+            cx.send(from, self.volume, Topic::Mismatch(Mismatch { epoch, round, hint }));
+            return;
+        }
+        if self.imports.behind.is_some_and(|behind| behind <= previous.index) {
+            self.imports.behind = None;
+        }
+
+        let mut matched = previous.index;
+        let mut is_news = false;
+        for record in append.records {
+            if record.position.index != matched.next() {
+                break;
+            }
+            if record.position.index > self.committed && !self.log.holds(record.position) {
+                self.log.truncate(matched);
+                self.log.push(record, cx.now);
+                is_news = true;
+            }
+            matched = matched.next();
+        }
+        following.matched = following.matched.max(matched).max(self.committed);
+        following.round = following.round.max(Some(round));
+        if !is_news {
+            // No flush is coming to prompt an answer.
+            following.reported = None;
+        }
+        self.committed = self.committed.max(append.committed.min(following.matched));
+        self.everywhere = append.everywhere;
+    }
+
+    /// [`Bug::KeepCacheOnRejoin`]: carries on as if the missed records had changed nothing.
+    fn skip_to(&mut self, cx: &mut Cx<'_>, position: Position) {
+        self.log.truncate(self.committed);
+        for index in self.committed.0 + 1..=position.index.0 {
+            let position = Position { index: Index(index), ..position };
+            self.log.push(Record { position, body: Edit::default().encode() }, cx.now);
+        }
+        self.committed = position.index;
+    }
+
+    /// Tells the primary how far this copy has flushed, if that is news.
+    pub fn acknowledge(&mut self, cx: &mut Cx<'_>) {
+        let condition = self.condition();
+        let Role::Following(following) = &mut self.role else { return };
+        let Some(round) = following.round else { return };
+        let flushed = following.matched.min(self.log.flushed());
+        if following.reported == Some((flushed, condition)) {
+            return;
+        }
+        following.reported = Some((flushed, condition));
+        if following.goal.is_some_and(|goal| flushed >= goal) {
+            self.trust = Trust::Proven;
+        }
+        let ack = Ack {
+            epoch: following.epoch,
+            round,
+            flushed,
+            committed: self.committed,
+            trusted: self.trust == Trust::Proven,
+            condition,
+            fill: Fill::new(cx.journal.fill()),
+        };
+        cx.send(following.primary, self.volume, Topic::Ack(ack));
+    }
+}

@@ -1,0 +1,241 @@
+//! Fetching a snapshot's differences from another copy (R14): to catch up beyond the reach of the
+//! primary's log, to finish an import that was cut short, or to repair damaged files.
+//!
+//! The importer drives, and any complete copy can be its source, since a shared area holds only
+//! what is committed. The log is left alone until the import has durably ended. So the copy goes
+//! on voting with, and can pass on, every record that it has acknowledged and not digested.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use emberfs_types::{
+    Chunk, ExportId, Index, InodeId, Instant, NodeId, Position, StoreJob, StoredCopy, Wanted,
+};
+
+use crate::context::Cx;
+use crate::copy::{Role, VolumeCopy};
+use crate::export::PIECES_IN_FLIGHT;
+use crate::message::{Fetch, Piece, Topic, TransferId};
+
+/// How long to wait for a piece before asking again. Each time in vain doubles it.
+const ASK_MIN: Duration = Duration::from_millis(100);
+const ASK_MAX: Duration = Duration::from_millis(1600);
+
+/// A source that answers heartbeats but has sent nothing for this long is given up.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The wait after a failed attempt, which doubles up to 128 times this.
+const RETRY: Duration = Duration::from_millis(25);
+
+/// More damaged files than this are forgotten, and found again by the next read or scrub.
+const DAMAGED_MAX: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Imports {
+    /// The primary's log begins after this index, which this copy has not reached.
+    pub behind: Option<Index>,
+    pub damaged: BTreeSet<InodeId>,
+    current: Option<Import>,
+    /// Chunks that the shared area has not reported.
+    jobs: u32,
+    /// Set when it has reported the last chunk, perhaps ahead of others.
+    ended: Option<Position>,
+    failures: usize,
+    retry_at: Instant,
+    pub bytes: u64,
+}
+
+struct Import {
+    transfer: TransferId,
+    source: NodeId,
+    export: Option<ExportId>,
+    wanted: Wanted,
+    at_least: Index,
+    /// How many pieces have gone to the shared area, and those that came before their turn.
+    received: u32,
+    early: BTreeMap<u32, Chunk>,
+    /// The last piece has gone to the shared area, so the source is no longer needed.
+    is_whole: bool,
+    /// What the source was last told had been applied.
+    reported: u32,
+    heard: Instant,
+    ask_at: Instant,
+    ask_wait: Duration,
+}
+
+impl Imports {
+    pub fn is_active(&self) -> bool {
+        self.current.is_some() || self.jobs > 0
+    }
+
+    pub fn source(&self) -> Option<NodeId> {
+        self.current.as_ref().map(|import| import.source)
+    }
+
+    pub fn note_damage(&mut self, inode: InodeId) {
+        if self.damaged.len() < DAMAGED_MAX {
+            self.damaged.insert(inode);
+        }
+    }
+
+    pub fn handle_refusal(&mut self, now: Instant, transfer: TransferId) {
+        self.fail_if(now, |import| import.transfer == transfer);
+    }
+
+    /// The shared area has refused a chunk. The copy counts as incomplete until an import ends.
+    pub fn handle_failure(&mut self, now: Instant) {
+        self.jobs -= 1;
+        if let Some(import) = &mut self.current {
+            import.is_whole = false;
+        }
+        self.fail_if(now, |_| true);
+    }
+
+    pub fn forget(&mut self, now: Instant, node: NodeId) {
+        self.fail_if(now, |import| import.source == node);
+    }
+
+    fn fail_if(&mut self, now: Instant, has_failed: impl FnOnce(&Import) -> bool) {
+        if self.current.take_if(|import| !import.is_whole && has_failed(import)).is_some() {
+            self.retry_at = now + RETRY * (1 << self.failures.min(7));
+            self.failures += 1;
+        }
+    }
+
+    /// The files to ask for in the given round of attempts. An export fails on any file that the
+    /// source has damaged too, so after a failure they are tried singly, and then not at all.
+    fn files_to_ask(&self, round: usize, is_urgent: bool) -> Vec<InodeId> {
+        let mut files = self.damaged.iter().copied();
+        match round {
+            0 => files.collect(),
+            _ if is_urgent => Vec::new(),
+            _ => files.nth(round % self.damaged.len().max(1)).into_iter().collect(),
+        }
+    }
+}
+
+impl VolumeCopy {
+    /// Begins, continues or abandons an import. Returns when there is next something to do.
+    pub fn import(&mut self, cx: &mut Cx<'_>) -> Instant {
+        let is_urgent = self.area.incomplete.is_some() || self.imports.behind.is_some();
+        // An import makes the copy unreadable, so a primary hands over before it repairs.
+        let can_repair = matches!(self.role, Role::Following(_));
+        if !is_urgent && (!can_repair || self.imports.damaged.is_empty()) {
+            self.imports.current = None;
+            return Instant::NEVER;
+        }
+        let now = cx.now;
+        self.imports.fail_if(now, |import| {
+            !cx.is_live(import.source) || now - import.heard > SOURCE_TIMEOUT
+        });
+        if !self.imports.is_active() && !self.area.is_digesting() && self.has_read_map {
+            if now < self.imports.retry_at {
+                return self.imports.retry_at;
+            }
+            if !self.begin_import(cx, is_urgent) {
+                return now + ASK_MIN;
+            }
+        }
+
+        let Some(import) = &mut self.imports.current else { return Instant::NEVER };
+        let applied = import.received - self.imports.jobs;
+        let again = import.ask_at <= now;
+        if again {
+            import.ask_at = now + import.ask_wait;
+            import.ask_wait = (2 * import.ask_wait).min(ASK_MAX);
+        }
+        if again || applied > import.reported {
+            import.reported = applied;
+            cx.send(import.source, self.volume, import.fetch(applied, again));
+        }
+        import.ask_at
+    }
+
+    /// False if no other copy can be reached.
+    fn begin_import(&mut self, cx: &mut Cx<'_>, is_urgent: bool) -> bool {
+        let mut sources: Vec<_> = self.others(cx.config.node).filter(|&n| cx.is_live(n)).collect();
+        if sources.is_empty() {
+            return false;
+        }
+        // The primary first: only its snapshot is sure to be within reach of its log.
+        sources.sort_by_key(|&node| self.reign.is_none_or(|(_, primary)| node != primary));
+        let imports = &mut self.imports;
+        let since = self.area.digested;
+        let at_least = since.max(self.area.incomplete.max(imports.behind).unwrap_or_default());
+        let damaged = imports.files_to_ask(imports.failures / sources.len(), is_urgent);
+        imports.current = Some(Import {
+            transfer: TransferId(cx.serial()),
+            source: sources[imports.failures % sources.len()],
+            export: None,
+            wanted: Wanted { since, damaged },
+            at_least,
+            received: 0,
+            early: BTreeMap::new(),
+            is_whole: false,
+            reported: 0,
+            heard: cx.now,
+            ask_at: cx.now,
+            ask_wait: ASK_MIN,
+        });
+        true
+    }
+
+    pub fn handle_piece(&mut self, cx: &mut Cx<'_>, from: NodeId, piece: Piece) {
+        self.learn_epoch(cx, piece.epoch);
+        let Some(import) = &mut self.imports.current else { return };
+        let is_expected = (from, piece.transfer) == (import.source, import.transfer)
+            && piece.chunk.snapshot.index >= import.at_least
+            && (import.received..import.received + PIECES_IN_FLIGHT).contains(&piece.number);
+        if !is_expected || *import.export.get_or_insert(piece.export) != piece.export {
+            return;
+        }
+        import.early.insert(piece.number, piece.chunk);
+        while let Some(chunk) = import.early.remove(&import.received) {
+            import.received += 1;
+            import.is_whole = chunk.last;
+            (import.heard, import.ask_wait) = (cx.now, ASK_MIN);
+            import.ask_at = cx.now + ASK_MIN;
+            self.area.incomplete = Some(chunk.snapshot.index);
+            self.imports.jobs += 1;
+            self.imports.bytes += chunk.body.len() as u64;
+            cx.store(StoreJob::Import(self.volume, chunk));
+        }
+    }
+
+    pub fn handle_imported(&mut self, cx: &mut Cx<'_>, stored: StoredCopy) {
+        let imports = &mut self.imports;
+        imports.jobs -= 1;
+        if stored.incomplete.is_none() {
+            imports.ended = Some(stored.digested);
+        }
+        if let Some(import) = &mut imports.current {
+            // Time spent waiting for this node's own disk is not the source's silence.
+            import.heard = cx.now;
+        }
+        let Some(snapshot) = imports.ended.take_if(|_| imports.jobs == 0) else { return };
+        let import = imports.current.take().expect("a whole import is never abandoned");
+        cx.send(import.source, self.volume, import.fetch(import.received, false));
+        imports.damaged.retain(|inode| !import.wanted.damaged.contains(inode));
+        (imports.behind, imports.failures) = (None, 0);
+
+        let index = snapshot.index;
+        self.log.rebase(snapshot);
+        self.committed = self.committed.max(index);
+        self.area.incomplete = None;
+        (self.area.offered, self.area.digested, self.area.durable) = (index, index, index);
+    }
+}
+
+impl Import {
+    fn fetch(&self, applied: u32, again: bool) -> Topic {
+        Topic::Fetch(Box::new(Fetch {
+            transfer: self.transfer,
+            wanted: self.wanted.clone(),
+            at_least: self.at_least,
+            export: self.export,
+            received: self.received,
+            applied,
+            again,
+        }))
+    }
+}

@@ -1,0 +1,181 @@
+//! A primary's side of commit (R1).
+//!
+//! A record is committed once a majority of trusted copies have flushed it, whether or not the
+//! primary is among them. Only a record of the primary's own epoch is committed by counting: an
+//! older one on two copies could still lose to a third whose log ends in a later epoch. So every
+//! epoch begins with an opening record, and the volume is served once that is committed.
+
+use emberfs_types::planted::{Bug, is_planted};
+use emberfs_types::{
+    Epoch, Index, Instant, LEASE_TERM, MapRequest, NodeId, Placement, Position, Record, less_drift,
+};
+use smallvec::SmallVec;
+
+use crate::Notice;
+use crate::context::Cx;
+use crate::copy::{MAP_TIMEOUT, Role, VolumeCopy};
+use crate::handover::Handover;
+use crate::log::Log;
+use crate::message::{Ack, Mismatch, Trust};
+use crate::ship::{Peer, Stream};
+
+pub(crate) struct Leading {
+    pub peers: Vec<Peer>,
+    /// How many copies make a majority, this one included.
+    majority: usize,
+    opening: Index,
+    succession: Succession,
+    /// Whether [`Notice::Promoted`] has been given.
+    pub is_serving: bool,
+    pub handover: Option<Handover>,
+    /// When it may next ask to be relieved.
+    pub complain_at: Instant,
+}
+
+/// How a primary came to lead.
+#[derive(Clone, Copy)]
+pub(crate) struct Succession {
+    pub previous: Option<NodeId>,
+    pub planned: bool,
+}
+
+impl Leading {
+    pub fn peer(&self, node: NodeId) -> Option<&Peer> {
+        self.peers.iter().find(|peer| peer.node == node)
+    }
+
+    pub fn peer_mut(&mut self, node: NodeId) -> Option<&mut Peer> {
+        self.peers.iter_mut().find(|peer| peer.node == node)
+    }
+
+    /// Until when no other primary can be chosen.
+    pub fn lease(&self, now: Instant) -> Instant {
+        match self.majority - 1 {
+            0 => now + less_drift(LEASE_TERM),
+            needed => reached_by(needed, self.peers.iter().map(|peer| peer.promised)),
+        }
+    }
+
+    /// Starts afresh with a replica that has restarted. Its promise stands: it honours a full term.
+    pub fn forget(&mut self, node: NodeId, last: Index, now: Instant) {
+        if let Some(peer) = self.peer_mut(node) {
+            peer.restart(last, now);
+        }
+    }
+}
+
+/// The greatest value that `count` of `values` reach, or the default if there are too few.
+fn reached_by<T: Ord + Copy + Default>(count: usize, values: impl Iterator<Item = T>) -> T {
+    let mut values: SmallVec<[T; 4]> = values.collect();
+    values.sort_unstable_by(|a, b| b.cmp(a));
+    values.get(count - 1).copied().unwrap_or_default()
+}
+
+impl VolumeCopy {
+    /// The claim has been granted: this log holds every committed record.
+    pub fn begin_leading(&mut self, cx: &mut Cx<'_>, succession: Succession) {
+        let last = self.log.last().index;
+        let peers: Vec<_> =
+            self.others(cx.config.node).map(|node| Peer::new(node, last, cx.now)).collect();
+        for peer in &peers {
+            cx.links.entry(peer.node).or_default().is_urgent = true;
+        }
+        self.log.push(Record::opening(Position { epoch: self.epoch, index: last.next() }), cx.now);
+        self.trust = Trust::Proven;
+        self.reign = Some((self.epoch, cx.config.node));
+        self.imports.behind = None;
+        self.takeover.settle(cx.now);
+        self.role = Role::Leading(Leading {
+            peers,
+            majority: self.majority(),
+            opening: last.next(),
+            succession,
+            is_serving: false,
+            handover: None,
+            complain_at: cx.now,
+        });
+    }
+
+    fn peer_in(&mut self, epoch: Epoch, node: NodeId) -> Option<(&mut Peer, &Log)> {
+        match &mut self.role {
+            Role::Leading(leading) if epoch == self.epoch => {
+                leading.peer_mut(node).map(|peer| (peer, &self.log))
+            }
+            _ => None,
+        }
+    }
+
+    pub fn handle_ack(&mut self, cx: &mut Cx<'_>, from: NodeId, ack: &Ack) {
+        if let Some((peer, log)) = self.peer_in(ack.epoch, from) {
+            peer.handle_ack(cx.now, log, ack);
+            cx.links.entry(from).or_default().health.fill = ack.fill;
+        }
+    }
+
+    pub fn handle_mismatch(&mut self, cx: &mut Cx<'_>, from: NodeId, mismatch: Mismatch) {
+        if let Some((peer, log)) = self.peer_in(mismatch.epoch, from) {
+            peer.handle_mismatch(cx.now, log, mismatch);
+        }
+    }
+
+    /// Commits, ships and hands over. Returns when it next has something to do.
+    pub fn lead(&mut self, cx: &mut Cx<'_>) -> Instant {
+        self.commit(cx);
+        let deadline = self.hand_over(cx);
+        let Role::Leading(leading) = &mut self.role else { return cx.now };
+        let stream = Stream {
+            volume: self.volume,
+            epoch: self.epoch,
+            log: &self.log,
+            committed: self.committed,
+            everywhere: self.everywhere,
+        };
+        leading.peers.iter_mut().map(|peer| peer.ship(cx, &stream)).fold(deadline, Instant::min)
+    }
+
+    fn commit(&mut self, cx: &mut Cx<'_>) {
+        let Role::Leading(leading) = &mut self.role else { return };
+        let (volume, own) = (self.volume, self.log.flushed());
+        self.everywhere = leading.peers.iter().map(|peer| peer.flushed).fold(own, Index::min);
+
+        let trusted = leading.peers.iter().filter(|peer| peer.is_trusted).map(|peer| peer.flushed);
+        let mut index = reached_by(leading.majority, trusted.chain([own]));
+        if is_planted(Bug::ConfirmBeforeReplicating) {
+            index = index.max(own);
+        }
+        if index >= leading.opening && index > self.committed {
+            self.committed = index;
+            if leading.is_serving {
+                cx.notify(Notice::Committed { volume, index });
+            }
+        }
+
+        // A half-imported copy can win, if it has records that no other has. It cannot be read,
+        // so it only passes them on, and then hands over.
+        if !leading.is_serving
+            && self.committed >= leading.opening
+            && self.area.incomplete.is_none()
+        {
+            leading.is_serving = true;
+            leading.handover = None;
+            self.takeover.promoted = Some(cx.now);
+            let tail = self.log.batch(self.area.digested, self.committed, u64::MAX).collect();
+            let Succession { previous, planned } = leading.succession;
+            cx.notify(Notice::Promoted { volume, epoch: self.epoch, tail, previous, planned });
+        }
+    }
+
+    /// The map has just been read. If it has gone back in time, the primary puts it right: nodes
+    /// find the volume by it, and those that restart learn the epoch from it.
+    pub fn confirm_map(&mut self, cx: &mut Cx<'_>) {
+        let Role::Leading(leading) = &mut self.role else { return };
+        let (epoch, primary) = (self.epoch, cx.config.node);
+        if (self.placement.epoch, self.placement.primary) != (epoch, primary) {
+            let new = Box::new(Placement { epoch, primary, ..self.placement.clone() });
+            cx.ask_map(MapRequest::Swap { old: Box::new(self.placement.clone()), new });
+            self.read_map_at = cx.now + MAP_TIMEOUT;
+        } else if let Some(handover) = &mut leading.handover {
+            handover.has_read_map = true;
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Keeps the copies of each volume's stream the same, and decides which of them leads.
+//!
+//! A [`Replicator`] is one node's part in this, for all of its volumes. It has no sockets, threads
+//! or clock: inputs are `handle_*` and [`Replicator::append`], [`Replicator::turn`] acts on them,
+//! and [`Replicator::poll`] gives what the shell must do. It never looks inside a record.
+//!
+//! | module | phase | rules |
+//! | --- | --- | --- |
+//! | `log` | a copy's records, in memory and in the journal | R3, R4 |
+//! | `lead`, `ship`, `follow` | commit | R1, R12 |
+//! | `heartbeat` | the volume lease | R7 |
+//! | `takeover`, `claim` | choosing a primary, also after a restart | R12, R13 |
+//! | `handover` | giving the lease up on purpose | R8 |
+//! | `digest` | folding records into the shared area, and freeing the journal | R4 |
+//! | `import`, `export` | catching up beyond the log's reach, and repair | R14 |
+//! | `pacing` | how hard writers should be held back | |
+//!
+//! What it assumes: messages may be lost, repeated and reordered, but not forged; clocks run
+//! within 1% of each other (for leases only, never for writes); and no more than one copy of a
+//! record is lost before it has been restored.
+
+#![forbid(unsafe_code)]
+
+mod claim;
+mod context;
+mod copy;
+mod digest;
+mod export;
+mod follow;
+mod handover;
+mod heartbeat;
+mod import;
+mod lead;
+mod log;
+mod message;
+mod pacing;
+mod replicator;
+mod ship;
+mod status;
+mod takeover;
+
+use emberfs_types::{Epoch, Incarnation, Index, MapRequest, NodeId, Record, StoreJob, VolumeId};
+
+pub use handover::Refusal;
+pub use message::Message;
+pub use replicator::Replicator;
+pub use status::{ReplicaStatus, RoleName, Status, VolumeStatus, WaitingFor};
+
+/// What a node is told about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Config {
+    /// This node.
+    pub node: NodeId,
+    /// This run of it.
+    pub incarnation: Incarnation,
+    /// The size of the journal. As much again may be kept in memory for copies that are behind.
+    pub log_bytes: usize,
+}
+
+/// Something for the caller to do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Output {
+    /// Send this to another node.
+    Send(NodeId, Message),
+    /// Give this to the shared area.
+    Store(StoreJob),
+    /// Ask this of the map.
+    Map(MapRequest),
+    /// Tell this to whoever serves the volume.
+    Notice(Notice),
+}
+
+/// News of a volume that this node serves, or is beginning or ceasing to serve.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the variants explain their fields")]
+pub enum Notice {
+    /// This node now serves the volume, whenever it also has the lease. `tail` is every record
+    /// after the last reported digest, all committed, ending with the epoch's opening. `previous`
+    /// led before; if the change was `planned` it gave up its lease with everything committed.
+    Promoted {
+        volume: VolumeId,
+        epoch: Epoch,
+        tail: Vec<Record>,
+        previous: Option<NodeId>,
+        planned: bool,
+    },
+    /// This node no longer serves it. Unless that was `planned`, records not yet reported as
+    /// committed may or may not survive.
+    Deposed { volume: VolumeId, planned: bool },
+    /// Records up to `index` are flushed on two copies (R1).
+    Committed { volume: VolumeId, index: Index },
+    /// Reads of the shared area now see the records up to `index`.
+    Digested { volume: VolumeId, index: Index },
+    /// This copy is damaged or its disk hangs, and `to` would serve better. Repeated until
+    /// [`Replicator::hand_over`] succeeds or the reason goes away.
+    WantsHandover { volume: VolumeId, to: NodeId },
+}

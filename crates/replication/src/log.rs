@@ -1,0 +1,284 @@
+//! One copy's records: in memory, where they are read, and in the journal, where they are safe.
+//!
+//! ```text
+//!   base          digested        committed      flushed      written        last
+//!    │  history      │   to digest    │             │  flushing   │  no room yet │
+//! ```
+//!
+//! Memory comes first and the journal follows as it has room, so adding a record never fails and
+//! a full journal shows only as a late acknowledgement. Others bound the memory: a primary stops
+//! admitting, and sends a replica only so much beyond what it has flushed. `committed` may be on
+//! either side of `flushed` and `written`, since two other copies can commit without this one.
+
+use std::collections::VecDeque;
+
+use emberfs_types::planted::{Bug, is_planted};
+use emberfs_types::{
+    Epoch, Index, Instant, JournalCopy, JournalEntry, JournalFull, Position, Record, VolumeId,
+};
+
+use crate::context::{Cx, Unflushed};
+
+/// What a record costs beyond its body, roughly, in memory and in the journal alike.
+const RECORD_OVERHEAD: u64 = 64;
+
+struct Held {
+    record: Record,
+    /// The weight of this record and all before it, from an arbitrary start.
+    total: u64,
+    arrived: Instant,
+}
+
+/// What will be durable once some journal entry is.
+#[derive(Clone, Copy)]
+pub(crate) struct Written {
+    truncations: u64,
+    through: Index,
+    sealed: Epoch,
+}
+
+pub(crate) struct Log {
+    volume: VolumeId,
+    /// The position just before the first record in memory. Always committed.
+    base: Position,
+    base_total: u64,
+    records: VecDeque<Held>,
+    written: Index,
+    flushed: Index,
+    released: Index,
+    /// The greatest epoch sealed: decided, written, and flushed.
+    sealed: Epoch,
+    sealed_written: Epoch,
+    sealed_flushed: Epoch,
+    /// A truncation that the journal has yet to be told of.
+    owed_truncation: Option<Index>,
+    /// Counts truncations, so that the flush of a record that is gone is not taken for that of
+    /// the record now in its place.
+    truncations: u64,
+    truncations_flushed: u64,
+}
+
+impl Log {
+    /// Joins what the journal held to a shared area that ends at `digested`. Either may be older
+    /// than the other, or empty; records that do not connect to `digested` are dropped.
+    pub fn recover(volume: VolumeId, found: JournalCopy, digested: Position, now: Instant) -> Self {
+        let JournalCopy { sealed, mut records } = found;
+        let found_last = records.last().map(|record| record.position);
+        let follows = |before: Position, after: Position| {
+            after.index == before.index.next() && after.epoch >= before.epoch
+        };
+        let split = records.partition_point(|record| record.position.index <= digested.index);
+        let run_before = records[..split]
+            .chunk_by(|a, b| follows(a.position, b.position))
+            .next_back()
+            .filter(|run| run[run.len() - 1].position.index == digested.index);
+        // Digested records are kept as history, in case another copy stopped a little earlier.
+        let (base, first) = match run_before {
+            Some(run) if run[run.len() - 1].position == digested => {
+                (run[0].position, split - run.len() + 1)
+            }
+            Some(_) => (digested, records.len()),
+            None => (digested, split),
+        };
+
+        let mut log = Self {
+            volume,
+            base,
+            base_total: 0,
+            records: VecDeque::new(),
+            written: Index(0),
+            flushed: Index(0),
+            released: Index(0),
+            sealed,
+            sealed_written: sealed,
+            sealed_flushed: sealed,
+            owed_truncation: None,
+            truncations: 0,
+            truncations_flushed: 0,
+        };
+        for record in records.drain(first..) {
+            if !follows(log.last(), record.position) {
+                break;
+            }
+            log.push(record, now);
+        }
+        let last = log.last().index;
+        (log.written, log.flushed) = (last, last);
+        if found_last.is_some_and(|found| found != log.last()) {
+            log.owe_truncation(if log.records.is_empty() { Index(0) } else { last });
+        }
+        log
+    }
+
+    pub fn base(&self) -> Position {
+        self.base
+    }
+
+    pub fn last(&self) -> Position {
+        self.records.back().map_or(self.base, |held| held.record.position)
+    }
+
+    pub fn written(&self) -> Index {
+        self.written
+    }
+
+    /// How far the log would survive a power cut.
+    pub fn flushed(&self) -> Index {
+        if is_planted(Bug::SkipFlush) { self.written } else { self.flushed }
+    }
+
+    pub fn sealed(&self) -> Epoch {
+        self.sealed
+    }
+
+    pub fn is_seal_flushed(&self) -> bool {
+        self.sealed_flushed == self.sealed
+    }
+
+    fn held(&self, index: Index) -> Option<&Held> {
+        self.records.get(index.0.checked_sub(self.base.index.0 + 1)? as usize)
+    }
+
+    /// The position at an index from the base to the last.
+    pub fn position_at(&self, index: Index) -> Option<Position> {
+        if index == self.base.index {
+            return Some(self.base);
+        }
+        self.held(index).map(|held| held.record.position)
+    }
+
+    pub fn holds(&self, position: Position) -> bool {
+        self.position_at(position.index) == Some(position)
+    }
+
+    /// When a record reached this node, if it is still in memory.
+    pub fn arrival(&self, index: Index) -> Option<Instant> {
+        self.held(index).map(|held| held.arrived)
+    }
+
+    /// The last position that this log could share with one that holds `bound` and perhaps
+    /// nothing after it. Skipping whole epochs finds where two logs part in a step or two.
+    pub fn last_within(&self, bound: Position) -> Option<Position> {
+        let within = |at: Position| at.index <= bound.index && at.epoch <= bound.epoch;
+        match self.records.partition_point(|held| within(held.record.position)) {
+            0 => Some(self.base).filter(|&base| within(base)),
+            count => Some(self.records[count - 1].record.position),
+        }
+    }
+
+    /// The weight of the records in memory after `after`, up to and including `through`.
+    pub fn weight(&self, after: Index, through: Index) -> u64 {
+        let total = |index: Index| {
+            self.held(index.min(self.last().index)).map_or(self.base_total, |held| held.total)
+        };
+        total(through).saturating_sub(total(after))
+    }
+
+    /// The records after `after` and up to `through`, stopping once they weigh `limit`.
+    pub fn batch(&self, after: Index, through: Index, limit: u64) -> impl Iterator<Item = Record> {
+        let offset = |index: Index| (index.0 - self.base.index.0) as usize;
+        let mut weight = 0;
+        self.records.range(offset(after)..offset(through)).map_while(move |held| {
+            let has_room = weight < limit;
+            weight += weigh(&held.record);
+            has_room.then(|| held.record.clone())
+        })
+    }
+
+    pub fn push(&mut self, record: Record, now: Instant) {
+        assert_eq!(record.position.index, self.last().index.next(), "a log has no gaps");
+        let total = self.records.back().map_or(self.base_total, |held| held.total) + weigh(&record);
+        self.records.push_back(Held { record, total, arrived: now });
+    }
+
+    /// Forgets the records beyond `index`, which a newer primary has shown to diverge (R4).
+    pub fn truncate(&mut self, index: Index) {
+        self.records.truncate((index.0 - self.base.index.0) as usize);
+        self.flushed = self.flushed.min(index);
+        if self.written > index {
+            self.written = index;
+            self.owe_truncation(index);
+        }
+    }
+
+    /// The shared area now durably ends at `snapshot`. Records that continue it are kept.
+    pub fn rebase(&mut self, snapshot: Position) {
+        if !self.holds(snapshot) {
+            self.records.clear();
+            self.base = snapshot;
+            (self.written, self.flushed) = (snapshot.index, snapshot.index);
+            self.owe_truncation(Index(0));
+        }
+        self.written = self.written.max(snapshot.index);
+        self.flushed = self.flushed.max(snapshot.index);
+    }
+
+    fn owe_truncation(&mut self, index: Index) {
+        self.owed_truncation = Some(self.owed_truncation.map_or(index, |owed| owed.min(index)));
+        self.truncations += 1;
+    }
+
+    pub fn seal(&mut self, epoch: Epoch) {
+        self.sealed = self.sealed.max(epoch);
+    }
+
+    /// Drops digested records from memory: those up to `through`, but no more than weigh `limit`.
+    pub fn forget(&mut self, through: Index, limit: u64) {
+        let stop = self.base_total.saturating_add(limit);
+        while self.base.index < through && self.base_total < stop {
+            let held = self.records.pop_front().expect("only held records are forgotten");
+            (self.base, self.base_total) = (held.record.position, held.total);
+        }
+    }
+
+    /// Brings the journal up to date, as far as it has room.
+    pub fn write(&mut self, cx: &mut Cx<'_>) -> Result<(), JournalFull> {
+        if let Some(index) = self.owed_truncation {
+            self.append(cx, &JournalEntry::Truncate(index))?;
+        }
+        if self.sealed_written < self.sealed {
+            self.append(cx, &JournalEntry::Seal(self.sealed))?;
+        }
+        while let Some(held) = self.held(self.written.next()) {
+            self.append(cx, &JournalEntry::Record(held.record.clone()))?;
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, cx: &mut Cx<'_>, entry: &JournalEntry) -> Result<(), JournalFull> {
+        let mark = cx.journal.append(self.volume, entry)?;
+        match entry {
+            JournalEntry::Record(record) => self.written = record.position.index,
+            JournalEntry::Truncate(_) => self.owed_truncation = None,
+            JournalEntry::Seal(epoch) => self.sealed_written = *epoch,
+        }
+        let written = Written {
+            truncations: self.truncations,
+            through: self.written,
+            sealed: self.sealed_written,
+        };
+        cx.unflushed.push_back(Unflushed { mark, at: cx.now, volume: self.volume, written });
+        Ok(())
+    }
+
+    pub fn handle_flushed(&mut self, written: Written) {
+        self.sealed_flushed = written.sealed;
+        self.truncations_flushed = written.truncations;
+        if written.truncations == self.truncations {
+            self.flushed = self.flushed.max(written.through);
+        }
+    }
+
+    /// Lets the journal reuse the records up to `durable`. That waits for any truncation: without
+    /// it, and without the records before them, divergent records would seem to follow on.
+    pub fn release(&mut self, cx: &mut Cx<'_>, durable: Index) {
+        if durable > self.released && self.truncations_flushed == self.truncations {
+            cx.journal.release(self.volume, durable);
+            self.released = durable;
+        }
+    }
+}
+
+fn weigh(record: &Record) -> u64 {
+    record.body.len() as u64 + RECORD_OVERHEAD
+}

@@ -1,0 +1,211 @@
+//! What nodes say to each other. Any message may be lost, repeated or overtaken.
+
+use emberfs_types::{
+    Chunk, Epoch, ExportId, Incarnation, Index, InodeId, Instant, NodeId, Position, Record,
+    VolumeId, Wanted,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// A message between two replicators. It encodes to less than 4 MB.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) from: Incarnation,
+    /// Naming the receiver's incarnation proves that the message was made after it started.
+    pub(crate) to: Option<Incarnation>,
+    pub(crate) body: Body,
+}
+
+impl Message {
+    /// Whether the volume lease depends on it, so that it must not queue behind records.
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self.body, Body::Heartbeat(_) | Body::Promises(_))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Heartbeat(Heartbeat),
+    Promises(Promises),
+    About(VolumeId, Topic),
+}
+
+/// A message about one volume.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Topic {
+    Append(Append),
+    Ack(Ack),
+    Mismatch(Mismatch),
+    /// The receiver spoke in an epoch before this one.
+    Outdated(Epoch),
+    /// The sender is bound by no promise, and looks for a new primary.
+    Seeking(Standing),
+    /// The sender has claimed `Standing::epoch` in the map, and asks the receiver to seal it.
+    Claim(Standing),
+    /// The sender has durably sealed `Standing::epoch` for the receiver.
+    Vote(Standing),
+    Fetch(Box<Fetch>),
+    Piece(Piece),
+    /// The sender cannot serve this transfer.
+    NoExport(TransferId),
+    /// These ranges (inode, offset, length) are being read on the primary.
+    Warm(Vec<(InodeId, u64, u32)>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    /// When it was sent, by the sender's clock.
+    pub sent: Instant,
+    /// The `sent` of the receiver's latest heartbeat: proof that the sender is not deaf (R7).
+    pub echo: Option<Instant>,
+    /// The volumes for which the sender asks a promise.
+    pub leads: Vec<(VolumeId, Epoch)>,
+    pub health: Health,
+}
+
+/// The answer to a heartbeat.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Promises {
+    /// That heartbeat's `sent`.
+    pub asked: Instant,
+    pub given: Vec<(VolumeId, Epoch)>,
+}
+
+/// The state of a node's disks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Health {
+    pub fill: Fill,
+    pub space_low: bool,
+    pub stalled: bool,
+}
+
+/// How full a journal is, in one byte.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Fill(u8);
+
+impl Fill {
+    #[expect(clippy::cast_sign_loss, reason = "the cast saturates")]
+    pub fn new(share: f64) -> Self {
+        Self((share * 255.0) as u8)
+    }
+
+    pub fn share(self) -> f64 {
+        f64::from(self.0) / 255.0
+    }
+}
+
+/// Records from the primary. Without any it is a probe, and is answered at once.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub epoch: Epoch,
+    /// Counts the times that the primary has gone back, so that it goes back once for one loss.
+    pub round: u32,
+    /// What the records follow.
+    pub previous: Position,
+    /// Set if the primary can go back no further: a copy that lacks `previous` must import.
+    pub is_oldest: bool,
+    pub records: SmallVec<[Record; 1]>,
+    /// The end of the primary's log.
+    pub end: Index,
+    pub committed: Index,
+    /// Every copy has flushed this far, so none need keep it in memory for another.
+    pub everywhere: Index,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Ack {
+    pub epoch: Epoch,
+    pub round: u32,
+    /// The sender's log is the primary's, and durable, up to here.
+    pub flushed: Index,
+    pub committed: Index,
+    pub trusted: bool,
+    pub condition: Condition,
+    pub fill: Fill,
+}
+
+/// The sender does not have what an [`Append`] follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Mismatch {
+    pub epoch: Epoch,
+    pub round: u32,
+    /// The last of its records that the two logs could share.
+    pub hint: Position,
+}
+
+/// The state of a copy in the shared area, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum Condition {
+    /// Half imported, and so not readable at all (R14).
+    Incomplete,
+    /// Some files are waiting for repair.
+    Damaged,
+    Sound,
+}
+
+/// How far a copy's word can be taken (R13).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Trust {
+    /// It may have lost records that it once acknowledged.
+    Unproven,
+    /// It found the volume in epoch 0, so there was nothing to lose. That is believed only among
+    /// empty logs: a map restored from a backup could say the same.
+    Founder,
+    /// It has caught up with a primary since it started.
+    Proven,
+}
+
+/// What a copy brings to a takeover.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// The greatest epoch that it knows to have been claimed.
+    pub epoch: Epoch,
+    pub last: Position,
+    pub trust: Trust,
+    pub condition: Condition,
+    pub release: Option<Release>,
+    /// The copies that an operator has told it will never return.
+    pub given_up: SmallVec<[NodeId; 2]>,
+}
+
+/// A primary's word that it has given up its lease, which frees every promise made to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Release {
+    pub epoch: Epoch,
+    /// Who should lead next.
+    pub heir: NodeId,
+    /// False if that primary never served, and only passed on what an unplanned takeover left.
+    pub planned: bool,
+}
+
+/// Names one attempt at an import. Later attempts of one incarnation have greater ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct TransferId(pub u64);
+
+/// Asks for a snapshot, and acknowledges the pieces of it that have come.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Fetch {
+    pub transfer: TransferId,
+    pub wanted: Wanted,
+    /// An older snapshot is of no use.
+    pub at_least: Index,
+    /// The export that the pieces so far came from. No other may continue them.
+    pub export: Option<ExportId>,
+    /// How many pieces have arrived without a gap.
+    pub received: u32,
+    /// How many of those the shared area has taken.
+    pub applied: u32,
+    /// Nothing has come for a while: send the rest again.
+    pub again: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub transfer: TransferId,
+    pub export: ExportId,
+    /// The greatest epoch that the source knows. A primary older than that may not have what the
+    /// snapshot holds, and must not take the importer's progress for an acknowledgement.
+    pub epoch: Epoch,
+    pub number: u32,
+    pub chunk: Chunk,
+}

@@ -1,0 +1,59 @@
+//! How hard a volume's writers should be held back, from 0 (not at all) to 1 (stopped).
+//!
+//! Pressure rises smoothly as a journal fills, so writers settle at the speed of digestion and
+//! never meet a cliff. A replica that commits can do without is waited for only while it is seen
+//! to be working, and never to the point of stopping anyone: one that has frozen stops counting
+//! within [`ATTENTION`].
+
+use std::time::Duration;
+
+use crate::context::Cx;
+use crate::copy::VolumeCopy;
+use crate::ship::{LAG_MAX, Peer, WINDOW};
+
+/// Pressure begins at the first fill and is total at the second.
+pub(crate) const FILL_EASY: f64 = 0.5;
+pub(crate) const FILL_STOP: f64 = 0.9;
+
+/// Nothing is admitted beyond this fill. The rest is for other primaries' records and takeovers.
+const FILL_MAX: f64 = 0.92;
+
+/// How lately a spare replica must have flushed something for writers to wait for it.
+const ATTENTION: Duration = Duration::from_millis(20);
+
+/// The most pressure that a spare replica can cause.
+const SPARE_MAX: f64 = 0.8;
+
+fn ramp(value: f64, from: f64, to: f64) -> f64 {
+    ((value - from) / (to - from)).clamp(0.0, 1.0)
+}
+
+impl VolumeCopy {
+    pub fn can_append(&self, cx: &Cx<'_>, len: usize) -> bool {
+        self.serving().is_some_and(|leading| !leading.is_draining())
+            && self.log.written() == self.log.last().index
+            && len <= cx.journal.room()
+            && cx.journal.fill() <= FILL_MAX
+    }
+
+    pub fn pressure(&self, cx: &Cx<'_>) -> f64 {
+        let own = ramp(cx.journal.fill(), FILL_EASY, FILL_STOP);
+        let Some(leading) = self.serving() else { return own };
+        let keeping_up = || leading.peers.iter().filter(|peer| !peer.is_degraded);
+        // Commits need one replica, so the one that is best off counts in full.
+        let needed = keeping_up().map(|peer| self.strain(cx, peer)).reduce(f64::min);
+        let spare = keeping_up()
+            .filter(|peer| cx.now - peer.progressed < ATTENTION)
+            .map(|peer| self.strain(cx, peer).min(SPARE_MAX));
+        spare.chain(needed).fold(own, f64::max)
+    }
+
+    fn strain(&self, cx: &Cx<'_>, peer: &Peer) -> f64 {
+        let fill = ramp(cx.health_of(peer.node).fill.share(), FILL_EASY, FILL_STOP);
+        // Lag counts only once the window is full. Before that it is latency, which writing less
+        // would not cure.
+        let backlog = self.log.weight(peer.flushed, self.log.last().index) as f64 / WINDOW as f64;
+        let lag = peer.lag(&self.log, cx.now).div_duration_f64(LAG_MAX);
+        fill.max(ramp(backlog, 1.0, 2.0).min(ramp(lag, 0.2, 1.0)))
+    }
+}

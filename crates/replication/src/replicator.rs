@@ -1,0 +1,404 @@
+//! The way in: routes each input to the copy that it concerns, and advances only those.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use emberfs_types::{
+    Damage, Event, Index, InodeId, Instant, Journal, JournalCopy, MapEvent, NodeId, Placement,
+    Position, RECORD_MAX, Record, StoreEvent, StoredCopy, VolumeId,
+};
+
+use crate::context::Context;
+use crate::copy::{Role, VolumeCopy};
+use crate::digest::checkpoint;
+use crate::heartbeat::{HEARTBEAT_INTERVAL, Link};
+use crate::message::{Body, Heartbeat, Promises, Topic};
+use crate::{Config, Message, Output, Refusal, Status};
+
+/// The most ranges in one hint of what is being read.
+const HINTS_MAX: usize = 16 << 10;
+
+/// One node's part in replicating its volumes.
+pub struct Replicator<J> {
+    copies: Copies,
+    /// What the disks held at the start, of volumes whose placements have not been seen yet.
+    journaled: BTreeMap<VolumeId, JournalCopy>,
+    stored: BTreeMap<VolumeId, StoredCopy>,
+    started: Instant,
+    heartbeat_at: Instant,
+    /// No copy's deadline is earlier.
+    deadline: Instant,
+    cx: Context<J>,
+}
+
+#[derive(Default)]
+struct Copies {
+    all: BTreeMap<VolumeId, VolumeCopy>,
+    /// Those that have had an input since the last turn.
+    stirred: Vec<VolumeId>,
+}
+
+impl Copies {
+    /// A copy, which will be advanced in the next turn.
+    fn stir(&mut self, volume: VolumeId) -> Option<&mut VolumeCopy> {
+        let copy = self.all.get_mut(&volume)?;
+        if !std::mem::replace(&mut copy.is_stirred, true) {
+            self.stirred.push(volume);
+        }
+        Some(copy)
+    }
+}
+
+impl<J: Journal> Replicator<J> {
+    /// Starts from what the journal and the shared area durably hold. `started` is a time by which
+    /// the node's previous incarnation had certainly stopped.
+    pub fn new(
+        config: Config,
+        journal: J,
+        recovered_journal: BTreeMap<VolumeId, JournalCopy>,
+        stored: BTreeMap<VolumeId, StoredCopy>,
+        started: Instant,
+        now: Instant,
+    ) -> Self {
+        Self {
+            copies: Copies::default(),
+            journaled: recovered_journal,
+            stored,
+            started,
+            heartbeat_at: now,
+            deadline: Instant::NEVER,
+            cx: Context::new(config, journal, now),
+        }
+    }
+
+    /// Takes a message from another node.
+    pub fn handle_message(&mut self, now: Instant, from: NodeId, message: Message) {
+        self.cx.set_time(now);
+        let Some(link) = self.cx.links.get_mut(&from) else { return };
+        let is_for_me = message.to == Some(self.cx.config.incarnation);
+        if link.incarnation != Some(message.from) {
+            // Incarnations have no order, so a late heartbeat can bring back a dead one. That
+            // costs a round trip: the answer to the heartbeat sent now comes from the living.
+            if link.incarnation.is_some() && !message.is_heartbeat() {
+                return;
+            }
+            *link = Link { incarnation: Some(message.from), is_urgent: true, ..Link::default() };
+            for copy in self.copies.all.values_mut() {
+                copy.handle_restart(&mut self.cx, from);
+            }
+            self.advance_all();
+        }
+        match message.body {
+            Body::Heartbeat(heartbeat) => self.handle_heartbeat(from, heartbeat, is_for_me),
+            _ if !is_for_me => {}
+            Body::Promises(promises) => self.handle_promises(from, promises),
+            Body::About(volume, topic) => match (self.copies.stir(volume), topic) {
+                (Some(copy), topic) => copy.handle_topic(&mut self.cx, from, topic),
+                (None, Topic::Fetch(fetch)) => {
+                    self.cx.send(from, volume, Topic::NoExport(fetch.transfer));
+                }
+                (None, _) => {}
+            },
+        }
+    }
+
+    fn handle_heartbeat(&mut self, from: NodeId, mut heartbeat: Heartbeat, is_for_me: bool) {
+        let link = self.cx.links.entry(from).or_default();
+        link.is_urgent |= link.echo.is_none();
+        link.echo = link.echo.max(Some(heartbeat.sent));
+        link.health = heartbeat.health;
+        heartbeat.leads.retain(|&(volume, epoch)| {
+            is_for_me
+                && self.copies.stir(volume).is_some_and(|copy| {
+                    copy.renew_promise(&mut self.cx, from, epoch, heartbeat.echo)
+                })
+        });
+        let promises = Promises { asked: heartbeat.sent, given: heartbeat.leads };
+        self.cx.send_body(from, Body::Promises(promises));
+    }
+
+    fn handle_promises(&mut self, from: NodeId, promises: Promises) {
+        self.cx.links.entry(from).or_default().answered = Some(self.cx.now);
+        self.cx.given_up.remove(&from);
+        for (volume, epoch) in promises.given {
+            if let Some(copy) = self.copies.all.get_mut(&volume) {
+                copy.handle_promise(from, epoch, promises.asked);
+            }
+        }
+    }
+
+    /// Takes news of the journal, the shared area or the map.
+    pub fn handle_event(&mut self, now: Instant, event: Event) {
+        self.cx.set_time(now);
+        match event {
+            Event::Flushed(mark) => {
+                while let Some(entry) = self.cx.unflushed.pop_front_if(|entry| entry.mark <= mark) {
+                    if let Some(copy) = self.copies.stir(entry.volume) {
+                        copy.log.handle_flushed(entry.written);
+                    }
+                }
+            }
+            Event::Store(event) => self.handle_store(event),
+            Event::Map(event) => self.handle_map(event),
+        }
+    }
+
+    fn handle_store(&mut self, event: StoreEvent) {
+        let (cx, copies) = (&mut self.cx, &mut self.copies);
+        let mut exported = |id, chunk| {
+            if let Some(copy) = cx.exports.get(&id).and_then(|&volume| copies.stir(volume)) {
+                copy.handle_exported(cx, id, chunk);
+            }
+        };
+        match event {
+            StoreEvent::Exported(id, chunk) => exported(id, Some(chunk)),
+            StoreEvent::ExportFailed(id) => exported(id, None),
+            StoreEvent::Digested(volume, position) => {
+                if let Some(copy) = copies.stir(volume) {
+                    copy.handle_digested(cx, position.index);
+                }
+            }
+            StoreEvent::Checkpointed(positions) => {
+                cx.checkpoints.handle_checkpointed(cx.now);
+                for (volume, position) in positions {
+                    if let Some(copy) = copies.stir(volume) {
+                        copy.area.durable = copy.area.durable.max(position.index);
+                    }
+                }
+            }
+            StoreEvent::Imported(volume, stored) => {
+                if let Some(copy) = copies.stir(volume) {
+                    copy.handle_imported(cx, stored);
+                }
+            }
+            StoreEvent::ImportFailed(volume, _) => {
+                if let Some(copy) = copies.stir(volume) {
+                    copy.imports.handle_failure(cx.now);
+                }
+            }
+            StoreEvent::Damaged(damage) => self.handle_damage(self.cx.now, damage),
+            StoreEvent::Space { low } => cx.space_low = low,
+        }
+    }
+
+    fn handle_map(&mut self, event: MapEvent) {
+        let volume = match &event {
+            MapEvent::Seen(entry) | MapEvent::Read(entry) | MapEvent::Swapped(entry) => {
+                if !entry.copies.contains(&self.cx.config.node) {
+                    return;
+                }
+                if !self.copies.all.contains_key(&entry.volume) {
+                    self.add_copy(entry.clone());
+                }
+                entry.volume
+            }
+            MapEvent::Failed(volume) => *volume,
+        };
+        if let Some(copy) = self.copies.stir(volume) {
+            copy.handle_map(&mut self.cx, event);
+        }
+    }
+
+    fn add_copy(&mut self, placement: Placement) {
+        let volume = placement.volume;
+        let journaled = self.journaled.remove(&volume).unwrap_or_default();
+        let stored = self.stored.remove(&volume).unwrap_or_default();
+        let copy = VolumeCopy::new(placement, journaled, stored, self.started, self.cx.now);
+        for node in copy.others(self.cx.config.node) {
+            self.cx.links.entry(node).or_insert(Link { is_urgent: true, ..Link::default() });
+        }
+        self.copies.all.insert(volume, copy);
+    }
+
+    /// Takes damage that a read has met. A damaged file is fetched again from another copy. A
+    /// damaged store is beyond this crate: the node must start again with an empty one.
+    pub fn handle_damage(&mut self, now: Instant, damage: Damage) {
+        self.cx.set_time(now);
+        if let Damage::File(volume, inode) = damage
+            && let Some(copy) = self.copies.stir(volume)
+        {
+            copy.imports.note_damage(inode);
+        }
+    }
+
+    /// Acts on the inputs since the last turn, and on timers. Returns when to call it again if
+    /// nothing else happens.
+    pub fn turn(&mut self, now: Instant) -> Instant {
+        self.cx.set_time(now);
+        while let Some(volume) = self.copies.stirred.pop() {
+            let copy = self.copies.all.get_mut(&volume).expect("copies are never removed");
+            copy.is_stirred = false;
+            copy.advance(&mut self.cx);
+            self.deadline = self.deadline.min(copy.deadline);
+        }
+        if self.deadline <= now {
+            self.deadline = Instant::NEVER;
+            for copy in self.copies.all.values_mut() {
+                if copy.deadline <= now {
+                    copy.advance(&mut self.cx);
+                }
+                self.deadline = self.deadline.min(copy.deadline);
+            }
+        }
+        self.bound_history();
+        self.send_heartbeats();
+        self.deadline.min(self.heartbeat_at).min(checkpoint(&mut self.cx))
+    }
+
+    /// Has every copy advanced in the next turn.
+    fn advance_all(&mut self) {
+        self.deadline = self.cx.now;
+        for copy in self.copies.all.values_mut() {
+            copy.deadline = self.cx.now;
+        }
+    }
+
+    /// Takes from the longest history, so that one dead replica does not cost every other volume
+    /// the little that it keeps for a slow one.
+    fn bound_history(&mut self) {
+        let budget = self.cx.config.log_bytes as u64;
+        while self.cx.history > budget {
+            let longest = self.copies.all.values_mut().max_by_key(|copy| copy.area.history);
+            let longest = longest.expect("history belongs to a copy");
+            let excess = self.cx.history - budget;
+            longest.forget_history(&mut self.cx, Index(u64::MAX), excess);
+        }
+    }
+
+    fn send_heartbeats(&mut self) {
+        let now = self.cx.now;
+        let is_due = self.heartbeat_at <= now;
+        if !is_due && !self.cx.links.values().any(|link| link.is_urgent) {
+            return;
+        }
+        let health = self.cx.health();
+        if is_due {
+            self.heartbeat_at = now + HEARTBEAT_INTERVAL;
+            if health.stalled {
+                // A hung disk gives no input, so nothing else would prompt a handover.
+                self.advance_all();
+            }
+        }
+        let links = self.cx.links.iter_mut();
+        let due: Vec<_> = links
+            .filter_map(|(&node, link)| {
+                (std::mem::take(&mut link.is_urgent) || is_due).then_some((node, link.echo))
+            })
+            .collect();
+        for (node, echo) in due {
+            // A primary whose disk hangs lets its lease run out, and is replaced (R7).
+            let leads = self.copies.all.values().filter(|copy| {
+                matches!(&copy.role, Role::Leading(leading) if leading.peer(node).is_some())
+                    && !health.stalled
+            });
+            let leads = leads.map(|copy| (copy.volume, copy.epoch)).collect();
+            self.cx.send_body(node, Body::Heartbeat(Heartbeat { sent: now, echo, leads, health }));
+        }
+    }
+
+    /// The next thing to do, in order.
+    pub fn poll(&mut self) -> Option<Output> {
+        self.cx.outputs.pop_front()
+    }
+
+    /// Whether this node serves the volume and has room for a record of `len` bytes.
+    pub fn can_append(&self, volume: VolumeId, len: usize) -> bool {
+        self.copies.all.get(&volume).is_some_and(|copy| copy.can_append(&self.cx, len))
+    }
+
+    /// Adds a record to the volume's stream, and to the journal. The next turn ships it.
+    ///
+    /// # Panics
+    ///
+    /// If this node does not serve the volume. [`Self::can_append`] is what bounds the memory, but
+    /// a few small records beyond its word do no harm.
+    pub fn append(&mut self, volume: VolumeId, body: Bytes) -> Position {
+        assert!(body.len() <= RECORD_MAX, "a record of {} bytes", body.len());
+        let copy = self.copies.stir(volume).filter(|copy| copy.serving().is_some());
+        let copy = copy.expect("only a serving primary appends");
+        let position = Position { epoch: copy.epoch, index: copy.log.last().index.next() };
+        copy.log.push(Record { position, body }, self.cx.now);
+        // If the journal is full after all, the record waits in memory and the turn tries again.
+        let _ = copy.log.write(&mut self.cx);
+        position
+    }
+
+    /// Until when this node may answer from its own state, by its own clock.
+    pub fn lease(&self, volume: VolumeId) -> Instant {
+        let serving = self.copies.all.get(&volume).and_then(VolumeCopy::serving);
+        serving.map_or(Instant(0), |leading| leading.lease(self.cx.now))
+    }
+
+    /// How much of the stream this node knows to be committed.
+    pub fn committed(&self, volume: VolumeId) -> Index {
+        self.copies.all.get(&volume).map_or(Index(0), |copy| copy.committed)
+    }
+
+    /// How hard to hold back the volume's writers, from 0 (not at all) to 1 (stop them).
+    pub fn pressure(&self, volume: VolumeId) -> f64 {
+        self.copies.all.get(&volume).map_or(0.0, |copy| copy.pressure(&self.cx))
+    }
+
+    /// Whether this node's disk, or that of a live replica, has room only for deleting.
+    pub fn space_low(&self, volume: VolumeId) -> bool {
+        let cx = &self.cx;
+        let is_low = |node| cx.health_of(node).space_low && cx.is_live(node);
+        cx.space_low
+            || self.copies.all.get(&volume).is_some_and(|c| c.others(cx.config.node).any(is_low))
+    }
+
+    /// Tells the replicas which ranges (inode, offset, length) are being read, so that whichever
+    /// takes over has them cached. Those that are struggling to keep up are spared.
+    pub fn hint_reads(&mut self, volume: VolumeId, mut ranges: Vec<(InodeId, u64, u32)>) {
+        let Some(leading) = self.copies.all.get(&volume).and_then(VolumeCopy::serving) else {
+            return;
+        };
+        ranges.truncate(HINTS_MAX);
+        for peer in &leading.peers {
+            if !peer.is_degraded && self.cx.is_live(peer.node) {
+                self.cx.send(peer.node, volume, Topic::Warm(ranges.clone()));
+            }
+        }
+    }
+
+    /// Begins to hand the volume to `to`. No file lease may be outstanding from now until the
+    /// handover ends (R8): with [`Deposed`](crate::Notice::Deposed), or, if `to` does not catch up
+    /// within a few seconds, with [`Self::is_handing_over`] turning false.
+    pub fn hand_over(&mut self, now: Instant, volume: VolumeId, to: NodeId) -> Result<(), Refusal> {
+        self.cx.set_time(now);
+        let copy = self.copies.stir(volume).filter(|copy| copy.serving().is_some());
+        copy.ok_or(Refusal::NotPrimary)?.begin_handover(&mut self.cx, to)
+    }
+
+    /// Whether a handover has been begun, and has neither happened nor been abandoned.
+    pub fn is_handing_over(&self, volume: VolumeId) -> bool {
+        let serving = self.copies.all.get(&volume).and_then(VolumeCopy::serving);
+        serving.is_some_and(|leading| leading.handover.is_some())
+    }
+
+    /// The operator says that `node` will never return, so recovery may go on without hearing it
+    /// (R13). Telling one of the surviving copies is enough. It is forgotten if the node answers.
+    pub fn give_up_on(&mut self, now: Instant, node: NodeId) {
+        self.cx.set_time(now);
+        if self.cx.links.contains_key(&node) {
+            self.cx.given_up.insert(node);
+            self.advance_all();
+        }
+    }
+
+    /// The journal, for the shell to flush.
+    pub fn journal_mut(&mut self) -> &mut J {
+        &mut self.cx.journal
+    }
+
+    /// What an operator can see. Durations are as of the last input or turn.
+    pub fn status(&self, now: Instant) -> Status {
+        Status {
+            now,
+            journal_fill: self.cx.journal.fill(),
+            history_bytes: self.cx.history,
+            stalled: self.cx.is_stalled(),
+            volumes: self.copies.all.values().map(|copy| copy.status(&self.cx)).collect(),
+        }
+    }
+}

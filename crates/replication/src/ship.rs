@@ -1,0 +1,186 @@
+//! Getting a primary's records to one replica.
+//!
+//! Records are pipelined, and never sent twice on a timer: a replica that is frozen would only be
+//! buried deeper. When the line goes quiet with something unsettled, the primary sends a probe,
+//! which the replica answers with how far it has got or where it parted. The same probe carries
+//! the last commit index, so a busy volume sends none at all.
+
+use std::time::Duration;
+
+use emberfs_types::{Epoch, Index, Instant, NodeId, Record, VolumeId};
+use smallvec::SmallVec;
+
+use crate::context::Cx;
+use crate::log::Log;
+use crate::message::{Ack, Append, Condition, Mismatch, Topic};
+
+/// The most that is sent beyond what the replica has flushed, give or take a message.
+pub(crate) const WINDOW: u64 = 4 << 20;
+
+/// A message ends with the record that takes it past this weight.
+const BATCH: u64 = 512 << 10;
+
+/// The first probe comes this long after the last message. Each one unanswered doubles the wait.
+const PROBE_MIN: Duration = Duration::from_millis(10);
+const PROBE_MAX: Duration = Duration::from_millis(160);
+
+/// A replica this far behind is degraded, and writers are no longer slowed for it.
+pub(crate) const LAG_MAX: Duration = Duration::from_millis(500);
+
+/// What a primary has to offer.
+pub(crate) struct Stream<'a> {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    pub log: &'a Log,
+    pub committed: Index,
+    pub everywhere: Index,
+}
+
+/// What a primary knows of one replica.
+#[expect(clippy::struct_excessive_bools, reason = "they vary independently")]
+pub(crate) struct Peer {
+    pub node: NodeId,
+    /// Until when its promise may be counted on.
+    pub promised: Instant,
+    pub is_trusted: bool,
+    /// Unknown until it has answered.
+    pub condition: Option<Condition>,
+    pub flushed: Index,
+    /// How much it knows to be committed.
+    committed: Index,
+    sent: Index,
+    round: u32,
+    /// False while looking for the place where the logs agree.
+    is_streaming: bool,
+    /// When it last answered, and when it last flushed more.
+    pub answered: Instant,
+    pub progressed: Instant,
+    pub is_degraded: bool,
+    /// Whether it must answer once more, even if it has nothing new to say.
+    is_questioned: bool,
+    probe_at: Instant,
+    probe_wait: Duration,
+}
+
+impl Peer {
+    pub fn new(node: NodeId, last: Index, now: Instant) -> Self {
+        Self {
+            node,
+            promised: Instant(0),
+            is_trusted: false,
+            condition: None,
+            flushed: Index(0),
+            committed: Index(0),
+            sent: last,
+            round: 0,
+            is_streaming: false,
+            answered: Instant(0),
+            progressed: Instant(0),
+            is_degraded: true,
+            is_questioned: false,
+            probe_at: now,
+            probe_wait: PROBE_MIN,
+        }
+    }
+
+    pub fn restart(&mut self, last: Index, now: Instant) {
+        let fresh = Self::new(self.node, last, now);
+        *self = Self { promised: self.promised, round: self.round + 1, ..fresh };
+    }
+
+    /// Asks for an answer now.
+    pub fn question(&mut self, now: Instant) {
+        self.is_questioned = true;
+        self.probe_at = now;
+    }
+
+    /// How long the oldest record that it has not flushed has been waiting.
+    pub fn lag(&self, log: &Log, now: Instant) -> Duration {
+        let oldest = self.flushed.max(log.base().index).next();
+        log.arrival(oldest).map_or(Duration::ZERO, |arrived| now - arrived)
+    }
+
+    pub fn handle_ack(&mut self, now: Instant, log: &Log, ack: &Ack) {
+        if ack.flushed > log.last().index {
+            return;
+        }
+        self.answered = now;
+        self.is_questioned = false;
+        self.is_trusted |= ack.trusted;
+        self.is_streaming |= ack.round == self.round;
+        self.condition = Some(ack.condition);
+        self.committed = self.committed.max(ack.committed);
+        if ack.flushed > self.flushed {
+            self.flushed = ack.flushed;
+            self.sent = self.sent.max(ack.flushed);
+            self.progressed = now;
+            self.probe_wait = PROBE_MIN;
+            self.probe_at = now + PROBE_MIN;
+        }
+    }
+
+    pub fn handle_mismatch(&mut self, now: Instant, log: &Log, mismatch: Mismatch) {
+        if mismatch.round != self.round {
+            return;
+        }
+        let shared = log.last_within(mismatch.hint).unwrap_or(log.base());
+        let resume = shared.index.max(self.flushed);
+        // A replica that is importing gives the same answer for a while, and is asked at leisure.
+        if resume != self.sent {
+            self.probe_at = now;
+        }
+        self.seek(resume);
+    }
+
+    fn seek(&mut self, index: Index) {
+        self.sent = index;
+        self.round += 1;
+        self.is_streaming = false;
+    }
+
+    /// Sends what the window allows, or a probe if one is due. Returns when the next will be.
+    pub fn ship(&mut self, cx: &mut Cx<'_>, stream: &Stream<'_>) -> Instant {
+        let (log, last) = (stream.log, stream.log.last().index);
+        if self.sent < log.base().index {
+            self.seek(log.base().index);
+        }
+        while self.is_streaming && self.sent < last && log.weight(self.flushed, self.sent) < WINDOW
+        {
+            self.send(cx, stream, log.batch(self.sent, last, BATCH).collect());
+        }
+
+        let lag = self.lag(log, cx.now);
+        let limit = if self.is_degraded { LAG_MAX / 10 } else { LAG_MAX };
+        self.is_degraded = lag > limit || self.flushed < log.base().index || !self.is_trusted;
+
+        let is_settled = self.is_streaming
+            && !self.is_questioned
+            && self.flushed == last
+            && self.committed >= stream.committed;
+        if is_settled {
+            return Instant::NEVER;
+        }
+        if self.probe_at <= cx.now {
+            self.send(cx, stream, SmallVec::new());
+            self.probe_wait = (2 * self.probe_wait).min(PROBE_MAX);
+        }
+        self.probe_at
+    }
+
+    fn send(&mut self, cx: &mut Cx<'_>, stream: &Stream<'_>, records: SmallVec<[Record; 1]>) {
+        let previous = stream.log.position_at(self.sent).expect("what was sent is in memory");
+        self.sent = records.last().map_or(self.sent, |record| record.position.index);
+        self.probe_at = cx.now + self.probe_wait;
+        let append = Append {
+            epoch: stream.epoch,
+            round: self.round,
+            previous,
+            is_oldest: !self.is_streaming && previous == stream.log.base(),
+            records,
+            end: stream.log.last().index,
+            committed: stream.committed,
+            everywhere: stream.everywhere,
+        };
+        cx.send(self.node, stream.volume, Topic::Append(append));
+    }
+}

@@ -1,0 +1,199 @@
+//! What an operator can see of replication.
+
+use std::fmt;
+use std::time::Duration;
+
+use emberfs_types::{Epoch, Index, Instant, NodeId, Position, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Cx;
+use crate::copy::{Role, VolumeCopy};
+use crate::message::Trust;
+
+/// One node's view of its volumes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The time on this node's clock, against which the other instants can be read.
+    pub now: Instant,
+    /// The share of the journal in use.
+    pub journal_fill: f64,
+    /// Digested records kept in memory for copies that are behind.
+    pub history_bytes: u64,
+    /// Whether a disk hangs, so that this node is giving up what it leads.
+    pub stalled: bool,
+    /// Each volume of which it holds a copy.
+    pub volumes: Vec<VolumeStatus>,
+}
+
+/// What a copy is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RoleName {
+    /// It serves the volume.
+    Primary,
+    /// It follows a primary.
+    Replica,
+    /// It has claimed an epoch, and does not serve yet.
+    Candidate,
+    /// It knows of no primary.
+    Waiting,
+}
+
+/// One copy of one volume.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VolumeStatus {
+    /// The volume.
+    pub volume: VolumeId,
+    /// What this copy is doing.
+    pub role: RoleName,
+    /// The greatest epoch that it knows of.
+    pub epoch: Epoch,
+    /// Who leads in that epoch, if anyone is known to.
+    pub primary: Option<NodeId>,
+    /// Whether it has caught up since the node started (R13).
+    pub trusted: bool,
+    /// The end of its log.
+    pub last: Position,
+    /// How much it knows to be committed.
+    pub committed: Index,
+    /// How much is in the shared area.
+    pub digested: Index,
+    /// How much is durable there.
+    pub durable: Index,
+    /// Whether it is half imported.
+    pub incomplete: bool,
+    /// How many of its files are waiting for repair.
+    pub damaged_files: usize,
+    /// The copy that it is importing from.
+    pub importing_from: Option<NodeId>,
+    /// Bytes of snapshots taken in, since the node started.
+    pub bytes_imported: u64,
+    /// Bytes of snapshots sent out.
+    pub bytes_exported: u64,
+    /// Why the volume has no working primary, as far as this copy can tell.
+    pub waiting_for: Option<WaitingFor>,
+    /// When a promise of this copy's last ran out.
+    pub promise_expired: Option<Instant>,
+    /// When it was last promoted. A takeover lasts from `promise_expired` to this.
+    pub promoted: Option<Instant>,
+    /// On the primary, what is left of the lease.
+    pub lease_left: Duration,
+    /// On the primary, how hard writers are held back.
+    pub pressure: f64,
+    /// On the primary, whom it is handing over to.
+    pub handing_to: Option<NodeId>,
+    /// On the primary, the other copies.
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+/// A primary's view of a replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The replica.
+    pub node: NodeId,
+    /// Whether it answers heartbeats.
+    pub live: bool,
+    /// Whether it counts toward a commit.
+    pub trusted: bool,
+    /// Whether it is silent, or too far behind to take over at once.
+    pub degraded: bool,
+    /// How much it has flushed.
+    pub flushed: Index,
+    /// How many records it lacks.
+    pub lag_records: u64,
+    /// The age of the oldest of them that is still in memory.
+    pub lag: Duration,
+}
+
+/// What keeps a volume from having a working primary.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitingFor {
+    /// The map must be read, or take a claim.
+    Map,
+    /// A promise must run out, which takes this much longer.
+    Promise(Duration),
+    /// Too few copies can be trusted without hearing from these.
+    Copies(Vec<NodeId>),
+    /// A quorum must seal a claim, or flush the opening of the new epoch.
+    Quorum,
+}
+
+impl fmt::Display for WaitingFor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Map => write!(f, "the map"),
+            Self::Promise(left) => write!(f, "the old lease to run out, in {left:.1?}"),
+            Self::Quorum => write!(f, "a second copy to answer"),
+            Self::Copies(nodes) => {
+                let nodes: Vec<_> = nodes.iter().map(|node| format!("node {node}")).collect();
+                let advice = "if one will never return, say so with `emberfs give-up NODE MOUNT`";
+                write!(f, "{}; {advice}", nodes.join(" and "))
+            }
+        }
+    }
+}
+
+impl VolumeCopy {
+    pub(crate) fn status(&self, cx: &Cx<'_>) -> VolumeStatus {
+        let (role, primary, leading) = match &self.role {
+            Role::Waiting => (RoleName::Waiting, None, None),
+            Role::Following(following) => (RoleName::Replica, Some(following.primary), None),
+            Role::Claiming(_) => (RoleName::Candidate, None, None),
+            Role::Leading(leading) => {
+                let role = if leading.is_serving { RoleName::Primary } else { RoleName::Candidate };
+                (role, Some(cx.config.node), Some(leading))
+            }
+        };
+        let last = self.log.last();
+        let replicas =
+            leading.iter().flat_map(|leading| &leading.peers).map(|peer| ReplicaStatus {
+                node: peer.node,
+                live: cx.is_live(peer.node),
+                trusted: peer.is_trusted,
+                degraded: peer.is_degraded || !cx.is_live(peer.node),
+                flushed: peer.flushed,
+                lag_records: last.index.0 - peer.flushed.0,
+                lag: peer.lag(&self.log, cx.now),
+            });
+        VolumeStatus {
+            volume: self.volume,
+            role,
+            epoch: self.epoch,
+            primary,
+            trusted: self.trust == Trust::Proven,
+            last,
+            committed: self.committed,
+            digested: self.area.digested,
+            durable: self.area.durable,
+            incomplete: self.area.incomplete.is_some(),
+            damaged_files: self.imports.damaged.len(),
+            importing_from: self.imports.source(),
+            bytes_imported: self.imports.bytes,
+            bytes_exported: self.exports.bytes,
+            waiting_for: self.waiting_for(cx),
+            promise_expired: self.takeover.lapsed,
+            promoted: self.takeover.promoted,
+            lease_left: leading.map_or(Duration::ZERO, |leading| leading.lease(cx.now) - cx.now),
+            pressure: self.pressure(cx),
+            handing_to: leading.and_then(|leading| Some(leading.handover.as_ref()?.heir)),
+            replicas: replicas.collect(),
+        }
+    }
+
+    fn waiting_for(&self, cx: &Cx<'_>) -> Option<WaitingFor> {
+        let left = self.promise.until - cx.now;
+        match &self.role {
+            _ if !self.has_read_map => Some(WaitingFor::Map),
+            Role::Leading(leading) if leading.is_serving && leading.lease(cx.now) > cx.now => None,
+            Role::Leading(_) | Role::Claiming(_) => Some(WaitingFor::Quorum),
+            Role::Following(following) if cx.is_live(following.primary) => None,
+            _ if !left.is_zero() => Some(WaitingFor::Promise(left)),
+            _ if self.is_agreed(cx, &self.standing(cx)) => Some(WaitingFor::Map),
+            _ => {
+                let is_unheard = |copy: &NodeId| self.takeover.seekers().all(|(n, _)| n != *copy);
+                Some(WaitingFor::Copies(self.others(cx.config.node).filter(is_unheard).collect()))
+            }
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! The first half of a takeover: agreeing that there should be one, and who should try.
+//!
+//! A copy whose promise has run out says so to the others, with how far its log goes. Only one
+//! that hears the same from enough others claims an epoch in the map, so a copy that is merely cut
+//! off disturbs nobody. Nothing here is needed for safety, which rests on the seals in `claim`:
+//! this half makes it likely that one copy claims, once, and that its claim succeeds.
+//!
+//! Recovery after a restart (R13), the first start of a volume and a planned handover are the same
+//! procedure. They differ only in when the promises end, and in what counts as enough.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use emberfs_types::{Epoch, Instant, MapRequest, NodeId, Placement, Position};
+
+use crate::claim::Grant;
+use crate::context::Cx;
+use crate::copy::{MAP_TIMEOUT, Role, VolumeCopy};
+use crate::message::{Release, Standing, Topic, Trust};
+
+/// A copy says that it is seeking this often at first, and less often as the outage goes on.
+const ANNOUNCE_MIN: Duration = Duration::from_millis(20);
+const ANNOUNCE_MAX: Duration = Duration::from_millis(200);
+
+/// How long another copy's word that it is seeking is good for.
+const STANDING_LIFE: Duration = Duration::from_millis(650);
+
+/// How long a copy waits for each better candidate, and for one whose claim is under way.
+const PRECEDENCE: Duration = Duration::from_millis(150);
+const PATIENCE: Duration = Duration::from_millis(400);
+
+/// Having agreed to a takeover, a copy renews no promise for this long (R7).
+const AGREEMENT: Duration = Duration::from_millis(250);
+
+/// How long a primary that has shown a sign of life has to get its promise renewed.
+const GRACE: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Takeover {
+    /// The copies that are seeking too, and when each last said so.
+    heard: BTreeMap<NodeId, (Standing, Instant)>,
+    seeking_since: Option<Instant>,
+    announce_at: Instant,
+    /// Since when this copy has had the support to claim.
+    eligible_since: Option<Instant>,
+    /// It does not seek before this, does not claim before that, and until the last has agreed.
+    quiet_until: Instant,
+    defer_until: Instant,
+    agreed_until: Instant,
+    /// Until when the answer to a swap is awaited.
+    swap_until: Instant,
+    release: Option<Release>,
+    /// Whom the map named before this copy's own claims replaced it.
+    pub ousted: Option<NodeId>,
+    /// Claims that have come to nothing since there was last a primary.
+    pub failures: u32,
+    pub grant: Option<Grant>,
+    /// For the status: when the last promise ran out, and when this copy was last promoted.
+    pub lapsed: Option<Instant>,
+    pub promoted: Option<Instant>,
+}
+
+impl Takeover {
+    /// Lets another copy's claim run its course.
+    pub fn make_way(&mut self, now: Instant) {
+        self.defer(now + PATIENCE);
+    }
+
+    pub fn defer(&mut self, until: Instant) {
+        self.defer_until = until;
+        self.eligible_since = None;
+    }
+
+    /// The map has answered. Another swap may be tried from `retry` on.
+    pub fn end_swap(&mut self, retry: Instant) {
+        self.swap_until = self.swap_until.min(retry);
+    }
+
+    /// The primary is alive after all. Stops seeking, and says whether a promise may be renewed:
+    /// a claim may be on its way, and a new promise would hold it up for a whole term.
+    pub fn call_off(&mut self, now: Instant) -> bool {
+        self.quiet_until = now + GRACE;
+        now >= self.agreed_until
+    }
+
+    /// An epoch has been won.
+    pub fn settle(&mut self, now: Instant) {
+        let Self { lapsed, promoted, .. } = *self;
+        *self = Self { quiet_until: now + GRACE, lapsed, promoted, ..Self::default() };
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.heard.remove(&node);
+        self.announce_at = Instant(0);
+    }
+
+    pub fn is_released(&self, epoch: Epoch) -> bool {
+        self.release.is_some_and(|release| release.epoch >= epoch)
+    }
+
+    /// Whether the primary of `epoch` handed over on purpose.
+    pub fn was_planned(&self, epoch: Epoch) -> bool {
+        self.release.is_some_and(|release| release.epoch == epoch && release.planned)
+    }
+
+    pub fn seekers(&self) -> impl Iterator<Item = (NodeId, &Standing)> + Clone {
+        self.heard.iter().map(|(&node, (standing, _))| (node, standing))
+    }
+}
+
+impl VolumeCopy {
+    pub fn standing(&self, cx: &Cx<'_>) -> Standing {
+        Standing {
+            epoch: self.epoch,
+            last: self.log.last(),
+            trust: self.trust,
+            condition: self.condition(),
+            release: self.takeover.release,
+            given_up: self.others(cx.config.node).filter(|n| cx.given_up.contains(n)).collect(),
+        }
+    }
+
+    /// Whether a log that ends at `last` is sure to hold every committed record, given these
+    /// copies' standings. It is if it is as advanced as a majority that can have lost nothing; or
+    /// as all the copies, of which at most one has lost anything (R13).
+    pub fn is_quorum<'a>(
+        &self,
+        last: Position,
+        copies: impl Iterator<Item = (NodeId, &'a Standing)> + Clone,
+    ) -> bool {
+        let covered = copies.filter(|(_, standing)| standing.last <= last);
+        let is_trusted = |standing: &Standing| match standing.trust {
+            Trust::Proven => true,
+            Trust::Founder => last == Position::default(),
+            Trust::Unproven => false,
+        };
+        let is_accounted_for = |copy: &NodeId| {
+            covered.clone().any(|(node, seen)| node == *copy || seen.given_up.contains(copy))
+        };
+        covered.clone().filter(|(_, standing)| is_trusted(standing)).count() >= self.majority()
+            || (covered.clone().count() >= self.majority()
+                && self.placement.copies.iter().all(is_accounted_for))
+    }
+
+    /// The primary of `release.epoch` has given up its lease.
+    pub fn learn_release(&mut self, cx: &mut Cx<'_>, release: Release) {
+        let is_old = self.reign.is_some_and(|(epoch, _)| epoch > release.epoch);
+        if is_old || self.takeover.is_released(release.epoch) {
+            return;
+        }
+        self.takeover.release = Some(release);
+        self.takeover.quiet_until = Instant(0);
+        if self.promise.epoch <= release.epoch {
+            self.promise.until = self.promise.until.min(cx.now);
+        }
+        if self.epoch == release.epoch {
+            self.role = Role::Waiting;
+            self.takeover.defer(cx.now);
+        }
+    }
+
+    /// Takes in the news that any standing carries.
+    pub fn learn_standing(&mut self, cx: &mut Cx<'_>, standing: &Standing) {
+        self.learn_epoch(cx, standing.epoch);
+        if let Some(release) = standing.release {
+            self.learn_release(cx, release);
+        }
+    }
+
+    /// When this copy may begin to seek. After a pause of its own, the primary's silence says
+    /// nothing about the primary.
+    fn free_at(&self, cx: &Cx<'_>) -> Instant {
+        let awake = if cx.woke == Instant(0) { cx.woke } else { cx.woke + GRACE };
+        self.promise.until.max(self.takeover.quiet_until).max(awake)
+    }
+
+    pub fn handle_seeking(&mut self, cx: &mut Cx<'_>, from: NodeId, standing: Standing) {
+        self.learn_standing(cx, &standing);
+        if cx.now >= self.free_at(cx)
+            && self.takeover.heard.insert(from, (standing, cx.now)).is_none()
+        {
+            self.takeover.announce_at = cx.now;
+        }
+    }
+
+    /// Seeks a new primary if it is time to. Returns when there is next something to do.
+    pub fn take_over(&mut self, cx: &mut Cx<'_>) -> Instant {
+        self.send_vote(cx);
+        let free_at = match self.role {
+            Role::Waiting | Role::Following(_) => self.free_at(cx),
+            Role::Claiming(_) | Role::Leading(_) => Instant::NEVER,
+        };
+        let (now, takeover) = (cx.now, &mut self.takeover);
+        if now < free_at {
+            takeover.heard.clear();
+            (takeover.seeking_since, takeover.eligible_since) = (None, None);
+            return free_at;
+        }
+        takeover.heard.retain(|_, (_, heard)| now - *heard < STANDING_LIFE);
+        takeover.lapsed = Some(self.promise.until);
+        let since = *takeover.seeking_since.get_or_insert(now);
+        let standing = self.standing(cx);
+        if self.takeover.announce_at <= now {
+            self.takeover.announce_at = now + ((now - since) / 4).clamp(ANNOUNCE_MIN, ANNOUNCE_MAX);
+            for node in self.others(cx.config.node) {
+                cx.send(node, self.volume, Topic::Seeking(standing.clone()));
+            }
+        }
+        self.consider_claiming(cx, &standing).min(self.takeover.announce_at)
+    }
+
+    /// Whether enough copies are seeking for one of them to win.
+    pub fn is_agreed(&self, cx: &Cx<'_>, own: &Standing) -> bool {
+        let all = self.takeover.seekers().chain([(cx.config.node, own)]);
+        all.clone().any(|(_, best)| self.is_quorum(best.last, all.clone()))
+    }
+
+    fn consider_claiming(&mut self, cx: &mut Cx<'_>, own: &Standing) -> Instant {
+        let is_agreed = self.is_agreed(cx, own);
+        // A copy whose disk hangs would only get in the way of one that can finish.
+        let is_able = self.log.is_seal_flushed() && !cx.is_stalled();
+        let is_eligible = is_able
+            && self.is_quorum(own.last, self.takeover.seekers().chain([(cx.config.node, own)]));
+        let wait = PRECEDENCE * self.better_candidates(cx, own);
+
+        let takeover = &mut self.takeover;
+        if is_agreed {
+            takeover.agreed_until = cx.now + AGREEMENT;
+        }
+        if !is_eligible || cx.now < takeover.defer_until {
+            takeover.eligible_since = None;
+            return if is_eligible { takeover.defer_until } else { Instant::NEVER };
+        }
+        let due = (*takeover.eligible_since.get_or_insert(cx.now) + wait).max(takeover.swap_until);
+        if cx.now < due {
+            return due;
+        }
+        takeover.swap_until = cx.now + MAP_TIMEOUT;
+        takeover.ousted.get_or_insert(self.placement.primary);
+        // The standings have raised `epoch` to the greatest that the quorum has seen (R12).
+        let (epoch, primary) = (self.epoch.next(), cx.config.node);
+        let new = Box::new(Placement { epoch, primary, ..self.placement.clone() });
+        cx.ask_map(MapRequest::Swap { old: Box::new(self.placement.clone()), new });
+        takeover.swap_until
+    }
+
+    /// How many copies should get their chance before this one.
+    fn better_candidates(&self, cx: &Cx<'_>, own: &Standing) -> u32 {
+        let me = cx.config.node;
+        let heir = self.takeover.release.map(|release| release.heir);
+        let merit = |node: NodeId, standing: &Standing| {
+            let order = self.placement.copies.iter().position(|&copy| copy == node);
+            let is_named = node == self.placement.primary;
+            (standing.last, Some(node) == heir, standing.condition, is_named, Reverse(order))
+        };
+        let better = self.takeover.seekers().filter(|&(node, standing)| {
+            Some(node) != heir
+                && !cx.health_of(node).stalled
+                && merit(node, standing) > merit(me, own)
+        });
+        // The heir is waited for even before it has been heard from.
+        better.count() as u32 + u32::from(heir.is_some_and(|heir| heir != me))
+    }
+}
