@@ -1,0 +1,274 @@
+//! `bench floor`: only the unavoidable work of a replicated fsync. Speed targets are ratios to it.
+//!
+//! Writers hand 1 to 8 KB to a node through shared memory. The node sends each batch to two replicas
+//! over loopback TCP, and all three copy it into a mapped file and `msync`. A write is done when the
+//! node and one replica have flushed it. The node and the replicas poll: three busy cores.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use clap::value_parser;
+use memmap2::{Advice, MmapMut};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
+use rustix::thread::{CpuSet, futex, sched_getaffinity, sched_setaffinity};
+use serde::{Deserialize, Serialize};
+
+use crate::load::{self, Common, Operation, Pace};
+use crate::sys::{self, SLOT, SLOT_BYTES, Slots};
+use crate::worker::{self, Worker};
+
+const PAGE: usize = 4096;
+const JOURNAL: usize = 128 << 20;
+/// A batch on the wire is its length and then its bytes.
+const PREFIX: usize = size_of::<u32>();
+/// How long a writer polls for its answer before it sleeps.
+const SPIN: Duration = Duration::from_micros(300);
+/// With this many cores each poller gets one to itself, and the writers share the rest.
+const CORES_TO_PIN: usize = 8;
+const POLLERS: usize = 3;
+
+/// The states of a writer's slot.
+const IDLE: u32 = 0;
+const POSTED: u32 = 1;
+const ASLEEP: u32 = 2;
+
+/// The options of `bench floor`.
+#[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
+#[group(skip)]
+pub struct Options {
+    /// Where the three logs go: on a disk, or on tmpfs
+    #[arg(long, value_name = "PATH")]
+    dir: PathBuf,
+    /// How many processes write
+    #[arg(long, default_value_t = 40, value_parser = value_parser!(u32).range(1..=512))]
+    processes: u32,
+    /// Writes a second over all processes, arriving at random; 0 is flat out
+    #[arg(long, default_value_t = 0)]
+    rate: u32,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Role {
+    Replica(usize),
+    Node([SocketAddr; 2]),
+    Writer(Pace),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Job {
+    options: Options,
+    slots: PathBuf,
+    role: Role,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let shared = File::from(memfd_create("slots", MemfdFlags::CLOEXEC)?);
+    shared.set_len(u64::from(options.processes) * SLOT as u64)?;
+    let slots = PathBuf::from(format!("/proc/{}/fd/{}", std::process::id(), shared.as_raw_fd()));
+    let job =
+        |role| worker::Job::Floor(Job { options: options.clone(), slots: slots.clone(), role });
+
+    let mut first = Worker::spawn(&job(Role::Replica(1)))?;
+    let mut second = Worker::spawn(&job(Role::Replica(2)))?;
+    let mut node = Worker::spawn(&job(Role::Node([first.hear()?, second.hear()?])))?;
+    node.hear::<()>()?;
+
+    // Being patient, writers are timed from when they wake: none of their lateness pads the floor.
+    let (rate, of) = (options.rate.into(), options.processes);
+    let pace = Pace { rate, of, seed: rand::random(), ..Pace::FLAT_OUT };
+    let writers = (0..of).map(|turn| job(Role::Writer(Pace { turn, ..pace })));
+    let [measured] = load::measure(&[writers.collect()], options.common)?;
+    if options.common.json {
+        println!("{}", serde_json::to_string(&measured.summary)?);
+    } else {
+        measured.summary.print(&format!("the floor: {of} processes, three copies"));
+    }
+    Ok(())
+}
+
+impl Job {
+    pub fn run(self) -> Result<()> {
+        let slots = Slots::map(&File::options().read(true).write(true).open(&self.slots)?)?;
+        let batch = vec![0; PREFIX + slots.len() * SLOT_BYTES];
+        match self.role {
+            Role::Replica(poller) => {
+                pin(Some(poller))?;
+                replica(Journal::new(&self.options.dir)?, batch)
+            }
+            Role::Node(replicas) => {
+                pin(Some(0))?;
+                node(Journal::new(&self.options.dir)?, batch, &slots, replicas)
+            }
+            Role::Writer(pace) => {
+                pin(None)?;
+                let mut rng = SmallRng::from_os_rng();
+                let data = (0..SLOT_BYTES).map(|_| rng.random()).collect();
+                let writer = Writer { slots, slot: pace.turn as usize, rng, data, len: 0 };
+                load::drive(writer, pace, self.options.common)
+            }
+        }
+    }
+}
+
+fn pin(poller: Option<usize>) -> io::Result<()> {
+    let allowed = sched_getaffinity(None)?;
+    let cores: Vec<_> = (0..CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core)).collect();
+    if cores.len() >= CORES_TO_PIN {
+        let mut set = CpuSet::new();
+        for &core in poller.map_or(&cores[POLLERS..], |poller| &cores[poller..=poller]) {
+            set.set(core);
+        }
+        sched_setaffinity(None, &set)?;
+    }
+    Ok(())
+}
+
+struct Journal {
+    map: MmapMut,
+    end: usize,
+}
+
+impl Journal {
+    fn new(dir: &Path) -> Result<Self> {
+        let unnamed =
+            File::options().read(true).write(true).custom_flags(libc::O_TMPFILE).open(dir);
+        let mut file =
+            unnamed.with_context(|| format!("cannot make a file in {}", dir.display()))?;
+        // Written beforehand so that a flush allocates nothing, and by the page so that the page
+        // cache holds no large folios, which would be flushed whole.
+        (0..JOURNAL / PAGE).try_for_each(|_| file.write_all(&[0; PAGE]))?;
+        file.sync_all()?;
+        let map = sys::map_unnamed(&file)?;
+        map.advise(Advice::PopulateRead)?;
+        Ok(Self { map, end: 0 })
+    }
+
+    fn flush(&mut self, batch: &[u8]) -> io::Result<()> {
+        if self.end + batch.len() > JOURNAL {
+            self.end = 0;
+        }
+        self.map[self.end..][..batch.len()].copy_from_slice(batch);
+        self.map.flush_range(self.end, batch.len())?;
+        self.end += batch.len().next_multiple_of(PAGE);
+        Ok(())
+    }
+}
+
+/// Takes what has arrived, which may be nothing.
+fn poll(socket: &TcpStream, into: &mut [u8]) -> Result<usize> {
+    match recv(socket, into, RecvFlags::DONTWAIT) {
+        Ok((0, _)) => bail!("the connection has closed"),
+        Ok((len, _)) => Ok(len),
+        Err(Errno::AGAIN) => Ok(0),
+        Err(errno) => Err(errno.into()),
+    }
+}
+
+fn receive(socket: &TcpStream, into: &mut [u8]) -> Result<()> {
+    let mut got = 0;
+    while got < into.len() {
+        got += poll(socket, &mut into[got..])?;
+    }
+    Ok(())
+}
+
+fn replica(mut journal: Journal, mut batch: Vec<u8>) -> Result<()> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+    worker::tell(&listener.local_addr()?)?;
+    let (mut node, _) = listener.accept()?;
+    node.set_nodelay(true)?;
+    let mut len = [0; PREFIX];
+    // The run is over when the node goes, and it may go at any point.
+    while receive(&node, &mut len).is_ok() {
+        let batch = &mut batch[..u32::from_le_bytes(len) as usize];
+        let Ok(()) = receive(&node, batch) else { break };
+        journal.flush(batch)?;
+        let Ok(()) = node.write_all(&[0]) else { break };
+    }
+    Ok(())
+}
+
+fn node(
+    mut journal: Journal,
+    mut batch: Vec<u8>,
+    slots: &Slots,
+    to: [SocketAddr; 2],
+) -> Result<()> {
+    let mut replicas = [TcpStream::connect(to[0])?, TcpStream::connect(to[1])?];
+    replicas.iter().try_for_each(|replica| replica.set_nodelay(true))?;
+    worker::tell(&())?;
+    let (mut sent, mut acknowledged, mut taken) = (0, [0; 2], Vec::new());
+    loop {
+        let mut end = PREFIX;
+        for slot in (0..slots.len()).filter(|&slot| slots.state(slot).load(SeqCst) != IDLE) {
+            end += slots.get(slot, &mut batch[end..]);
+            taken.push(slot);
+        }
+        if taken.is_empty() {
+            continue;
+        }
+        batch[..PREFIX].copy_from_slice(&((end - PREFIX) as u32).to_le_bytes());
+        replicas.iter_mut().try_for_each(|replica| replica.write_all(&batch[..end]))?;
+        sent += 1;
+        journal.flush(&batch[PREFIX..end])?;
+        while acknowledged.iter().all(|&count| count < sent) {
+            for (replica, count) in replicas.iter().zip(&mut acknowledged) {
+                *count += poll(replica, &mut [0; 256])?;
+            }
+        }
+        for state in taken.drain(..).map(|slot| slots.state(slot)) {
+            if state.swap(IDLE, SeqCst) == ASLEEP {
+                futex::wake(state, futex::Flags::empty(), 1)?;
+            }
+        }
+    }
+}
+
+struct Writer {
+    slots: Slots,
+    slot: usize,
+    rng: SmallRng,
+    data: Vec<u8>,
+    len: usize,
+}
+
+impl Operation for Writer {
+    fn prepare(&mut self, _: u64) -> io::Result<usize> {
+        self.len = self.rng.random_range(1024..=SLOT_BYTES);
+        Ok(self.len)
+    }
+
+    fn perform(&mut self) -> io::Result<()> {
+        /// A node that has died would otherwise be waited for for ever.
+        const PATIENCE: futex::Timespec = futex::Timespec { tv_sec: 30, tv_nsec: 0 };
+        let state = self.slots.state(self.slot);
+        self.slots.put(self.slot, &self.data[..self.len]);
+        state.store(POSTED, SeqCst);
+        let posted = Instant::now();
+        while state.load(SeqCst) != IDLE && posted.elapsed() < SPIN {
+            std::thread::yield_now();
+        }
+        if state.compare_exchange(POSTED, ASLEEP, SeqCst, SeqCst).is_ok() {
+            while state.load(SeqCst) == ASLEEP {
+                match futex::wait(state, futex::Flags::empty(), ASLEEP, Some(&PATIENCE)) {
+                    Ok(()) | Err(Errno::AGAIN | Errno::INTR) => {}
+                    Err(errno) => return Err(errno.into()),
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,39 @@
+//! `emberfs bench`: loads that run on any file system, and the floor to hold them against.
+//!
+//! Nothing here knows emberfs. The load comes from real processes that make ordinary libc calls, so
+//! `LD_PRELOAD` applies to them, and every byte that they were told is saved is read back and checked.
+
+mod floor;
+mod hot;
+mod load;
+mod mail;
+mod message;
+mod summary;
+mod sys;
+mod worker;
+
+/// The benchmarks.
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Deliver mail from many processes, time each fsync, and check every byte
+    Mail(mail::Options),
+    /// Time only the unavoidable work of a replicated fsync, with no file system around it
+    Floor(floor::Options),
+    /// Write one file from many processes, and check every record
+    Hot(hot::Options),
+    /// One process of a benchmark, which is told what to do on its standard input
+    #[command(hide = true)]
+    Worker,
+}
+
+/// Runs a benchmark and prints its report. It is an error if anything read back wrong.
+///
+/// The current executable must run [`Command::Worker`] when its arguments are `bench worker`.
+pub fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Mail(options) => mail::run(&options),
+        Command::Floor(options) => floor::run(&options),
+        Command::Hot(options) => hot::run(&options),
+        Command::Worker => worker::run(),
+    }
+}

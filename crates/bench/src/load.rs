@@ -1,0 +1,239 @@
+//! Drives and times an operation in a worker, and gathers the times in the parent.
+//!
+//! At a set rate, all workers draw the same Poisson arrivals and take them in turn. A wait is timed
+//! from its arrival, so a stall counts against every operation that it held up, not only the first.
+
+use std::io::{self, IsTerminal};
+use std::num::NonZeroU64;
+use std::sync::Mutex;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Exp1;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+use crate::summary::{Sample, Summary, Tally};
+use crate::worker::{self, Job, Worker};
+
+/// From the word to start until the start, so that every worker has heard it.
+const LEAD: Duration = Duration::from_millis(100);
+/// How long after the end a worker that is behind goes on. What is left then is reported as missed.
+const GRACE: Duration = Duration::from_secs(5);
+const REPORT_EVERY: Duration = Duration::from_millis(500);
+/// Keeps a file system that fails at once from being flooded.
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(10);
+
+/// The same clock in every process.
+pub fn now() -> Duration {
+    clock_gettime(ClockId::Monotonic).try_into().expect("the monotonic clock is not negative")
+}
+
+/// The options that every benchmark has.
+#[derive(Clone, Copy, Debug, clap::Args, Serialize, Deserialize)]
+pub struct Common {
+    /// How long to measure
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
+    pub seconds: u32,
+    /// Seconds of load before measuring begins
+    #[arg(long, default_value_t = 1, value_name = "SECONDS")]
+    pub warmup: u32,
+    /// Print JSON instead of a table
+    #[arg(long)]
+    #[serde(skip)]
+    pub json: bool,
+}
+
+impl Common {
+    fn length(self) -> Duration {
+        Duration::from_secs(u64::from(self.warmup) + u64::from(self.seconds))
+    }
+}
+
+/// When a worker's operations are due.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pace {
+    /// Operations a second, of all the workers that take turns. 0 is flat out.
+    pub rate: f64,
+    pub turn: u32,
+    pub of: u32,
+    pub seed: u64,
+    /// How long before an arrival to wake and poll the clock. Waking takes longer than a fast fsync.
+    pub spin: Duration,
+    /// Whether arrivals wait for the worker. If so, being behind counts against nothing but the rate.
+    pub patient: bool,
+}
+
+impl Pace {
+    pub const FLAT_OUT: Self =
+        Self { rate: 0.0, turn: 0, of: 1, seed: 0, spin: Duration::ZERO, patient: true };
+
+    /// This worker's arrivals, from the start. Flat out, they are all there at once.
+    fn arrivals(self) -> impl Iterator<Item = Duration> {
+        let gap = if self.rate > 0.0 { self.rate.recip() } else { 0.0 };
+        let (mut rng, mut at) = (SmallRng::seed_from_u64(self.seed), 0.0);
+        let all = std::iter::repeat_with(move || {
+            at += gap * rng.sample::<f64, _>(Exp1);
+            at
+        });
+        let step = if self.rate > 0.0 { self.of as usize } else { 1 };
+        all.skip(self.turn as usize).step_by(step).map(Duration::from_secs_f64)
+    }
+}
+
+/// What a worker does over and over.
+pub trait Operation {
+    /// The part that is not timed. Returns how many bytes the operation will write.
+    fn prepare(&mut self, sequence: u64) -> io::Result<usize>;
+
+    /// The part that is.
+    fn perform(&mut self) -> io::Result<()>;
+}
+
+/// Which of one worker's operations may have left something behind, and which must have.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outcome {
+    pub attempted: u64,
+    /// In order.
+    pub failed: Vec<u64>,
+    pub first_error: Option<String>,
+    pub missed: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Report {
+    Samples(Vec<Sample>),
+    Done(Outcome),
+}
+
+/// In a worker: says that it is ready, waits for the start, and runs the load.
+pub fn drive(mut operation: impl Operation, pace: Pace, common: Common) -> Result<()> {
+    rustix::thread::set_current_timer_slack(NonZeroU64::new(1))?;
+    worker::tell(&())?;
+    let start: Duration = worker::hear()?;
+    let patient = pace.patient || pace.rate <= 0.0;
+    let deadline = start + common.length() + if patient { Duration::ZERO } else { GRACE };
+    let mut arrivals = pace.arrivals().take_while(|&at| at < common.length());
+    let (mut outcome, mut samples) = (Outcome::default(), Vec::new());
+    let mut reported = start;
+    while let Some(arrival) = arrivals.next() {
+        let (sequence, due) = (outcome.attempted, start + arrival);
+        if now() >= deadline {
+            outcome.missed = if patient { 0 } else { 1 + arrivals.count() as u64 };
+            break;
+        }
+        outcome.attempted += 1;
+        let timed = operation.prepare(sequence).and_then(|bytes| {
+            let began = wait_until(due, pace.spin);
+            operation.perform()?;
+            let due = if patient { began } else { due };
+            Ok((Sample::new(due.saturating_sub(start), due, began, now(), bytes), began))
+        });
+        match timed {
+            Ok((sample, began)) => {
+                samples.push(sample);
+                if began >= reported + REPORT_EVERY {
+                    worker::tell(&Report::Samples(std::mem::take(&mut samples)))?;
+                    reported = began;
+                }
+            }
+            Err(error) => {
+                outcome.failed.push(sequence);
+                outcome.first_error.get_or_insert_with(|| error.to_string());
+                thread::sleep(due.saturating_sub(now()).max(PAUSE_AFTER_ERROR));
+            }
+        }
+    }
+    worker::tell(&Report::Samples(samples))?;
+    worker::tell(&Report::Done(outcome))?;
+    // Exiting costs time and frees locks, so it waits until nobody is being measured.
+    worker::hear()
+}
+
+fn wait_until(due: Duration, spin: Duration) -> Duration {
+    loop {
+        let now = now();
+        match due.checked_sub(now) {
+            None => return now,
+            Some(left) if left > spin => thread::sleep(left.saturating_sub(spin)),
+            Some(_) => std::hint::spin_loop(),
+        }
+    }
+}
+
+/// What a group of like workers did.
+pub struct Measured {
+    pub summary: Summary,
+    pub outcomes: Vec<Outcome>,
+    /// How many operations each completed, not counting the warm-up.
+    pub counts: Vec<u64>,
+}
+
+/// Runs groups of workers at the same time, and sums each group up apart.
+pub fn measure<const N: usize>(groups: &[Vec<Job>; N], common: Common) -> Result<[Measured; N]> {
+    let mut workers = Vec::new();
+    for (group, jobs) in groups.iter().enumerate() {
+        for job in jobs {
+            workers.push((group, Worker::spawn(job)?));
+        }
+    }
+    workers.iter_mut().try_for_each(|(_, worker)| worker.hear::<()>())?;
+    let start = now() + LEAD;
+    workers.iter_mut().try_for_each(|(_, worker)| worker.tell(&start))?;
+
+    let tallies = [(); N].map(|()| Mutex::new(Tally::new(common)));
+    let ends = thread::scope(|scope| {
+        let listeners = workers.iter_mut().map(|(group, worker)| {
+            let tally = &tallies[*group];
+            scope.spawn(move || listen(worker, tally))
+        });
+        let listeners: Vec<_> = listeners.collect();
+        while !listeners.iter().all(thread::ScopedJoinHandle::is_finished) {
+            let (at, of) = (now().saturating_sub(start).as_secs(), common.length().as_secs());
+            let done = tallies[0].lock().expect("no panic").count();
+            progress(&format!("{at} of {of} s, {done} operations"));
+            thread::sleep(Duration::from_millis(200));
+        }
+        listeners.into_iter().map(|end| end.join().expect("no panic")).collect::<Result<Vec<_>>>()
+    });
+    progress("");
+    let mut ends = ends?.into_iter();
+    Ok(std::array::from_fn(|group| {
+        let (outcomes, counts): (Vec<_>, _) = ends.by_ref().take(groups[group].len()).unzip();
+        let summary = tallies[group].lock().expect("no panic").summarize(&outcomes);
+        Measured { summary, outcomes, counts }
+    }))
+}
+
+fn listen(worker: &mut Worker, tally: &Mutex<Tally>) -> Result<(Outcome, u64)> {
+    let mut count = 0;
+    loop {
+        match worker.hear()? {
+            Report::Samples(samples) => count += tally.lock().expect("no panic").add(&samples),
+            Report::Done(outcome) => return Ok((outcome, count)),
+        }
+    }
+}
+
+/// Replaces the line of progress, if a person is watching.
+pub fn progress(line: &str) {
+    if io::stderr().is_terminal() {
+        eprint!("\r{line}\x1b[K");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn workers_that_take_turns_make_up_the_rate_between_them() {
+        let pace = |turn| Pace { rate: 1667.0, turn, of: 40, seed: 1, ..Pace::FLAT_OUT };
+        let within = |turn| pace(turn).arrivals().take_while(|at| at.as_secs() < 100);
+        let all: std::collections::BTreeSet<_> = (0..40).flat_map(within).collect();
+        assert!(all.len().abs_diff(166_700) < 1667);
+    }
+}

@@ -1,0 +1,219 @@
+//! Where each message goes, and the work before and after a run: making mailboxes, and checking them.
+//!
+//! ```text
+//! DIR/mbox/3/17/53504              a mailbox that is appended to, among 256 in its directory
+//! DIR/maildir/3/17/53504/{tmp,new} a Maildir
+//! DIR/own-RUN-WRITER               the file of a process that keeps one open
+//! ```
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufReader, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use rand::Rng;
+use rand_distr::Zipf;
+use serde::{Deserialize, Serialize};
+
+use super::{Options, Style};
+use crate::load::progress;
+use crate::message::{self, Checked, Id, Sent};
+
+const LEN_MIN: usize = 1024;
+const LEN_MAX: usize = 8192;
+const MAILBOXES_PER_LEAF: u32 = 256;
+const LEAVES_PER_BRANCH: u32 = 64;
+/// A prime above every count of mailboxes. Multiplying by it scatters the popular ones.
+const SCATTER: u64 = 4_294_967_311;
+const THREADS: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Target {
+    Own(u32),
+    Mbox(u32),
+    Maildir(u32),
+}
+
+/// The plan of a run, which every process can work out for itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Spool {
+    pub run: u64,
+    pub options: Options,
+}
+
+impl Spool {
+    fn is_heavy(&self, writer: u32) -> bool {
+        writer >= self.options.processes
+    }
+
+    pub fn mean_heavy_len(&self) -> f64 {
+        match self.options.burst_kb {
+            0 => LEN_MIN.midpoint(LEN_MAX) as f64,
+            kb => f64::from(kb) * 1024.0,
+        }
+    }
+
+    pub fn len(&self, id: Id) -> usize {
+        match self.options.burst_kb {
+            kb @ 1.. if self.is_heavy(id.writer) => kb as usize * 1024,
+            _ => id.rng("length").random_range(LEN_MIN..=LEN_MAX),
+        }
+    }
+
+    pub fn target(&self, id: Id) -> Target {
+        let Options { style, mailboxes, zipf, .. } = self.options;
+        if style == Style::Held || self.is_heavy(id.writer) {
+            return Target::Own(id.writer);
+        }
+        let zipf = Zipf::new(f64::from(mailboxes), zipf).expect("the options were checked");
+        #[expect(clippy::cast_sign_loss, reason = "ranks start at 1")]
+        let rank = id.rng("mailbox").sample(zipf) as u64;
+        let mailboxes = u64::from(mailboxes);
+        self.mailbox((rank * (SCATTER % mailboxes) % mailboxes) as u32)
+    }
+
+    fn mailbox(&self, number: u32) -> Target {
+        if self.options.style == Style::Maildir {
+            Target::Maildir(number)
+        } else {
+            Target::Mbox(number)
+        }
+    }
+
+    pub fn path(&self, target: Target) -> PathBuf {
+        let dir = |number: u32| &self.options.dirs[number as usize % self.options.dirs.len()];
+        let (tree, number) = match target {
+            Target::Own(writer) => return dir(writer).join(format!("own-{:x}-{writer}", self.run)),
+            Target::Mbox(number) => ("mbox", number),
+            Target::Maildir(number) => ("maildir", number),
+        };
+        let leaf = number / MAILBOXES_PER_LEAF;
+        let (branch, twig) = (leaf / LEAVES_PER_BRANCH, leaf % LEAVES_PER_BRANCH);
+        dir(leaf).join(format!("{tree}/{branch}/{twig}/{number}"))
+    }
+
+    /// Makes the mailboxes that an earlier run has not.
+    pub fn populate(&self) -> Result<()> {
+        let Options { dirs, style, mailboxes, .. } = &self.options;
+        for dir in dirs {
+            fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        }
+        if *style == Style::Held {
+            return Ok(());
+        }
+        let tree = if *style == Style::Maildir { "maildir" } else { "mbox" };
+        let counter = |at: usize| dirs[at].join(format!("{tree}-count-{at}-of-{}", dirs.len()));
+        let made = |at| fs::read_to_string(counter(at)).ok().and_then(|text| text.parse().ok());
+        let made: u32 = (0..dirs.len()).map(made).min().flatten().unwrap_or(0);
+        if made >= *mailboxes {
+            return Ok(());
+        }
+        let starts: Vec<_> = (made..*mailboxes).step_by(MAILBOXES_PER_LEAF as usize).collect();
+        in_parallel("making mailboxes", &starts, |&start| {
+            (start..start.saturating_add(MAILBOXES_PER_LEAF).min(*mailboxes)).try_for_each(
+                |number| {
+                    let path = self.path(self.mailbox(number));
+                    if number == start || number % MAILBOXES_PER_LEAF == 0 {
+                        fs::create_dir_all(path.parent().expect("a mailbox is in a leaf"))?;
+                    }
+                    make_mailbox(&path, *style)
+                        .with_context(|| format!("cannot make {}", path.display()))
+                },
+            )
+        })?;
+        for (at, dir) in dirs.iter().enumerate() {
+            // Otherwise the run would be timed against the write-back of all this.
+            rustix::fs::syncfs(File::open(dir)?)?;
+            fs::write(counter(at), mailboxes.to_string())?;
+            File::open(counter(at))?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// Reads back all that was sent. What is right is then removed, and what is wrong is left to see.
+    pub fn check(&self, sent: impl Iterator<Item = Sent>) -> Result<Checked> {
+        let mut targets = BTreeMap::<Target, Vec<Sent>>::new();
+        for message in sent {
+            targets.entry(self.target(message.id)).or_default().push(message);
+        }
+        // The files of a Maildir are checked one by one, so that a popular one is shared out.
+        let mut files = Vec::new();
+        for (&target, sent) in &targets {
+            let per_file = if matches!(target, Target::Maildir(_)) { 1 } else { sent.len() };
+            files.extend(sent.chunks(per_file).map(|sent| (target, sent)));
+        }
+        let checked = Mutex::new(Checked::default());
+        in_parallel("checking", &files, |&(target, sent)| {
+            let path = match target {
+                Target::Maildir(_) => self.path(target).join("new").join(file_name(sent[0].id)),
+                Target::Own(_) | Target::Mbox(_) => self.path(target),
+            };
+            let found = self.check_file(&path, target, sent);
+            checked
+                .lock()
+                .expect("no panic")
+                .add(found.with_context(|| path.display().to_string()));
+            Ok(())
+        })?;
+        Ok(checked.into_inner().expect("no panic"))
+    }
+
+    fn check_file(&self, path: &Path, target: Target, sent: &[Sent]) -> Result<Checked> {
+        let file = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                ensure!(sent.iter().all(|message| !message.confirmed), "it is lost");
+                return Ok(Checked::default());
+            }
+            other => other?,
+        };
+        let checked =
+            message::check(BufReader::with_capacity(1 << 17, file), sent, |id| self.len(id))?;
+        match target {
+            _ if self.options.keep => {}
+            Target::Mbox(_) => drop(File::create(path)?),
+            Target::Own(_) | Target::Maildir(_) => fs::remove_file(path)?,
+        }
+        Ok(checked)
+    }
+}
+
+/// The name of a message in a Maildir.
+pub fn file_name(id: Id) -> String {
+    format!("{:x}.{}.{}", id.run, id.writer, id.sequence)
+}
+
+fn make_mailbox(path: &Path, style: Style) -> std::io::Result<()> {
+    if style == Style::Maildir {
+        [path, &path.join("tmp"), &path.join("new")].into_iter().try_for_each(fs::create_dir_all)
+    } else {
+        File::options().append(true).create(true).open(path).map(drop)
+    }
+}
+
+fn in_parallel<T: Sync>(
+    what: &str,
+    items: &[T],
+    work: impl Fn(&T) -> Result<()> + Sync,
+) -> Result<()> {
+    let next = AtomicUsize::new(0);
+    let take_items = || {
+        loop {
+            let at = next.fetch_add(1, Ordering::Relaxed);
+            let Some(item) = items.get(at) else { return Ok(()) };
+            if at.is_multiple_of(items.len().div_ceil(100)) {
+                progress(&format!("{what}: {}%", at * 100 / items.len()));
+            }
+            work(item).inspect_err(|_| next.store(items.len(), Ordering::Relaxed))?;
+        }
+    };
+    let result = thread::scope(|scope| {
+        let threads = [(); THREADS].map(|()| scope.spawn(take_items));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("no panic"))
+    });
+    progress("");
+    result
+}

@@ -1,0 +1,82 @@
+//! Worker processes, and the pipes over which they are told what to do. None outlives its parent.
+
+use std::io::{self, Read, Write};
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{floor, hot, mail};
+
+/// The first thing that a worker is told.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Job {
+    Mail(mail::Job),
+    Hot(hot::Job),
+    Floor(floor::Job),
+}
+
+pub fn run() -> Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    match hear()? {
+        Job::Mail(job) => job.run(),
+        Job::Hot(job) => job.run(),
+        Job::Floor(job) => job.run(),
+    }
+}
+
+/// In a worker, the parent's next message.
+pub fn hear<T: DeserializeOwned>() -> Result<T> {
+    read_frame(&mut io::stdin())
+}
+
+/// In a worker, sends the parent a message.
+pub fn tell(message: &impl Serialize) -> Result<()> {
+    write_frame(&mut io::stdout(), message)
+}
+
+/// The parent's end of a worker. Dropping it ends the process.
+pub struct Worker(Child);
+
+impl Worker {
+    pub fn spawn(job: &Job) -> Result<Self> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["bench", "worker"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut worker = Self(command.spawn().context("cannot start a worker")?);
+        worker.tell(job)?;
+        Ok(worker)
+    }
+
+    pub fn tell(&mut self, message: &impl Serialize) -> Result<()> {
+        write_frame(self.0.stdin.as_mut().expect("piped"), message).context("a worker has died")
+    }
+
+    pub fn hear<T: DeserializeOwned>(&mut self) -> Result<T> {
+        read_frame(self.0.stdout.as_mut().expect("piped")).context("a worker has died")
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn write_frame(to: &mut impl Write, message: &impl Serialize) -> Result<()> {
+    let mut frame = postcard::to_extend(message, vec![0; 4])?;
+    let len = u32::try_from(frame.len() - 4)?;
+    frame[..4].copy_from_slice(&len.to_le_bytes());
+    to.write_all(&frame)?;
+    Ok(to.flush()?)
+}
+
+fn read_frame<T: DeserializeOwned>(from: &mut impl Read) -> Result<T> {
+    let mut len = [0; 4];
+    from.read_exact(&mut len)?;
+    let mut body = vec![0; u32::from_le_bytes(len) as usize];
+    from.read_exact(&mut body)?;
+    Ok(postcard::from_bytes(&body)?)
+}
