@@ -4,6 +4,8 @@
 
 #![forbid(unsafe_code)]
 
+pub mod files;
 pub mod locks;
 
+pub use files::{Access, GrantNumber, LeaseTable};
 pub use locks::{Holder, LockTable};

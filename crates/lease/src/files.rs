@@ -1,0 +1,235 @@
+//! File leases at their grantor: which sessions may answer from their caches, which one may write
+//! without asking, and what must be recalled before a call can go ahead (R8).
+//!
+//! A lease helps only while it stays put. So a file whose lease had to be recalled is *hot*: none is
+//! granted on it, and operations travel to it instead, until it has gone a while without two sessions
+//! contending for it. That also means a recall cannot be starved by new grants.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use emberfs_types::{InodeId, Instant, SessionId};
+use serde::{Deserialize, Serialize};
+
+/// How long a file must go uncontended before it is leased again.
+const COOLING: Duration = Duration::from_secs(1);
+
+/// The most files that are leased at once. Beyond it, calls are simply answered without a lease.
+const FILES_MAX: usize = 1 << 16;
+
+/// Orders one primary's grants, so that a return cannot cancel a grant that it has not seen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GrantNumber(u64);
+
+/// What a call does to a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Looks at it, which only another session's write lease stands in the way of.
+    Read,
+    /// Writes under the session's own lease, which every other lease stands in the way of.
+    LeasedWrite,
+    /// Changes it, which every lease stands in the way of, even the session's own.
+    Change,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Lease {
+    number: GrantNumber,
+    write: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Heat {
+    until: Instant,
+    last: (SessionId, Access),
+}
+
+/// The file leases of one volume, in one epoch.
+#[derive(Debug, Default)]
+pub struct LeaseTable {
+    leases: BTreeMap<InodeId, BTreeMap<SessionId, Lease>>,
+    recalled: BTreeSet<(SessionId, InodeId)>,
+    /// Those of `recalled` that the holder has yet to be told of.
+    unsent: Vec<(SessionId, InodeId)>,
+    hot: BTreeMap<InodeId, Heat>,
+    granted: GrantNumber,
+}
+
+impl LeaseTable {
+    /// Whether no lease is out.
+    pub fn is_empty(&self) -> bool {
+        self.leases.is_empty()
+    }
+
+    /// Whether any lease on the file is out.
+    pub fn is_leased(&self, inode: InodeId) -> bool {
+        self.leases.contains_key(&inode)
+    }
+
+    /// Whether a recall is waiting for its holder.
+    pub fn is_recalling(&self) -> bool {
+        !self.recalled.is_empty()
+    }
+
+    /// Whether a call may go ahead. If not, the leases in its way are recalled.
+    pub fn clear(&mut self, now: Instant, inode: InodeId, by: SessionId, access: Access) -> bool {
+        let mut clear = true;
+        let mut contended = self.hot.get_mut(&inode).is_some_and(|heat| {
+            let (last, last_access) = std::mem::replace(&mut heat.last, (by, access));
+            now < heat.until && last != by && (access, last_access) != (Access::Read, Access::Read)
+        });
+        for (&holder, lease) in self.leases.get(&inode).into_iter().flatten() {
+            let conflicts = match access {
+                Access::Read => lease.write && holder != by,
+                Access::LeasedWrite => holder != by,
+                Access::Change => true,
+            };
+            if conflicts {
+                clear = false;
+                contended |= holder != by;
+                if self.recalled.insert((holder, inode)) {
+                    self.unsent.push((holder, inode));
+                }
+            }
+        }
+        if contended {
+            self.hot.insert(inode, Heat { until: now + COOLING, last: (by, access) });
+        }
+        clear
+    }
+
+    /// Grants or prolongs a lease, if the file is cool and nobody else's stands in the way. A write
+    /// lease stays one when its holder reads. Returns the grant's number, and whether it is to write.
+    pub fn grant(
+        &mut self,
+        now: Instant,
+        inode: InodeId,
+        to: SessionId,
+        write: bool,
+    ) -> Option<(GrantNumber, bool)> {
+        let stands_in_the_way = |(&holder, lease): (&SessionId, &Lease)| {
+            (holder != to && (write || lease.write)) || self.recalled.contains(&(holder, inode))
+        };
+        let refused = match self.leases.get(&inode) {
+            Some(holders) => holders.iter().any(stands_in_the_way),
+            None => self.leases.len() >= FILES_MAX,
+        };
+        if refused || self.hot.get(&inode).is_some_and(|heat| now < heat.until) {
+            return None;
+        }
+        self.granted.0 += 1;
+        let number = self.granted;
+        let lease =
+            self.leases.entry(inode).or_default().entry(to).or_insert(Lease { number, write });
+        *lease = Lease { number, write: lease.write || write };
+        Some((number, lease.write))
+    }
+
+    /// Takes a lease back from its holder, unless it has been granted again since `number`.
+    pub fn take_back(&mut self, inode: InodeId, from: SessionId, number: GrantNumber) {
+        let Some(holders) = self.leases.get_mut(&inode) else { return };
+        if holders.get(&from).is_some_and(|lease| lease.number <= number) {
+            holders.remove(&from);
+            self.recalled.remove(&(from, inode));
+            if holders.is_empty() {
+                self.leases.remove(&inode);
+            }
+        }
+    }
+
+    /// Forgets the leases of a session that can no longer be using them.
+    pub fn end_session(&mut self, session: SessionId) {
+        self.recalled.retain(|&(holder, _)| holder != session);
+        self.leases.retain(|_, holders| {
+            holders.remove(&session);
+            !holders.is_empty()
+        });
+    }
+
+    /// Recalls every lease.
+    pub fn recall_all(&mut self) {
+        let all = self.leases.iter().flat_map(|(&inode, it)| it.keys().map(move |&it| (it, inode)));
+        self.recalled = all.collect();
+        self.repeat_recalls();
+    }
+
+    /// Has every unanswered recall sent again.
+    pub fn repeat_recalls(&mut self) {
+        self.unsent = self.recalled.iter().copied().collect();
+    }
+
+    /// The recalls to send now, by holder.
+    pub fn take_recalls(&mut self) -> BTreeMap<SessionId, Vec<(InodeId, GrantNumber)>> {
+        let mut recalls = BTreeMap::<_, Vec<_>>::new();
+        for (holder, inode) in self.unsent.drain(..) {
+            if let Some(lease) = self.leases.get(&inode).and_then(|holders| holders.get(&holder)) {
+                recalls.entry(holder).or_default().push((inode, lease.number));
+            }
+        }
+        recalls
+    }
+
+    /// Forgets the files that have cooled.
+    pub fn cool(&mut self, now: Instant) {
+        self.hot.retain(|_, heat| now < heat.until);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: InodeId = InodeId(7);
+    const A: SessionId = SessionId(1);
+    const B: SessionId = SessionId(2);
+    const START: Instant = Instant(0);
+
+    #[test]
+    fn a_change_waits_for_every_reader() {
+        let mut table = LeaseTable::default();
+        let (a, _) = table.grant(START, FILE, A, false).unwrap();
+        let (b, _) = table.grant(START, FILE, B, false).unwrap();
+        assert!(table.clear(START, FILE, A, Access::Read));
+        assert!(!table.clear(START, FILE, A, Access::Change));
+        assert_eq!(table.take_recalls(), [(A, vec![(FILE, a)]), (B, vec![(FILE, b)])].into());
+        table.take_back(FILE, B, b);
+        assert!(!table.clear(START, FILE, A, Access::Change));
+        table.take_back(FILE, A, a);
+        assert!(table.clear(START, FILE, A, Access::Change));
+    }
+
+    #[test]
+    fn a_write_lease_keeps_out_other_readers_but_not_its_holder() {
+        let mut table = LeaseTable::default();
+        table.grant(START, FILE, A, true).unwrap();
+        assert!(table.clear(START, FILE, A, Access::Read));
+        assert!(table.clear(START, FILE, A, Access::LeasedWrite));
+        assert_eq!(table.grant(START, FILE, B, false), None);
+        assert!(!table.clear(START, FILE, B, Access::Read));
+    }
+
+    #[test]
+    fn a_return_does_not_cancel_a_grant_that_crossed_it() {
+        let mut table = LeaseTable::default();
+        let (first, _) = table.grant(START, FILE, A, false).unwrap();
+        table.grant(START, FILE, A, false).unwrap();
+        table.take_back(FILE, A, first);
+        assert!(table.is_leased(FILE));
+    }
+
+    #[test]
+    fn a_contended_file_is_not_leased_until_it_cools() {
+        let mut table = LeaseTable::default();
+        let (number, _) = table.grant(START, FILE, A, true).unwrap();
+        assert!(!table.clear(START, FILE, B, Access::Change));
+        table.take_back(FILE, A, number);
+        let mut now = START;
+        for session in [A, B, A, B, A] {
+            now = now + COOLING / 2;
+            assert!(table.clear(now, FILE, session, Access::Change));
+            assert_eq!(table.grant(now, FILE, session, true), None);
+        }
+        assert!(table.clear(now + COOLING / 2, FILE, A, Access::Change));
+        assert!(table.grant(now + COOLING, FILE, A, true).is_some());
+    }
+}
