@@ -177,7 +177,12 @@ impl Volume {
 
     /// The files that have lost their last name and have not been reclaimed, in order.
     pub fn orphans(&self) -> impl Iterator<Item = InodeId> {
-        self.orphans.iter().copied()
+        self.orphans_from(InodeId(0))
+    }
+
+    /// Those of [`Self::orphans`] from `first` on.
+    pub fn orphans_from(&self, first: InodeId) -> impl Iterator<Item = InodeId> {
+        self.orphans.range(first..).copied()
     }
 
     /// An edit that removes those of `inodes` that are orphans. Nobody may have them open.

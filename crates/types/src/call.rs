@@ -65,7 +65,7 @@ pub enum Op {
     Read { offset: u64, len: u32 },
     /// Lists at most `limit` names, without `.` and `..`. Gives [`Reply::Listing`].
     List { after: Cookie, limit: u32 },
-    /// Waits until every completed change to the file, and by this process, is committed.
+    /// Waits until every completed change to the file is committed, and so all before them.
     Sync,
     /// Gives [`Reply::Written`].
     Write(Write),

@@ -1,0 +1,430 @@
+//! The pure core of a node. Calls, messages, events and the time go in; answers, messages and jobs
+//! come out. The daemon and the simulator run this same code.
+//!
+//! A node plays two parts for a volume. Its `route` carries the calls of local processes to
+//! whoever is primary, and its `primary`, if it has that role, executes everyone's. They talk
+//! through the same messages whether or not they are on the same node, so a handover or takeover is
+//! just a route sending to another address.
+//!
+//! ```text
+//!  call ─▶ writers ─▶ route ── Request ──▶ primary ─▶ fs ─▶ replication ─▶ journal, replicas
+//!          (fences)   (cache) ◀─ Response ─ (holds the answer until what it shows is committed)
+//! ```
+
+#![forbid(unsafe_code)]
+
+mod message;
+mod namespace;
+mod primary;
+mod route;
+mod status;
+mod writers;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use emberfs_replication::{self as replication, Notice, Replicator};
+use emberfs_types::{
+    Answer, Call, CallId, Damage, Epoch, Event, Incarnation, Instant, Journal, JournalCopy, Ledger,
+    MapEvent, MapRequest, NodeId, Placement, ProcessId, SharedArea, StoreEvent, StoreJob,
+    StoredCopy, Timestamp, VolumeId,
+};
+
+pub use emberfs_replication::Refusal;
+pub use message::Message;
+pub use status::{Counters, Status, VolumeUse};
+
+use message::{Body, Mail, Response};
+use namespace::Namespace;
+use primary::Primary;
+use route::Route;
+use writers::Writers;
+
+/// How often deadlines are looked at while anything waits.
+const TICK: Duration = Duration::from_millis(10);
+
+/// A gap between turns that means this node was not running, rather than its peers not answering.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// What a node is, and how much it may keep.
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// This node.
+    pub node: NodeId,
+    /// This run of it.
+    pub incarnation: Incarnation,
+    /// Whether a change of names is committed before it returns.
+    pub dirsync: bool,
+    /// Memory for the inodes and names of volumes led here, and for files held under lease.
+    pub cache_bytes: usize,
+    /// The size of the journal.
+    pub log_bytes: usize,
+}
+
+/// What a starting node found on its disk.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    /// In the journal.
+    pub journal: BTreeMap<VolumeId, JournalCopy>,
+    /// In the shared area.
+    pub stored: BTreeMap<VolumeId, StoredCopy>,
+    /// A time by which the previous incarnation was certainly dead.
+    pub started: Instant,
+}
+
+/// Something for the shell to do.
+#[derive(Debug)]
+pub enum Output {
+    /// Send a message. It may be lost.
+    Send(NodeId, Message),
+    /// Run a job on the shared area.
+    Store(StoreJob),
+    /// Ask the map.
+    Map(MapRequest),
+    /// The shared area is beyond repair: start again with an empty one.
+    StoreDamaged,
+}
+
+/// What routes and primaries have in common: the time, and the ways out.
+struct Shared {
+    config: Config,
+    now: Instant,
+    wall: Timestamp,
+    /// When timers are next looked at.
+    wake: Instant,
+    answers: VecDeque<(CallId, Answer)>,
+    outputs: VecDeque<Output>,
+    /// Mail from this node to itself.
+    loopback: VecDeque<Mail>,
+    counters: Counters,
+}
+
+impl Shared {
+    fn send(&mut self, to: NodeId, volume: VolumeId, epoch: Epoch, body: Body) {
+        let mail = Mail { volume, epoch, body };
+        if to == self.config.node {
+            self.loopback.push_back(mail);
+        } else {
+            self.outputs.push_back(Output::Send(to, mail.into()));
+        }
+    }
+
+    fn wake_at(&mut self, at: Instant) {
+        self.wake = self.wake.min(at);
+    }
+
+    fn wake_soon(&mut self) {
+        self.wake_at(self.now + TICK);
+    }
+}
+
+/// One node.
+pub struct Engine<J, S, L> {
+    shared: Shared,
+    namespace: Namespace,
+    writers: Writers<L>,
+    routes: BTreeMap<VolumeId, Route>,
+    primaries: BTreeMap<VolumeId, Primary>,
+    replicator: Replicator<J>,
+    area: S,
+}
+
+impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
+    /// Starts a node. It leads nothing and trusts nothing until it has heard from the map (R13).
+    pub fn new(
+        config: Config,
+        journal: J,
+        area: S,
+        ledger: L,
+        recovered: Recovered,
+        now: Instant,
+    ) -> Self {
+        let Config { node, incarnation, log_bytes, .. } = config;
+        let Recovered { journal: records, stored, started } = recovered;
+        let replication = replication::Config { node, incarnation, log_bytes };
+        let writers = Writers::recover(ledger);
+        Self {
+            shared: Shared {
+                config,
+                now,
+                wall: Timestamp::default(),
+                wake: now,
+                answers: VecDeque::new(),
+                outputs: VecDeque::new(),
+                loopback: VecDeque::new(),
+                counters: Counters::default(),
+            },
+            namespace: Namespace::default(),
+            routes: writers.volumes().map(|volume| (volume, Route::new(volume, now))).collect(),
+            writers,
+            primaries: BTreeMap::new(),
+            replicator: Replicator::new(replication, journal, records, stored, started, now),
+            area,
+        }
+    }
+
+    /// Sets the clocks. They must be read after the calls and messages that are then handed in, so
+    /// that a lease is checked after the call began (R10).
+    pub fn set_time(&mut self, now: Instant, wall: Timestamp) {
+        if now - self.shared.wake > PAUSE {
+            self.routes.values_mut().for_each(|route| route.handle_pause(now));
+            self.primaries.values_mut().for_each(|primary| primary.handle_pause(now));
+            self.shared.wake = now;
+        }
+        self.shared.now = now;
+        self.shared.wall = wall;
+    }
+
+    /// Takes a call by a local process. It gets exactly one answer, often at once.
+    pub fn handle_call(&mut self, id: CallId, mut call: Call) {
+        self.shared.counters.calls += 1;
+        if let Err(errno) = self.namespace.cross_junction(&mut call) {
+            return self.shared.answers.push_back((id, Err(errno)));
+        }
+        let volume = call.file.volume;
+        let route = self.routes.entry(volume).or_insert_with(|| {
+            let mut route = Route::new(volume, self.shared.now);
+            if let Some(placement) = self.namespace.placement(volume) {
+                route.follow(placement.primary, placement.epoch, &mut self.shared);
+            }
+            route
+        });
+        route.handle_call(id, call, &mut self.writers, &mut self.shared);
+        self.deliver_loopback();
+    }
+
+    /// Ends a wait for a lock with `EINTR`, unless the lock has been granted already.
+    pub fn handle_interrupt(&mut self, id: CallId) {
+        for route in self.routes.values_mut() {
+            route.handle_interrupt(id, &mut self.writers, &mut self.shared);
+        }
+        self.deliver_loopback();
+    }
+
+    /// Forgets a process that has exited.
+    pub fn handle_exit(&mut self, process: ProcessId) {
+        self.writers.forget(process);
+    }
+
+    /// Takes a message from a peer.
+    pub fn handle_message(&mut self, from: NodeId, message: Message) {
+        match message.0 {
+            message::Kind::Replication(message) => {
+                self.replicator.handle_message(self.shared.now, from, message);
+            }
+            message::Kind::Session(mail) => self.deliver(from, mail),
+        }
+        self.settle();
+    }
+
+    /// Takes news of the disks or of the map.
+    pub fn handle_event(&mut self, event: Event) {
+        match &event {
+            Event::Map(MapEvent::Seen(seen) | MapEvent::Read(seen) | MapEvent::Swapped(seen)) => {
+                self.namespace.learn(seen);
+                if let Some(route) = self.routes.get_mut(&seen.volume) {
+                    route.follow(seen.primary, seen.epoch, &mut self.shared);
+                }
+            }
+            Event::Store(StoreEvent::Damaged(Damage::Store)) => {
+                self.shared.outputs.push_back(Output::StoreDamaged);
+            }
+            _ => {}
+        }
+        self.replicator.handle_event(self.shared.now, event);
+        self.settle();
+    }
+
+    /// Starts to hand a volume that this node leads to another.
+    pub fn move_volume(&mut self, volume: VolumeId, to: NodeId) -> Result<(), Refusal> {
+        let moved = self.with_primary(volume, |primary, env| primary.hand_over(to, env));
+        self.settle();
+        moved.unwrap_or(Err(Refusal::NotPrimary))
+    }
+
+    /// Takes the operator's word that a node will never return (R13).
+    pub fn give_up_on(&mut self, node: NodeId) {
+        self.replicator.give_up_on(self.shared.now, node);
+        self.settle();
+    }
+
+    /// Runs timers and ships what the last inputs appended. Returns when it must next be called.
+    pub fn turn(&mut self) -> Instant {
+        if self.shared.now >= self.shared.wake {
+            self.shared.wake = Instant::NEVER;
+            for route in self.routes.values_mut() {
+                route.tick(&mut self.writers, &mut self.shared);
+            }
+            let Self { shared, replicator, area, .. } = self;
+            for primary in self.primaries.values_mut() {
+                primary.tick(&mut primary::Env { shared, replicator, area });
+            }
+            self.settle();
+        }
+        loop {
+            let deadline = self.replicator.turn(self.shared.now);
+            if !self.settle() {
+                return deadline.min(self.shared.wake);
+            }
+        }
+    }
+
+    /// The next thing for the shell to do.
+    pub fn poll(&mut self) -> Option<Output> {
+        self.shared.outputs.pop_front()
+    }
+
+    /// The next answer to a call.
+    pub fn pop_answer(&mut self) -> Option<(CallId, Answer)> {
+        self.shared.answers.pop_front()
+    }
+
+    /// Until when local processes may put writes to a volume in their logs without waiting.
+    pub fn permit(&self, volume: VolumeId) -> Option<(Epoch, Instant)> {
+        let epoch = self.routes.get(&volume)?.permit()?;
+        let open = self.primaries.get(&volume)?.is_staying() && !self.replicator.space_low(volume);
+        open.then(|| (epoch, self.replicator.lease(volume)))
+    }
+
+    /// Whether a process has been fenced on any volume, and so must wait for its writes' answers.
+    pub fn is_fenced(&self, process: ProcessId) -> bool {
+        self.writers.is_fenced(process)
+    }
+
+    /// Whether every change that a local process has been told of is committed, so that stopping
+    /// now would fence nobody for a lost write.
+    pub fn is_settled(&self) -> bool {
+        self.writers.is_settled()
+    }
+
+    /// The processes that are remembered, and whose exits must be reported.
+    pub fn processes(&self) -> Vec<ProcessId> {
+        self.writers.processes()
+    }
+
+    /// The map, as far as this node knows it.
+    pub fn placements(&self) -> impl Iterator<Item = &Placement> {
+        self.namespace.placements()
+    }
+
+    /// A report for the operator.
+    pub fn status(&self) -> Status {
+        Status {
+            node: self.shared.config.node,
+            replication: self.replicator.status(self.shared.now),
+            routes: self.routes.values().map(Route::status).collect(),
+            fenced_processes: self.writers.fenced_processes(),
+            counters: self.shared.counters,
+        }
+    }
+
+    /// The journal, for the shell to flush.
+    pub fn journal_mut(&mut self) -> &mut J {
+        self.replicator.journal_mut()
+    }
+
+    fn with_primary<T>(
+        &mut self,
+        volume: VolumeId,
+        act: impl FnOnce(&mut Primary, &mut primary::Env<'_, J, S>) -> T,
+    ) -> Option<T> {
+        let Self { shared, replicator, area, primaries, .. } = self;
+        let primary = primaries.get_mut(&volume)?;
+        Some(act(primary, &mut primary::Env { shared, replicator, area }))
+    }
+
+    /// Passes on all that the parts have said to each other. Returns whether the replicator gave
+    /// any notice, after which there may be more to ship.
+    fn settle(&mut self) -> bool {
+        let mut noticed = false;
+        self.deliver_loopback();
+        while let Some(output) = self.replicator.poll() {
+            let output = match output {
+                replication::Output::Send(to, message) => Output::Send(to, message.into()),
+                replication::Output::Store(job) => Output::Store(job),
+                replication::Output::Map(request) => Output::Map(request),
+                replication::Output::Notice(notice) => {
+                    self.handle_notice(notice);
+                    self.deliver_loopback();
+                    noticed = true;
+                    continue;
+                }
+            };
+            self.shared.outputs.push_back(output);
+        }
+        noticed
+    }
+
+    fn handle_notice(&mut self, notice: Notice) {
+        let node = self.shared.config.node;
+        match notice {
+            Notice::Promoted { volume, epoch, tail, previous, planned } => {
+                let Self { shared, replicator, area, .. } = self;
+                let env = &mut primary::Env { shared, replicator, area };
+                let fallen = previous.filter(|&previous| !planned && previous != node);
+                match Primary::load(volume, epoch, &tail, fallen, env) {
+                    Ok(primary) => drop(self.primaries.insert(volume, primary)),
+                    Err(damage) => return env.report(damage),
+                }
+                let now = self.shared.now;
+                let route = self.routes.entry(volume).or_insert_with(|| Route::new(volume, now));
+                route.follow(node, epoch, &mut self.shared);
+                route.handle_promoted(&mut self.shared);
+            }
+            Notice::Deposed { volume, planned } => {
+                self.primaries.remove(&volume);
+                if let Some(route) = self.routes.get_mut(&volume) {
+                    route.handle_deposed(planned, &mut self.shared);
+                }
+            }
+            Notice::Committed { volume, index } => {
+                if let Some(primary) = self.primaries.get_mut(&volume) {
+                    primary.handle_committed(index, &mut self.shared);
+                    self.writers.confirm(volume, primary.position(index));
+                }
+            }
+            Notice::Digested { volume, index } => {
+                self.with_primary(volume, |primary, env| {
+                    primary.handle_digested(index, env.shared);
+                });
+            }
+            Notice::WantsHandover { volume, to } => {
+                // The replicator asks again if this attempt comes to nothing.
+                self.with_primary(volume, |primary, env| primary.hand_over(to, env));
+            }
+        }
+    }
+
+    fn deliver_loopback(&mut self) {
+        while let Some(mail) = self.shared.loopback.pop_front() {
+            self.deliver(self.shared.config.node, mail);
+        }
+    }
+
+    fn deliver(&mut self, from: NodeId, Mail { volume, epoch, body }: Mail) {
+        match body {
+            Body::Response(response) => {
+                if let Some(route) = self.routes.get_mut(&volume) {
+                    route.handle_response(
+                        from,
+                        epoch,
+                        response,
+                        &mut self.writers,
+                        &mut self.shared,
+                    );
+                }
+            }
+            Body::Request(request) => match self.primaries.get(&volume).map(Primary::epoch) {
+                Some(led) if led == epoch => {
+                    self.with_primary(volume, |primary, env| primary.handle(from, request, env));
+                }
+                Some(led) if led > epoch => {
+                    let moved = Response::Moved { primary: self.shared.config.node };
+                    self.shared.send(from, volume, led, Body::Response(moved));
+                }
+                // The sender keeps asking until it finds a primary that is ready.
+                _ => {}
+            },
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! What nodes say to each other about calls. Any message may be lost, repeated or overtaken, and
+//! one from another epoch than the receiver's is never acted on (R12).
+
+use std::time::Duration;
+
+use emberfs_lease::GrantNumber;
+use emberfs_replication as replication;
+use emberfs_types::{
+    Answer, Caller, Epoch, Incarnation, Index, Inode, InodeId, Instant, NodeId, Op, Position,
+    SessionId, VolumeId,
+};
+use serde::{Deserialize, Serialize};
+
+/// A message between two nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message(pub(crate) Kind);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    Replication(replication::Message),
+    Session(Mail),
+}
+
+impl Message {
+    /// Whether it belongs on the connection that is kept free of bulk data.
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(&self.0, Kind::Replication(message) if message.is_heartbeat())
+    }
+}
+
+impl From<replication::Message> for Message {
+    fn from(message: replication::Message) -> Self {
+        Self(Kind::Replication(message))
+    }
+}
+
+impl From<Mail> for Message {
+    fn from(mail: Mail) -> Self {
+        Self(Kind::Session(mail))
+    }
+}
+
+/// A message between a route and a primary.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Mail {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Request(Request),
+    Response(Response),
+}
+
+/// Names one attempt to open a session, so that a repeat of it opens no second one.
+pub(crate) type Attempt = (Incarnation, u64);
+
+/// From a route to a primary.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Opens a session. A node has one at a time, and only its own word that it has stopped using
+    /// the old one ends that early: a late copy of this message must not end a live session.
+    Open {
+        attempt: Attempt,
+        replaces: Option<SessionId>,
+    },
+    In(SessionId, InSession),
+}
+
+/// A request within a session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum InSession {
+    /// Keeps the session and its file leases alive. With `history`, also asks where each epoch
+    /// from that one on began.
+    Renew {
+        sent: Instant,
+        history: Option<Epoch>,
+    },
+    Ask(Ask),
+    /// Gives back file leases, up to these grants.
+    Return(Vec<(InodeId, GrantNumber)>),
+    /// Answers [`Response::Orphans`] with those that this node still has open.
+    InUse {
+        round: u64,
+        inodes: Vec<InodeId>,
+    },
+}
+
+/// Numbers a route's calls, in the order that they were first sent.
+pub(crate) type Ticket = u64;
+
+/// How many changes a session may have in flight, waits for locks included.
+pub(crate) const SLOTS: u16 = 4096;
+
+/// A call on its way to the primary.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ask {
+    pub ticket: Ticket,
+    /// How many leased writes the session made before this call. It waits for them all (R2).
+    pub after: u64,
+    pub once: Once,
+    pub caller: Caller,
+    pub inode: InodeId,
+    pub op: Op,
+    /// The caller can bear to hear of a change before it is committed, because its node will fence
+    /// it if the change is lost. Honoured only on the primary's own machine.
+    pub hurry: bool,
+}
+
+/// What keeps a call from being applied twice (R6).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Once {
+    /// Nothing needs to: it changes nothing.
+    Harmless,
+    /// The primary keeps the last ticket and answer of each slot, and a slot has one call at a time.
+    Slot(u16),
+    /// It is the session's leased write number `after + 1`, and the primary counts them.
+    Leased,
+}
+
+/// From a primary to a route.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Response {
+    /// The volume is served by this node, in the epoch of this message.
+    Moved {
+        primary: NodeId,
+    },
+    /// The session is open, and committed.
+    Opened {
+        attempt: Attempt,
+        session: SessionId,
+    },
+    /// The node has this other session still.
+    Occupied {
+        attempt: Attempt,
+        session: SessionId,
+    },
+    In(SessionId, ToSession),
+}
+
+/// A response within a session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToSession {
+    /// File leases hold for `term` from when the request was `sent`.
+    Renewed {
+        sent: Instant,
+        term: Duration,
+        history: Option<Vec<(Epoch, Index)>>,
+    },
+    /// The session is over, and its locks and leases with it.
+    Ended,
+    Answered(Answered),
+    /// Asks for file leases back.
+    Recall(Vec<(InodeId, GrantNumber)>),
+    /// Asks which of these files, which have no names left, are still open.
+    Orphans {
+        round: u64,
+        inodes: Vec<InodeId>,
+    },
+}
+
+/// The answer to an [`Ask`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Answered {
+    pub ticket: Ticket,
+    pub answer: Answer,
+    /// The record of a hurried change.
+    pub unconfirmed: Option<Position>,
+    /// How long to keep the answer from the caller, to pace it.
+    pub pause: Duration,
+    pub grants: Vec<Grant>,
+}
+
+impl Answered {
+    pub fn plain(ticket: Ticket, answer: Answer) -> Self {
+        Self { ticket, answer, unconfirmed: None, pause: Duration::ZERO, grants: Vec::new() }
+    }
+}
+
+/// A file lease, and the committed inode that it starts from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub inode: InodeId,
+    pub number: GrantNumber,
+    pub write: bool,
+    pub attributes: Inode,
+}

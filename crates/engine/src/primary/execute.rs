@@ -1,0 +1,250 @@
+//! Executes a call: plan it, clear the leases in its way, append its record, hold its answer.
+
+use std::time::Duration;
+
+use emberfs_fs::{Author, Context, Plan};
+use emberfs_lease::Access;
+use emberfs_types::planted::{Bug, is_planted};
+use emberfs_types::{
+    Answer, CALL_DEADLINE, Change, Damage, Edit, Errno, Index, Inode, InodeId, Journal, Op, Reply,
+    SharedArea,
+};
+
+use super::{Env, Job, Primary, sessions};
+use crate::Shared;
+use crate::message::{Answered, Grant, Once, Response, ToSession};
+
+/// A parked call fails this long after it came: late enough for a silent holder's leases to have
+/// run out, and early enough for the route to learn that nothing was changed.
+const PARKED_MAX: Duration = CALL_DEADLINE.saturating_sub(Duration::from_millis(150));
+
+/// What a call came to.
+pub(super) struct Outcome {
+    pub answer: Answer,
+    pub edit: Option<Edit>,
+    /// What must be committed before it is answered, its own record aside.
+    pub shows: Index,
+    pub grants: Vec<Grant>,
+}
+
+impl Outcome {
+    pub fn plain(answer: Answer, shows: Index) -> Self {
+        Self { answer, edit: None, shows, grants: Vec::new() }
+    }
+}
+
+impl Primary {
+    pub(super) fn start<J: Journal, S: SharedArea>(&mut self, job: Job, env: &mut Env<'_, J, S>) {
+        let unblocks = job.ask.once == Once::Leased && !self.parked.is_empty();
+        match self.execute(job, env) {
+            Some(job) => {
+                self.parked.push(job);
+                self.send_recalls(env.shared);
+                env.shared.wake_soon();
+            }
+            None if unblocks => self.retry_parked(env),
+            None => {}
+        }
+    }
+
+    pub(super) fn retry_parked<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
+        let mut jobs = std::mem::take(&mut self.parked);
+        // Calls that came out of order wait for leased writes that are now among the parked.
+        jobs.sort_by_key(|job| job.ask.after);
+        for job in jobs {
+            if self.session_mut(job.node, job.session).is_none() {
+                continue;
+            }
+            let Some(job) = self.execute(job, env) else { continue };
+            if job.ask.once != Once::Leased && env.shared.now - job.arrived >= PARKED_MAX {
+                self.conclude(&job, Outcome::plain(Err(Errno::EIO), Index(0)), env);
+            } else {
+                self.parked.push(job);
+            }
+        }
+        self.send_recalls(env.shared);
+    }
+
+    /// Gives the job back if it must wait.
+    fn execute<J: Journal, S: SharedArea>(
+        &mut self,
+        job: Job,
+        env: &mut Env<'_, J, S>,
+    ) -> Option<Job> {
+        let ask = &job.ask;
+        let len = if let Op::Write(write) = &ask.op { write.data.len() } else { 0 };
+        if ask.after > self.sessions[&job.node].leased
+            || !self.holds_lease(env)
+            || (ask.op.mutates() && !self.can_append(len, env))
+        {
+            return Some(job);
+        }
+        let outcome = match ask.op {
+            Op::Lock { lock, wait } => return self.lock(job, lock, wait, env),
+            Op::TestLock(lock) => {
+                let conflict = self.locks.test(ask.inode, job.session, &lock);
+                Ok(Some(Outcome::plain(Ok(Reply::Conflict(conflict)), self.last)))
+            }
+            Op::Sync => {
+                // Another node may hold completed writes to the file under its lease.
+                let clear = self.leases.clear(env.shared.now, ask.inode, job.session, Access::Read);
+                Ok(clear.then(|| Outcome::plain(Ok(Reply::Done), self.fs.last_change(ask.inode))))
+            }
+            Op::Release => Ok(Some(Outcome::plain(Ok(Reply::Done), Index(0)))),
+            _ => self.plan(&job, env),
+        };
+        match outcome {
+            Ok(Some(Outcome { answer: Err(_), .. })) if ask.once == Once::Leased => {
+                self.refuse_leased_write(&job, env.shared);
+                None
+            }
+            Ok(Some(outcome)) => {
+                self.conclude(&job, outcome, env);
+                None
+            }
+            Ok(None) => Some(job),
+            Err(damage) => {
+                env.report(damage);
+                Some(job)
+            }
+        }
+    }
+
+    /// The writer has been told that this write succeeded, so its node must give up the session and
+    /// fence it. The session stays until then, since the node may still be using its leases.
+    fn refuse_leased_write(&mut self, job: &Job, shared: &mut Shared) {
+        self.sessions.get_mut(&job.node).expect("jobs end with their session").refused = true;
+        self.respond(job.node, Response::In(job.session, ToSession::Ended), shared);
+    }
+
+    /// Works out what a call to the file system does, or `None` if leases must come back first.
+    fn plan<J: Journal, S: SharedArea>(
+        &mut self,
+        job: &Job,
+        env: &mut Env<'_, J, S>,
+    ) -> Result<Option<Outcome>, Damage> {
+        let Job { session, ref ask, .. } = *job;
+        let now = env.shared.now;
+        let remote = job.node != env.shared.config.node;
+        let leased = ask.once == Once::Leased;
+        let wrote_last = remote
+            && matches!(ask.op, Op::Write(_))
+            && self.fs.inode(env.area, ask.inode)?.is_some_and(|inode| inode.writer == session);
+        if leased && !wrote_last {
+            // Its lease ended with an earlier epoch, and the file has been changed since (R8).
+            return Ok(Some(Outcome::plain(Err(Errno::ESTALE), Index(0))));
+        }
+
+        let space_low = env.replicator.space_low(self.volume);
+        let context = Context {
+            caller: &ask.caller,
+            session,
+            now: env.shared.wall,
+            space_low: space_low && !leased,
+        };
+        let Plan { answer, edit, mut shows, touches } =
+            self.fs.plan(env.area, &context, ask.inode, &ask.op)?;
+        let access = match (&edit, leased) {
+            (None, _) => Access::Read,
+            (Some(_), _) if is_planted(Bug::SkipRecall) => Access::Read,
+            (Some(_), true) => Access::LeasedWrite,
+            (Some(_), false) => Access::Change,
+        };
+        let blocked = touches.iter().filter(|&&it| !self.leases.clear(now, it, session, access));
+        if blocked.count() > 0 {
+            return Ok(None);
+        }
+        self.reaper.spare(ask.inode);
+
+        let mut grants = Vec::new();
+        if !ask.op.mutates() {
+            self.hints.note(&ask.op, &touches);
+            for &inode in touches.iter().filter(|_| remote) {
+                if let Some(attributes) = self.fs.inode(env.area, inode)? {
+                    grants.extend(self.grant(job, inode, attributes, false, env.shared));
+                }
+            }
+        }
+        // What comes with a lease is shown to every process on the holder's machine.
+        shows = grants.iter().map(|grant| self.fs.last_change(grant.inode)).fold(shows, Index::max);
+        if is_planted(Bug::ShowUncommitted) {
+            shows = Index(0);
+        }
+        // A node that changes a file twice running is likely to go on.
+        if wrote_last && !leased && !space_low && env.replicator.pressure(self.volume) <= 0.0 {
+            for change in edit.iter().flat_map(|edit| &edit.changes) {
+                if let Change::PutInode(inode, attributes) = *change {
+                    grants.extend(self.grant(job, inode, attributes, true, env.shared));
+                }
+            }
+        }
+        Ok(Some(Outcome { answer, edit, shows, grants }))
+    }
+
+    fn grant(
+        &mut self,
+        job: &Job,
+        inode: InodeId,
+        attributes: Inode,
+        write: bool,
+        shared: &mut Shared,
+    ) -> Option<Grant> {
+        if !self.is_staying() {
+            return None;
+        }
+        let (number, write) = self.leases.grant(shared.now, inode, job.session, write)?;
+        shared.counters.grants += 1;
+        Some(Grant { inode, number, write, attributes })
+    }
+
+    /// Appends a call's record, if it has one, and answers it when that may be done.
+    ///
+    /// A change is either *hurried*: answered now, and never sent again. Or it is answered once it is
+    /// committed, and carries a receipt in case a takeover comes in between.
+    pub(super) fn conclude<J: Journal, S>(
+        &mut self,
+        job: &Job,
+        outcome: Outcome,
+        env: &mut Env<'_, J, S>,
+    ) {
+        let Outcome { answer, edit, mut shows, grants } = outcome;
+        let Job { node, session, ref ask, .. } = *job;
+        let now = env.shared.now;
+        let mut answered = Answered { grants, ..Answered::plain(ask.ticket, answer) };
+        env.shared.counters.executed += 1;
+        self.sessions
+            .get_mut(&node)
+            .expect("jobs end with their session")
+            .record(ask, &answered.answer);
+
+        if let Some(mut edit) = edit {
+            let hurried = ask.hurry && node == env.shared.config.node && shows <= self.committed;
+            if !hurried {
+                edit.changes.extend(sessions::receipt(job, &answered.answer));
+            }
+            let author = Author { session, process: ask.caller.process };
+            let pressure = env.replicator.pressure(self.volume);
+            answered.pause = self.pacer.charge(now, author, edit.data.len(), pressure);
+            let index = self.append(edit, Some(author), env);
+            if hurried {
+                answered.unconfirmed = Some(self.position(index));
+            } else {
+                shows = index;
+            }
+        }
+        if !answered.pause.is_zero() {
+            env.shared.counters.paced += 1;
+            if ask.once == Once::Leased {
+                // A writer that does not wait cannot be paced, so it loses its lease.
+                self.leases.clear(now, ask.inode, session, Access::Change);
+                self.send_recalls(env.shared);
+            }
+        }
+        self.respond_after(
+            shows,
+            node,
+            Response::In(session, ToSession::Answered(answered)),
+            env.shared,
+        );
+    }
+}

@@ -1,0 +1,42 @@
+//! Tells the replicas what is being read, so that whichever takes over has it in memory.
+
+use std::time::Duration;
+
+use emberfs_types::{InodeId, Instant, Op};
+use rustc_hash::FxHashSet;
+
+/// A range of a file. With a length of zero, just its inode.
+type Range = (InodeId, u64, u32);
+
+/// The most hints in one batch. Further reads go unmentioned until they are made again.
+const BATCH_MAX: usize = 4096;
+
+/// A read is mentioned again after this long, or this many others, in case it has been evicted.
+const MEMORY: Duration = Duration::from_secs(30);
+const MEMORY_MAX: usize = 1 << 16;
+
+#[derive(Default)]
+pub(super) struct Hints {
+    batch: Vec<Range>,
+    mentioned: FxHashSet<Range>,
+    forget_at: Instant,
+}
+
+impl Hints {
+    pub fn note(&mut self, op: &Op, inodes: &[InodeId]) {
+        let (offset, len) = if let Op::Read { offset, len } = *op { (offset, len) } else { (0, 0) };
+        for &inode in inodes {
+            if self.batch.len() < BATCH_MAX && self.mentioned.insert((inode, offset, len)) {
+                self.batch.push((inode, offset, len));
+            }
+        }
+    }
+
+    pub fn take(&mut self, now: Instant) -> Option<Vec<Range>> {
+        if now >= self.forget_at || self.mentioned.len() >= MEMORY_MAX {
+            self.mentioned.clear();
+            self.forget_at = now + MEMORY;
+        }
+        (!self.batch.is_empty()).then(|| std::mem::take(&mut self.batch))
+    }
+}

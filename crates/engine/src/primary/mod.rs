@@ -1,0 +1,311 @@
+//! Serves one volume for one epoch: executes the calls of every node's route.
+//!
+//! A call is executed at once, against everything appended so far, and only while the volume lease
+//! holds (R10). What waits is its *answer*, which is held until all that it shows is committed (R5),
+//! so any number of callers share a commit. A call that cannot be executed yet, because a file lease
+//! must be recalled or the journal is full, is *parked* and planned afresh later.
+//!
+//! All that a successor must know is in the stream. When this node is deposed the rest is dropped,
+//! and the routes send their calls again.
+
+mod execute;
+mod hints;
+mod locks;
+mod orphans;
+mod pacing;
+mod sessions;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use emberfs_fs::{Author, Volume};
+use emberfs_lease::{LeaseTable, LockTable};
+use emberfs_replication::{Refusal, Replicator};
+use emberfs_types::planted::{Bug, is_planted};
+use emberfs_types::{
+    Damage, Edit, Epoch, Index, InodeId, Instant, Journal, LEASE_TERM, NodeId, NoteKey, Position,
+    Record, SessionId, SharedArea, VolumeId, read_note,
+};
+
+use crate::message::{Ask, Body, Response, Ticket, ToSession};
+use crate::{Output, Shared};
+use hints::Hints;
+use orphans::Reaper;
+use pacing::Pacer;
+use sessions::Session;
+
+/// How often recalls are repeated and hints passed on.
+const CHORES: Duration = Duration::from_millis(200);
+
+/// Room asked of the journal for a record, beyond the data that it carries: enough for any one
+/// call's inodes, names, link target and receipt.
+const RECORD_SLACK: usize = 8 << 10;
+
+/// What a primary works with but does not own.
+pub(crate) struct Env<'a, J, S> {
+    pub shared: &'a mut Shared,
+    pub replicator: &'a mut Replicator<J>,
+    pub area: &'a S,
+}
+
+impl<J: Journal, S> Env<'_, J, S> {
+    pub fn report(&mut self, damage: Damage) {
+        if damage == Damage::Store {
+            self.shared.outputs.push_back(Output::StoreDamaged);
+        }
+        self.replicator.handle_damage(self.shared.now, damage);
+    }
+}
+
+/// A call that has been taken on.
+#[derive(Debug)]
+struct Job {
+    node: NodeId,
+    session: SessionId,
+    ask: Ask,
+    arrived: Instant,
+}
+
+/// Where a planned handover stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Tenure {
+    Staying,
+    /// File leases rest on the volume lease, so they are recalled before it is given up (R8).
+    Recalling(NodeId),
+    Leaving,
+}
+
+pub(crate) struct Primary {
+    volume: VolumeId,
+    epoch: Epoch,
+    tenure: Tenure,
+    fs: Volume,
+    last: Index,
+    committed: Index,
+    /// Where each epoch began, this one last.
+    history: Vec<(Epoch, Index)>,
+
+    sessions: BTreeMap<NodeId, Session>,
+    parked: Vec<Job>,
+    /// Responses, by the index that must be committed first and then by order of arrival.
+    held: BTreeMap<(Index, u64), (NodeId, Response)>,
+    held_count: u64,
+
+    leases: LeaseTable,
+    locks: LockTable<(NodeId, Ticket)>,
+    lock_waits: BTreeMap<(NodeId, Ticket), Job>,
+    /// Files that may have a waiter to grant, and those of them whose locks changed unrecorded.
+    locks_unsettled: BTreeSet<InodeId>,
+    locks_unnoted: BTreeSet<InodeId>,
+
+    pacer: Pacer,
+    reaper: Reaper,
+    hints: Hints,
+    chores_at: Instant,
+}
+
+impl Primary {
+    /// Takes up a volume whose epoch has just been opened. `fallen` is the primary before, if it
+    /// was taken over from: it has been silent for a term already, so its session ends at once.
+    pub fn load<J: Journal, S: SharedArea>(
+        volume: VolumeId,
+        epoch: Epoch,
+        tail: &[Record],
+        fallen: Option<NodeId>,
+        env: &mut Env<'_, J, S>,
+    ) -> Result<Self, Damage> {
+        let now = env.shared.now;
+        let (mut fs, notes) =
+            Volume::load(env.area, volume, tail, env.shared.config.cache_bytes / 2)?;
+        let committed = env.replicator.committed(volume);
+        fs.committed(committed);
+        let mut this = Self {
+            volume,
+            epoch,
+            tenure: Tenure::Staying,
+            fs,
+            last: tail.last().map_or(committed, |record| record.position.index),
+            committed,
+            history: Vec::new(),
+            sessions: BTreeMap::new(),
+            parked: Vec::new(),
+            held: BTreeMap::new(),
+            held_count: 0,
+            leases: LeaseTable::default(),
+            locks: LockTable::default(),
+            lock_waits: BTreeMap::new(),
+            locks_unsettled: BTreeSet::new(),
+            locks_unnoted: BTreeSet::new(),
+            pacer: Pacer::default(),
+            // A node that is restarting needs a moment to say which orphans it has open.
+            reaper: Reaper::new(if epoch == Epoch(1) { now } else { now + LEASE_TERM }),
+            hints: Hints::default(),
+            chores_at: now,
+        };
+        // Notes come in order of key, so a session precedes its receipts.
+        for (key, value) in notes {
+            match key {
+                NoteKey::EpochStart(epoch) => this.history.push((epoch, read_note(&value))),
+                NoteKey::Session(node) => {
+                    let expires = if fallen == Some(node) { now } else { now + LEASE_TERM };
+                    this.sessions.insert(node, Session::new(read_note(&value), None, expires));
+                }
+                NoteKey::Receipt(node, slot) => {
+                    let session = this.sessions.get_mut(&node).expect("receipts go with a session");
+                    session.restore_receipt(slot, &value);
+                }
+                NoteKey::Locks(inode) => this.locks.restore(inode, &value),
+                _ => {}
+            }
+        }
+        // The last primary may have ended a session and not got to noting that its locks are gone.
+        this.drop_ended_locks();
+        let moved = Response::Moved { primary: env.shared.config.node };
+        for &node in this.sessions.keys() {
+            this.respond(node, moved.clone(), env.shared);
+        }
+        this.tick(env);
+        Ok(this)
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn position(&self, index: Index) -> Position {
+        Position { epoch: self.epoch, index }
+    }
+
+    pub fn is_staying(&self) -> bool {
+        self.tenure == Tenure::Staying
+    }
+
+    pub fn hand_over<J: Journal, S: SharedArea>(
+        &mut self,
+        to: NodeId,
+        env: &mut Env<'_, J, S>,
+    ) -> Result<(), Refusal> {
+        env.shared.wake_soon();
+        if self.leases.is_empty() {
+            if self.tenure != Tenure::Leaving {
+                self.tenure = Tenure::Staying;
+            }
+            env.replicator.hand_over(env.shared.now, self.volume, to)?;
+            self.tenure = Tenure::Leaving;
+        } else {
+            self.tenure = Tenure::Recalling(to);
+            self.leases.recall_all();
+            self.send_recalls(env.shared);
+        }
+        Ok(())
+    }
+
+    pub fn handle_committed(&mut self, index: Index, shared: &mut Shared) {
+        self.committed = index;
+        self.fs.committed(index);
+        while let Some(first) = self.held.first_entry().filter(|first| first.key().0 <= index) {
+            let (node, response) = first.remove();
+            self.release(node, response, shared);
+        }
+    }
+
+    pub fn handle_digested(&mut self, index: Index, shared: &mut Shared) {
+        self.fs.digested(index);
+        shared.wake_soon();
+    }
+
+    pub fn tick<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
+        let now = env.shared.now;
+        self.expire_sessions(env);
+        self.reap(env);
+        if now >= self.chores_at {
+            self.chores_at = now + CHORES;
+            self.leases.cool(now);
+            self.leases.repeat_recalls();
+            self.pacer.forget_idle(now);
+            if let Some(reads) = self.hints.take(now) {
+                env.replicator.hint_reads(self.volume, reads);
+            }
+        }
+        if self.tenure == Tenure::Leaving && !env.replicator.is_handing_over(self.volume) {
+            self.tenure = Tenure::Staying;
+        }
+        self.retry(env);
+        if self.fs.tidy() || !self.parked.is_empty() || !self.is_staying() {
+            env.shared.wake_soon();
+        }
+        env.shared.wake_at(self.chores_at);
+    }
+
+    /// Goes back to whatever was waiting for a lease to return, a session to end, or room.
+    fn retry<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
+        self.settle_locks(env);
+        self.retry_parked(env);
+        if let Tenure::Recalling(to) = self.tenure
+            && self.leases.is_empty()
+            && let Err(refusal) = self.hand_over(to, env)
+        {
+            tracing::warn!(volume = %self.volume, %to, %refusal, "the handover was refused");
+        }
+    }
+
+    fn holds_lease<J: Journal, S>(&self, env: &Env<'_, J, S>) -> bool {
+        env.shared.now < env.replicator.lease(self.volume) || is_planted(Bug::SkipLeaseCheck)
+    }
+
+    fn can_append<J: Journal, S>(&self, len: usize, env: &Env<'_, J, S>) -> bool {
+        env.replicator.can_append(self.volume, len + RECORD_SLACK)
+    }
+
+    /// Appends a record, for which [`Self::can_append`] has found room.
+    fn append<J: Journal, S>(
+        &mut self,
+        mut edit: Edit,
+        author: Option<Author>,
+        env: &mut Env<'_, J, S>,
+    ) -> Index {
+        let body = edit.encode();
+        // The tail shares the record's memory rather than keep a second copy.
+        edit.data = body.slice(body.len() - edit.data.len()..);
+        self.last = env.replicator.append(self.volume, body).index;
+        self.fs.apply(self.last, &edit, author);
+        self.last
+    }
+
+    fn respond(&self, node: NodeId, response: Response, shared: &mut Shared) {
+        shared.send(node, self.volume, self.epoch, Body::Response(response));
+    }
+
+    /// Responds once everything up to `shows` is committed.
+    fn respond_after(
+        &mut self,
+        shows: Index,
+        node: NodeId,
+        response: Response,
+        shared: &mut Shared,
+    ) {
+        if shows <= self.committed {
+            return self.release(node, response, shared);
+        }
+        self.held_count += 1;
+        self.held.insert((shows, self.held_count), (node, response));
+    }
+
+    fn release(&mut self, node: NodeId, response: Response, shared: &mut Shared) {
+        if let Response::In(id, ToSession::Answered(answered)) = &response
+            && let Some(session) = self.session_mut(node, *id)
+        {
+            session.in_hand.remove(&answered.ticket);
+        }
+        self.respond(node, response, shared);
+    }
+
+    fn send_recalls(&mut self, shared: &mut Shared) {
+        for (id, leases) in self.leases.take_recalls() {
+            let holder = self.sessions.iter().find(|(_, session)| session.id == id);
+            let (&node, _) = holder.expect("leases end with their session");
+            shared.counters.recalls += leases.len() as u64;
+            self.respond(node, Response::In(id, ToSession::Recall(leases)), shared);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Reclaims files that have lost their last name, once no machine has them open.
+//!
+//! Telling the primary of every close would put it on the path of each. Instead it asks every
+//! session about a batch of orphans at a time. An open that comes after a session has answered must
+//! reach the primary, since a leased file is never asked about, and that spares the file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use emberfs_types::{InodeId, Instant, Journal, SessionId, SharedArea};
+
+use super::{Env, Primary};
+use crate::Shared;
+use crate::message::{Response, ToSession};
+
+/// Few enough that reclaiming them does not hold up an fsync.
+const BATCH: usize = 64;
+
+/// The gap between rounds while there are more orphans to ask about, and otherwise.
+const BUSY: Duration = Duration::from_millis(1);
+const IDLE: Duration = Duration::from_millis(200);
+
+/// How long an unclaimed orphan is kept, for a caller that looked up its name just before it went.
+const GRACE: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(super) struct Reaper {
+    ask_at: Instant,
+    round: u64,
+    /// The orphans that nobody has claimed in this round, and the sessions yet to answer.
+    unclaimed: BTreeSet<InodeId>,
+    unheard: BTreeSet<SessionId>,
+    /// Where the next batch begins, so that files which stay open do not hide the rest.
+    next: InodeId,
+    /// Orphans that nobody claimed, and when they may go.
+    doomed: BTreeMap<InodeId, Instant>,
+}
+
+impl Reaper {
+    pub fn new(ask_at: Instant) -> Self {
+        Self { ask_at, ..Self::default() }
+    }
+
+    /// Forgets what has been learned, because the set of sessions has changed.
+    pub fn start_over(&mut self) {
+        self.unheard.clear();
+        self.doomed.clear();
+    }
+
+    /// The file is in use after all.
+    pub fn spare(&mut self, inode: InodeId) {
+        self.unclaimed.remove(&inode);
+        self.doomed.remove(&inode);
+    }
+}
+
+impl Primary {
+    pub(super) fn reap<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
+        let now = env.shared.now;
+        if now >= self.reaper.ask_at {
+            self.reaper.ask_at = now + IDLE;
+            self.ask_about_orphans(env.shared);
+        }
+        env.shared.wake_at(self.reaper.ask_at);
+        if self.reaper.doomed.is_empty() || !self.can_append(0, env) {
+            return;
+        }
+        let due = self.reaper.doomed.extract_if(.., |_, at| now >= *at).take(BATCH);
+        let due: Vec<_> = due.map(|(inode, _)| inode).collect();
+        if !due.is_empty() {
+            env.shared.wake_at(now + BUSY);
+            match self.fs.plan_reclaim(env.area, &due) {
+                Ok(edit) => drop(self.append(edit, None, env)),
+                Err(damage) => env.report(damage),
+            }
+        }
+    }
+
+    /// Starts a round, or asks again those who have not answered.
+    fn ask_about_orphans(&mut self, shared: &mut Shared) {
+        if self.reaper.unheard.is_empty() {
+            let is_eligible = |inode: &InodeId| {
+                self.fs.last_change(*inode) <= self.committed
+                    && !self.leases.is_leased(*inode)
+                    && !self.reaper.doomed.contains_key(inode)
+            };
+            let batch: Vec<_> =
+                self.fs.orphans_from(self.reaper.next).filter(is_eligible).take(BATCH).collect();
+            self.reaper.next = batch.get(BATCH - 1).map_or(InodeId(0), |last| last.next());
+            if batch.is_empty() {
+                return;
+            }
+            self.reaper.round += 1;
+            self.reaper.unclaimed = batch.into_iter().collect();
+            self.reaper.unheard = self.sessions.values().map(|session| session.id).collect();
+        }
+        for (&node, session) in &self.sessions {
+            if self.reaper.unheard.contains(&session.id) {
+                let inodes = self.reaper.unclaimed.iter().copied().collect();
+                let question = ToSession::Orphans { round: self.reaper.round, inodes };
+                self.respond(node, Response::In(session.id, question), shared);
+            }
+        }
+    }
+
+    pub(super) fn handle_in_use(
+        &mut self,
+        session: SessionId,
+        round: u64,
+        in_use: &[InodeId],
+        shared: &mut Shared,
+    ) {
+        let reaper = &mut self.reaper;
+        if round != reaper.round || !reaper.unheard.remove(&session) {
+            return;
+        }
+        reaper.unclaimed.retain(|inode| !in_use.contains(inode));
+        if reaper.unheard.is_empty() {
+            let unclaimed = std::mem::take(&mut reaper.unclaimed);
+            if reaper.next != InodeId(0) && !unclaimed.is_empty() {
+                reaper.ask_at = shared.now + BUSY;
+                shared.wake_at(reaper.ask_at);
+            }
+            reaper.doomed.extend(unclaimed.into_iter().map(|inode| (inode, shared.now + GRACE)));
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! Sessions at the primary: who is in touch, and what each has already done (R6).
+//!
+//! A session and its receipts are notes in the stream, so they survive a takeover together with the
+//! changes that they describe. A session ends when its node has been silent for a term, by which
+//! time every file lease that it held has run out (R8), or when the node itself replaces it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use emberfs_types::planted::{Bug, is_planted};
+use emberfs_types::{
+    Answer, Change, Edit, Index, Instant, Journal, LEASE_TERM, NodeId, NoteKey, Reply, SessionId,
+    SharedArea, read_note,
+};
+
+use super::{Env, Job, Primary};
+use crate::message::{
+    Answered, Ask, Attempt, InSession, Once, Request, Response, SLOTS, Ticket, ToSession,
+};
+
+/// The receipt of this slot, beyond the others, is the count of leased writes.
+const LEASED_SLOT: u16 = SLOTS;
+
+/// What the sessions get to make themselves heard after this node has itself been paused.
+const WAKING_GRACE: Duration = Duration::from_millis(400);
+
+/// The most calls of one session that are parked or waiting. More are dropped, and sent again.
+const IN_HAND_MAX: usize = 4 * SLOTS as usize;
+
+pub(super) struct Session {
+    pub id: SessionId,
+    attempt: Option<Attempt>,
+    expires: Instant,
+    receipts: BTreeMap<u16, Receipt>,
+    /// How many of its leased writes have been applied.
+    pub leased: u64,
+    /// One of them has been refused, so the session is only waiting to be replaced or to expire.
+    pub refused: bool,
+    /// Calls taken on and not yet answered.
+    pub in_hand: BTreeSet<Ticket>,
+}
+
+/// The last call made through a slot.
+struct Receipt {
+    ticket: Ticket,
+    answer: Answer,
+}
+
+impl Session {
+    pub fn new(id: SessionId, attempt: Option<Attempt>, expires: Instant) -> Self {
+        let (receipts, in_hand) = Default::default();
+        Self { id, attempt, expires, receipts, leased: 0, refused: false, in_hand }
+    }
+
+    pub fn restore_receipt(&mut self, slot: u16, note: &[u8]) {
+        if slot == LEASED_SLOT {
+            self.leased = read_note(note);
+        } else {
+            let (ticket, answer) = read_note(note);
+            self.receipts.insert(slot, Receipt { ticket, answer });
+        }
+    }
+
+    /// Remembers that a call has been executed.
+    pub fn record(&mut self, ask: &Ask, answer: &Answer) {
+        match ask.once {
+            Once::Harmless => {}
+            Once::Slot(slot) => {
+                self.receipts.insert(slot, Receipt { ticket: ask.ticket, answer: answer.clone() });
+            }
+            Once::Leased => self.leased = ask.after + 1,
+        }
+    }
+
+    /// The answer to a call that has been executed before.
+    fn earlier_answer(&self, ask: &Ask) -> Option<Answer> {
+        match ask.once {
+            Once::Harmless => None,
+            Once::Slot(slot) => {
+                // If the slot has been used since, nobody is waiting for the answer.
+                let receipt = self.receipts.get(&slot).filter(|it| it.ticket >= ask.ticket)?;
+                Some(receipt.answer.clone())
+            }
+            Once::Leased => (ask.after < self.leased).then_some(Ok(Reply::Done)),
+        }
+    }
+}
+
+/// The note that tells a later primary that a call has been executed.
+pub(super) fn receipt(job: &Job, answer: &Answer) -> Option<Change> {
+    let key = |slot| NoteKey::Receipt(job.node, slot);
+    match job.ask.once {
+        Once::Harmless => None,
+        Once::Slot(slot) => Some(Change::put_note(key(slot), &(job.ask.ticket, answer))),
+        Once::Leased => Some(Change::put_note(key(LEASED_SLOT), &(job.ask.after + 1))),
+    }
+}
+
+impl Primary {
+    pub(super) fn session_mut(&mut self, node: NodeId, id: SessionId) -> Option<&mut Session> {
+        self.sessions.get_mut(&node).filter(|session| session.id == id && !session.refused)
+    }
+
+    pub fn handle<J: Journal, S: SharedArea>(
+        &mut self,
+        node: NodeId,
+        request: Request,
+        env: &mut Env<'_, J, S>,
+    ) {
+        let now = env.shared.now;
+        let (id, request) = match request {
+            Request::Open { attempt, replaces } => return self.open(node, attempt, replaces, env),
+            Request::In(id, request) => (id, request),
+        };
+        let Some(session) = self.session_mut(node, id) else {
+            if matches!(request, InSession::Renew { .. }) {
+                self.respond(node, Response::In(id, ToSession::Ended), env.shared);
+            }
+            return;
+        };
+        match request {
+            InSession::Renew { sent, history } => {
+                session.expires = now + LEASE_TERM;
+                if self.holds_lease(env) {
+                    let term = env.replicator.lease(self.volume) - now;
+                    let history = history.map(|from| {
+                        self.history.iter().copied().filter(|&(epoch, _)| epoch >= from).collect()
+                    });
+                    let renewed = ToSession::Renewed { sent, term, history };
+                    self.respond(node, Response::In(id, renewed), env.shared);
+                }
+            }
+            InSession::Ask(ask) => self.take_on(Job { node, session: id, ask, arrived: now }, env),
+            InSession::Return(leases) => {
+                let was_recalling = self.leases.is_recalling();
+                for (inode, number) in leases {
+                    self.leases.take_back(inode, id, number);
+                }
+                if was_recalling {
+                    self.retry(env);
+                }
+            }
+            InSession::InUse { round, inodes } => {
+                self.handle_in_use(id, round, &inodes, env.shared);
+            }
+        }
+    }
+
+    fn take_on<J: Journal, S: SharedArea>(&mut self, job: Job, env: &mut Env<'_, J, S>) {
+        let session = self.sessions.get_mut(&job.node).expect("the caller found the session");
+        let ticket = job.ask.ticket;
+        if session.in_hand.contains(&ticket) {
+            return self.handle_repeated_lock(&job, env);
+        }
+        if matches!(job.ask.once, Once::Slot(slot) if slot >= SLOTS) {
+            return;
+        }
+        let earlier = session.earlier_answer(&job.ask);
+        if let Some(answer) = earlier.filter(|_| !is_planted(Bug::ApplyResendTwice)) {
+            let answered = ToSession::Answered(Answered::plain(ticket, answer));
+            self.respond_after(
+                self.last,
+                job.node,
+                Response::In(job.session, answered),
+                env.shared,
+            );
+        } else if session.in_hand.len() < IN_HAND_MAX {
+            session.in_hand.insert(ticket);
+            self.start(job, env);
+        }
+    }
+
+    fn open<J: Journal, S: SharedArea>(
+        &mut self,
+        node: NodeId,
+        attempt: Attempt,
+        replaces: Option<SessionId>,
+        env: &mut Env<'_, J, S>,
+    ) {
+        let session = match self.sessions.get(&node) {
+            Some(session) if session.attempt == Some(attempt) => session.id,
+            Some(session) if Some(session.id) != replaces => {
+                let occupied = Response::Occupied { attempt, session: session.id };
+                return self.respond_after(Index(session.id.0), node, occupied, env.shared);
+            }
+            _ => {
+                if !self.end_session(node, env) || !self.can_append(0, env) {
+                    return;
+                }
+                let id = SessionId(self.last.next().0);
+                let changes = [Change::put_note(NoteKey::Session(node), &id)].into_iter().collect();
+                self.append(Edit { changes, ..Edit::default() }, None, env);
+                let session = Session::new(id, Some(attempt), env.shared.now + LEASE_TERM);
+                self.sessions.insert(node, session);
+                self.reaper.start_over();
+                id
+            }
+        };
+        self.respond_after(
+            Index(session.0),
+            node,
+            Response::Opened { attempt, session },
+            env.shared,
+        );
+    }
+
+    /// Ends a node's session, if it has one. Returns false if the journal has no room to say so.
+    fn end_session<J: Journal, S: SharedArea>(
+        &mut self,
+        node: NodeId,
+        env: &mut Env<'_, J, S>,
+    ) -> bool {
+        let Some(session) = self.sessions.get(&node) else { return true };
+        let slots = session.receipts.keys().copied().chain([LEASED_SLOT]);
+        let notes = slots.map(|slot| NoteKey::Receipt(node, slot)).chain([NoteKey::Session(node)]);
+        let edit = Edit { changes: notes.map(Change::RemoveNote).collect(), ..Edit::default() };
+        if !self.can_append(edit.encode().len(), env) {
+            return false;
+        }
+        let id = session.id;
+        self.append(edit, None, env);
+        self.sessions.remove(&node);
+        self.leases.end_session(id);
+        self.drop_ended_locks();
+        self.parked.retain(|job| job.session != id);
+        self.lock_waits.retain(|_, job| job.session != id);
+        self.reaper.start_over();
+        env.shared.counters.sessions_ended += 1;
+        env.shared.wake_at(env.shared.now);
+        true
+    }
+
+    pub(super) fn expire_sessions<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
+        let mut expired = Vec::new();
+        for (&node, session) in &self.sessions {
+            if session.expires <= env.shared.now {
+                expired.push(node);
+            } else {
+                env.shared.wake_at(session.expires);
+            }
+        }
+        for node in expired {
+            if !self.end_session(node, env) {
+                env.shared.wake_soon();
+            }
+        }
+    }
+
+    /// The silence was this node's own, so the sessions get a chance to be heard.
+    pub fn handle_pause(&mut self, now: Instant) {
+        for session in self.sessions.values_mut() {
+            session.expires = session.expires.max(now + WAKING_GRACE);
+        }
+    }
+}

@@ -1,0 +1,475 @@
+//! The life of a call: queued, sent, answered.
+
+use std::hash::Hash;
+
+use emberfs_types::{
+    Answer, Arrival, CALL_DEADLINE, Call, CallId, Errno, FileId, Instant, Ledger, Lock, LockMode,
+    Op, Reply,
+};
+use rustc_hash::FxHashMap;
+
+use super::session::RENEW;
+use super::{Barriers, Pending, Route, Sent};
+use crate::Shared;
+use crate::message::{Answered, Ask, InSession, Once, Ticket};
+use crate::writers::{Unconfirmed, Writers};
+
+impl Route {
+    pub fn handle_call<L: Ledger>(
+        &mut self,
+        id: CallId,
+        call: Call,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        self.keep_session(shared);
+        match (&call.op, call.handle) {
+            (Op::Release, _) => {
+                self.release(&call, writers, shared);
+                return shared.answers.push_back((id, Ok(Reply::Done)));
+            }
+            // Counted before it is answered, so that the file cannot be reclaimed in between.
+            (Op::Open { .. }, Some(handle)) => writers.opened(handle, call.file),
+            _ => {}
+        }
+        self.submit(Some(id), call, writers, shared);
+    }
+
+    fn release<L: Ledger>(&mut self, call: &Call, writers: &mut Writers<L>, shared: &mut Shared) {
+        let Some(handle) = call.handle else { return };
+        for owner in writers.lock_owners(call.file, handle) {
+            let lock = Lock { owner, mode: LockMode::Unlocked, start: 0, end: Lock::END, pid: 0 };
+            let op = Op::Lock { lock, wait: false };
+            self.submit(
+                None,
+                Call { op, arrival: Arrival::Waiting, ..call.clone() },
+                writers,
+                shared,
+            );
+        }
+        writers.closed(handle);
+    }
+
+    fn submit<L: Ledger>(
+        &mut self,
+        id: Option<CallId>,
+        call: Call,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let pending =
+            Pending { id, call, deadline: shared.now + CALL_DEADLINE, interrupted: false };
+        let call = &pending.call;
+        let blocked = self.barriers.block(call);
+        self.barriers.raise(call);
+        if let Op::Lock { lock, .. } = call.op {
+            // Every `close` asks this. A lock taken by a repeated call went with its session.
+            if is_unlock(call) && !writers.may_hold_lock(call.file, lock.owner) {
+                return self.finish(pending, Ok(Reply::Done), writers, shared);
+            }
+        } else if call.arrival == Arrival::Repeated && call.op.mutates() {
+            return self.finish_in_doubt(pending, writers, shared);
+        }
+        if self.unreachable {
+            self.time_out(pending, writers, shared);
+        } else if blocked || !self.can_send(call) {
+            self.queued.push_back(pending);
+            shared.wake_soon();
+        } else {
+            self.dispatch(pending, writers, shared);
+        }
+    }
+
+    fn can_send(&self, call: &Call) -> bool {
+        self.is_ready() && !(call.op.mutates() && self.free_slots.is_empty())
+    }
+
+    /// Sends the queued calls that nothing stands before any more.
+    pub(super) fn pump<L: Ledger>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
+        if self.queued.is_empty() || !self.is_ready() {
+            return;
+        }
+        self.barriers = Barriers::default();
+        self.sent.values().for_each(|sent| self.barriers.raise(&sent.pending.call));
+        for pending in std::mem::take(&mut self.queued) {
+            let blocked = self.barriers.block(&pending.call);
+            self.barriers.raise(&pending.call);
+            if blocked || !self.can_send(&pending.call) {
+                self.queued.push_back(pending);
+            } else {
+                self.dispatch(pending, writers, shared);
+            }
+        }
+    }
+
+    /// Whether a call may still take effect.
+    fn admit<L: Ledger>(&self, call: &Call, writers: &mut Writers<L>, now: Instant) -> Answer {
+        if let Arrival::Logged(epoch) = call.arrival
+            && self.accepts_logged.is_none_or(|(accepted, until)| accepted != epoch || now > until)
+        {
+            return Err(Errno::EIO);
+        }
+        if !is_unlock(call) {
+            writers.admit(call)?;
+        }
+        Ok(Reply::Done)
+    }
+
+    fn dispatch<L: Ledger>(
+        &mut self,
+        pending: Pending,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let call = &pending.call;
+        if let Err(errno) = self.admit(call, writers, shared.now) {
+            return self.finish(pending, Err(errno), writers, shared);
+        }
+        if let Some(answer) = self.answer_under_lease(call, writers, shared) {
+            return self.finish(pending, answer, writers, shared);
+        }
+        let mut lock = None;
+        if matches!(call.op, Op::Lock { .. }) && !is_unlock(call) {
+            lock = writers.reserve();
+            if lock.is_none() {
+                return self.finish(pending, Err(Errno::ENOLCK), writers, shared);
+            }
+        }
+        let mut once = Once::Harmless;
+        let mut unconfirmed = None;
+        if call.op.mutates() {
+            once = Once::Slot(self.free_slots.pop().expect("`can_send` saw a slot"));
+            self.return_leases_touched_by(call, shared);
+            let durable = match &call.op {
+                Op::Write(write) => write.sync,
+                op => shared.config.dirsync && op.changes_names(),
+            };
+            if self.is_leading() && !durable {
+                unconfirmed = writers.reserve();
+            }
+        }
+        let (after, hurry) = (self.leased_count, unconfirmed.is_some());
+        let sent = Sent { pending, once, after, hurry, at: shared.now, unconfirmed, lock };
+        let ticket = self.next_ticket;
+        self.next_ticket += 1;
+        self.tell(InSession::Ask(sent.ask(ticket)), shared);
+        if sent.pending.waits_for_lock() {
+            self.renew_soon(shared);
+        }
+        self.sent.insert(ticket, sent);
+    }
+
+    /// Sends again what has gone unanswered although a renewal sent well after it, at `renewal`,
+    /// got through.
+    pub(super) fn resend(&mut self, renewal: Instant, shared: &mut Shared) {
+        let now = shared.now;
+        let is_due = |at: &mut Instant| {
+            let due = renewal - *at >= RENEW / 2;
+            if due {
+                *at = now;
+            }
+            due
+        };
+        let leased =
+            (self.leased.iter_mut()).filter_map(|(ask, at)| is_due(at).then(|| ask.clone()));
+        let sent = (self.sent.iter_mut())
+            .filter_map(|(&ticket, sent)| is_due(&mut sent.at).then(|| sent.ask(ticket)));
+        let mut asks: Vec<_> = leased.chain(sent).collect();
+        asks.sort_by_key(|ask| ask.ticket);
+        for ask in asks {
+            self.tell(InSession::Ask(ask), shared);
+        }
+    }
+
+    pub fn handle_interrupt<L: Ledger>(
+        &mut self,
+        id: CallId,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let is_it = |pending: &Pending| pending.id == Some(id) && pending.waits_for_lock();
+        if let Some(at) = self.queued.iter().position(is_it) {
+            let pending = self.queued.remove(at).expect("it was just found");
+            self.finish(pending, Err(Errno::EINTR), writers, shared);
+        } else if let Some((&ticket, sent)) =
+            self.sent.iter_mut().find(|(_, it)| is_it(&it.pending))
+        {
+            // Only the primary knows whether the lock has been granted meanwhile.
+            sent.pending.interrupted = true;
+            let ask = sent.ask(ticket);
+            if self.is_ready() {
+                self.tell(InSession::Ask(ask), shared);
+            }
+        }
+    }
+
+    pub(super) fn handle_answered<L: Ledger>(
+        &mut self,
+        answered: Answered,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let Answered { ticket, mut answer, unconfirmed, pause, grants } = answered;
+        let Some(mut sent) = self.sent.remove(&ticket) else {
+            self.take_grants(grants, None, shared);
+            return self.confirm_leased(ticket, writers, shared);
+        };
+        let call = &sent.pending.call;
+        // What was read may be older than a leased write made since.
+        let current = (sent.after == self.leased_count).then_some((call, &answer));
+        self.take_grants(grants, current, shared);
+        if let Some(position) = unconfirmed {
+            let slot = sent.unconfirmed.take().expect("only a call with a slot is hurried");
+            writers.appended(slot, Unconfirmed::of(call), position);
+        }
+        match (&call.op, &answer) {
+            (Op::Lock { lock, .. }, Ok(_)) => match sent.lock.take() {
+                Some(slot) => writers.locked(slot, call, lock.owner),
+                None if (lock.start, lock.end) == (0, Lock::END) => {
+                    writers.unlocked(call.file, lock.owner);
+                }
+                None => {}
+            },
+            (Op::Lock { .. }, Err(Errno::EAGAIN)) if sent.pending.interrupted => {
+                answer = Err(Errno::EINTR);
+            }
+            (Op::Lock { .. }, Err(_)) if is_unlock(call) => self.end_session(writers, shared),
+            _ => {}
+        }
+        let mut pending = self.retire(sent, writers);
+        if let Some(id) = pending.id.take_if(|_| !pause.is_zero()) {
+            self.paused.insert((shared.now + pause, id), answer.clone());
+            shared.wake_at(shared.now + pause);
+        }
+        self.finish(pending, answer, writers, shared);
+        self.report_orphans(writers, shared);
+        self.pump(writers, shared);
+    }
+
+    /// Frees what a sent call held.
+    fn retire<L: Ledger>(&mut self, sent: Sent, writers: &mut Writers<L>) -> Pending {
+        if let Once::Slot(slot) = sent.once {
+            self.free_slots.push(slot);
+        }
+        writers.free(sent.unconfirmed);
+        writers.free(sent.lock);
+        sent.pending
+    }
+
+    fn finish<L: Ledger>(
+        &mut self,
+        Pending { id, call, .. }: Pending,
+        answer: Answer,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        self.barriers.lower(&call);
+        match (&call.op, call.handle, &answer) {
+            (Op::Create(_), Some(handle), &Ok(Reply::Found(file, _))) => {
+                writers.opened(handle, file);
+            }
+            (Op::Open { .. }, Some(handle), Err(_)) => writers.closed(handle),
+            (_, _, Err(_)) if matches!(call.arrival, Arrival::Logged(_)) => {
+                writers.lose(Unconfirmed::of(&call));
+                shared.counters.fences += 1;
+            }
+            _ => {}
+        }
+        if let Some(id) = id {
+            shared.answers.push_back((id, answer));
+        }
+    }
+
+    /// Fails a change that may or may not have been made.
+    fn finish_in_doubt<L: Ledger>(
+        &mut self,
+        pending: Pending,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        if !is_unlock(&pending.call) {
+            writers.doubt(pending.call.caller.process, self.volume);
+            shared.counters.fences += 1;
+        }
+        self.finish(pending, Err(Errno::EIO), writers, shared);
+    }
+
+    /// Fails a call that has changed nothing.
+    fn time_out<L: Ledger>(
+        &mut self,
+        pending: Pending,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        shared.counters.timeouts += 1;
+        if is_unlock(&pending.call) {
+            self.end_session(writers, shared);
+        }
+        self.finish(pending, Err(Errno::EIO), writers, shared);
+    }
+
+    /// Takes back the calls of a session that has ended. Those that change nothing start again, as
+    /// do those for locks: whatever they took went with the session.
+    pub(super) fn recall_sent<L: Ledger>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
+        for sent in std::mem::take(&mut self.sent).into_values().rev() {
+            let pending = self.retire(sent, writers);
+            match &pending.call.op {
+                _ if pending.interrupted => {
+                    self.finish(pending, Err(Errno::EINTR), writers, shared);
+                }
+                _ if is_unlock(&pending.call) => {
+                    self.finish(pending, Ok(Reply::Done), writers, shared);
+                }
+                Op::Lock { .. } => self.queued.push_front(pending),
+                op if op.mutates() => self.finish_in_doubt(pending, writers, shared),
+                _ => self.queued.push_front(pending),
+            }
+        }
+    }
+
+    /// Fails the logged writes that the last primary did not take and the next must not (R8).
+    pub(super) fn refuse_stale_calls<L: Ledger>(
+        &mut self,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let mut is_stale = |sent: &Sent| {
+            let call = &sent.pending.call;
+            matches!(call.arrival, Arrival::Logged(_))
+                && self.admit(call, writers, shared.now).is_err()
+        };
+        let stale: Vec<_> = self
+            .sent
+            .iter()
+            .filter(|(_, sent)| is_stale(sent))
+            .map(|(&ticket, _)| ticket)
+            .collect();
+        for ticket in stale {
+            let sent = self.sent.remove(&ticket).expect("it was just found");
+            let pending = self.retire(sent, writers);
+            self.finish(pending, Err(Errno::EIO), writers, shared);
+        }
+    }
+
+    pub(super) fn release_paused(&mut self, shared: &mut Shared) {
+        while let Some(first) = self.paused.first_entry() {
+            let (at, id) = *first.key();
+            if at > shared.now {
+                return shared.wake_at(at);
+            }
+            shared.answers.push_back((id, first.remove()));
+        }
+    }
+
+    /// A wait for a lock lasts for as long as the primary is heard from.
+    pub(super) fn prolong_lock_waits(&mut self, heard: Instant) {
+        for Sent { pending, .. } in self.sent.values_mut() {
+            if matches!(pending.call.op, Op::Lock { wait: true, .. }) {
+                pending.deadline = pending.deadline.max(heard + CALL_DEADLINE);
+            }
+        }
+    }
+
+    pub(super) fn expire_calls<L: Ledger>(
+        &mut self,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let now = shared.now;
+        let sent = self.sent.values().map(|sent| &sent.pending);
+        let Some(deadline) = self.queued.iter().chain(sent).map(|it| it.deadline).min() else {
+            return;
+        };
+        if now < deadline {
+            return shared.wake_at(deadline);
+        }
+
+        if now >= self.valid_until && !self.unreachable {
+            tracing::warn!(volume = %self.volume, "no primary answers: calls fail until one does");
+            self.unreachable = true;
+        }
+        let is_late = |pending: &Pending| now >= pending.deadline;
+        if self.sent.values().any(|sent| is_late(&sent.pending) && sent.once != Once::Harmless) {
+            self.end_session(writers, shared);
+        }
+        let sent: Vec<_> = self.sent.extract_if(.., |_, sent| is_late(&sent.pending)).collect();
+        let mut late: Vec<_> =
+            sent.into_iter().map(|(_, sent)| self.retire(sent, writers)).collect();
+        for pending in std::mem::take(&mut self.queued) {
+            if is_late(&pending) { late.push(pending) } else { self.queued.push_back(pending) }
+        }
+        for pending in late {
+            self.time_out(pending, writers, shared);
+        }
+        self.pump(writers, shared);
+        shared.wake_soon();
+    }
+
+    /// Tells the primary which orphans are in use, once no earlier create can still open one.
+    pub(super) fn report_orphans<L: Ledger>(&mut self, writers: &Writers<L>, shared: &mut Shared) {
+        let is_creating = |before| {
+            self.sent.range(..before).any(|(_, sent)| matches!(sent.pending.call.op, Op::Create(_)))
+        };
+        let Some((round, mut inodes, _)) =
+            self.orphans.take_if(|(.., before)| !is_creating(*before))
+        else {
+            return;
+        };
+        inodes.retain(|&inode| {
+            writers.is_open(FileId { volume: self.volume, inode })
+                || self.barriers.files.contains_key(&inode)
+                || self.leased.iter().any(|(ask, _)| ask.inode == inode)
+        });
+        self.tell(InSession::InUse { round, inodes }, shared);
+    }
+}
+
+fn is_unlock(call: &Call) -> bool {
+    matches!(call.op, Op::Lock { lock: Lock { mode: LockMode::Unlocked, .. }, .. })
+}
+
+impl Pending {
+    fn waits_for_lock(&self) -> bool {
+        matches!(self.call.op, Op::Lock { wait: true, .. }) && !self.interrupted
+    }
+}
+
+impl Sent {
+    fn ask(&self, ticket: Ticket) -> Ask {
+        let Self { pending: Pending { call, interrupted, .. }, once, after, hurry, .. } = self;
+        let mut op = call.op.clone();
+        if let Op::Lock { wait, .. } = &mut op {
+            *wait &= !interrupted;
+        }
+        let (caller, inode) = (call.caller.clone(), call.file.inode);
+        Ask { ticket, after: *after, once: *once, caller, inode, op, hurry: *hurry }
+    }
+}
+
+impl Barriers {
+    fn block(&self, call: &Call) -> bool {
+        self.processes.contains_key(&call.caller.process)
+            || self.files.contains_key(&call.file.inode)
+    }
+
+    fn raise(&mut self, call: &Call) {
+        if let Arrival::Logged(_) = call.arrival {
+            *self.processes.entry(call.caller.process).or_default() += 1;
+            *self.files.entry(call.file.inode).or_default() += 1;
+        }
+    }
+
+    fn lower(&mut self, call: &Call) {
+        fn count_down<K: Eq + Hash>(counts: &mut FxHashMap<K, u32>, key: &K) {
+            let count = counts.get_mut(key).expect("every logged write is counted");
+            *count -= 1;
+            if *count == 0 {
+                counts.remove(key);
+            }
+        }
+        if let Arrival::Logged(_) = call.arrival {
+            count_down(&mut self.processes, &call.caller.process);
+            count_down(&mut self.files, &call.file.inode);
+        }
+    }
+}

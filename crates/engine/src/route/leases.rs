@@ -1,0 +1,170 @@
+//! File leases at their holder: answering from the cache, writing without waiting, giving back.
+
+use std::time::Duration;
+
+use emberfs_lease::GrantNumber;
+use emberfs_types::planted::{Bug, is_planted};
+use emberfs_types::{Answer, Call, InodeId, Ledger, Lock, Op, Reply, Write};
+
+use super::Route;
+use crate::Shared;
+use crate::message::{Ask, Grant, InSession, Once, Ticket};
+use crate::writers::{Unconfirmed, Writers};
+
+/// The most that may be written under leases and not yet be committed. Beyond it, writers wait.
+const LEASED_BYTES_MAX: usize = 8 << 20;
+const LEASED_WRITES_MAX: usize = 1024;
+
+/// An unused lease is given back after this long. If this node then dies, it delays nobody.
+const IDLE: Duration = Duration::from_secs(3);
+
+impl Route {
+    /// Answers a call without the primary, if a lease allows it.
+    pub(super) fn answer_under_lease<L: Ledger>(
+        &mut self,
+        call: &Call,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) -> Option<Answer> {
+        if self.cache.len() == 0
+            || (shared.now >= self.valid_until && !is_planted(Bug::SkipLeaseCheck))
+        {
+            return None;
+        }
+        if let Op::Write(write) = &call.op {
+            return self.write_under_lease(call, write, writers, shared).map(Ok);
+        }
+        let answer = self.cache.answer(call, shared.now)?;
+        shared.counters.lease_hits += 1;
+        Some(answer)
+    }
+
+    fn write_under_lease<L: Ledger>(
+        &mut self,
+        call: &Call,
+        write: &Write,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) -> Option<Reply> {
+        let size = self.cache.writable_size(call.file.inode)?;
+        let end = write.offset.unwrap_or(size).checked_add(write.data.len() as u64)?;
+        let has_room =
+            self.leased.len() < LEASED_WRITES_MAX && self.leased_bytes < LEASED_BYTES_MAX;
+        if write.sync || write.data.is_empty() || end > Lock::END || !has_room {
+            return None;
+        }
+        let slot = writers.reserve()?;
+        writers.leased(slot, Unconfirmed::of(call));
+        let ask = Ask {
+            ticket: self.next_ticket,
+            after: self.leased_count,
+            once: Once::Leased,
+            caller: call.caller.clone(),
+            inode: call.file.inode,
+            op: call.op.clone(),
+            hurry: false,
+        };
+        self.next_ticket += 1;
+        self.leased_count += 1;
+        self.leased_bytes += write.data.len();
+        self.cache.written(ask.inode, end, ask.ticket, shared.now);
+        self.tell(InSession::Ask(ask.clone()), shared);
+        self.leased.push_back((ask, shared.now));
+        shared.counters.leased_writes += 1;
+        Some(Reply::Written { end })
+    }
+
+    /// If `ticket` is a leased write's, it and those before it are committed.
+    pub(super) fn confirm_leased<L: Ledger>(
+        &mut self,
+        ticket: Ticket,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let Ok(at) = self.leased.binary_search_by_key(&ticket, |(ask, _)| ask.ticket) else {
+            return;
+        };
+        let mut written = Vec::new();
+        for (ask, _) in self.leased.drain(..=at) {
+            if let Op::Write(write) = ask.op {
+                self.leased_bytes -= write.data.len();
+            }
+            writers.confirm_leased(self.volume);
+            written.push(ask.inode);
+        }
+        written.retain(|&inode| self.cache.is_wanted_back(inode));
+        self.give_back(written, shared);
+    }
+
+    /// Takes the leases that came with an answer, and caches what they cover of it.
+    pub(super) fn take_grants(
+        &mut self,
+        grants: Vec<Grant>,
+        current: Option<(&Call, &Answer)>,
+        shared: &mut Shared,
+    ) {
+        if grants.is_empty() {
+            return;
+        }
+        let mut declined = Vec::new();
+        let mut covered = None;
+        for grant in grants {
+            if self.cache.accept(&grant, current.is_some(), shared.now) {
+                covered = covered.or(current.filter(|(call, _)| call.file.inode == grant.inode));
+            } else if !self.cache.holds(grant.inode) {
+                declined.push(self.cache.disown(grant.inode, grant.number));
+            }
+        }
+        if let Some((call, answer)) = covered {
+            self.cache.fill(call, answer);
+        }
+        self.send_returns(declined, shared);
+        let excess = self.cache.excess(shared.config.cache_bytes / 2);
+        self.give_back(excess, shared);
+    }
+
+    pub(super) fn handle_recall(&mut self, leases: &[(InodeId, GrantNumber)], shared: &mut Shared) {
+        let mut returns = Vec::new();
+        for &(inode, number) in leases {
+            returns.extend(self.surrender(inode, number));
+        }
+        self.send_returns(returns, shared);
+    }
+
+    /// Gives back in advance what a change would have recalled, which saves it a round trip.
+    pub(super) fn return_leases_touched_by(&mut self, call: &Call, shared: &mut Shared) {
+        if self.cache.len() > 0 {
+            let touched = self.cache.touched_by(call);
+            self.give_back(touched, shared);
+        }
+    }
+
+    pub(super) fn return_idle_leases(&mut self, shared: &mut Shared) {
+        let idle = self.cache.unused_for(IDLE, shared.now);
+        self.give_back(idle, shared);
+    }
+
+    fn give_back(&mut self, mut inodes: Vec<InodeId>, shared: &mut Shared) {
+        inodes.retain(|&inode| self.cache.holds(inode));
+        let returns =
+            inodes.into_iter().filter_map(|it| self.surrender(it, GrantNumber::default()));
+        let returns = returns.collect();
+        self.send_returns(returns, shared);
+    }
+
+    /// Stops using a lease. It can be returned only when the writes under it are committed (R8);
+    /// until then this gives `None`, and it is tried again as they are.
+    fn surrender(&mut self, inode: InodeId, number: GrantNumber) -> Option<(InodeId, GrantNumber)> {
+        let oldest = self.leased.front().map(|(ask, _)| ask.ticket);
+        if self.cache.want_back(inode, number, oldest) && !is_planted(Bug::MoveLeaseEarly) {
+            return None;
+        }
+        Some(self.cache.disown(inode, number))
+    }
+
+    fn send_returns(&self, returns: Vec<(InodeId, GrantNumber)>, shared: &mut Shared) {
+        if !returns.is_empty() {
+            self.tell(InSession::Return(returns), shared);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Carries the calls of local processes to a volume's primary, wherever that is.
+//!
+//! A call is *queued* until the route has a session that the present primary has confirmed, then
+//! *sent* until it is answered, and sent again to each new primary. It is checked against the
+//! fences whenever it leaves the queue, so nothing slips past a loss that was found meanwhile.
+//! A call that outlasts its deadline fails (R11); if it was a change, nobody knows whether it was
+//! made, so the session is given up, and the next one shuts the old one out.
+
+mod cache;
+mod calls;
+mod leases;
+mod session;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use emberfs_types::{Answer, Call, CallId, Epoch, InodeId, Instant, NodeId, ProcessId, VolumeId};
+use rustc_hash::FxHashMap;
+
+use crate::message::{Ask, Body, InSession, Once, Request, SLOTS, Ticket};
+use crate::writers::Slot;
+use crate::{Shared, VolumeUse};
+use cache::Cache;
+use session::Session;
+
+/// A call that has not been answered.
+#[derive(Debug)]
+struct Pending {
+    /// `None` for an unlock that the route makes itself.
+    id: Option<CallId>,
+    call: Call,
+    deadline: Instant,
+    /// It was a wait for a lock, and a signal has turned it into a last try.
+    interrupted: bool,
+}
+
+/// A call that the primary may have seen.
+#[derive(Debug)]
+struct Sent {
+    pending: Pending,
+    once: Once,
+    after: u64,
+    hurry: bool,
+    at: Instant,
+    /// Ledger slots for a hurried change, and for the lock that it may take.
+    unconfirmed: Option<Slot>,
+    lock: Option<Slot>,
+}
+
+/// Logged writes that are still pending. Their processes have moved on, so later calls by those
+/// processes, or about those files, wait behind them (R2, R9).
+#[derive(Default)]
+struct Barriers {
+    processes: FxHashMap<ProcessId, u32>,
+    files: FxHashMap<InodeId, u32>,
+}
+
+/// This node's dealings with one volume.
+pub(crate) struct Route {
+    volume: VolumeId,
+    primary: Option<NodeId>,
+    epoch: Epoch,
+    session: Session,
+    /// Until when file leases hold, and the primary counts as heard from.
+    valid_until: Instant,
+    renew_at: Instant,
+    used: Instant,
+    /// A call has timed out and the primary is still silent, so others fail without waiting. The
+    /// kernel queues callers behind its own locks, and their waits must not add up (R11).
+    unreachable: bool,
+    /// The epoch whose logged writes are accepted, and until when.
+    accepts_logged: Option<(Epoch, Instant)>,
+
+    queued: VecDeque<Pending>,
+    sent: BTreeMap<Ticket, Sent>,
+    next_ticket: Ticket,
+    free_slots: Vec<u16>,
+    barriers: Barriers,
+    /// Answers kept back to pace their callers.
+    paused: BTreeMap<(Instant, CallId), Answer>,
+
+    cache: Cache,
+    /// Leased writes not yet committed, each with when it was last sent, and their total size.
+    leased: VecDeque<(Ask, Instant)>,
+    leased_bytes: usize,
+    /// How many leased writes this session has made.
+    leased_count: u64,
+    /// A question about orphans, which waits for the creates before this ticket.
+    orphans: Option<(u64, Vec<InodeId>, Ticket)>,
+}
+
+impl Route {
+    pub fn new(volume: VolumeId, now: Instant) -> Self {
+        Self {
+            volume,
+            primary: None,
+            epoch: Epoch::default(),
+            session: Session::Closed,
+            valid_until: Instant::default(),
+            renew_at: now,
+            used: now,
+            unreachable: false,
+            accepts_logged: None,
+            queued: VecDeque::new(),
+            sent: BTreeMap::new(),
+            next_ticket: 1,
+            free_slots: (0..SLOTS).rev().collect(),
+            barriers: Barriers::default(),
+            paused: BTreeMap::new(),
+            cache: Cache::default(),
+            leased: VecDeque::new(),
+            leased_bytes: 0,
+            leased_count: 0,
+            orphans: None,
+        }
+    }
+
+    /// The epoch under which processes may log writes, if this node is ready to take them.
+    pub fn permit(&self) -> Option<Epoch> {
+        (self.is_ready() && self.is_leading()).then_some(self.epoch)
+    }
+
+    pub fn status(&self) -> VolumeUse {
+        VolumeUse {
+            volume: self.volume,
+            primary: self.primary,
+            epoch: self.epoch,
+            unreachable: self.unreachable,
+            waiting: self.queued.len() + self.sent.len(),
+            leases: self.cache.len(),
+        }
+    }
+
+    fn is_leading(&self) -> bool {
+        self.accepts_logged == Some((self.epoch, Instant::NEVER))
+    }
+
+    fn request(&self, request: Request, shared: &mut Shared) {
+        if let Some(primary) = self.primary {
+            shared.send(primary, self.volume, self.epoch, Body::Request(request));
+        }
+    }
+
+    fn tell(&self, request: InSession, shared: &mut Shared) {
+        if let Some(session) = self.session.id() {
+            self.request(Request::In(session, request), shared);
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Finds the primary, and opens, renews and gives up the session with it.
+
+use std::time::Duration;
+
+use emberfs_types::{Epoch, Index, Instant, Ledger, NodeId, SessionId, less_drift};
+
+use super::Route;
+use super::cache::Cache;
+use crate::message::{Attempt, InSession, Request, Response, ToSession};
+use crate::writers::Writers;
+use crate::{Shared, TICK};
+
+/// How often a session is renewed. Lost calls are sent again at the same pace.
+pub(super) const RENEW: Duration = Duration::from_millis(250);
+
+/// The same while calls are waiting, so that it is known closely when the primary fell silent.
+const RENEW_BUSY: Duration = Duration::from_millis(50);
+
+/// How often a primary that has not answered yet is asked again.
+const PROBE: Duration = TICK.saturating_mul(2);
+
+/// An unused session is left to expire after this long.
+const IDLE: Duration = Duration::from_secs(30);
+
+/// How long after a planned handover a write logged before it is still passed on.
+const HANDOVER_GRACE: Duration = Duration::from_secs(1);
+
+/// What a call gets to find the primary again after this node has itself been paused.
+const WAKING_GRACE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Session {
+    Closed,
+    Opening {
+        attempt: Attempt,
+        replaces: Option<SessionId>,
+    },
+    /// Open, but the primary of the present epoch has yet to say so.
+    Unconfirmed(SessionId),
+    Ready(SessionId),
+}
+
+impl Session {
+    pub fn id(self) -> Option<SessionId> {
+        match self {
+            Self::Closed | Self::Opening { .. } => None,
+            Self::Unconfirmed(id) | Self::Ready(id) => Some(id),
+        }
+    }
+}
+
+impl Route {
+    pub(super) fn is_ready(&self) -> bool {
+        matches!(self.session, Session::Ready(_))
+    }
+
+    /// Takes news of who leads in an epoch.
+    pub fn follow(&mut self, primary: NodeId, epoch: Epoch, shared: &mut Shared) {
+        if epoch > self.epoch || self.primary.is_none() {
+            self.primary = Some(primary);
+            self.epoch = epoch;
+            self.unreachable = false;
+            self.lose_primary(shared);
+        }
+    }
+
+    pub fn handle_promoted(&mut self, shared: &mut Shared) {
+        self.accepts_logged = Some((self.epoch, Instant::NEVER));
+        self.renew_now(shared);
+    }
+
+    pub fn handle_deposed(&mut self, planned: bool, shared: &mut Shared) {
+        let grace = |(epoch, _)| (epoch, shared.now + HANDOVER_GRACE);
+        self.accepts_logged = self.accepts_logged.filter(|_| planned).map(grace);
+        self.lose_primary(shared);
+    }
+
+    /// The silence was this node's own, so the primary gets another chance.
+    pub fn handle_pause(&mut self, now: Instant) {
+        self.unreachable = false;
+        let sent = self.sent.values_mut().map(|sent| &mut sent.pending);
+        for pending in self.queued.iter_mut().chain(sent) {
+            pending.deadline = pending.deadline.max(now + WAKING_GRACE);
+        }
+    }
+
+    /// File leases end with the epoch (R8, R14). The session itself is in the stream, and lives on.
+    fn lose_primary(&mut self, shared: &mut Shared) {
+        self.cache = Cache::default();
+        self.orphans = None;
+        self.valid_until = Instant::default();
+        if let Session::Ready(id) = self.session {
+            self.session = Session::Unconfirmed(id);
+        }
+        self.renew_now(shared);
+    }
+
+    fn renew_now(&mut self, shared: &mut Shared) {
+        self.renew_at = shared.now;
+        shared.wake_at(shared.now);
+    }
+
+    pub(super) fn renew_soon(&mut self, shared: &mut Shared) {
+        self.renew_at = self.renew_at.min(shared.now + RENEW_BUSY);
+        shared.wake_at(self.renew_at);
+    }
+
+    pub fn tick<L: Ledger>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
+        self.release_paused(shared);
+        self.expire_calls(writers, shared);
+        if shared.now >= self.renew_at {
+            self.return_idle_leases(shared);
+            self.renew(writers, shared);
+        }
+        shared.wake_at(self.renew_at);
+    }
+
+    /// Notes that the volume is in use, and opens a session if there is none.
+    pub(super) fn keep_session(&mut self, shared: &mut Shared) {
+        self.used = shared.now;
+        if matches!(self.session, Session::Closed) {
+            self.renew_now(shared);
+        }
+    }
+
+    fn renew<L: Ledger>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
+        let needed = shared.now - self.used < IDLE
+            || self.is_leading()
+            || !self.sent.is_empty()
+            || !self.leased.is_empty()
+            || writers.depends_on(self.volume);
+        if !needed {
+            self.end_session(writers, shared);
+            self.unreachable = false;
+            self.renew_at = Instant::NEVER;
+            return;
+        }
+        if let Session::Closed = self.session {
+            let attempt = (shared.config.incarnation, self.next_ticket);
+            self.next_ticket += 1;
+            self.session = Session::Opening { attempt, replaces: None };
+        }
+        if let Session::Opening { attempt, replaces } = self.session {
+            self.request(Request::Open { attempt, replaces }, shared);
+        } else {
+            let history = writers.oldest_appended(self.volume).filter(|&it| it < self.epoch);
+            self.tell(InSession::Renew { sent: shared.now, history }, shared);
+        }
+        self.renew_at = shared.now
+            + match (self.unreachable, self.is_ready()) {
+                (true, _) => 5 * PROBE,
+                (false, true) if self.sent.is_empty() => RENEW,
+                (false, true) => RENEW_BUSY,
+                (false, false) => PROBE,
+            };
+    }
+
+    pub fn handle_response<L: Ledger>(
+        &mut self,
+        from: NodeId,
+        epoch: Epoch,
+        response: Response,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        if let Response::Moved { primary } = response {
+            self.follow(primary, epoch, shared);
+        }
+        if (Some(from), epoch) != (self.primary, self.epoch) {
+            return;
+        }
+        match (response, self.session) {
+            (Response::Moved { .. }, _) => self.renew_now(shared),
+            (Response::Opened { attempt, session }, Session::Opening { attempt: ours, .. })
+                if attempt == ours =>
+            {
+                self.session = Session::Unconfirmed(session);
+                self.renew_now(shared);
+            }
+            (
+                Response::Occupied { attempt, session },
+                Session::Opening { attempt: ours, replaces },
+            ) if attempt == ours && replaces < Some(session) => {
+                self.session = Session::Opening { attempt, replaces: Some(session) };
+                self.renew_now(shared);
+            }
+            (Response::In(session, response), ours) if ours.id() == Some(session) => {
+                self.handle_in_session(session, response, writers, shared);
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_in_session<L: Ledger>(
+        &mut self,
+        session: SessionId,
+        response: ToSession,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        match response {
+            ToSession::Renewed { sent, term, history } => {
+                self.valid_until = self.valid_until.max(sent + less_drift(term));
+                self.unreachable &= shared.now >= self.valid_until;
+                self.prolong_lock_waits(sent + RENEW_BUSY);
+                if self.is_ready() {
+                    self.resend(sent, shared);
+                } else {
+                    self.confirm_session(session, history.as_deref(), writers, shared);
+                }
+            }
+            ToSession::Ended => self.end_session(writers, shared),
+            ToSession::Answered(answered) => self.handle_answered(answered, writers, shared),
+            ToSession::Recall(leases) => self.handle_recall(&leases, shared),
+            ToSession::Orphans { round, inodes } => {
+                if self.orphans.as_ref().is_none_or(|(waiting, ..)| *waiting < round) {
+                    self.orphans = Some((round, inodes, self.next_ticket));
+                }
+                self.report_orphans(writers, shared);
+            }
+        }
+    }
+
+    /// Lets calls flow to a new primary, once it has said what became of the changes that this
+    /// node answered early when it led.
+    fn confirm_session<L: Ledger>(
+        &mut self,
+        session: SessionId,
+        history: Option<&[(Epoch, Index)]>,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let lost = history.map_or(0, |history| writers.settle(self.volume, history));
+        if lost > 0 {
+            tracing::warn!(volume = %self.volume, lost, "uncommitted changes were lost: fencing");
+            shared.counters.fences += lost;
+            // Among them may be an unlock, which only the end of the session makes good.
+            return self.end_session(writers, shared);
+        }
+        if writers.oldest_appended(self.volume).is_none_or(|epoch| epoch == self.epoch) {
+            self.session = Session::Ready(session);
+            self.renew_at = shared.now + RENEW_BUSY;
+            shared.wake_at(self.renew_at);
+            self.refuse_stale_calls(writers, shared);
+            self.resend(Instant::NEVER, shared);
+            self.pump(writers, shared);
+        }
+    }
+
+    /// Stops using the session, and fences whoever depended on it (R6).
+    pub(super) fn end_session<L: Ledger>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
+        let replaces = self.session.id();
+        self.session = Session::Closed;
+        self.lose_primary(shared);
+        self.leased.clear();
+        (self.leased_bytes, self.leased_count) = (0, 0);
+        let lost = writers.end_session(self.volume);
+        if lost > 0 {
+            let session = replaces.unwrap_or_default();
+            tracing::warn!(volume = %self.volume, %session, lost, "locks or writes lost: fencing");
+            shared.counters.fences += lost;
+        }
+        self.recall_sent(writers, shared);
+    }
+}

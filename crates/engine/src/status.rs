@@ -1,0 +1,61 @@
+//! What a node reports about itself.
+
+use emberfs_types::{Epoch, NodeId, VolumeId};
+use serde::{Deserialize, Serialize};
+
+/// A node's state at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The node.
+    pub node: NodeId,
+    /// The copies that it holds.
+    pub replication: emberfs_replication::Status,
+    /// The volumes that its processes use.
+    pub routes: Vec<VolumeUse>,
+    /// How many live processes have lost a write or a lock.
+    pub fenced_processes: usize,
+    /// Totals since the daemon started.
+    pub counters: Counters,
+}
+
+/// How a node's processes stand with one volume.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VolumeUse {
+    /// The volume.
+    pub volume: VolumeId,
+    /// Where calls are sent.
+    pub primary: Option<NodeId>,
+    /// The latest epoch heard of.
+    pub epoch: Epoch,
+    /// The primary has been silent so long that calls fail at once.
+    pub unreachable: bool,
+    /// Calls not yet answered.
+    pub waiting: usize,
+    /// File leases held.
+    pub leases: usize,
+}
+
+/// Totals since the daemon started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    /// Calls by local processes.
+    pub calls: u64,
+    /// Those answered from the cache, under a file lease.
+    pub lease_hits: u64,
+    /// Writes made under a write lease.
+    pub leased_writes: u64,
+    /// Calls that failed because no answer came in time.
+    pub timeouts: u64,
+    /// Times that a process was fenced.
+    pub fences: u64,
+    /// Calls executed here as primary.
+    pub executed: u64,
+    /// Writes whose answers were held back, to pace them.
+    pub paced: u64,
+    /// File leases granted here.
+    pub grants: u64,
+    /// File leases recalled here.
+    pub recalls: u64,
+    /// Sessions ended here.
+    pub sessions_ended: u64,
+}

@@ -1,0 +1,426 @@
+//! What this node has told its own processes, and which of them it must take it back from (R6).
+//!
+//! A process may hear that a write succeeded before it is committed. If the write is then lost, the
+//! process must get an error before any later write of its own is accepted, or its files would hold
+//! a later write without an earlier one. That must hold across a crash of the daemon, so each such
+//! fact is put in the ledger *before* the process hears of it, and a fence is put there before the
+//! fact that it replaces is cleared.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use emberfs_types::planted::{Bug, is_planted};
+use emberfs_types::{
+    Arrival, Call, Epoch, Errno, FileId, Handle, Index, InodeId, LEDGER_ENTRY_MAX, Ledger,
+    LockOwner, Op, Position, ProcessId, VolumeId,
+};
+use serde::{Deserialize, Serialize};
+
+/// An empty slot of the ledger, set aside for one fact.
+#[derive(Debug)]
+pub(crate) struct Slot(u32);
+
+/// A change that a process believes in, and that is not known to be committed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Unconfirmed {
+    /// `None` once it has exited.
+    pub process: Option<ProcessId>,
+    pub volume: VolumeId,
+    /// The files whose fsync would have covered the change.
+    pub inodes: [Option<InodeId>; 2],
+}
+
+impl Unconfirmed {
+    pub fn of(call: &Call) -> Self {
+        let inodes = match call.op {
+            Op::Lock { .. } => [None, None],
+            Op::Rename { to_dir, .. } => [Some(call.file.inode), Some(to_dir)],
+            _ => [Some(call.file.inode), None],
+        };
+        Self { process: Some(call.caller.process), volume: call.file.volume, inodes }
+    }
+}
+
+/// Who took a lock, and through which handle.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Locker {
+    process: Option<ProcessId>,
+    handle: Option<Handle>,
+}
+
+/// What a fence stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Scope {
+    /// A process's changes to a volume, and all use of its open handles there.
+    Process(ProcessId, VolumeId),
+    /// Anyone's fsync of a file that lost a write.
+    File(FileId),
+    /// All use of a handle that lost its lock, also by those who inherited it.
+    Handle(Handle),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Fence {
+    /// Handles up to this one were open at the time, and fail for good.
+    upto: Handle,
+    /// Until the error has been given once, newer handles fail too.
+    told: bool,
+}
+
+/// An entry of the ledger.
+#[derive(Debug, Serialize, Deserialize)]
+enum Fact {
+    Open(Handle, FileId),
+    /// Appended here as primary. A later primary can say whether it survived.
+    Appended(Unconfirmed, Position),
+    /// Written under a lease. Only this incarnation can deliver it.
+    Leased(Unconfirmed),
+    Lock(VolumeId, Locker),
+    Fence(Scope, Fence),
+}
+
+/// The ledger, and its contents arranged for use.
+pub(crate) struct Writers<L> {
+    ledger: L,
+    free: Vec<u32>,
+    newest: Handle,
+    handles: BTreeMap<Handle, (FileId, Option<Slot>)>,
+    open: BTreeMap<FileId, u32>,
+    /// In order of position.
+    appended: BTreeMap<VolumeId, VecDeque<(Position, Unconfirmed, Slot)>>,
+    /// In the order written.
+    leased: BTreeMap<VolumeId, VecDeque<(Unconfirmed, Slot)>>,
+    locks: BTreeMap<(FileId, LockOwner), (Locker, Slot)>,
+    fences: BTreeMap<Scope, (Fence, Option<Slot>)>,
+}
+
+impl<L: Ledger> Writers<L> {
+    /// Reads what the previous incarnation left. Its sessions died with it, so whoever relied on
+    /// one for a lock or a leased write is fenced.
+    pub fn recover(ledger: L) -> Self {
+        let mut this = Self {
+            ledger,
+            free: Vec::new(),
+            newest: Handle::default(),
+            handles: BTreeMap::new(),
+            open: BTreeMap::new(),
+            appended: BTreeMap::new(),
+            leased: BTreeMap::new(),
+            locks: BTreeMap::new(),
+            fences: BTreeMap::new(),
+        };
+        let (mut writes, mut locks, mut fences) = (Vec::new(), Vec::new(), Vec::new());
+        for slot in (0..this.ledger.slots()).rev() {
+            let Some(entry) = this.ledger.get(slot) else {
+                this.free.push(slot);
+                continue;
+            };
+            let slot = Slot(slot);
+            match postcard::from_bytes(&entry).expect("the ledger holds only facts") {
+                Fact::Open(handle, file) => this.track_open(handle, file, Some(slot)),
+                Fact::Appended(change, position) => {
+                    let appended = this.appended.entry(change.volume).or_default();
+                    appended.push_back((position, change, slot));
+                }
+                Fact::Leased(change) => writes.push((change, slot)),
+                Fact::Lock(volume, locker) => locks.push((volume, locker, slot)),
+                Fact::Fence(scope, fence) => fences.push((scope, fence, slot)),
+            }
+        }
+        for appended in this.appended.values_mut() {
+            appended.make_contiguous().sort_by_key(|&(position, ..)| position);
+        }
+        // A crash while a fence was being replaced leaves two. The stricter comes last, and stays.
+        fences.sort_by_key(|(_, fence, _)| (fence.upto, !fence.told));
+        for (scope, fence, slot) in fences {
+            let older = this.fences.insert(scope, (fence, Some(slot)));
+            this.free(older.and_then(|(_, slot)| slot));
+        }
+        for (change, slot) in writes {
+            this.lose(change);
+            this.free(Some(slot));
+        }
+        for (volume, locker, slot) in locks {
+            this.lose_lock(volume, locker, slot);
+        }
+        this
+    }
+
+    /// Sets a slot aside, unless so few are left that they are kept for fences.
+    pub fn reserve(&mut self) -> Option<Slot> {
+        let plenty = self.free.len() > self.ledger.slots() as usize / 4;
+        plenty.then(|| self.free.pop().map(Slot)).flatten()
+    }
+
+    pub fn free(&mut self, slot: impl IntoIterator<Item = Slot>) {
+        for Slot(slot) in slot {
+            self.ledger.clear(slot);
+            self.free.push(slot);
+        }
+    }
+
+    fn put(&mut self, slot: &Slot, fact: &Fact) {
+        let mut entry = [0; LEDGER_ENTRY_MAX];
+        self.ledger.put(slot.0, postcard::to_slice(fact, &mut entry).expect("a fact fits a slot"));
+    }
+
+    /// The volumes with which there is unfinished business.
+    pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
+        self.open.keys().map(|file| file.volume).chain(self.appended.keys().copied())
+    }
+
+    /// Whether a session with the volume is needed even while no calls are made.
+    pub fn depends_on(&self, volume: VolumeId) -> bool {
+        let first = FileId { volume, inode: InodeId(0) };
+        self.open.range(first..).next().is_some_and(|(file, _)| file.volume == volume)
+            || self.oldest_appended(volume).is_some()
+    }
+
+    /// Whether every change that a process has been told of is committed.
+    pub fn is_settled(&self) -> bool {
+        self.appended.values().all(VecDeque::is_empty)
+            && self.leased.values().all(VecDeque::is_empty)
+    }
+
+    pub fn opened(&mut self, handle: Handle, file: FileId) {
+        // Without a slot, all that is lost is that an unlinked file outlives a restart.
+        let slot = self.reserve();
+        if let Some(slot) = &slot {
+            self.put(slot, &Fact::Open(handle, file));
+        }
+        self.track_open(handle, file, slot);
+    }
+
+    fn track_open(&mut self, handle: Handle, file: FileId, slot: Option<Slot>) {
+        self.closed(handle);
+        self.newest = self.newest.max(handle);
+        self.handles.insert(handle, (file, slot));
+        *self.open.entry(file).or_default() += 1;
+    }
+
+    pub fn closed(&mut self, handle: Handle) {
+        let Some((file, slot)) = self.handles.remove(&handle) else { return };
+        self.free(slot);
+        self.lift(Scope::Handle(handle));
+        let count = self.open.get_mut(&file).expect("every handle is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.open.remove(&file);
+            if self.fences.get(&Scope::File(file)).is_some_and(|(fence, _)| fence.told) {
+                self.lift(Scope::File(file));
+            }
+        }
+    }
+
+    pub fn is_open(&self, file: FileId) -> bool {
+        self.open.contains_key(&file)
+    }
+
+    pub fn appended(&mut self, slot: Slot, change: Unconfirmed, position: Position) {
+        self.put(&slot, &Fact::Appended(change, position));
+        self.appended.entry(change.volume).or_default().push_back((position, change, slot));
+    }
+
+    /// Forgets the changes of the current epoch up to `committed`.
+    pub fn confirm(&mut self, volume: VolumeId, committed: Position) {
+        let is_committed = |(position, ..): &mut (Position, _, _)| {
+            position.epoch == committed.epoch && position.index <= committed.index
+        };
+        while let Some((.., slot)) =
+            self.appended.get_mut(&volume).and_then(|all| all.pop_front_if(is_committed))
+        {
+            self.free(Some(slot));
+        }
+    }
+
+    pub fn oldest_appended(&self, volume: VolumeId) -> Option<Epoch> {
+        Some(self.appended.get(&volume)?.front()?.0.epoch)
+    }
+
+    /// Settles the changes of ended epochs, given where each epoch began. A change survived if its
+    /// epoch did, and it comes before the start of the next. Returns how many were lost.
+    pub fn settle(&mut self, volume: VolumeId, history: &[(Epoch, Index)]) -> u64 {
+        let Some(&(current, _)) = history.last() else { return 0 };
+        let mut lost = 0;
+        while let Some((position, change, slot)) = (self.appended.get_mut(&volume))
+            .and_then(|all| all.pop_front_if(|(position, ..)| position.epoch < current))
+        {
+            let survived = history
+                .windows(2)
+                .any(|pair| pair[0].0 == position.epoch && position.index < pair[1].1);
+            if !survived {
+                self.lose(change);
+                lost += 1;
+            }
+            self.free(Some(slot));
+        }
+        lost
+    }
+
+    pub fn leased(&mut self, slot: Slot, change: Unconfirmed) {
+        self.put(&slot, &Fact::Leased(change));
+        self.leased.entry(change.volume).or_default().push_back((change, slot));
+    }
+
+    /// Forgets the oldest leased write, which is committed.
+    pub fn confirm_leased(&mut self, volume: VolumeId) {
+        let oldest = self.leased.get_mut(&volume).and_then(VecDeque::pop_front);
+        self.free(oldest.map(|(_, slot)| slot));
+    }
+
+    pub fn locked(&mut self, slot: Slot, call: &Call, owner: LockOwner) {
+        let locker = Locker { process: Some(call.caller.process), handle: call.handle };
+        self.put(&slot, &Fact::Lock(call.file.volume, locker));
+        let older = self.locks.insert((call.file, owner), (locker, slot));
+        self.free(older.map(|(_, slot)| slot));
+    }
+
+    pub fn unlocked(&mut self, file: FileId, owner: LockOwner) {
+        let held = self.locks.remove(&(file, owner));
+        self.free(held.map(|(_, slot)| slot));
+    }
+
+    /// Whether the owner may hold any lock on the file.
+    pub fn may_hold_lock(&self, file: FileId, owner: LockOwner) -> bool {
+        self.locks.contains_key(&(file, owner))
+    }
+
+    /// The owners whose locks on a file were taken through a handle.
+    pub fn lock_owners(&self, file: FileId, handle: Handle) -> Vec<LockOwner> {
+        (self.locks.range((file, LockOwner::Range(0))..))
+            .take_while(|((locked, _), _)| *locked == file)
+            .filter(|(_, (locker, _))| locker.handle == Some(handle))
+            .map(|(&(_, owner), _)| owner)
+            .collect()
+    }
+
+    /// Fences all who had a lock or a leased write through a volume's session. Returns how many.
+    pub fn end_session(&mut self, volume: VolumeId) -> u64 {
+        let writes = self.leased.remove(&volume).unwrap_or_default();
+        let locks: Vec<_> =
+            self.locks.extract_if(.., |(file, _), _| file.volume == volume).collect();
+        let lost = writes.len() + locks.len();
+        for (change, slot) in writes {
+            self.lose(change);
+            self.free(Some(slot));
+        }
+        for (_, (locker, slot)) in locks {
+            self.lose_lock(volume, locker, slot);
+        }
+        lost as u64
+    }
+
+    /// Fences the author of a change that is lost, or may be, and the files that it was to.
+    pub fn lose(&mut self, Unconfirmed { process, volume, inodes }: Unconfirmed) {
+        if let Some(process) = process {
+            self.fence(Scope::Process(process, volume), false);
+        }
+        for inode in inodes.into_iter().flatten() {
+            self.fence(Scope::File(FileId { volume, inode }), false);
+        }
+    }
+
+    fn lose_lock(&mut self, volume: VolumeId, locker: Locker, slot: Slot) {
+        if let Some(process) = locker.process {
+            self.fence(Scope::Process(process, volume), false);
+        }
+        if let Some(handle) = locker.handle.filter(|handle| self.handles.contains_key(handle)) {
+            self.fence(Scope::Handle(handle), true);
+        }
+        self.free(Some(slot));
+    }
+
+    /// Fences a process that is about to get `EIO` for a change that may or may not be made.
+    pub fn doubt(&mut self, process: ProcessId, volume: VolumeId) {
+        self.fence(Scope::Process(process, volume), true);
+    }
+
+    fn fence(&mut self, scope: Scope, told: bool) {
+        if !is_planted(Bug::SkipFence) {
+            self.set_fence(scope, Fence { upto: self.newest, told });
+        }
+    }
+
+    fn set_fence(&mut self, scope: Scope, fence: Fence) {
+        let slot = self.free.pop().map(Slot);
+        if let Some(slot) = &slot {
+            self.put(slot, &Fact::Fence(scope, fence));
+        }
+        let older = self.fences.insert(scope, (fence, slot));
+        self.free(older.and_then(|(_, slot)| slot));
+    }
+
+    fn lift(&mut self, scope: Scope) {
+        let fence = self.fences.remove(&scope);
+        self.free(fence.and_then(|(_, slot)| slot));
+    }
+
+    /// Fails a call that a fence stands in the way of.
+    pub fn admit(&mut self, call: &Call) -> Result<(), Errno> {
+        if self.fences.is_empty() {
+            return Ok(());
+        }
+        let writes = call.op.mutates() || call.op == Op::Sync;
+        let process = Scope::Process(call.caller.process, call.file.volume);
+        let file = Scope::File(call.file);
+        let stops = |scope| {
+            self.fences.get(&scope).is_some_and(|(fence, _)| {
+                call.handle.is_some_and(|handle| handle <= fence.upto) || (writes && !fence.told)
+            })
+        };
+        let stopped = stops(process)
+            || (call.op == Op::Sync && stops(file))
+            || call.handle.is_some_and(|handle| stops(Scope::Handle(handle)));
+        if !stopped {
+            return Ok(());
+        }
+        // Nobody is waiting to see the error of a logged write.
+        if writes && !matches!(call.arrival, Arrival::Logged(_)) {
+            for scope in [process, file] {
+                if let Some(&(fence @ Fence { told: false, .. }, _)) = self.fences.get(&scope) {
+                    self.set_fence(scope, Fence { told: true, ..fence });
+                }
+            }
+        }
+        Err(Errno::EIO)
+    }
+
+    fn fences_of(&self, process: ProcessId) -> impl Iterator<Item = Scope> {
+        let scope = |volume| Scope::Process(process, VolumeId(volume));
+        self.fences.range(scope(0)..=scope(u32::MAX)).map(|(&scope, _)| scope)
+    }
+
+    pub fn is_fenced(&self, process: ProcessId) -> bool {
+        self.fences_of(process).next().is_some()
+    }
+
+    fn fenced(&self) -> BTreeSet<ProcessId> {
+        let process = |scope: &Scope| match *scope {
+            Scope::Process(process, _) => Some(process),
+            _ => None,
+        };
+        self.fences.keys().map_while(process).collect()
+    }
+
+    pub fn fenced_processes(&self) -> usize {
+        self.fenced().len()
+    }
+
+    pub fn processes(&self) -> Vec<ProcessId> {
+        let mut processes = self.fenced();
+        processes.extend(self.appended.values().flatten().filter_map(|(_, it, _)| it.process));
+        processes.into_iter().collect()
+    }
+
+    /// Forgets a process that has exited, so that no fence is left or later raised for it.
+    pub fn forget(&mut self, process: ProcessId) {
+        for scope in self.fences_of(process).collect::<Vec<_>>() {
+            self.lift(scope);
+        }
+        let appended = self.appended.values_mut().flatten().map(|(_, it, _)| &mut it.process);
+        let leased = self.leased.values_mut().flatten().map(|(it, _)| &mut it.process);
+        let lockers = self.locks.values_mut().map(|(it, _)| &mut it.process);
+        for author in appended.chain(leased).chain(lockers) {
+            author.take_if(|author| *author == process);
+        }
+    }
+}
