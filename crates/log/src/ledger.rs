@@ -21,6 +21,7 @@ use crate::format::{self, VERSION};
 use crate::mapping::Mapping;
 use crate::{Medium, OpenError};
 
+const LEDGER: &str = "ledger";
 const MAGIC: &[u8; 16] = b"emberfs ledger\n\0";
 const SLOT: usize = 1 + LEDGER_ENTRY_MAX;
 const SLOTS: u32 = 131_072;
@@ -40,9 +41,14 @@ impl MappedLedger {
         Self::open_in_boot(dir, fs::read("/proc/sys/kernel/random/boot_id")?.trim_ascii())
     }
 
+    /// Removes the ledger in `dir`, if there is one.
+    pub fn discard(dir: &Path) -> Result<(), OpenError> {
+        Ok(crate::file::remove_if_present(&dir.join(LEDGER))?)
+    }
+
     fn open_in_boot(dir: &Path, boot: &[u8]) -> Result<Self, OpenError> {
         fs::create_dir_all(dir)?;
-        let file = lock(read_write().create(true).open(dir.join("ledger"))?)?;
+        let file = lock(read_write().create(true).open(dir.join(LEDGER))?)?;
         let label = [MAGIC, &VERSION.to_le_bytes()[..], boot].concat();
         let mut found = vec![0; label.len()];
         file.read_at(&mut found, 0)?;

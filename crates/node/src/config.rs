@@ -9,6 +9,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use emberfs_map::Location;
 use emberfs_types::NodeId;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
@@ -51,6 +52,9 @@ pub struct Config {
     /// Whether a change of names is durable when its call returns.
     #[serde(default)]
     pub dirsync: bool,
+    /// Allows shared mappings of files, although they cannot be fenced (R10).
+    #[serde(default)]
+    pub shared_mappings: bool,
     /// When the core thread polls instead of sleeping.
     #[serde(default)]
     pub polling: Polling,
@@ -67,7 +71,7 @@ pub struct Config {
     #[serde(default)]
     pub tls: TlsFiles,
     /// Where the map is kept.
-    pub map: MapConfig,
+    pub map: Location,
     /// Each peer's `host:port`. This node may be listed too, so that all can share one table.
     #[serde(default)]
     pub peers: BTreeMap<NodeId, String>,
@@ -102,16 +106,6 @@ impl Default for TlsFiles {
     fn default() -> Self {
         Self { authority: "ca.pem".into(), certificate: "node.pem".into(), key: "node.key".into() }
     }
-}
-
-/// Where the map is kept.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum MapConfig {
-    /// The embedded map, in a directory that all nodes can reach: for one machine.
-    Dir(PathBuf),
-    /// The URLs of an etcd cluster.
-    Etcd(Vec<String>),
 }
 
 /// Why a configuration cannot be used.
@@ -176,7 +170,7 @@ impl Config {
         listen: SocketAddr,
         mount: PathBuf,
         data_dir: PathBuf,
-        map: MapConfig,
+        map: Location,
     ) -> Self {
         Self {
             cluster,
@@ -190,6 +184,7 @@ impl Config {
             journal_mb: default_journal_mb(),
             cache_mb: default_cache_mb(),
             dirsync: false,
+            shared_mappings: false,
             polling: Polling::Auto,
             restart: true,
             faults: false,
@@ -226,6 +221,16 @@ impl Config {
         })
     }
 
+    /// The directory that holds the journal.
+    pub fn journal_dir(&self) -> PathBuf {
+        self.log_dir.clone().unwrap_or_else(|| self.data_dir.join("log"))
+    }
+
+    /// The directory that holds the shared area.
+    pub fn store_dir(&self) -> PathBuf {
+        self.data_dir.join("store")
+    }
+
     /// The size of the journal, in bytes.
     pub const fn journal_bytes(&self) -> usize {
         self.journal_mb * MB
@@ -240,12 +245,15 @@ impl Config {
         let TlsFiles { authority, certificate, key } = &mut self.tls;
         let required = [&mut self.mount, &mut self.data_dir, authority, certificate, key];
         let map = match &mut self.map {
-            MapConfig::Dir(dir) => Some(dir),
-            MapConfig::Etcd(_) => None,
+            Location::Embedded(dir) => vec![Some(dir)],
+            Location::Etcd(etcd) => {
+                [&mut etcd.ca, &mut etcd.certificate, &mut etcd.key, &mut etcd.password_file]
+                    .map(Option::as_mut)
+                    .into()
+            }
         };
-        let optional =
-            [self.log_dir.as_mut(), self.runtime_dir.as_mut(), self.pid_file.as_mut(), map];
-        for path in required.into_iter().chain(optional.into_iter().flatten()) {
+        let optional = [self.log_dir.as_mut(), self.runtime_dir.as_mut(), self.pid_file.as_mut()];
+        for path in required.into_iter().chain(optional.into_iter().chain(map).flatten()) {
             *path = base.join(&*path).components().collect();
         }
     }
@@ -279,9 +287,9 @@ impl Config {
                 return Err(ConfigError::field("peers", problem, fix));
             }
         }
-        if self.map == MapConfig::Etcd(Vec::new()) {
+        if matches!(&self.map, Location::Etcd(etcd) if etcd.endpoints.is_empty()) {
             let fix = "list the members' URLs, as in [\"http://etcd1:2379\"]";
-            return Err(ConfigError::field("map.etcd", "is empty", fix));
+            return Err(ConfigError::field("map.etcd.endpoints", "is empty", fix));
         }
         self.check_dirs()
     }
@@ -321,7 +329,7 @@ mod tests {
         listen = "127.0.0.1:7400"
         mount = "mnt"
         data_dir = "data"
-        map.dir = "map"
+        map.embedded = "map"
         peers.2 = "mail2:7400"
     "#;
 
@@ -357,7 +365,12 @@ mod tests {
             ("node = 1", "node = 1\nlog_dir = \"mnt/log\"", "`log_dir`", "outside `mount`"),
             ("\"mail\"", "\"Mail\"", "`cluster`", "lower-case"),
             ("mail2:7400", "mail2", "`peers`", "host:port"),
-            ("map.dir = \"map\"", "map.etcd = []", "`map.etcd`", "URLs"),
+            (
+                "embedded = \"map\"",
+                "etcd = { endpoints = [], prefix = \"\" }",
+                "endpoints`",
+                "URLs",
+            ),
         ];
         for (right, wrong, field, fix) in cases {
             let message = load(&MINIMAL.replace(right, wrong)).unwrap_err().to_string();

@@ -1,7 +1,39 @@
 //! The shell of a node: everything that the pure engine must not touch.
+//!
+//! ```text
+//! supervisor ── holds /dev/fuse; starts the daemon, and fails calls while it stays down
+//!   └─ daemon
+//!        core thread ── the engine, the mount, the peers, the journal: the whole commit path
+//!        other threads ── whatever waits: flushes, the shared area, the map, DNS, admin, logging
+//! ```
+//!
+//! The core thread never waits for another thread, and no decision is made here that the simulator
+//! would need to see.
+
+#![forbid(unsafe_code)]
 
 pub mod admin;
 mod config;
+mod core;
+mod daemon;
+mod dirs;
+mod error;
 pub mod mounts;
+mod process;
+mod supervisor;
 
-pub use config::{Config, ConfigError, MapConfig, Polling, TlsFiles};
+use std::path::Path;
+
+pub use config::{Config, ConfigError, Polling, TlsFiles};
+pub use error::Error;
+
+/// Runs a node until SIGINT or SIGTERM.
+///
+/// The daemon is this same program, run again with the same arguments, so it must come here again.
+/// There this function does not return.
+pub fn run(config: &Path) -> Result<(), Error> {
+    match daemon::supervisor() {
+        Some(supervisor) => daemon::main(config, supervisor),
+        None => supervisor::main(&Config::load(config)?),
+    }
+}

@@ -4,6 +4,8 @@
 //! each a line of JSON. Anyone may look; to change anything the kernel must vouch that the asker is
 //! root or the node's own user.
 
+mod server;
+
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -13,13 +15,17 @@ use emberfs_types::{NodeId, Placement, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::mounts;
+pub(crate) use server::Server;
 
 /// The daemon's socket, in the runtime directory.
 pub(crate) const DAEMON_SOCKET: &str = "admin.sock";
 /// The supervisor's.
 pub(crate) const SUPERVISOR_SOCKET: &str = "supervisor.sock";
-/// How long either side waits for the other.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
+/// A JSON list of [`Fault`]s in the runtime directory. If faults are allowed, a daemon starts with
+/// these in force.
+pub const FAULTS_FILE: &str = "faults.json";
+/// How long an asker waits for the node.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// What can be asked of a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,14 +36,15 @@ pub enum Request {
     /// Finds the volume of a path within the cluster's namespace, from the cached map alone. Gives
     /// [`Response::Located`]. See also [`locate`].
     Locate(PathBuf),
-    /// Begins to hand a volume over. Only its primary can; locate it to see when it has moved.
+    /// Begins to hand a volume over. Any node passes this on to the primary, but it may be lost
+    /// on the way: locate the volume to see when it has moved.
     Move {
         /// The volume.
         volume: VolumeId,
         /// One of its replicas.
         to: NodeId,
     },
-    /// Says that a node will never return (R13).
+    /// Says that a node will never return (R13). It is passed on to those who shared its volumes.
     GiveUp(NodeId),
     /// Starts the daemon if it is down. The supervisor answers once the new pid is on file.
     Start,
@@ -73,6 +80,9 @@ pub enum Response {
     Located(Placement),
 }
 
+/// A response, or the reason why the node will not give one.
+pub(crate) type Outcome = Result<Response, String>;
+
 /// How a node is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -80,6 +90,8 @@ pub struct Status {
     pub cluster: String,
     /// The node.
     pub node: NodeId,
+    /// The file that it was started with.
+    pub config: PathBuf,
     /// The daemon's pid.
     pub pid: u32,
     /// How long the daemon has run.
@@ -90,6 +102,8 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The node's view of the map.
     pub placements: Vec<Placement>,
+    /// What its shared area has done.
+    pub store: emberfs_rocks::Counters,
     /// What the engine says of its volumes and sessions.
     pub engine: serde_json::Value,
 }
@@ -156,7 +170,7 @@ pub fn ask_at(runtime_dir: &Path, request: &Request) -> Result<Response, Error> 
     if stream.read_to_end(&mut response)? == 0 {
         return Err(Error::Unreachable(io::ErrorKind::UnexpectedEof.into()));
     }
-    serde_json::from_slice::<Result<Response, String>>(&response)?.map_err(Error::Refused)
+    serde_json::from_slice::<Outcome>(&response)?.map_err(Error::Refused)
 }
 
 fn find(path: &Path) -> Result<(mounts::Mount, PathBuf), Error> {

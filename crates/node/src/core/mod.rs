@@ -1,0 +1,366 @@
+//! The core thread: one loop that feeds the engine and carries out what it decides.
+//!
+//! A turn gathers inputs, *then* reads the clock, and hands them in: so every lease is checked at a
+//! time after the call began (R10). Outputs leave in order of how long others will take over them:
+//! messages, the journal's flush, answers, and last the jobs for other threads.
+//!
+//! Each source gives a bounded amount in a turn. All are watched by level, so the rest of a flood
+//! simply comes in the next turn, after the others have had theirs.
+
+mod admin;
+mod errands;
+mod polling;
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use emberfs_engine::{Message, Output};
+use emberfs_fuse::{Handles, Processes, Request, Session, Space};
+use emberfs_log::{FileJournal, MappedLedger};
+use emberfs_net::{Lane, Net, Settings, Tls};
+use emberfs_types::{
+    Event, Instant, JournalMark, NodeId, ProcessId, StoreJob, Timestamp, VolumeId,
+};
+use rustix::buffer::spare_capacity;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::io::Errno;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use tracing::{info, warn};
+
+use crate::process::StopSignals;
+use crate::{Config, ConfigError, Error};
+pub use errands::Bell;
+use errands::{Errand, Errands};
+use polling::Poller;
+pub use polling::flusher_may_poll;
+
+/// What epoll reports. The network has all tokens from [`token::NET`] up.
+mod token {
+    pub const MOUNT: u64 = 0;
+    pub const EXITS: u64 = 1;
+    pub const BELL: u64 = 2;
+    pub const JOURNAL: u64 = 3;
+    pub const SIGNALS: u64 = 4;
+    pub const NET: u64 = 16;
+}
+
+const SOURCES_PER_TURN: usize = 64;
+const REQUESTS_PER_TURN: usize = 16;
+const EVENTS_PER_TURN: usize = 256;
+/// The kernel's timeouts stand still while the machine is suspended, and our deadlines do not.
+const SLEEP_MAX: Duration = Duration::from_secs(1);
+/// A stopping node serves its peers for this long, since they may be stopping too and need it.
+const LINGER: Duration = Duration::from_millis(100);
+/// How long it then waits for what it has taken on to commit.
+const DRAIN_MAX: Duration = Duration::from_secs(2);
+
+type Engine = emberfs_engine::Engine<FileJournal, emberfs_rocks::Reader, MappedLedger>;
+
+/// What nodes say to each other.
+#[derive(Serialize, Deserialize)]
+enum Wire {
+    Engine(Message),
+    /// An operator's request, passed on to the volume's primary.
+    Move(VolumeId, NodeId),
+    /// An operator's request, passed on to a node that it concerns.
+    GiveUp(NodeId),
+}
+
+/// What the core is made from.
+pub struct Parts {
+    pub engine: Engine,
+    pub session: Session,
+    pub store: emberfs_rocks::Service,
+    pub map: emberfs_map::Service,
+    pub tls: Option<Tls>,
+    pub bell: Bell,
+    pub signals: StopSignals,
+    pub started: Instant,
+}
+
+/// What has been read and not yet handed in.
+#[derive(Default)]
+struct Inputs {
+    requests: Vec<Request>,
+    messages: Vec<(NodeId, Wire)>,
+    exits: Vec<ProcessId>,
+    /// Another thread has news.
+    rung: bool,
+}
+
+pub struct Core {
+    engine: Engine,
+    epoll: Arc<OwnedFd>,
+    poller: Poller,
+    session: Session,
+    processes: Processes,
+    handles: Handles,
+    net: Net<Wire>,
+    store: emberfs_rocks::Service,
+    map: emberfs_map::Service,
+    errands: Errands,
+    bell: Bell,
+    signals: StopSignals,
+    about: admin::About,
+    flushed: JournalMark,
+    jobs: Vec<StoreJob>,
+    /// When the engine or the network next wants a turn.
+    deadline: Instant,
+    stopping_since: Option<Instant>,
+}
+
+impl Core {
+    pub fn new(config: &Config, file: PathBuf, parts: Parts) -> Result<Self, Error> {
+        let Parts { mut engine, session, store, map, tls, bell, signals, started } = parts;
+        let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?);
+        let processes = Processes::new()?;
+        for (source, token) in [
+            (session.as_fd(), token::MOUNT),
+            (processes.as_fd(), token::EXITS),
+            (bell.as_fd(), token::BELL),
+            (signals.as_fd(), token::SIGNALS),
+        ] {
+            epoll::add(&epoll, source, EventData::new_u64(token), EventFlags::IN)?;
+        }
+        let (flushes, once) = (engine.journal_mut().wake_fd(), EventFlags::IN | EventFlags::ET);
+        epoll::add(&epoll, flushes, EventData::new_u64(token::JOURNAL), once)?;
+
+        let Config { cluster, node, listen, peers, .. } = config.clone();
+        let settings = Settings { cluster, node, listen, peers, tls };
+        let net = Net::new(settings, epoll.clone(), token::NET).map_err(|error| {
+            let fix = "stop what has the port, or give a free port on an address of this machine";
+            ConfigError::field("listen", format!("({listen}) cannot be used: {error}"), fix)
+        })?;
+        let mut core = Self {
+            engine,
+            epoll,
+            poller: Poller::new(config.polling),
+            session,
+            processes,
+            handles: Handles::default(),
+            net,
+            store,
+            map,
+            errands: Errands::start(&config.runtime_dir(), &bell)?,
+            bell,
+            signals,
+            about: admin::About { config: config.clone(), file, started },
+            flushed: JournalMark::default(),
+            jobs: Vec::new(),
+            deadline: started,
+            stopping_since: None,
+        };
+        core.restore_faults()?;
+        Ok(core)
+    }
+
+    /// Serves until a signal says to stop, or it cannot go on.
+    pub fn run(mut self) -> Result<(), Error> {
+        if let Err(error) = self.serve() {
+            // Dropping would wait for threads that may be stuck on the very disk that has failed.
+            std::mem::forget(self);
+            return Err(error);
+        }
+        self.store.shutdown();
+        info!("stopped");
+        Ok(())
+    }
+
+    fn serve(&mut self) -> Result<(), Error> {
+        let mut inputs = Inputs { exits: self.engine.processes(), ..Inputs::default() };
+        inputs.exits.retain(|&process| !self.processes.watch(process));
+        let mut ready = Vec::with_capacity(SOURCES_PER_TURN);
+        let mut now = now();
+        while !self.has_stopped(now) {
+            self.wait(now, &mut ready)?;
+            let mut is_due = !ready.is_empty();
+            for event in ready.drain(..) {
+                self.gather(event, &mut inputs)?;
+            }
+            now = self::now();
+            is_due |= now >= self.deadline;
+            if self.advance_journal()? || is_due {
+                self.engine.set_time(now, wall_clock());
+                self.hand_in(&mut inputs, now)?;
+                self.carry_out(now)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn wait(&mut self, now: Instant, ready: &mut Vec<epoll::Event>) -> Result<(), Error> {
+        let timeout = if self.poller.polls(now) || !self.engine.journal_mut().may_sleep() {
+            Duration::ZERO
+        } else {
+            (self.deadline - now).min(if self.stopping_since.is_some() {
+                LINGER
+            } else {
+                SLEEP_MAX
+            })
+        };
+        let timeout = timeout.try_into().expect("a second is a valid timeout");
+        match epoll::wait(&self.epoll, spare_capacity(ready), Some(&timeout)) {
+            Ok(_) | Err(Errno::INTR) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn gather(&mut self, event: epoll::Event, inputs: &mut Inputs) -> Result<(), Error> {
+        match event.data.u64() {
+            token::MOUNT => {
+                while inputs.requests.len() < REQUESTS_PER_TURN
+                    && let Some(request) =
+                        self.session.receive(&mut self.processes, &mut self.handles)?
+                {
+                    inputs.requests.push(request);
+                }
+            }
+            token::EXITS => inputs.exits.extend(self.processes.exited()),
+            token::BELL => inputs.rung = self.bell.take(),
+            token::JOURNAL => {}
+            token::SIGNALS => self.begin_stopping()?,
+            token => self.net.ready(token, event.flags, now(), &mut inputs.messages),
+        }
+        Ok(())
+    }
+
+    fn hand_in(&mut self, inputs: &mut Inputs, now: Instant) -> Result<(), Error> {
+        let is_traffic = |(_, wire): &(NodeId, Wire)| match wire {
+            Wire::Engine(message) => !message.is_heartbeat(),
+            _ => false,
+        };
+        if !inputs.requests.is_empty() || inputs.messages.iter().any(is_traffic) {
+            self.poller.note_traffic(now);
+        }
+        self.report_flush()?;
+        for (from, wire) in inputs.messages.drain(..) {
+            match wire {
+                Wire::Engine(message) => self.engine.handle_message(from, message),
+                Wire::GiveUp(node) => self.engine.give_up_on(node),
+                Wire::Move(volume, to) => {
+                    if let Err(refusal) = self.engine.move_volume(volume, to) {
+                        warn!(%volume, %to, "cannot move a volume: {refusal}");
+                    }
+                }
+            }
+        }
+        for request in inputs.requests.drain(..) {
+            match request {
+                Request::Call(id, call) => self.engine.handle_call(id, call),
+                Request::Interrupt(id) => self.engine.handle_interrupt(id),
+                Request::StatFs(id) => {
+                    let emberfs_rocks::Space { total, available, .. } = self.store.space();
+                    self.session.answer_statfs(id, Space { total, available });
+                }
+            }
+        }
+        for process in inputs.exits.drain(..) {
+            self.engine.handle_exit(process);
+        }
+        if std::mem::take(&mut inputs.rung) {
+            self.hear_other_threads();
+        }
+        Ok(())
+    }
+
+    fn hear_other_threads(&mut self) {
+        for _ in 0..EVENTS_PER_TURN {
+            if let Some(event) = self.store.try_recv() {
+                self.engine.handle_event(Event::Store(event));
+            } else if let Some(errand) = self.errands.try_recv() {
+                match errand {
+                    Errand::Resolved(peer, addresses) => self.net.set_addresses(peer, addresses),
+                    Errand::Admin(request, reply) => _ = reply.send(self.administer(request)),
+                }
+            } else if let Some(event) = self.map.try_recv() {
+                self.engine.handle_event(Event::Map(event));
+            } else {
+                return;
+            }
+        }
+        self.bell.ring();
+    }
+
+    fn carry_out(&mut self, now: Instant) -> Result<(), Error> {
+        let mut again = true;
+        while again {
+            self.deadline = self.engine.turn();
+            while let Some(output) = self.engine.poll() {
+                match output {
+                    Output::Send(to, message) => {
+                        let lane =
+                            if message.is_heartbeat() { Lane::Heartbeat } else { Lane::Data };
+                        self.net.send(to, lane, &Wire::Engine(message));
+                    }
+                    Output::Store(job) => self.jobs.push(job),
+                    Output::Map(request) => self.map.submit(request),
+                    Output::StoreDamaged => return Err(Error::StoreDamaged),
+                }
+            }
+            self.deadline = self.deadline.min(self.net.flush(now));
+            // On tmpfs the flush is over at once, and a replica acknowledges in this same turn.
+            self.engine.journal_mut().start_flush();
+            again = self.report_flush()?;
+            while let Some((id, answer)) = self.engine.pop_answer() {
+                if let Some(call) = self.session.answer(id, answer) {
+                    self.engine.handle_call(id, call);
+                    again = true;
+                }
+            }
+        }
+        for job in self.jobs.drain(..) {
+            self.store.submit(job);
+        }
+        while let Some((peer, name)) = self.net.pop_lookup() {
+            self.errands.look_up(peer, name);
+        }
+        Ok(())
+    }
+
+    /// Whether a flush has ended. If not, starts any that had to wait for the disk.
+    fn advance_journal(&mut self) -> Result<bool, Error> {
+        let journal = self.engine.journal_mut();
+        let ended = journal.flushed().map_err(Error::Flush)? != self.flushed;
+        journal.start_flush();
+        Ok(ended)
+    }
+
+    /// Tells the engine how far the journal is durable, and returns whether that is news.
+    fn report_flush(&mut self) -> Result<bool, Error> {
+        let mark = self.engine.journal_mut().flushed().map_err(Error::Flush)?;
+        let is_news = std::mem::replace(&mut self.flushed, mark) != mark;
+        if is_news {
+            self.engine.handle_event(Event::Flushed(mark));
+        }
+        Ok(is_news)
+    }
+
+    /// Takes no more calls. They wait in the kernel for the next daemon, or for the unmount.
+    fn begin_stopping(&mut self) -> Result<(), Error> {
+        if self.signals.take() && self.stopping_since.is_none() {
+            epoll::delete(&self.epoll, &self.session)?;
+            self.stopping_since = Some(now());
+        }
+        Ok(())
+    }
+
+    fn has_stopped(&self, now: Instant) -> bool {
+        self.stopping_since.is_some_and(|since| {
+            now - since >= DRAIN_MAX || (now - since >= LINGER && self.engine.is_settled())
+        })
+    }
+}
+
+/// The clock of leases, which runs on while the machine is suspended.
+pub fn now() -> Instant {
+    let time = clock_gettime(ClockId::Boottime);
+    Instant(time.tv_sec.cast_unsigned() * 1_000_000_000 + time.tv_nsec.cast_unsigned())
+}
+
+fn wall_clock() -> Timestamp {
+    let time = clock_gettime(ClockId::Realtime);
+    Timestamp { seconds: time.tv_sec, nanos: time.tv_nsec as u32 }
+}

@@ -1,0 +1,145 @@
+//! Whether the core polls or sleeps.
+//!
+//! Waking a sleeping thread costs more than the rest of a replicated fsync, so a node with mail to
+//! carry polls through the gaps between calls. It sleeps when traffic is too thin to be worth a
+//! core, and when others want the core: a poller that has to queue for it is slower than a sleeper,
+//! whom the scheduler favours, and it slows down the very processes that it is waiting for.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::thread::available_parallelism;
+use std::time::Duration;
+
+use emberfs_types::Instant;
+
+use crate::Polling;
+
+/// At 1,667 calls a second the mean gap is 0.6 ms, and about one in 600,000 is longer than this.
+const WINDOW: Duration = Duration::from_millis(8);
+/// Traffic and contention are judged over periods of this length.
+const PERIOD: Duration = Duration::from_millis(100);
+/// With fewer turns of traffic in a period, the node counts as idle.
+const DENSE: u32 = 12;
+/// Waiting for a core for more than one part in so many of a period shows that none is spare.
+const CONTENDED: u32 = 10;
+/// How long the core then sleeps between calls, before it tries polling again.
+const RETREAT: Duration = Duration::from_secs(2);
+/// With fewer cores than this, one cannot be spared.
+const CORES_FOR_CORE: usize = 6;
+const CORES_FOR_FLUSHER: usize = 16;
+
+/// Whether the journal's flusher may have a core to poll on as well.
+pub fn flusher_may_poll(polling: Polling) -> bool {
+    polling == Polling::Always || (polling == Polling::Auto && cores() >= CORES_FOR_FLUSHER)
+}
+
+fn cores() -> usize {
+    available_parallelism().map_or(1, usize::from)
+}
+
+pub struct Poller {
+    mode: Polling,
+    judge: Judge,
+    /// The scheduler's account of this thread, if the kernel keeps one.
+    schedstat: Option<File>,
+}
+
+impl Poller {
+    /// Must be called on the core thread.
+    pub fn new(mode: Polling) -> Self {
+        let is_cramped = mode == Polling::Auto && cores() < CORES_FOR_CORE;
+        Self {
+            mode: if is_cramped { Polling::Never } else { mode },
+            judge: Judge::default(),
+            schedstat: File::open("/proc/thread-self/schedstat").ok(),
+        }
+    }
+
+    /// Notes a turn that had a call or a message other than a heartbeat.
+    pub fn note_traffic(&mut self, now: Instant) {
+        self.judge.note_traffic(now);
+    }
+
+    pub fn polls(&mut self, now: Instant) -> bool {
+        match self.mode {
+            Polling::Always => true,
+            Polling::Never => false,
+            Polling::Auto => self.judge.polls(now, || time_queued(self.schedstat.as_ref()?)),
+        }
+    }
+}
+
+/// How long the thread has been ready to run without a core, in all.
+fn time_queued(schedstat: &File) -> Option<Duration> {
+    let mut line = [0; 64];
+    let length = schedstat.read_at(&mut line, 0).ok()?;
+    let nanos = str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(Duration::from_nanos(nanos))
+}
+
+#[derive(Default)]
+struct Judge {
+    last_traffic: Instant,
+    period_began: Instant,
+    turns: u32,
+    was_dense: bool,
+    queued: Duration,
+    retreat_ends: Instant,
+}
+
+impl Judge {
+    const fn note_traffic(&mut self, now: Instant) {
+        self.last_traffic = now;
+        self.turns = self.turns.saturating_add(1);
+    }
+
+    fn polls(&mut self, now: Instant, time_queued: impl FnOnce() -> Option<Duration>) -> bool {
+        let period = now - self.period_began;
+        if period >= PERIOD {
+            self.was_dense = self.turns >= DENSE && period < 2 * PERIOD;
+            (self.period_began, self.turns) = (now, 0);
+            let queued = time_queued().unwrap_or_default();
+            if queued.saturating_sub(self.queued) > period / CONTENDED {
+                self.retreat_ends = now + RETREAT;
+            }
+            self.queued = queued;
+        }
+        (self.was_dense || self.turns >= DENSE)
+            && now - self.last_traffic < WINDOW
+            && now >= self.retreat_ends
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The percentage of ten seconds spent polling, with a call every `gap` ms.
+    fn share_polling(gap: u64, percent_queued: u32) -> usize {
+        let mut judge = Judge::default();
+        let polls = |&ms: &u64| {
+            let elapsed = Duration::from_millis(ms);
+            let now = Instant::default() + elapsed;
+            if ms % gap == 0 {
+                judge.note_traffic(now);
+            }
+            judge.polls(now, || Some(elapsed * percent_queued / 100))
+        };
+        (0..10_000).filter(polls).count() / 100
+    }
+
+    #[test]
+    fn steady_mail_is_polled_for_without_a_break() {
+        assert_eq!(share_polling(3, 1), 99);
+    }
+
+    #[test]
+    fn a_trickle_of_calls_is_not_polled_for() {
+        assert_eq!(share_polling(20, 0), 0);
+    }
+
+    #[test]
+    fn a_core_that_others_want_is_given_up() {
+        assert_eq!(share_polling(1, 30), 0);
+    }
+}

@@ -1,0 +1,109 @@
+//! Claims a node's directories, so that no two processes use one and no node uses another's.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::path::Path;
+
+use emberfs_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Config, ConfigError, Error};
+
+const IDENTITY: &str = "identity.toml";
+/// Covers the layout of the directories. The files in them have versions of their own.
+const VERSION: u32 = 1;
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Identity {
+    version: u32,
+    cluster: String,
+    node: NodeId,
+}
+
+/// The one field that every version has.
+#[derive(Deserialize)]
+struct Versioned {
+    version: u32,
+}
+
+/// The sole use of a directory, until this is dropped or the process ends.
+pub struct Claim(#[expect(dead_code, reason = "it holds the lock")] File);
+
+/// Claims the data directory, and checks that it and the journal's are this node's. Empty ones
+/// become so.
+pub fn claim_data(config: &Config) -> Result<Claim, Error> {
+    make(&config.data_dir, 0o700)?;
+    let claim = lock(&config.data_dir, &config.data_dir)?;
+    identify(&config.data_dir, config)?;
+    if let Some(dir) = &config.log_dir {
+        make(dir, 0o700)?;
+        identify(dir, config)?;
+    }
+    Ok(claim)
+}
+
+/// Claims the runtime directory, which every local user may enter.
+pub fn claim_runtime(config: &Config) -> Result<Claim, Error> {
+    let dir = config.runtime_dir();
+    make(&dir, 0o755)?;
+    // Anyone can make a directory in /dev/shm, and would then own the node's sockets.
+    let found = fs::symlink_metadata(&dir).map_err(Error::file(&dir))?;
+    if !found.is_dir() || found.uid() != rustix::process::geteuid().as_raw() {
+        let problem = format!("({}) is not a directory of this user's", dir.display());
+        return Err(ConfigError::field("runtime_dir", problem, "remove it or name another").into());
+    }
+    fs::set_permissions(&dir, PermissionsExt::from_mode(0o755)).map_err(Error::file(&dir))?;
+    lock(&dir, if config.runtime_dir.is_some() { &dir } else { &config.data_dir })
+}
+
+/// Replaces a file so that a reader, or a crash, finds the old contents or the new.
+pub fn replace_file(path: &Path, contents: &str) -> io::Result<()> {
+    let draft = path.with_added_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(contents.as_bytes())?;
+    file.sync_all()?;
+    fs::rename(draft, path)
+}
+
+/// Makes a directory and its parents, durably: a flush inside it is worth nothing if it is lost.
+fn make(dir: &Path, mode: u32) -> Result<(), Error> {
+    let Some(parent) = dir.parent().filter(|_| !dir.exists()) else { return Ok(()) };
+    make(parent, 0o755)?;
+    let created = DirBuilder::new().recursive(true).mode(mode).create(dir);
+    created.and_then(|()| File::open(parent)?.sync_all()).map_err(Error::file(dir))
+}
+
+/// Locks `dir`. If it is taken, the error names `blamed`.
+fn lock(dir: &Path, blamed: &Path) -> Result<Claim, Error> {
+    let path = dir.join("lock");
+    let file = File::create(&path).map_err(Error::file(&path))?;
+    file.set_permissions(PermissionsExt::from_mode(0o600)).map_err(Error::file(&path))?;
+    match file.try_lock() {
+        Ok(()) => Ok(Claim(file)),
+        Err(TryLockError::WouldBlock) => Err(Error::InUse(blamed.into())),
+        Err(TryLockError::Error(error)) => Err(Error::File(path, error)),
+    }
+}
+
+fn identify(dir: &Path, config: &Config) -> Result<(), Error> {
+    let path = dir.join(IDENTITY);
+    let ours = Identity { version: VERSION, cluster: config.cluster.clone(), node: config.node };
+    let text = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            let text = toml::to_string(&ours).expect("an identity is valid TOML");
+            return replace_file(&path, &text).map_err(Error::file(&path));
+        }
+        text => text.map_err(Error::file(&path))?,
+    };
+    let damaged = |_| Error::Unidentified(path.clone());
+    let Versioned { version } = toml::from_slice(&text).map_err(damaged)?;
+    if version != VERSION {
+        return Err(Error::UnknownVersion { dir: dir.into(), version });
+    }
+    let found: Identity = toml::from_slice(&text).map_err(damaged)?;
+    if found != ours {
+        return Err(Error::Foreign { dir: dir.into(), cluster: found.cluster, node: found.node });
+    }
+    Ok(())
+}

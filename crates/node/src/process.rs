@@ -1,0 +1,55 @@
+//! What the supervisor and the daemon each set up once: logging, and the signals that stop them.
+
+use std::io::{self, Read};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::net::UnixStream;
+
+use signal_hook::consts::{SIGINT, SIGTERM};
+use tracing::Level;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+/// Chooses what is logged, as in `debug` or `info,emberfs_net=debug`.
+const LOG_VARIABLE: &str = "EMBERFS_LOG";
+/// Further lines are dropped: a stuck reader of the log must not stop the node.
+const LOG_BACKLOG: usize = 4096;
+
+/// Logs to standard error, from a thread of its own. Dropping the guard writes what is left.
+pub fn start_logging() -> WorkerGuard {
+    let chosen = std::env::var(LOG_VARIABLE).ok().and_then(|filter| filter.parse().ok());
+    let filter = chosen.unwrap_or_else(|| Targets::new().with_default(Level::INFO));
+    let (writer, guard) = NonBlockingBuilder::default()
+        .buffered_lines_limit(LOG_BACKLOG)
+        .thread_name("logger")
+        .finish(io::stderr());
+    let lines = tracing_subscriber::fmt::layer().with_writer(writer);
+    // A program that has set up its own logging keeps it.
+    _ = tracing_subscriber::registry().with(filter).with(lines).try_init();
+    guard
+}
+
+/// Readable once SIGINT or SIGTERM has arrived.
+pub struct StopSignals(UnixStream);
+
+impl StopSignals {
+    pub fn catch() -> io::Result<Self> {
+        let (reader, writer) = UnixStream::pair()?;
+        reader.set_nonblocking(true)?;
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::low_level::pipe::register(signal, writer.try_clone()?)?;
+        }
+        Ok(Self(reader))
+    }
+
+    /// Whether one has arrived since the last call.
+    pub fn take(&self) -> bool {
+        (&self.0).read(&mut [0; 64]).is_ok()
+    }
+}
+
+impl AsFd for StopSignals {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
