@@ -25,6 +25,7 @@ const RUNTIME_DIR_MAX: usize = 80;
 /// What a node needs to know. Relative paths start at the directory of the file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent switches in a file")]
 pub struct Config {
     /// The cluster's name. Nodes and data directories of another cluster are refused.
     pub cluster: String,

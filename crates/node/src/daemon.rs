@@ -169,11 +169,10 @@ pub fn load_tls(config: &Config) -> Result<Option<Tls>, ConfigError> {
 
 fn plant_bug() {
     let Ok(name) = env::var(PLANT_VARIABLE) else { return };
-    match Bug::ALL.into_iter().find(|bug| planted::POSSIBLE && format!("{bug:?}") == name) {
-        Some(bug) => {
-            warn!(?bug, "a bug is planted: this node will break its promises");
-            planted::plant(Some(bug));
-        }
-        None => warn!("this build has no bug {name:?} to plant"),
-    }
+    let named = Bug::ALL.into_iter().find(|bug| format!("{bug:?}") == name);
+    let Some(bug) = named.filter(|_| planted::POSSIBLE) else {
+        return warn!("this build has no bug {name:?} to plant");
+    };
+    warn!(?bug, "a bug is planted: this node will break its promises");
+    planted::plant(Some(bug));
 }

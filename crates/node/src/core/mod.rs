@@ -61,6 +61,7 @@ type Engine = emberfs_engine::Engine<FileJournal, emberfs_rocks::Reader, MappedL
 
 /// What nodes say to each other.
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every message is of the large kind")]
 enum Wire {
     Engine(Message),
     /// An operator's request, passed on to the volume's primary.
@@ -362,5 +363,5 @@ pub fn now() -> Instant {
 
 fn wall_clock() -> Timestamp {
     let time = clock_gettime(ClockId::Realtime);
-    Timestamp { seconds: time.tv_sec, nanos: time.tv_nsec as u32 }
+    Timestamp { seconds: time.tv_sec, nanos: time.tv_nsec.cast_unsigned() as u32 }
 }
