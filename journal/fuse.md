@@ -58,7 +58,13 @@ links, `exec`, new private mappings, and directories that had swapped places. It
 - The offset after an append. The data lands at the true end, but the kernel adds the length to the
   end that it last saw (8,193 instead of 10,001), and a reply has no field to correct it.
 
-Both are in `docs/semantics.md`.
+- A `rename` between directories, of a directory that the other mount had moved: `ESTALE`. We had
+  not thought of this one; the comparison with a local file system found it after 4,749 calls. Our
+  reading is that the kernel needs its rename lock to move its old name for the directory, and the
+  `rename` already holds it. A new node id for each place would avoid that, but would cut off every
+  process that works inside a directory when it is renamed.
+
+All three are in `docs/semantics.md`.
 
 ## A create that loses a race
 
