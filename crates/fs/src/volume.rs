@@ -167,7 +167,10 @@ impl Volume {
         area: &impl SharedArea,
         inode: InodeId,
     ) -> Result<Option<Inode>, Damage> {
-        Ok(area.inode(self.id, inode)?.or((inode == InodeId::ROOT).then_some(EMPTY_ROOT)))
+        // A new cluster is open to all, like a new tmpfs, so that it can be used without root.
+        let mode = if self.id == VolumeId::ROOT { 0o1777 } else { EMPTY_ROOT.mode };
+        let empty = (inode == InodeId::ROOT).then_some(Inode { mode, ..EMPTY_ROOT });
+        Ok(area.inode(self.id, inode)?.or(empty))
     }
 
     /// The last record that changed an inode, or 0 if that has left the tail.
