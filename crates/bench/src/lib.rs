@@ -1,8 +1,9 @@
 //! `emberfs bench`: loads that run on any file system, and the floor to hold them against.
 //!
-//! Nothing here knows emberfs. The load comes from real processes that make ordinary libc calls, so
+//! Only `faults` knows emberfs. The load comes from real processes that make ordinary libc calls, so
 //! `LD_PRELOAD` applies to them, and every byte that they were told is saved is read back and checked.
 
+mod faults;
 mod floor;
 mod hot;
 mod load;
@@ -21,6 +22,13 @@ pub enum Command {
     Floor(floor::Options),
     /// Write one file from many processes, and check every record
     Hot(hot::Options),
+    /// Lose primaries and replicas under load, on a cluster of its own, and time what mail feels
+    Takeover(faults::takeover::Options),
+    /// Pause a node, overwrite what it has cached, and time its return
+    Rejoin(faults::rejoin::Options),
+    /// One mailbox process of `takeover`
+    #[command(hide = true)]
+    TakeoverWorker(faults::worker::Options),
     /// One process of a benchmark, which is told what to do on its standard input
     #[command(hide = true)]
     Worker,
@@ -34,6 +42,9 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Mail(options) => mail::run(&options),
         Command::Floor(options) => floor::run(&options),
         Command::Hot(options) => hot::run(&options),
+        Command::Takeover(options) => faults::takeover::run(&options),
+        Command::Rejoin(options) => faults::rejoin::run(&options),
+        Command::TakeoverWorker(options) => faults::worker::run(&options),
         Command::Worker => worker::run(),
     }
 }
