@@ -20,7 +20,7 @@ use serde::Deserialize;
 use tempfile::TempDir;
 
 use crate::slot::Slot;
-use crate::wait_for;
+use crate::{DISPOSABLE, wait_for};
 
 /// How much of each log is shown when something has gone wrong.
 const LOG_LINES: usize = 30;
@@ -311,11 +311,12 @@ impl Cluster {
     pub fn run(&mut self) -> Result<()> {
         ensure!(self.dev.is_none(), "the cluster is running");
         let mut command = self.command();
-        command.args(["dev", "--disposable", "--nodes", &self.plan.nodes.to_string(), "--dir"]);
+        command.args(["dev", "--nodes", &self.plan.nodes.to_string(), "--dir"]);
         command.arg(self.dir()).args(&self.plan.options).envs(self.plan.env.iter().cloned());
         if let Some(log_dir) = &self.log_dir {
             command.arg("--log-dir").arg(log_dir.path());
         }
+        File::create(self.dir().join(DISPOSABLE))?;
         let log = File::create(self.dir().join("log"))?;
         // In a group of its own, it is not killed along with this process before it can tidy up.
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).process_group(0);

@@ -34,6 +34,10 @@ pub use rustix::process::Signal;
 /// How long to wait for what should take seconds. It judges liveness, never speed.
 pub const PATIENCE: Duration = Duration::from_mins(1);
 
+/// A file of this name in its directory tells `emberfs dev` to stop, and to delete the directory,
+/// once its standard input ends.
+pub const DISPOSABLE: &str = "delete-when-abandoned";
+
 /// Asks until the answer is `Some`, for at most [`PATIENCE`].
 pub fn wait_for<T>(what: &str, mut ask: impl FnMut() -> Option<T>) -> Result<T> {
     let start = Instant::now();

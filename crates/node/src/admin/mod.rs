@@ -161,16 +161,26 @@ pub fn locate(path: &Path) -> Result<Placement, Error> {
 
 /// Asks the node with this runtime directory: see [`crate::Config::runtime_dir`].
 pub fn ask_at(runtime_dir: &Path, request: &Request) -> Result<Response, Error> {
-    let socket = if *request == Request::Start { SUPERVISOR_SOCKET } else { DAEMON_SOCKET };
-    let mut stream = UnixStream::connect(runtime_dir.join(socket))?;
-    stream.set_read_timeout(Some(PATIENCE))?;
-    stream.set_write_timeout(Some(PATIENCE))?;
-    stream.write_all(&line(request)?)?;
+    let mut stream = send(runtime_dir, request)?;
     let mut response = Vec::new();
     if stream.read_to_end(&mut response)? == 0 {
         return Err(Error::Unreachable(io::ErrorKind::UnexpectedEof.into()));
     }
     serde_json::from_slice::<Outcome>(&response)?.map_err(Error::Refused)
+}
+
+/// Leaves a request with a node that cannot answer now, such as one that is paused.
+pub fn tell_at(runtime_dir: &Path, request: &Request) -> Result<(), Error> {
+    send(runtime_dir, request).map(drop)
+}
+
+fn send(runtime_dir: &Path, request: &Request) -> Result<UnixStream, Error> {
+    let socket = if *request == Request::Start { SUPERVISOR_SOCKET } else { DAEMON_SOCKET };
+    let mut stream = UnixStream::connect(runtime_dir.join(socket))?;
+    stream.set_read_timeout(Some(PATIENCE))?;
+    stream.set_write_timeout(Some(PATIENCE))?;
+    stream.write_all(&line(request)?)?;
+    Ok(stream)
 }
 
 fn find(path: &Path) -> Result<(mounts::Mount, PathBuf), Error> {

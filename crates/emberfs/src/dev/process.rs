@@ -1,0 +1,105 @@
+//! The processes of a development cluster.
+//!
+//! A pid on file may since have been given to somebody else. So a process is signalled only through
+//! a pidfd, and only if its command line shows it to be the node in question.
+
+use std::fs::{self, File};
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::{env, io};
+
+use anyhow::{Context, Result};
+use emberfs_harness::wait_for;
+use emberfs_types::NodeId;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::process::{self, Pid, PidfdFlags, Signal};
+
+use super::Layout;
+
+/// A supervisor or a daemon.
+pub struct Process {
+    pid: Pid,
+    fd: OwnedFd,
+}
+
+impl Process {
+    /// A node's daemon, unless it is down.
+    pub fn daemon(layout: &Layout, node: NodeId) -> Option<Self> {
+        Self::of_node(layout, node, fs::read_to_string(layout.pid(node)).ok()?.trim())
+    }
+
+    /// Every process of a node, whoever started it.
+    pub fn all(layout: &Layout, node: NodeId) -> Vec<Self> {
+        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+        entries
+            .filter_map(|entry| Self::of_node(layout, node, entry.file_name().to_str()?))
+            .collect()
+    }
+
+    fn of_node(layout: &Layout, node: NodeId, pid: &str) -> Option<Self> {
+        let pid = Pid::from_raw(pid.parse::<u32>().ok()?.try_into().ok()?)?;
+        let fd = process::pidfd_open(pid, PidfdFlags::empty()).ok()?;
+        // The name comes first, because reading the command line of a stranger that is stuck in a
+        // dead mount could wait for ever.
+        let name = |pid: &str| fs::read(format!("/proc/{pid}/comm")).ok();
+        let ours =
+            |found: &Vec<u8>| found.starts_with(b"emberfs") || Some(found) == name("self").as_ref();
+        name(&pid.to_string()).filter(ours)?;
+        let wanted =
+            [b"\0node\0--config\0", layout.config(node).as_os_str().as_bytes(), b"\0"].concat();
+        fs::read(format!("/proc/{pid}/cmdline"))
+            .ok()?
+            .ends_with(&wanted)
+            .then_some(Self { pid, fd })
+    }
+
+    /// Sends a signal. That the process has ended is no error.
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        match process::pidfd_send_signal(&self.fd, signal) {
+            Ok(()) | Err(Errno::SRCH) => Ok(()),
+            Err(error) => Err(error).with_context(|| format!("cannot signal process {}", self.pid)),
+        }
+    }
+
+    /// Returns once every thread has ended, so that the process holds no file and writes no more.
+    pub fn kill(&self) -> Result<()> {
+        self.signal(Signal::KILL)?;
+        wait_for("a killed process to end", || self.has_ended(SOON).then_some(()))
+    }
+
+    /// Returns once the process has stopped.
+    pub fn freeze(&self) -> Result<()> {
+        self.signal(Signal::STOP)?;
+        wait_for("the daemon to stop", || (self.is_frozen() || self.has_ended(NOW)).then_some(()))
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        fs::read_to_string(format!("/proc/{}/status", self.pid))
+            .is_ok_and(|s| s.contains("State:\tT"))
+    }
+
+    fn has_ended(&self, patience: Timespec) -> bool {
+        poll(&mut [PollFd::new(&self.fd, PollFlags::IN)], Some(&patience)) == Ok(1)
+    }
+}
+
+const NOW: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
+const SOON: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+
+/// Starts a node's supervisor, which is told to stop if the calling thread ends, however it ends.
+#[expect(unsafe_code, reason = "only the child itself can ask for a signal at its parent's death")]
+pub fn spawn_supervisor(layout: &Layout, node: NodeId) -> io::Result<Child> {
+    let log = File::options().create(true).append(true).open(layout.log(node))?;
+    let mut command = Command::new(env::current_exe()?);
+    command.args(["node", "--config"]).arg(layout.config(node));
+    // A group of its own keeps Ctrl-C from it, so that the nodes are stopped in one way only.
+    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+    // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+    unsafe {
+        command.pre_exec(|| Ok(process::set_parent_process_death_signal(Some(Signal::TERM))?));
+    }
+    command.spawn()
+}

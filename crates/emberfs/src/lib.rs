@@ -1,0 +1,106 @@
+//! The `emberfs` command: it parses arguments, asks nodes and the map, and prints.
+//!
+//! Scripts rely on its arguments, its JSON and its exit codes. Every error says what happened and,
+//! where there is something to do, what.
+
+mod blueprint;
+mod dev;
+mod files;
+mod setup;
+mod status;
+mod volume;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use emberfs_node::admin::{self, Request};
+use emberfs_types::NodeId;
+
+/// A replicated shared file system for mail fleets.
+#[derive(Parser)]
+#[command(version, after_help = "To try it: emberfs dev --dir /tmp/ember")]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Runs a cluster on this machine, or does faults to one that runs
+    Dev(dev::Arguments),
+    /// Says whether the mail is safe, and what needs attention
+    Status(status::Arguments),
+    /// Says which volume holds a path, and where its copies are
+    Locate(volume::Locate),
+    /// Creates, lists and moves volumes
+    #[command(subcommand)]
+    Volume(volume::Command),
+    /// Measures speed, on any file system, and what faults cost
+    #[command(subcommand)]
+    Bench(emberfs_bench::Command),
+    /// Founds a cluster of separate servers: its certificate authority and its map in etcd
+    Init(setup::Init),
+    /// Prepares one server's configuration and certificate
+    Enroll(setup::Enroll),
+    /// Runs one node, as on a server
+    Node {
+        /// The node's configuration, as `emberfs enroll` writes it
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Says that a node's copies will never return, so that recovery stops waiting for them
+    ///
+    /// When no two copies of a volume have stayed up, as after a power cut, recovery hears all
+    /// three. This lets it go on with two. Nothing that was confirmed is lost, unless one of those
+    /// two has lost its disk as well.
+    GiveUp {
+        /// The node that is gone
+        #[arg(value_parser = node_id)]
+        node: NodeId,
+        /// The mount of a node that is waiting for it
+        mount: PathBuf,
+    },
+}
+
+/// Runs the command that the process's arguments give.
+pub fn main() -> ExitCode {
+    run(Arguments::parse().command).unwrap_or_else(|error| {
+        eprintln!("emberfs: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Status(arguments) => return status::run(&arguments),
+        Command::Dev(arguments) => dev::run(arguments)?,
+        Command::Locate(arguments) => volume::locate(&arguments)?,
+        Command::Volume(command) => volume::run(command)?,
+        Command::Bench(command) => emberfs_bench::run(command)?,
+        Command::Init(arguments) => setup::init(arguments)?,
+        Command::Enroll(arguments) => setup::enroll(arguments)?,
+        Command::Node { config } => emberfs_node::run(&config)?,
+        Command::GiveUp { node, mount } => {
+            admin::ask(&mount, &Request::GiveUp(node))?;
+            println!("Recovery goes on without node {node}. Follow it with `emberfs status`.");
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn node_id(text: &str) -> Result<NodeId, &'static str> {
+    text.parse().ok().filter(|&id| id > 0).map(NodeId).ok_or("nodes are numbered from 1")
+}
+
+/// `2, 3`, for messages.
+fn list<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
+}
+
+/// Prints what may be long. A reader that stops early, such as `head`, is no error.
+fn print(text: &str) {
+    use std::io::Write;
+    let _ = writeln!(std::io::stdout(), "{}", text.trim_end());
+}

@@ -1,0 +1,5 @@
+//! The `emberfs` command.
+
+fn main() -> std::process::ExitCode {
+    emberfs::main()
+}
