@@ -1,6 +1,6 @@
 //! Times commits on three journals in one directory, with no network and no file system above.
 //!
-//! `cargo run --release -p emberfs-log --example commit -- DIR RATE SECONDS METHOD LANES`
+//! `cargo run --release -p emberfs-log --example commit -- DIR RATE SECONDS`
 //!
 //! As in the floor, a record of 1 to 8 KB is committed when the first journal and one other have
 //! flushed it. `RATE` is Poisson arrivals a second, or 0 to keep 40 records outstanding.
@@ -14,7 +14,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use emberfs_log::{FileJournal, Method, Options};
+use emberfs_log::{FileJournal, Options};
 use emberfs_types::{Epoch, Index, Journal, JournalEntry, Position, Record, VolumeId};
 
 const WRITERS: usize = 40;
@@ -80,16 +80,15 @@ fn percentiles(mut times: Vec<Duration>) -> String {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let [_, dir, rate, seconds, method, lanes] = &std::env::args().collect::<Vec<_>>()[..] else {
-        return Err("usage: commit DIR RATE SECONDS msync|direct LANES".into());
+    let [_, dir, rate, seconds] = &std::env::args().collect::<Vec<_>>()[..] else {
+        return Err("usage: commit DIR RATE SECONDS".into());
     };
-    let method = if method == "msync" { Method::Msync } else { Method::Direct };
     let (rate, seconds) = (rate.parse()?, seconds.parse()?);
     let options = Options { spin: true, ..Options::default() };
     let (mut cores, mut opening) = (Vec::new(), Duration::ZERO);
     for (number, flushed) in FLUSHED.iter().enumerate() {
         let (dir, began) = (Path::new(dir).join(number.to_string()), Instant::now());
-        let (journal, recovery) = FileJournal::open_with(&dir, options, method, lanes.parse()?)?;
+        let (journal, recovery) = FileJournal::open(&dir, options)?;
         opening = opening.max(began.elapsed());
         drop(recovery);
         cores.push(thread::spawn(move || core(journal, flushed)));

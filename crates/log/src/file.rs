@@ -1,4 +1,4 @@
-//! The journal of a real node: a [`Log`] on a file, and the threads that flush it.
+//! The journal of a real node: a [`Log`] on a file, and the thread that flushes it.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -14,7 +14,7 @@ use rustix::fs::FallocateFlags;
 
 use crate::flusher::Flusher;
 use crate::format::{self, Ring};
-use crate::mapping::{self, Mapping, Method};
+use crate::mapping::Mapping;
 use crate::medium::SECTOR;
 use crate::recover::{self, Start};
 use crate::{Damaged, Flush, Log, Medium, OpenError, PAGE, Recovery};
@@ -64,16 +64,6 @@ pub struct FileJournal {
 impl FileJournal {
     /// Recovers the journal in `dir`, or makes one there.
     pub fn open(dir: &Path, options: Options) -> Result<(Self, Recovery), OpenError> {
-        Self::open_with(dir, options, Method::Direct, 2)
-    }
-
-    /// The same, with a choice of how to flush and of how many flushes may be under way.
-    pub fn open_with(
-        dir: &Path,
-        options: Options,
-        method: Method,
-        lanes: usize,
-    ) -> Result<(Self, Recovery), OpenError> {
         let size = options.size / PAGE * PAGE;
         if size < Options::SIZE_MIN {
             return Err(OpenError::TooSmall(options.size));
@@ -82,18 +72,18 @@ impl FileJournal {
         let lock = lock(File::open(dir)?)?;
         let (log, recovery) = match read_write().open(dir.join(JOURNAL)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                rewrite(dir, size, method, Recovery::default())?
+                rewrite(dir, size, Recovery::default())?
             }
             Err(error) => return Err(error.into()),
             Ok(file) => match file.metadata()?.len() {
-                len if len == size => Log::open(map(file, method)?, rand::random())?,
+                len if len == size => Log::open(Mapping::of(file)?, rand::random())?,
                 len if len >= Options::SIZE_MIN && len % PAGE == 0 => {
-                    let (_, recovery) = Log::open(map(file, method)?, rand::random())?;
-                    rewrite(dir, size, method, recovery)?
+                    let (_, recovery) = Log::open(Mapping::of(file)?, rand::random())?;
+                    rewrite(dir, size, recovery)?
                 }
                 _ => {
                     let lost = Recovery { damage: Some(Damaged::Whole), ..Recovery::default() };
-                    rewrite(dir, size, method, lost)?
+                    rewrite(dir, size, lost)?
                 }
             },
         };
@@ -108,7 +98,10 @@ impl FileJournal {
             remove_if_present(&dir.join(FLUSHED))?;
             None
         };
-        let flusher = Flusher::of(log.medium().pages(), lanes, options.spin)?;
+        let pages = log.medium().pages();
+        let flusher = Flusher::new(options.spin, move |flush| {
+            flush.pages().try_for_each(|range| pages.flush(range))
+        })?;
         let (delay, reported) = (Duration::ZERO, JournalMark(0));
         Ok((Self { flusher, log, delay, reported, flushed_note, _lock: lock }, recovery))
     }
@@ -122,11 +115,11 @@ impl FileJournal {
     /// Starts to flush what has been appended. If the disk is busy, that waits for a later call and
     /// joins a larger batch. On tmpfs it is flushed on return.
     pub fn start_flush(&mut self) {
-        if !self.flusher.has_room() {
+        if !self.flusher.is_idle() {
             return;
         }
         let Some(flush) = self.log.begin_flush() else { return };
-        if self.is_volatile() && self.delay.is_zero() && self.flusher.is_idle() {
+        if self.is_volatile() && self.delay.is_zero() {
             self.confirm(&flush);
         } else {
             self.flusher.start(flush, self.delay);
@@ -135,7 +128,7 @@ impl FileJournal {
 
     /// How far the journal is durable. Once a flush has failed, always that error (R3).
     pub fn flushed(&mut self) -> io::Result<JournalMark> {
-        while let Some(flush) = self.flusher.pop()? {
+        if let Some(flush) = self.flusher.take_flushed()? {
             self.confirm(&flush);
         }
         self.reported = self.log.flushed();
@@ -145,7 +138,7 @@ impl FileJournal {
     /// Call before sleeping. If true, [`Self::wake_fd`] becomes readable when there is news. If
     /// false, there is news or work already.
     pub fn may_sleep(&self) -> bool {
-        let has_work = self.flusher.has_room() && self.log.has_work();
+        let has_work = self.flusher.is_idle() && self.log.has_work();
         !has_work && self.reported == self.log.flushed() && self.flusher.arm()
     }
 
@@ -210,43 +203,24 @@ pub(crate) fn remove_if_present(path: &Path) -> io::Result<()> {
     }
 }
 
-fn map(file: File, method: Method) -> io::Result<Mapping> {
-    if mapping::is_in_memory(&file)? {
-        Mapping::volatile(file)
-    } else {
-        Mapping::durable(file, method)
-    }
-}
-
 /// Makes a journal that holds `recovery`, and only then puts it in the place of any other.
 fn rewrite(
     dir: &Path,
     size: u64,
-    method: Method,
     recovery: Recovery,
 ) -> Result<(Log<Mapping>, Recovery), OpenError> {
     let draft = dir.join(DRAFT);
     let file = read_write().create(true).truncate(true).open(&draft)?;
-    let made = fill_draft(file, size, method, &recovery);
+    let made = fill_draft(file, size, &recovery);
     if made.is_ok() { fs::rename(draft, dir.join(JOURNAL)) } else { fs::remove_file(draft) }?;
     Ok((made?, recovery))
 }
 
-fn fill_draft(
-    file: File,
-    size: u64,
-    method: Method,
-    recovery: &Recovery,
-) -> Result<Log<Mapping>, OpenError> {
+fn fill_draft(file: File, size: u64, recovery: &Recovery) -> Result<Log<Mapping>, OpenError> {
     rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, size).map_err(io::Error::from)?;
-    let mut medium = map(file, method)?;
-    if !medium.is_volatile() {
-        // Every block is written once now, so that no flush has to change the file's metadata.
-        for page in 0..size / PAGE {
-            medium.write(page * PAGE, &[0]);
-        }
-        medium.pages().flush(0..size)?;
-    }
+    let mut medium = Mapping::of(file)?;
+    // Every block is written once now, so that no flush has to change the file's metadata.
+    medium.flush(0..size)?;
     let (mut log, _) = Log::open(medium, rand::random())?;
     for (&volume, copy) in &recovery.copies {
         let records = copy.records.iter().cloned().map(JournalEntry::Record);
@@ -266,7 +240,7 @@ pub fn lose_unflushed(dir: &Path, seed: u64) -> Result<usize, OpenError> {
     let _lock = lock(File::open(dir)?)?;
     let note = Mapping::volatile(read_write().open(dir.join(FLUSHED))?)?;
     let file = read_write().open(dir.join(JOURNAL))?;
-    let medium = map(read_write().open(dir.join(JOURNAL))?, Method::Direct)?;
+    let medium = Mapping::of(read_write().open(dir.join(JOURNAL))?)?;
     let Start::Anchored { salt, anchor } = recover::find_start(&medium)? else { return Ok(0) };
     let ring = Ring::new(medium, salt);
     let start = u64::from_le(format::read(&note, 0)).max(anchor.resumed.get());

@@ -1,9 +1,8 @@
-//! Threads that wait for the disk, so that the core never does.
+//! The thread that waits for the disk, so that the core never does.
 //!
-//! Each *lane* is a thread that flushes one batch at a time. Lanes may finish out of order, but
-//! batches are reported in order, and none at all from the first that failed (R3).
+//! It flushes one batch at a time, while the next one grows. Once a batch has failed it takes no
+//! other, so nothing is confirmed from then on (R3).
 
-use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
@@ -15,122 +14,94 @@ use std::time::{Duration, Instant};
 use rustix::event::{EventfdFlags, eventfd};
 
 use crate::Flush;
-use crate::mapping::Pages;
 
-/// How long the first lane polls for another batch. It spans the gaps of ordinary mail traffic.
+/// How long the thread polls for another batch. It spans the gaps of ordinary mail traffic.
 const SPIN: Duration = Duration::from_millis(5);
 
-/// A lane's outcome while it works. Afterwards it is 0, or an error number.
+/// The outcome while there is none. A batch that has ended leaves 0, or an error number.
 const BUSY: i32 = -1;
 
-struct Job {
-    flush: Flush,
-    delay: Duration,
-}
-
-/// Wakes the core, but only if it has said that it sleeps.
-#[derive(Debug)]
-struct Bell {
-    wanted: AtomicBool,
-    event: OwnedFd,
-}
+/// A batch, and how long to pretend that the disk is slow.
+type Job = (Flush, Duration);
 
 #[derive(Debug)]
-struct Lane {
-    jobs: mpsc::SyncSender<Job>,
-    outcome: Arc<AtomicI32>,
-    thread: JoinHandle<()>,
+struct Shared {
+    outcome: AtomicI32,
+    /// The thread pays for waking the core only if the core has said that it sleeps.
+    core_sleeps: AtomicBool,
+    wake: OwnedFd,
 }
 
 #[derive(Debug)]
 pub(crate) struct Flusher {
-    lanes: Vec<Lane>,
-    /// The batches not yet reported, oldest first, each with its lane.
-    pending: VecDeque<(usize, Flush)>,
-    bell: Arc<Bell>,
+    /// Taken when the flusher is dropped.
+    thread: Option<(mpsc::SyncSender<Job>, JoinHandle<()>)>,
+    shared: Arc<Shared>,
+    under_way: Option<Flush>,
 }
 
 impl Flusher {
     pub fn new(
-        lanes: usize,
         spin: bool,
-        flush: impl Fn(&Flush) -> io::Result<()> + Clone + Send + 'static,
+        disk: impl Fn(&Flush) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
-        let event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        let bell = Arc::new(Bell { wanted: AtomicBool::new(false), event });
-        let lanes = (0..lanes).map(|number| {
-            let (jobs, queue) = mpsc::sync_channel(1);
-            let outcome = Arc::new(AtomicI32::new(0));
-            let (flush, bell, result) = (flush.clone(), bell.clone(), outcome.clone());
-            let spin = if spin && number == 0 { SPIN } else { Duration::ZERO };
-            let thread =
-                thread::Builder::new().name(format!("flusher-{number}")).spawn(move || {
-                    while let Some(job) = next_job(&queue, spin) {
-                        thread::sleep(job.delay);
-                        let errno = |error: io::Error| error.raw_os_error().unwrap_or(libc::EIO);
-                        result.store(flush(&job.flush).map_or_else(errno, |()| 0), SeqCst);
-                        if bell.wanted.swap(false, SeqCst) {
-                            // It fails only if the counter is full, and then the core is awake anyway.
-                            let _ = rustix::io::write(&bell.event, &1u64.to_ne_bytes());
-                        }
-                    }
-                })?;
-            Ok(Lane { jobs, outcome, thread })
-        });
-        Ok(Self { lanes: lanes.collect::<io::Result<_>>()?, pending: VecDeque::new(), bell })
-    }
-
-    pub fn of(pages: Arc<Pages>, lanes: usize, spin: bool) -> io::Result<Self> {
-        Self::new(lanes, spin, move |flush| flush.pages().try_for_each(|range| pages.flush(range)))
+        let wake = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        let shared = Arc::new(Shared { outcome: BUSY.into(), core_sleeps: false.into(), wake });
+        let (jobs, queue) = mpsc::sync_channel(1);
+        let (report, spin) = (shared.clone(), if spin { SPIN } else { Duration::ZERO });
+        let thread = thread::Builder::new().name("flusher".into()).spawn(move || {
+            while let Some((flush, delay)) = next_job(&queue, spin) {
+                thread::sleep(delay);
+                let errno = |error: io::Error| error.raw_os_error().unwrap_or(libc::EIO);
+                report.outcome.store(disk(&flush).map_or_else(errno, |()| 0), SeqCst);
+                if report.core_sleeps.swap(false, SeqCst) {
+                    // It fails only if the counter is full, and then the core is awake anyway.
+                    let _ = rustix::io::write(&report.wake, &1u64.to_ne_bytes());
+                }
+            }
+        })?;
+        Ok(Self { thread: Some((jobs, thread)), shared, under_way: None })
     }
 
     pub fn is_idle(&self) -> bool {
-        self.pending.is_empty()
-    }
-
-    pub fn has_room(&self) -> bool {
-        self.pending.len() < self.lanes.len()
+        self.under_way.is_none()
     }
 
     pub fn start(&mut self, flush: Flush, delay: Duration) {
-        let is_free = |number: &usize| self.pending.iter().all(|(lane, _)| lane != number);
-        let number = (0..self.lanes.len()).find(is_free).expect("the flusher has room");
-        let lane = &self.lanes[number];
-        lane.outcome.store(BUSY, SeqCst);
-        lane.jobs.send(Job { flush: flush.clone(), delay }).expect("a lane outlives its queue");
-        self.pending.push_back((number, flush));
+        assert!(self.under_way.replace(flush.clone()).is_none(), "one batch at a time");
+        let (jobs, _) = self.thread.as_ref().expect("not dropped");
+        jobs.send((flush, delay)).expect("the thread outlives its queue");
     }
 
-    fn oldest_outcome(&self) -> i32 {
-        self.pending.front().map_or(BUSY, |(lane, _)| self.lanes[*lane].outcome.load(SeqCst))
-    }
-
-    /// The oldest batch, if it is durable. One that failed stays the oldest for ever.
-    pub fn pop(&mut self) -> io::Result<Option<Flush>> {
-        match self.oldest_outcome() {
+    /// The batch under way, if it is now durable. One that failed stays under way for ever.
+    pub fn take_flushed(&mut self) -> io::Result<Option<Flush>> {
+        match self.shared.outcome.load(SeqCst) {
             BUSY => Ok(None),
-            0 => Ok(self.pending.pop_front().map(|(_, flush)| flush)),
+            0 => {
+                self.shared.outcome.store(BUSY, SeqCst);
+                Ok(self.under_way.take())
+            }
             errno => Err(io::Error::from_raw_os_error(errno)),
         }
     }
 
-    /// Asks to be woken by the next batch that ends. False if there is one to pop already.
+    /// Asks to be woken when the batch under way ends. False if it has ended already.
     pub fn arm(&self) -> bool {
-        // It fails only if there is no old ring to clear.
-        let _ = rustix::io::read(&self.bell.event, &mut [0; 8]);
-        self.bell.wanted.store(true, SeqCst);
-        self.oldest_outcome() == BUSY
+        // It fails only if there is no earlier wake-up to clear.
+        let _ = rustix::io::read(&self.shared.wake, &mut [0; 8]);
+        self.shared.core_sleeps.store(!self.is_idle(), SeqCst);
+        self.shared.outcome.load(SeqCst) == BUSY
     }
 
     pub fn wake_fd(&self) -> BorrowedFd<'_> {
-        self.bell.event.as_fd()
+        self.shared.wake.as_fd()
     }
 }
 
 impl Drop for Flusher {
     /// No write may still be on its way when the journal is opened again.
     fn drop(&mut self) {
-        for Lane { jobs, thread, .. } in self.lanes.drain(..) {
+        if let Some((jobs, thread)) = self.thread.take() {
             drop(jobs);
             let _ = thread.join();
         }
@@ -150,29 +121,24 @@ fn next_job(queue: &mpsc::Receiver<Job>, spin: Duration) -> Option<Job> {
 
 #[cfg(test)]
 mod tests {
-    use emberfs_types::{Epoch, Journal, JournalEntry, JournalMark, VolumeId};
+    use emberfs_types::{Epoch, Journal, JournalEntry, VolumeId};
 
     use super::*;
     use crate::{Log, SimMedium};
 
     #[test]
-    fn nothing_is_reported_from_the_first_failed_batch_on() {
-        let disk = |flush: &Flush| match flush.mark {
-            JournalMark(2) => Err(io::Error::from_raw_os_error(libc::ENOSPC)),
-            _ => Ok(()),
-        };
-        let mut flusher = Flusher::new(3, false, disk).unwrap();
+    fn a_failed_flush_is_never_confirmed_or_followed_by_another() {
+        let disk = |_: &Flush| Err(io::Error::from_raw_os_error(libc::ENOSPC));
+        let mut flusher = Flusher::new(false, disk).unwrap();
         let (mut log, _) = Log::open(SimMedium::new(1 << 20), 1).unwrap();
-        for epoch in 1..=3 {
-            log.append(VolumeId::ROOT, &JournalEntry::Seal(Epoch(epoch))).unwrap();
-            flusher.start(log.begin_flush().unwrap(), Duration::ZERO);
-        }
-        while flusher.lanes.iter().any(|lane| lane.outcome.load(SeqCst) == BUSY) {
+        log.append(VolumeId::ROOT, &JournalEntry::Seal(Epoch(1))).unwrap();
+        flusher.start(log.begin_flush().unwrap(), Duration::ZERO);
+        while flusher.arm() {
             thread::yield_now();
         }
-        assert_eq!(flusher.pop().unwrap().unwrap().mark, JournalMark(1));
         for _ in 0..3 {
-            assert_eq!(flusher.pop().unwrap_err().raw_os_error(), Some(libc::ENOSPC));
+            assert_eq!(flusher.take_flushed().unwrap_err().raw_os_error(), Some(libc::ENOSPC));
+            assert!(!flusher.is_idle());
         }
     }
 }

@@ -1,7 +1,7 @@
-//! What a node keeps in mapped files: the journal and the ledger.
+//! What a node keeps in files that it uses like memory: the journal and the ledger.
 //!
 //! [`Log`] is the journal's logic, and does no I/O but through a [`Medium`]. A node runs it as a
-//! [`FileJournal`], which adds a file and the threads that flush it. The simulator runs the same
+//! [`FileJournal`], which adds a file and the thread that flushes it. The simulator runs the same
 //! code on a [`SimMedium`], which loses unflushed pages.
 //!
 //! What is assumed of a disk: a flush that succeeds makes its pages durable, and writing one page
@@ -21,6 +21,5 @@ pub use file::{FileJournal, Options, lose_unflushed};
 pub use format::PAGE;
 pub use ledger::{MappedLedger, MemoryLedger};
 pub use log::{Flush, Log};
-pub use mapping::Method;
 pub use medium::{Medium, SimMedium};
 pub use recover::{Damaged, OpenError, Recovery};

@@ -114,7 +114,7 @@ impl<M: Medium> Log<M> {
             anchor.tail_previous = format::checksum(seed, &[]).into();
         } else {
             // If only the daemon died, what is about to be recovered may not be on the disk yet.
-            medium.flush(0..size)?;
+            medium.flush_inherited()?;
         }
         let mut ring = Ring::new(medium, salt);
         let geometry = Geometry::new(size, ring.capacity);

@@ -1,4 +1,9 @@
-//! Mapped files: the only unsafe code of this crate.
+//! Files as memory: the only unsafe code of this crate.
+//!
+//! A file on tmpfs is mapped, as persistent memory would be. A file on a disk has an image in
+//! anonymous memory instead, and its flush point is a direct, synchronous write from that image.
+//! `msync` would write-protect every page that it cleans, and the core would pay for that with a
+//! fault in every append (`journal/flushing.md`).
 //!
 //! No reference into a mapping is ever made. Its one owner copies bytes in and out, and other
 //! threads only name its pages to the kernel.
@@ -6,33 +11,29 @@
 #![allow(unsafe_code)]
 
 use std::fs::File;
-use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::{io, thread};
 
 use memmap2::{Advice, MmapMut, MmapRaw};
 use rustix::fs::{self, OFlags};
+use rustix::io::Errno;
 
 use crate::Medium;
 
-/// How a file on a disk is flushed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Method {
-    /// The file is mapped, and flushed with `msync`.
-    Msync,
-    /// An image of the file is kept in memory, and its pages are written with `O_DIRECT`.
-    Direct,
-}
+/// How many threads read an image in. Most of their time goes on faulting its memory in.
+const READERS: usize = 8;
+const HUGE_PAGE: usize = 2 << 20;
 
 /// The part of a mapping that any thread may flush.
 #[derive(Debug)]
 pub(crate) struct Pages {
     memory: MmapRaw,
     file: File,
-    /// `None` if the file is in memory itself.
-    method: Option<Method>,
+    /// Whether the memory is the file itself, and not an image of it.
+    volatile: bool,
 }
 
 impl Pages {
@@ -43,15 +44,9 @@ impl Pages {
     }
 
     pub fn flush(&self, mut pages: Range<u64>) -> io::Result<()> {
-        while !pages.is_empty() {
-            let len = (pages.end - pages.start) as usize;
-            match self.method {
-                None => break,
-                Some(Method::Msync) => return self.memory.flush_range(pages.start as usize, len),
-                Some(Method::Direct) => {}
-            }
-            let from =
-                libc::iovec { iov_base: self.pointer(pages.start, len).cast(), iov_len: len };
+        while !self.volatile && !pages.is_empty() {
+            let iov_len = (pages.end - pages.start) as usize;
+            let from = libc::iovec { iov_base: self.pointer(pages.start, iov_len).cast(), iov_len };
             let (fd, at) = (self.file.as_raw_fd(), pages.start.cast_signed());
             // SAFETY: `pointer` checked the bounds, and the kernel only reads.
             match unsafe { libc::pwritev2(fd, &raw const from, 1, at, libc::RWF_DSYNC) } {
@@ -68,38 +63,36 @@ impl Pages {
 #[derive(Debug)]
 pub(crate) struct Mapping(Arc<Pages>);
 
-pub(crate) fn is_in_memory(file: &File) -> io::Result<bool> {
-    Ok(fs::fstatfs(file)?.f_type == libc::TMPFS_MAGIC)
-}
-
 impl Mapping {
     /// Maps a file that is never flushed.
     pub fn volatile(file: File) -> io::Result<Self> {
         let memory = MmapRaw::map_raw(&file)?;
         // Best effort: without it, the same faults are taken one by one.
         let _ = memory.advise(Advice::PopulateWrite);
-        Ok(Self(Arc::new(Pages { memory, file, method: None })))
+        Ok(Self(Arc::new(Pages { memory, file, volatile: true })))
     }
 
-    pub fn durable(file: File, method: Method) -> io::Result<Self> {
-        let memory = match method {
-            Method::Msync => {
-                // Read-ahead would make large folios, which are dirtied and written whole.
-                fs::fadvise(&file, 0, None, fs::Advice::WillNeed)?;
-                let memory = MmapRaw::map_raw(&file)?;
-                memory.advise(Advice::Random)?;
-                let _ = memory.advise(Advice::PopulateRead);
-                memory
-            }
-            Method::Direct => {
-                let mut image = MmapMut::map_anon(file.metadata()?.len() as usize)?;
-                let _ = image.advise(Advice::HugePage);
-                fs::fcntl_setfl(&file, OFlags::DIRECT)?;
-                file.read_exact_at(&mut image, 0)?;
-                image.into()
-            }
-        };
-        Ok(Self(Arc::new(Pages { memory, file, method: Some(method) })))
+    /// Makes a file as durable a medium as its file system allows.
+    pub fn of(file: File) -> io::Result<Self> {
+        if fs::fstatfs(&file)?.f_type == libc::TMPFS_MAGIC {
+            return Self::volatile(file);
+        }
+        match fs::fcntl_setfl(&file, OFlags::DIRECT) {
+            // Without direct I/O the same writes go through the page cache, and are as durable.
+            Ok(()) | Err(Errno::INVAL) => {}
+            Err(errno) => return Err(errno.into()),
+        }
+        let mut image = MmapMut::map_anon(file.metadata()?.len() as usize)?;
+        let _ = image.advise(Advice::HugePage);
+        let share = image.len().div_ceil(READERS).next_multiple_of(HUGE_PAGE);
+        thread::scope(|scope| {
+            let file = &file;
+            let parts = image.chunks_mut(share).zip((0..).step_by(share));
+            let readers: Vec<_> =
+                parts.map(|(part, at)| scope.spawn(move || file.read_exact_at(part, at))).collect();
+            readers.into_iter().try_for_each(|reader| reader.join().expect("reading cannot panic"))
+        })?;
+        Ok(Self(Arc::new(Pages { memory: image.into(), file, volatile: false })))
     }
 
     pub fn pages(&self) -> Arc<Pages> {
@@ -113,7 +106,7 @@ impl Medium for Mapping {
     }
 
     fn is_volatile(&self) -> bool {
-        self.0.method.is_none()
+        self.0.volatile
     }
 
     fn read(&self, offset: u64, into: &mut [u8]) {
@@ -132,6 +125,10 @@ impl Medium for Mapping {
     }
 
     fn flush(&mut self, pages: Range<u64>) -> io::Result<()> {
-        if pages == (0..self.size()) { self.0.file.sync_data() } else { self.0.flush(pages) }
+        self.0.flush(pages)
+    }
+
+    fn flush_inherited(&mut self) -> io::Result<()> {
+        self.0.file.sync_data()
     }
 }

@@ -26,6 +26,11 @@ pub trait Medium {
 
     /// The flush point: waits until these pages are durable.
     fn flush(&mut self, pages: Range<u64>) -> io::Result<()>;
+
+    /// Makes durable whatever an earlier daemon wrote but did not live to flush.
+    fn flush_inherited(&mut self) -> io::Result<()> {
+        self.flush(0..self.size())
+    }
 }
 
 pub(crate) const SECTOR: usize = 512;
