@@ -163,6 +163,14 @@ const fn yes() -> bool {
     true
 }
 
+/// Joins a path to a directory that has no symbolic links in it.
+fn resolve(mut base: &Path, mut path: &Path) -> PathBuf {
+    while let (Ok(rest), Some(parent)) = (path.strip_prefix(".."), base.parent()) {
+        (base, path) = (parent, rest);
+    }
+    base.join(path).components().collect()
+}
+
 impl Config {
     /// A configuration with these required fields, no peers, and the defaults.
     pub fn new(
@@ -255,7 +263,7 @@ impl Config {
         };
         let optional = [self.log_dir.as_mut(), self.runtime_dir.as_mut(), self.pid_file.as_mut()];
         for path in required.into_iter().chain(optional.into_iter().chain(map).flatten()) {
-            *path = base.join(&*path).components().collect();
+            *path = resolve(base, path);
         }
     }
 
