@@ -342,6 +342,7 @@ impl Core {
     /// Takes no more calls. They wait in the kernel for the next daemon, or for the unmount.
     fn begin_stopping(&mut self) -> Result<(), Error> {
         if self.signals.take() && self.stopping_since.is_none() {
+            info!("stopping");
             epoll::delete(&self.epoll, &self.session)?;
             self.stopping_since = Some(now());
         }

@@ -1,0 +1,105 @@
+//! Bytes that a disk has changed are never served, and are replaced from a peer.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use emberfs_harness::{Cluster, Signal, wait_for};
+
+use crate::{assert_everywhere, config, deliver, mail, small_cluster, status, wait_for_log};
+
+/// Where these bytes are, in the files of a directory.
+fn find(dir: &Path, bytes: &[u8]) -> Vec<(PathBuf, u64)> {
+    let mut places = Vec::new();
+    for path in fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
+        let contents = fs::read(&path).unwrap_or_default();
+        let matches = contents.windows(bytes.len()).enumerate().filter(|(_, at)| *at == bytes);
+        places.extend(matches.map(|(offset, _)| (path.clone(), offset as u64)));
+    }
+    places
+}
+
+/// Waits for these bytes to reach a directory, and then changes one of them.
+fn spoil(dir: &Path, bytes: &[u8]) {
+    let stored = || Some(find(dir, bytes)).filter(|places| !places.is_empty());
+    for (path, offset) in wait_for("the mail to be stored", stored).unwrap() {
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(&[!bytes[100]], offset + 100).unwrap();
+    }
+}
+
+fn segments(cluster: &Cluster, node: u32) -> PathBuf {
+    config(cluster, node).store_dir().join("segments")
+}
+
+fn wait_for_repair(cluster: &Cluster, node: u32, bytes: &[u8]) {
+    let dir = segments(cluster, node);
+    wait_for("the repair", || find(&dir, bytes).pop()).unwrap();
+    assert!(status(cluster, node).store.imported_bytes > 0);
+}
+
+#[test]
+fn a_damaged_record_is_not_replayed() {
+    let cluster = small_cluster().start().unwrap();
+    cluster.wait_until_healthy().unwrap();
+    let messages = [1, 2, 3].map(|seed| mail(seed, 3000));
+    for message in &messages {
+        deliver(&cluster.mount(1).join("inbox"), message).unwrap();
+    }
+    cluster.nodes().for_each(|node| cluster.kill(node).unwrap());
+    spoil(&config(&cluster, 1).journal_dir(), &messages[0]);
+    cluster.nodes().for_each(|node| cluster.start(node).unwrap());
+    wait_for_log(&cluster, 1, "the journal is damaged");
+    assert_everywhere(&cluster, "inbox", &messages.concat());
+
+    cluster.wait_until_healthy().unwrap();
+    cluster.move_volume(&cluster.mount(1), 1).unwrap();
+    assert_everywhere(&cluster, "inbox", &messages.concat());
+}
+
+#[test]
+fn a_damaged_block_that_is_read_is_never_served_and_is_repaired() {
+    let cluster = small_cluster().start().unwrap();
+    let message = mail(1, 3000);
+    deliver(&cluster.mount(1).join("inbox"), &message).unwrap();
+    spoil(&segments(&cluster, 1), &message);
+    // Until the primary hears of the digest, it reads the record in its memory.
+    let read_from_disk = || {
+        assert!(fs::read(cluster.mount(1).join("inbox")).unwrap() == message);
+        find(&segments(&cluster, 1), &message).pop()
+    };
+    wait_for("a read to meet the damage", read_from_disk).unwrap();
+    wait_for_repair(&cluster, 1, &message);
+    assert_everywhere(&cluster, "inbox", &message);
+}
+
+#[test]
+fn a_damaged_block_that_nobody_reads_is_found_by_the_scrub_and_repaired() {
+    let cluster = small_cluster().start().unwrap();
+    let message = mail(1, 3000);
+    deliver(&cluster.mount(1).join("inbox"), &message).unwrap();
+    spoil(&segments(&cluster, 3), &message);
+    wait_for_repair(&cluster, 3, &message);
+    cluster.wait_until_healthy().unwrap();
+    cluster.move_volume(&cluster.mount(1), 3).unwrap();
+    assert_everywhere(&cluster, "inbox", &message);
+}
+
+#[test]
+fn a_ruined_index_is_set_aside_and_the_copy_rebuilt() {
+    let mut cluster = small_cluster().start().unwrap();
+    let message = mail(1, 3000);
+    deliver(&cluster.mount(1).join("inbox"), &message).unwrap();
+    wait_for("a digest", || find(&segments(&cluster, 2), &message).pop()).unwrap();
+    cluster.stop(Signal::TERM).unwrap();
+    let store = config(&cluster, 2).store_dir();
+    for path in fs::read_dir(store.join("index")).unwrap().map(|entry| entry.unwrap().path()) {
+        fs::write(&path, mail(2, path.metadata().unwrap().len() as usize)).unwrap();
+    }
+
+    cluster.run().unwrap();
+    assert!(store.with_extension("damaged-1").exists());
+    cluster.wait_until_healthy().unwrap();
+    cluster.move_volume(&cluster.mount(1), 2).unwrap();
+    assert_everywhere(&cluster, "inbox", &message);
+}

@@ -1,0 +1,151 @@
+//! Daemons die and come back, under their mounts.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use emberfs_harness::{Cluster, Direction, Signal, wait_for};
+use emberfs_types::Errno;
+use rustix::process::{Pid, kill_process};
+
+use crate::{assert_everywhere, deliver, mail, small_cluster, wait_for_log};
+
+const MESSAGE: usize = 3000;
+
+fn stream(writer: u32, messages: usize) -> Vec<u8> {
+    (0..messages).flat_map(|number| message(writer, number)).collect()
+}
+
+fn message(writer: u32, number: usize) -> Vec<u8> {
+    mail(u64::from(writer) << 32 | number as u64, MESSAGE)
+}
+
+/// Appends until told to stop or until the first error, with an fsync after every third message.
+fn append(path: &Path, writer: u32, confirmed: &AtomicUsize, stop: &AtomicBool) -> Option<()> {
+    let mut file = File::options().append(true).create(true).open(path).ok()?;
+    for number in (0..).take_while(|_| !stop.load(SeqCst)) {
+        file.write_all(&message(writer, number)).ok()?;
+        if number % 3 == 2 {
+            file.sync_data().ok()?;
+            confirmed.store(number + 1, SeqCst);
+        }
+    }
+    Some(())
+}
+
+/// Kills these nodes at once while there is a writer on every node, and starts them again.
+fn check_killing(victims: &[u32]) {
+    let cluster = small_cluster().start().unwrap();
+    cluster.wait_until_healthy().unwrap();
+    let (stop, confirmed) = (AtomicBool::new(false), [const { AtomicUsize::new(0) }; 3]);
+    let writers = || cluster.nodes().zip(&confirmed);
+    thread::scope(|scope| {
+        for (node, confirmed) in writers() {
+            let (path, stop) = (cluster.mount(node).join(node.to_string()), &stop);
+            scope.spawn(move || append(&path, node, confirmed, stop));
+        }
+        let are_busy = || confirmed.iter().all(|count| count.load(SeqCst) > 100).then_some(());
+        let were_busy = wait_for("the writers", are_busy);
+        for &node in victims {
+            signal(&cluster, node, Signal::KILL);
+        }
+        stop.store(true, SeqCst);
+        were_busy.unwrap();
+        for &node in victims {
+            cluster.start(node).unwrap();
+        }
+    });
+
+    cluster.wait_until_healthy().unwrap();
+    for (writer, confirmed) in writers() {
+        let name = writer.to_string();
+        let found = wait_for(&name, || fs::read(cluster.mount(writer).join(&name)).ok()).unwrap();
+        let messages = found.len() / MESSAGE;
+        assert!(messages >= confirmed.load(SeqCst), "writer {writer} lost confirmed mail");
+        assert_everywhere(&cluster, &name, &stream(writer, messages));
+    }
+}
+
+fn signal(cluster: &Cluster, node: u32, signal: Signal) {
+    kill_process(Pid::from_raw(cluster.pid(node).unwrap().cast_signed()).unwrap(), signal).unwrap();
+}
+
+#[test]
+fn killing_a_replica_leaves_prefixes_with_all_confirmed_mail() {
+    check_killing(&[3]);
+}
+
+#[test]
+fn killing_the_primary_leaves_prefixes_with_all_confirmed_mail() {
+    check_killing(&[1]);
+}
+
+#[test]
+fn killing_two_nodes_leaves_prefixes_with_all_confirmed_mail() {
+    check_killing(&[1, 2]);
+}
+
+#[test]
+fn killing_every_node_leaves_prefixes_with_all_confirmed_mail() {
+    check_killing(&[1, 2, 3]);
+}
+
+#[test]
+fn a_mount_fails_calls_while_its_daemon_stays_down_and_then_serves_the_same_descriptors() {
+    let cluster = small_cluster().start().unwrap();
+    let path = cluster.mount(2).join("inbox");
+    deliver(&path, b"hello").unwrap();
+    let file = File::options().read(true).append(true).open(&path).unwrap();
+    cluster.kill(2).unwrap();
+    assert_eq!(fs::metadata(&path).unwrap_err().raw_os_error(), Some(Errno::EIO.0));
+
+    cluster.start(2).unwrap();
+    let mut read = [0; 5];
+    file.read_exact_at(&mut read, 0).unwrap();
+    assert_eq!(&read, b"hello");
+    (&file).write_all(b" again").unwrap();
+    file.sync_all().unwrap();
+    assert_everywhere(&cluster, "inbox", b"hello again");
+}
+
+#[test]
+fn a_supervisor_restarts_its_daemon_and_no_call_fails() {
+    let mut cluster = small_cluster().start().unwrap();
+    cluster.stop(Signal::INT).unwrap();
+    for path in cluster.nodes().map(|node| cluster.node_dir(node).join("config.toml")) {
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(path, text.replace("restart = false", "restart = true")).unwrap();
+    }
+    cluster.run().unwrap();
+    cluster.wait_until_healthy().unwrap();
+    let node = cluster.locate(&cluster.mount(1)).unwrap().replicas[0].0;
+    let path = cluster.mount(node).join("inbox");
+    deliver(&path, b"hello").unwrap();
+
+    let first = cluster.pid(node).unwrap();
+    signal(&cluster, node, Signal::KILL);
+    assert_eq!(fs::read(&path).unwrap(), b"hello");
+    wait_for("a new pid", || cluster.pid(node).ok().filter(|&pid| pid != first)).unwrap();
+}
+
+#[test]
+fn a_daemon_that_is_told_to_stop_first_commits_what_was_not_fsynced() {
+    let cluster = small_cluster().start().unwrap();
+    cluster.wait_until_healthy().unwrap();
+    let path = cluster.mount(1).join("draft");
+    deliver(&path, b"saved").unwrap();
+    cluster.cut(1, None, Direction::Out).unwrap();
+    File::options().append(true).open(path).unwrap().write_all(b" and not").unwrap();
+    signal(&cluster, 1, Signal::TERM);
+    wait_for_log(&cluster, 1, "stopping");
+    // Long enough for a daemon that did not wait to be gone.
+    thread::sleep(Duration::from_millis(300));
+    cluster.heal(1).unwrap();
+    wait_for_log(&cluster, 1, "stopped");
+    cluster.wait_for_takeover(2, 1).unwrap();
+    assert_eq!(fs::read(cluster.mount(2).join("draft")).unwrap(), b"saved and not");
+}
