@@ -83,6 +83,14 @@ pub enum Response {
 /// A response, or the reason why the node will not give one.
 pub(crate) type Outcome = Result<Response, String>;
 
+/// What comes back over the socket.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Verdict {
+    Heard(Outcome),
+    Forbidden,
+}
+
 /// How a node is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -140,6 +148,9 @@ pub enum Error {
     /// The node runs another version.
     #[error("the node's answer is not understood; is it another version of emberfs? ({0})")]
     Garbled(#[from] serde_json::Error),
+    /// The asker may only look.
+    #[error("only root or the node's own user may change it: try sudo")]
+    Forbidden,
     /// The node said no, and why.
     #[error("{0}")]
     Refused(String),
@@ -166,7 +177,10 @@ pub fn ask_at(runtime_dir: &Path, request: &Request) -> Result<Response, Error> 
     if stream.read_to_end(&mut response)? == 0 {
         return Err(Error::Unreachable(io::ErrorKind::UnexpectedEof.into()));
     }
-    serde_json::from_slice::<Outcome>(&response)?.map_err(Error::Refused)
+    match serde_json::from_slice(&response)? {
+        Verdict::Heard(outcome) => outcome.map_err(Error::Refused),
+        Verdict::Forbidden => Err(Error::Forbidden),
+    }
 }
 
 /// Leaves a request with a node that cannot answer now, such as one that is paused.

@@ -13,7 +13,7 @@ use std::path::Path;
 use rustix::event::{PollFd, PollFlags};
 use rustix::net::sockopt::socket_peercred;
 
-use super::{Outcome, Request, line};
+use super::{Outcome, Request, Verdict, line};
 use crate::Error;
 
 /// Beyond this many unfinished clients, the oldest is dropped.
@@ -76,7 +76,7 @@ impl Client {
             if !self.request.ends_with(b"\n") {
                 return read.map(drop);
             }
-            self.response = Some(line(&self.admit().and_then(handle))?.into());
+            self.response = Some(line(&self.judge(handle))?.into());
         }
         let response = self.response.as_mut().expect("it was just set");
         while !response.is_empty() {
@@ -86,16 +86,15 @@ impl Client {
         Ok(())
     }
 
-    fn admit(&self) -> Result<Request, String> {
-        let request = serde_json::from_slice(&self.request)
-            .map_err(|error| format!("the node does not know this request: {error}"))?;
+    fn judge(&self, handle: impl FnOnce(Request) -> Outcome) -> Verdict {
         let is_trusted = socket_peercred(&self.stream)
             .is_ok_and(|peer| peer.uid.is_root() || peer.uid == rustix::process::geteuid());
-        if is_trusted || matches!(request, Request::Status | Request::Locate(_)) {
-            Ok(request)
-        } else {
-            Err("only root or the node's own user may change it: try sudo".into())
-        }
+        Verdict::Heard(match serde_json::from_slice(&self.request) {
+            Ok(request @ (Request::Status | Request::Locate(_))) => handle(request),
+            Ok(request) if is_trusted => handle(request),
+            Ok(_) => return Verdict::Forbidden,
+            Err(error) => Err(format!("the node does not know this request: {error}")),
+        })
     }
 }
 
