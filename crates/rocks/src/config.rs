@@ -101,7 +101,7 @@ pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::
     options.set_target_file_size_base(sizes.segment / 2);
     options.set_max_bytes_for_level_base(2 * sizes.segment);
     options.set_max_compaction_bytes(4 * sizes.segment);
-    // A Maildir leaves runs of tombstones, which every listing would have to step over.
+    // Removing much at once leaves runs of tombstones, which slow scans and hold space.
     options.add_compact_on_deletion_collector_factory(1024, 768, 0.5);
     options.set_bytes_per_sync(crate::writeback::STEP);
     options.set_avoid_unnecessary_blocking_io(true);

@@ -8,16 +8,22 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use emberfs_store::{Address, Batch, Fault, GROUP_PREFIX, MEDIUM_KEYS, Medium, Rows, View};
 use emberfs_types::Damage;
+use rocksdb::perf::{PerfContext, PerfMetric};
+use rocksdb::properties::{self, PropName};
 use rocksdb::{DB, DBRawIterator, ErrorKind, ReadOptions, WriteBatch, WriteOptions};
 
 use crate::config::{Config, Sizes, index_options};
 use crate::segments::{Pin, Segments, Usage};
 use crate::{OpenError, lock, sys};
+
+/// So many tombstones cost a scan some hundreds of microseconds.
+const CLUTTER: u64 = 1024;
 
 /// A handle on an open store. The store closes when the last one is dropped.
 #[derive(Clone)]
@@ -28,6 +34,8 @@ struct Open {
     segments: Segments,
     segment_bytes: u64,
     table: Mutex<Table>,
+    /// Set when a read has had to step over many tombstones.
+    cluttered: AtomicBool,
 }
 
 /// The segments as of the last batch that was committed.
@@ -71,7 +79,13 @@ impl Disk {
         let last = found.iter().chain(usage.keys()).max();
         let tail = Address { segment: last.map_or(0, |last| last + 1), offset: 0 };
         let table = Mutex::new(Table { usage, tail, file: None });
-        Ok(Self(Arc::new(Open { index, segments, segment_bytes: sizes.segment, table })))
+        Ok(Self(Arc::new(Open {
+            index,
+            segments,
+            segment_bytes: sizes.segment,
+            table,
+            cluttered: false.into(),
+        })))
     }
 
     /// Gives back what a crash left behind. Only for a store whose format is known.
@@ -94,8 +108,14 @@ impl Disk {
         lock(&self.0.table).usage.values().fold(Usage::default(), add)
     }
 
+    /// Whether reads have lately been slowed by tombstones that a flush would clear away.
+    pub(crate) fn is_cluttered(&self) -> bool {
+        self.0.cluttered.swap(false, Relaxed)
+            && self.figure(properties::NUM_DELETES_ACTIVE_MEM_TABLE) >= CLUTTER
+    }
+
     /// One of the figures that RocksDB keeps.
-    pub(crate) fn figure(&self, name: &rocksdb::properties::PropName) -> u64 {
+    pub(crate) fn figure(&self, name: &PropName) -> u64 {
         self.0.index.property_int_value(name).ok().flatten().unwrap_or(0)
     }
 }
@@ -118,7 +138,7 @@ impl Medium for Disk {
     type Snapshot = Snapshot;
 
     fn view(&self) -> impl View {
-        Latest { open: &self.0, _pin: self.0.segments.pin() }
+        Latest { open: &self.0, _pin: self.0.segments.pin(), tombstones: tombstones_passed() }
     }
 
     fn snapshot(&self) -> Snapshot {
@@ -135,6 +155,9 @@ impl Medium for Disk {
     fn make_durable(&self) -> Result<(), Fault> {
         let mut empty = self.closed_segments();
         empty.retain(|(_, usage)| usage.used == 0);
+        // After a full disk has stopped RocksDB, it spends a second on refusing each flush that was
+        // asked of it, and resumes only when there are none. An empty write is refused at no cost.
+        self.0.write(WriteBatch::default())?;
         self.0.index.flush().map_err(|error| fault(&error))?;
         let mut table = lock(&self.0.table);
         let empty = empty.into_iter().filter_map(|(id, _)| table.usage.remove(&id).map(|_| id));
@@ -146,6 +169,22 @@ impl Medium for Disk {
 struct Latest<'a> {
     open: &'a Open,
     _pin: Pin,
+    /// [`tombstones_passed`], when the view was made.
+    tombstones: u64,
+}
+
+/// How many tombstones this thread's scans have stepped over.
+fn tombstones_passed() -> u64 {
+    thread_local!(static COUNTS: PerfContext = PerfContext::default());
+    COUNTS.with(|counts| counts.metric(PerfMetric::InternalDeleteSkippedCount))
+}
+
+impl Drop for Latest<'_> {
+    fn drop(&mut self) {
+        if tombstones_passed() - self.tombstones >= CLUTTER {
+            self.open.cluttered.store(true, Relaxed);
+        }
+    }
 }
 
 impl View for Latest<'_> {
@@ -198,6 +237,12 @@ impl View for Snapshot {
 }
 
 impl Open {
+    fn write(&self, rows: WriteBatch) -> Result<(), Fault> {
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        self.index.write_opt(rows, &options).map_err(|error| fault(&error))
+    }
+
     fn load(&self, address: Address, into: &mut [u8]) -> bool {
         let read = self.segments.read(address, into);
         read.inspect_err(|error| tracing::warn!(?address, %error, "cannot read a blob")).is_ok()
@@ -254,6 +299,10 @@ impl Batch for Draft<'_> {
         self.rows.delete(key);
     }
 
+    fn retract(&mut self, key: &[u8]) {
+        self.rows.single_delete(key);
+    }
+
     fn delete_range(&mut self, keys: Range<&[u8]>) {
         self.rows.delete_range(keys.start, keys.end);
     }
@@ -284,9 +333,7 @@ impl Batch for Draft<'_> {
                 self.rows.put(usage_key(segment), value);
             }
         }
-        let mut options = WriteOptions::default();
-        options.disable_wal(true);
-        self.open.index.write_opt(self.rows, &options).map_err(|error| fault(&error))?;
+        self.open.write(self.rows)?;
 
         let mut table = lock(&self.open.table);
         table.usage.extend(changed);

@@ -42,9 +42,11 @@ pub fn clean(shared: &Shared) {
             }
         }
 
-        if shared.disk.closed_segments().iter().all(|(_, usage)| usage.used > 0) {
+        let emptied = shared.disk.closed_segments().iter().any(|(_, usage)| usage.used == 0);
+        if !emptied {
             next_flush = Instant::now() + PATIENCE;
-        } else if low || Instant::now() >= next_flush {
+        }
+        if emptied && (low || Instant::now() >= next_flush) || shared.disk.is_cluttered() {
             succeeded(shared, shared.disk.make_durable());
             keep_house(shared);
         }

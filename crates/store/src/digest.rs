@@ -60,11 +60,17 @@ impl Digest {
 
     pub fn apply(self, view: &impl View, batch: &mut impl Batch) -> Result<(), Damage> {
         for (key, fate) in &self.rows {
-            match fate {
-                Fate::Put(value) => batch.put(key, value),
-                // One lookup now spares every later listing a tombstone.
-                Fate::Fleeting if view.get(key, |_| ())?.is_none() => {}
-                Fate::Fleeting | Fate::Removed => batch.delete(key),
+            let stored = || view.get(key, |_| ()).map(|row| row.is_some());
+            let removes = match fate {
+                Fate::Put(_) => key::is_entry(key) && stored()?,
+                Fate::Removed => true,
+                Fate::Fleeting => stored()?,
+            };
+            if removes {
+                key::remove(batch, key);
+            }
+            if let Fate::Put(value) = fate {
+                batch.put(key, value);
             }
         }
         for (inode, mut contents) in self.files {

@@ -92,10 +92,10 @@ fn replace(
     while let Some((key, value)) = rows.next()? {
         match missing.get(key) {
             Some(&right) if right == value => drop(missing.remove(key)),
-            Some(_) => {}
+            Some(_) => key::remove(batch, key),
             None if stale < key::POINT_DELETES_MAX => {
                 stale += 1;
-                batch.delete(key);
+                key::remove(batch, key);
             }
             None => {
                 batch.delete_range(key::borrow(&keys));

@@ -128,6 +128,10 @@ pub fn is_extent(key: &[u8]) -> bool {
     key.get(5) == Some(&(Table::Extents as u8))
 }
 
+pub fn is_entry(key: &[u8]) -> bool {
+    key.get(5) == Some(&(Table::Entries as u8))
+}
+
 pub fn inode_of(key: &[u8]) -> Result<InodeId, Damage> {
     field(key, 6).map(|bytes| InodeId(u64::from_be_bytes(bytes)))
 }
@@ -156,6 +160,12 @@ pub fn decode<'a, T: Deserialize<'a>>(value: &'a [u8]) -> Result<T, Damage> {
     postcard::from_bytes(value).map_err(|_| Damage::Store)
 }
 
+/// Removes a row. Names pass through a Maildir without end, and its listing must not have to step
+/// over all that were ever there. So an entry is always retracted, even to be replaced.
+pub fn remove(batch: &mut impl Batch, key: &[u8]) {
+    if is_entry(key) { batch.retract(key) } else { batch.delete(key) }
+}
+
 /// Removes the rows with these keys, showing each to `each`, and says whether there were any.
 /// However many there are, the batch stays small.
 pub fn clear<B: Batch>(
@@ -170,7 +180,7 @@ pub fn clear<B: Batch>(
         each(batch, key, value)?;
         count += 1;
         if count <= POINT_DELETES_MAX {
-            batch.delete(key);
+            remove(batch, key);
         }
     }
     if count > POINT_DELETES_MAX {

@@ -75,6 +75,10 @@ pub trait Batch {
     /// Removes a row.
     fn delete(&mut self, key: &[u8]);
 
+    /// Removes a row that has not been replaced since it was created, so that the two can cancel out
+    /// and leave no trace. A key that is ever retracted is never given to [`Self::delete`].
+    fn retract(&mut self, key: &[u8]);
+
     /// Removes many rows. Cheap to write, but a burden on later reads: use it rarely.
     fn delete_range(&mut self, keys: Range<&[u8]>);
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use emberfs_types::{Damage, InodeId, VolumeId};
-use rpds::RedBlackTreeMapSync as Map;
+use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 
 use crate::extent::Extent;
 use crate::key::{self, Key};
@@ -27,6 +27,8 @@ struct Disk {
 #[derive(Clone, Default)]
 pub struct State {
     rows: Map<Key, Bytes>,
+    /// The rows that have been replaced, and so may not be retracted.
+    replaced: Set<Key>,
     /// Each blob is a segment of its own. Beside it is how many of its bytes are in use.
     blobs: Map<u64, (Bytes, u32)>,
     blobs_made: u64,
@@ -166,10 +168,19 @@ struct Draft<'a> {
 
 impl Batch for Draft<'_> {
     fn put(&mut self, key: &[u8], value: &[u8]) {
+        if self.state.rows.contains_key(key) && !self.state.replaced.contains(key) {
+            self.state.replaced.insert_mut(key.into());
+        }
         self.state.rows.insert_mut(key.into(), Bytes::copy_from_slice(value));
     }
 
     fn delete(&mut self, key: &[u8]) {
+        self.state.rows.remove_mut(key);
+        self.state.replaced.remove_mut(key);
+    }
+
+    fn retract(&mut self, key: &[u8]) {
+        assert!(!self.state.replaced.contains(key), "retracting could bring back an older value");
         self.state.rows.remove_mut(key);
     }
 
