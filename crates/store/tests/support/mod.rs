@@ -32,10 +32,16 @@ pub struct History {
 impl History {
     pub fn random(rng: &mut SmallRng, records: usize) -> Self {
         let mut history = Self::default();
-        while history.records.len() < records {
-            history.random_step(rng);
-        }
+        history.grow(rng, records);
         history
+    }
+
+    /// Adds at least so many random records.
+    pub fn grow(&mut self, rng: &mut SmallRng, records: usize) {
+        let end = self.records.len() + records;
+        while self.records.len() < end {
+            self.random_step(rng);
+        }
     }
 
     fn random_step(&mut self, rng: &mut SmallRng) {

@@ -1,0 +1,110 @@
+//! A disk that really fills up.
+
+mod rig;
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+
+use emberfs_types::{InodeId, Kind, StoreEvent, StoreJob};
+use rig::support::{History, VOLUME};
+use rig::{MIB, Mounted, Store, eventually};
+
+/// Delivers mail, a megabyte or so at a time, until the store says that space is low.
+fn fill(store: &mut Store, history: &mut History, size: usize) -> Vec<InodeId> {
+    let mut files = Vec::new();
+    while !store.service.space().low {
+        for _ in 0..MIB / size {
+            files.push(history.create(Kind::File));
+            history.append(files[files.len() - 1], size);
+        }
+        store.digest(history);
+        store.checkpoint();
+        store.others.retain(|event| !matches!(event, StoreEvent::Digested(..)));
+    }
+    store.wait_for(&StoreEvent::Space { low: true });
+    files
+}
+
+/// Takes every byte that is free, as some other program might.
+fn hog(path: &Path) {
+    let mut file = File::options().create(true).append(true).open(path).unwrap();
+    while file.write_all(&[1; 4096]).is_ok() {}
+}
+
+fn deleting_gives_space_back(size: usize) {
+    let disk = Mounted::tmpfs(48 * MIB);
+    let (mut store, mut history) = (Store::start(&disk.path()), History::default());
+    let files = fill(&mut store, &mut history, size);
+    assert_eq!(store.service.counters().waits_for_room, 0, "the warning came too late");
+    assert!(files.len() * size > 16 * MIB, "the warning came too early");
+
+    // Every segment and every table keeps something.
+    for &file in files.iter().filter(|file| file.0 % 3 > 0) {
+        history.remove(file);
+    }
+    store.digest(&history);
+    eventually(|| store.service.space().available > 12 << 20);
+    store.wait_for(&StoreEvent::Space { low: false });
+    store.check(&history);
+}
+
+#[test]
+fn deleting_mail_gives_back_the_space_of_segments() {
+    deleting_gives_space_back(8000);
+}
+
+#[test]
+fn deleting_tiny_files_gives_back_the_space_of_the_index() {
+    deleting_gives_space_back(500);
+}
+
+#[test]
+fn deleting_works_on_a_disk_that_something_else_has_filled() {
+    let disk = Mounted::tmpfs(48 * MIB);
+    let (mut store, mut history) = (Store::start(&disk.path()), History::default());
+    let files = fill(&mut store, &mut history, 8000);
+    drop(store);
+    hog(&disk.path().join("hog"));
+
+    let mut store = Store::start(&disk.path());
+    store.wait_for(&StoreEvent::Space { low: true });
+    for &file in files.iter().filter(|file| file.0 % 3 > 0) {
+        history.remove(file);
+    }
+    store.digest(&history);
+    store.wait_for(&StoreEvent::Space { low: false });
+    store.check(&history);
+}
+
+#[test]
+fn jobs_wait_out_a_disk_with_no_room_at_all_and_lose_nothing() {
+    let disk = Mounted::tmpfs(48 * MIB);
+    let (mut store, mut history) = (Store::start(&disk.path()), History::default());
+    let file = history.create(Kind::File);
+    history.append(file, 100_000);
+    store.digest(&history);
+
+    let (ballast, hoard) = (disk.path().join("shared/ballast"), disk.path().join("hog"));
+    hog(&hoard);
+    // The ballast's name goes before its blocks do, and the warning comes after both.
+    store.wait_for(&StoreEvent::Space { low: true });
+    assert!(!ballast.exists());
+    hog(&hoard);
+    store.service.submit(StoreJob::Checkpoint);
+    eventually(|| store.service.counters().waits_for_room > 0);
+    history.append(file, 100_000);
+    store.submit(&history);
+    history.check(&store.reader, 2);
+
+    fs::remove_file(hoard).unwrap();
+    store.wait(|event| matches!(event, StoreEvent::Checkpointed(_)));
+    store.wait_for(&StoreEvent::Digested(VOLUME, history.records[2].position));
+    store.checkpoint();
+    eventually(|| ballast.exists());
+    drop(store);
+
+    let store = Store::start(&disk.path());
+    assert_eq!(store.submitted, 3);
+    store.check(&history);
+}

@@ -1,0 +1,260 @@
+//! The store on real files: restarts, power cuts, concurrent reads and damage.
+
+mod rig;
+
+use std::fs::{self, File};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
+use emberfs_rocks::set_aside;
+use emberfs_types::{
+    Damage, Edit, ExportId, Index, InodeId, Kind, SharedArea, StoreEvent, StoreJob, Wanted,
+};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rig::support::{History, VOLUME};
+use rig::{MIB, Mounted, Store, eventually, files, flip, run};
+
+fn mailboxes(count: usize, bytes: usize) -> (History, Vec<InodeId>) {
+    let mut history = History::default();
+    let mut one = |_| {
+        let file = history.create(Kind::File);
+        history.append(file, bytes);
+        file
+    };
+    let files = (0..count).map(&mut one).collect();
+    (history, files)
+}
+
+fn damage_reported(store: &mut Store) -> bool {
+    store.checkpoint();
+    store.others.iter().any(|event| matches!(event, StoreEvent::Damaged(_)))
+}
+
+#[test]
+fn random_histories_survive_restarts_and_imports() {
+    for seed in 0..4 {
+        let (dir, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (rng, mut history) = (&mut SmallRng::seed_from_u64(seed), History::default());
+        let (mut store, mut behind) = (Store::start(dir.path()), Store::start(other.path()));
+        for _ in 0..5 {
+            history.grow(rng, 100);
+            store.digest(&history);
+            store.checkpoint();
+            let durable = store.submitted;
+            history.grow(rng, 100);
+            store.digest(&history);
+            store.check(&history);
+
+            let since = Index(behind.submitted as u64);
+            behind.import_from(&mut store, Wanted { since, damaged: Vec::new() });
+            let imported = behind.submitted;
+            drop((store, behind));
+            (store, behind) = (Store::start(dir.path()), Store::start(other.path()));
+            assert!(store.submitted >= durable && behind.submitted == imported);
+            store.check(&history);
+            behind.check(&history);
+        }
+        history.remove_everything();
+        for mut store in [store, behind] {
+            store.digest(&history);
+            eventually(|| store.service.counters().index_bytes > 0);
+            eventually(|| store.service.counters().content_bytes == 0);
+            assert!(!damage_reported(&mut store));
+        }
+    }
+}
+
+#[test]
+fn a_shutdown_keeps_everything_even_from_behind_a_limit() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, (history, _)) = (Store::start(dir.path()), mailboxes(100, 5000));
+    store.service.limit_digestion(Some(1));
+    store.submit(&history);
+    thread::sleep(std::time::Duration::from_millis(100));
+    assert_eq!(store.service.try_recv(), None);
+    store.service.shutdown();
+    drop(store.reader);
+
+    let store = Store::start(dir.path());
+    assert_eq!(store.submitted, history.records.len());
+    store.check(&history);
+}
+
+/// A copy of a mounted image has only what the file system has sent to its disk.
+#[test]
+fn a_power_cut_leaves_no_row_without_its_bytes_whoever_flushed_the_index() {
+    let images = tempfile::tempdir().unwrap();
+    let live = images.path().join("live");
+    File::create(&live).unwrap().set_len(64 << 20).unwrap();
+    run(Command::new("mkfs.ext4").args(["-q", "-b", "4096"]).arg(&live));
+    let disk = Mounted::image(&live);
+    let after_a_cut = |history: &History| {
+        // Copying takes time, so a copy is of one moment only if the next is the same.
+        let mut image = Vec::new();
+        eventually(|| std::mem::replace(&mut image, fs::read(&live).unwrap()) == image);
+        let cut = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&cut, image).unwrap();
+        let disk = Mounted::image(cut.path());
+        let store = Store::start(&disk.path());
+        store.check(history);
+        store.submitted
+    };
+
+    let (mut store, (mut history, files)) = (Store::start(&disk.path()), mailboxes(10, 5000));
+    store.digest(&history);
+    store.checkpoint();
+    assert_eq!(after_a_cut(&history), history.records.len());
+
+    // A few blobs, and then rows until RocksDB flushes them of its own accord.
+    history.append(files[0], 5000);
+    let appended = history.records.len();
+    eventually(|| {
+        for _ in 0..4000 {
+            history.create(Kind::File);
+        }
+        store.digest(&history);
+        after_a_cut(&history) >= appended
+    });
+}
+
+#[test]
+fn a_read_sees_one_whole_write_while_segments_are_cleaned_under_it() {
+    const LEN: usize = 200_000;
+    let disk = Mounted::tmpfs(128 * MIB);
+    let (mut store, (mut history, files)) = (Store::start(&disk.path()), mailboxes(2, LEN));
+    store.digest(&history);
+    let start = history.records.len();
+    for _ in 0..200 {
+        history.write(files[0], 0, LEN);
+        history.append(files[1], 5000);
+    }
+    let writes = history.records.iter().map(|record| Edit::decode(&record.body).unwrap().data);
+    let versions: Vec<_> = writes.filter(|data| data.len() == LEN).collect();
+
+    let (reader, done) = (store.reader.clone(), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let _stop = OnDrop(|| done.store(true, Relaxed));
+        scope.spawn(|| {
+            let mut bytes = vec![0; LEN];
+            while !done.load(Relaxed) {
+                reader.read(VOLUME, files[0], 0, &mut bytes).unwrap();
+                assert!(versions.iter().any(|version| *version == bytes));
+                reader.read(VOLUME, files[1], LEN as u64, &mut bytes).unwrap();
+            }
+        });
+        for records in history.records[start..].chunks(2) {
+            store.service.submit(StoreJob::Digest(VOLUME, records.to_vec()));
+            store.checkpoint();
+        }
+        eventually(|| rig::files(&disk.path(), "segments", "").len() < 8);
+    });
+    history.check(&store.reader, history.records.len());
+    assert!(store.service.counters().relocated_bytes > 0 && !damage_reported(&mut store));
+}
+
+struct OnDrop<F: Fn()>(F);
+
+impl<F: Fn()> Drop for OnDrop<F> {
+    fn drop(&mut self) {
+        self.0();
+    }
+}
+
+#[test]
+fn an_export_keeps_the_segments_that_its_snapshot_needs() {
+    let disk = Mounted::tmpfs(128 * MIB);
+    let (mut store, (mut history, _)) = (Store::start(&disk.path()), mailboxes(80, 100_000));
+    store.digest(&history);
+    let id = ExportId(9);
+    store.service.submit(StoreJob::BeginExport(id, VOLUME, Wanted::default()));
+    history.remove_everything();
+    store.digest(&history);
+    store.checkpoint();
+    eventually(|| store.service.counters().garbage_bytes < 2 << 20);
+    thread::sleep(std::time::Duration::from_millis(600));
+
+    let mut last = false;
+    while !last {
+        store.service.submit(StoreJob::Export(id));
+        match store.wait(|event| !matches!(event, StoreEvent::Digested(..))) {
+            StoreEvent::Exported(_, chunk) => last = chunk.last,
+            other => panic!("{other:?}"),
+        }
+    }
+    eventually(|| files(&disk.path(), "segments", "").len() <= 1);
+}
+
+#[test]
+fn a_flipped_byte_in_a_segment_costs_one_file_until_it_is_imported() {
+    let (disk, other) = (Mounted::tmpfs(128 * MIB), tempfile::tempdir().unwrap());
+    let (mut store, mut source) = (Store::start(&disk.path()), Store::start(other.path()));
+    let (mut history, boxes) = mailboxes(100, 50_000);
+    store.digest(&history);
+    let segment = files(&disk.path(), "segments", "").remove(0);
+    flip(&segment, 10);
+
+    let damage = Damage::File(VOLUME, boxes[0]);
+    assert_eq!(store.reader.read(VOLUME, boxes[0], 40_000, &mut [0]), Err(damage));
+    store.wait_for(&StoreEvent::Damaged(damage));
+
+    // Cleaning moves its neighbours, and leaves the damaged bytes where they are.
+    for &file in boxes.iter().skip(1).filter(|file| file.0 % 10 > 0) {
+        history.remove(file);
+    }
+    store.digest(&history);
+    source.digest(&history);
+    eventually(|| files(&disk.path(), "segments", "").len() <= 3);
+    assert_eq!(store.reader.read(VOLUME, boxes[0], 0, &mut [0]), Err(damage));
+
+    store.import_from(&mut source, Wanted { since: history.end(), damaged: vec![boxes[0]] });
+    store.check(&history);
+    eventually(|| !segment.exists());
+}
+
+#[test]
+fn a_flipped_byte_in_a_table_is_damage_to_the_store() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, (history, boxes)) = (Store::start(dir.path()), mailboxes(500, 10));
+    store.digest(&history);
+    store.checkpoint();
+    drop(store);
+    flip(&files(dir.path(), "index", ".sst")[0], 20_000);
+
+    let mut store = Store::start(dir.path());
+    store.wait_for(&StoreEvent::Damaged(Damage::Store));
+    assert!(boxes.iter().any(|&file| store.reader.inode(VOLUME, file) == Err(Damage::Store)));
+    assert!(boxes.iter().all(|&file| store.reader.inode(VOLUME, file) != Ok(None)));
+}
+
+#[test]
+fn a_store_with_a_broken_skeleton_is_refused_and_can_be_set_aside() {
+    let dir = tempfile::tempdir().unwrap();
+    let find = |part| files(dir.path(), "index", part).pop().unwrap();
+    let harms: [&dyn Fn(); 4] = [
+        &|| flip(&find("MANIFEST"), 30),
+        &|| flip(&find(".sst"), fs::metadata(find(".sst")).unwrap().len() - 3),
+        &|| fs::remove_file(find(".sst")).unwrap(),
+        &|| fs::remove_file(find("CURRENT")).unwrap(),
+    ];
+    for harm in harms {
+        let mut store = Store::start(dir.path());
+        assert!(store.stored.is_empty());
+        store.digest(&mailboxes(3, 5000).0);
+        store.checkpoint();
+        drop(store);
+
+        harm();
+        let error = Store::try_start(dir.path()).err().unwrap();
+        assert!(error.is_damage(), "{error}");
+        assert!(set_aside(&dir.path().join("shared")).unwrap().join("segments").exists());
+    }
+}
+
+#[test]
+fn a_store_in_use_is_refused_but_not_called_damaged() {
+    let dir = tempfile::tempdir().unwrap();
+    let _first = Store::start(dir.path());
+    assert!(!Store::try_start(dir.path()).err().unwrap().is_damage());
+}
