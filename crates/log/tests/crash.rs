@@ -256,6 +256,26 @@ fn a_torn_entry_stays_dead_when_later_bytes_happen_to_complete_it() {
 }
 
 #[test]
+fn space_is_not_reused_before_the_anchor_that_frees_it_is_flushed() {
+    // In a smaller journal the reserve alone would keep records off the old tail.
+    let (mut log, ..) = open(SimMedium::new(8 * SIZE), 1);
+    let last = (1..1000).take_while(|&index| append(&mut log, 0, index, 9000)).last().unwrap();
+    settle(&mut log);
+    log.release(VolumeId::ROOT, Index(last - 1));
+    log.append(VolumeId::ROOT, &JournalEntry::Seal(Epoch(1))).unwrap();
+    let first = log.begin_flush().unwrap();
+    log.append(VolumeId::ROOT, &JournalEntry::Seal(Epoch(2))).unwrap();
+    let second = log.begin_flush().unwrap();
+    log.complete(&first).unwrap();
+    let _with_the_anchor = log.begin_flush().unwrap();
+    log.complete(&second).unwrap();
+    for index in 1..1000 {
+        append(&mut log, 1, index, 9000);
+    }
+    assert!((0..20).all(|seed| open(log.medium().crashed(seed), 2).1.contains(&last)));
+}
+
+#[test]
 fn a_stuck_volume_costs_only_its_own_bytes() {
     for stuck in [1, 20, 50] {
         let (mut log, ..) = open(SimMedium::new(SIZE), 1);
