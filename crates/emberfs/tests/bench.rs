@@ -1,0 +1,61 @@
+//! The benchmarks run, keep the options and the JSON that scripts rely on, and check what they wrote.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use serde_json::Value;
+
+fn bench(dir: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_emberfs"));
+    command.arg("bench").args(arguments.split(' ')).arg("--dir").arg(dir);
+    command.args(["--seconds", "1", "--warmup", "0", "--processes", "3", "--json"]);
+    command
+}
+
+fn report(output: &Output) -> Value {
+    serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("no report: {output:?}"))
+}
+
+#[test]
+fn every_benchmark_reads_back_all_that_it_timed() {
+    let dir = tempfile::tempdir().unwrap();
+    for arguments in [
+        "mail --mailboxes 300 --rate 200 --style append --keep",
+        "mail --mailboxes 600 --rate 200 --style write",
+        "mail --mailboxes 300 --rate 200 --style maildir",
+        "mail --rate 200 --style held --burst 2 --burst-processes 2 --burst-kb 64",
+        "hot --style append",
+        "hot --style lock",
+    ] {
+        let output = bench(dir.path(), arguments).output().unwrap();
+        let report = report(&output);
+        assert!(output.status.success() && report["errors"] == 0, "{arguments}: {report}");
+        let timed = report["ops"].as_u64().unwrap() + report["burst"]["ops"].as_u64().unwrap_or(0);
+        assert!(timed > 0 && report["checked"]["messages"] == timed, "{arguments}: {report}");
+        assert!(report["p50_us"].as_f64().unwrap() <= report["p99_us"].as_f64().unwrap());
+    }
+}
+
+#[test]
+fn the_floor_commits_writes() {
+    let dir = tempfile::tempdir().unwrap();
+    let report = report(&bench(dir.path(), "floor --rate 100").output().unwrap());
+    assert!(report["ops"].as_u64().unwrap() > 0 && report["errors"] == 0, "{report}");
+}
+
+#[test]
+fn mail_that_is_lost_fails_the_benchmark() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut command = bench(dir.path(), "mail --mailboxes 1 --rate 200");
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mailbox = dir.path().join("mbox/0/0/0");
+    while child.try_wait().unwrap().is_none() {
+        let _ = fs::File::options().write(true).truncate(true).open(&mailbox);
+        thread::sleep(Duration::from_millis(1));
+    }
+    let output = child.wait_with_output().unwrap();
+    assert!(!output.status.success() && report(&output)["checked"]["wrong_files"] == 1);
+}
