@@ -142,7 +142,8 @@ impl VolumeCopy {
         }
     }
 
-    pub fn handle_vote(&mut self, from: NodeId, standing: Standing) {
+    pub fn handle_vote(&mut self, cx: &mut Cx<'_>, from: NodeId, standing: Standing) {
+        self.learn_standing(cx, &standing);
         if let Role::Claiming(claim) = &mut self.role
             && standing.epoch == self.epoch
         {

@@ -137,7 +137,8 @@ impl VolumeCopy {
         if self.has_read_map {
             deadline = deadline.min(self.take_over(cx)).min(self.claim(cx));
         }
-        self.log.release(cx, self.area.durable);
+        // A checkpoint may be reported ahead of the import that it covers.
+        self.log.release(cx, self.area.durable.min(self.area.digested));
         if self.log.write(cx).is_err() {
             deadline = deadline.min(cx.now + JOURNAL_RETRY);
         }
@@ -160,7 +161,7 @@ impl VolumeCopy {
             Topic::Outdated(epoch) => self.learn_epoch(cx, epoch),
             Topic::Seeking(standing) => self.handle_seeking(cx, from, standing),
             Topic::Claim(standing) => self.handle_claim(cx, from, &standing),
-            Topic::Vote(standing) => self.handle_vote(from, standing),
+            Topic::Vote(standing) => self.handle_vote(cx, from, standing),
             Topic::Fetch(fetch) => self.handle_fetch(cx, from, *fetch),
             Topic::Piece(piece) => self.handle_piece(cx, from, piece),
             Topic::NoExport(transfer) => self.imports.handle_refusal(cx.now, transfer),

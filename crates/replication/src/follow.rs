@@ -27,6 +27,14 @@ pub(crate) struct Following {
     reported: Option<(Index, Condition)>,
 }
 
+impl Following {
+    /// An import has brought the copy to `index`. The primary is told without waiting to be asked.
+    pub fn resume(&mut self, index: Index) {
+        self.matched = self.matched.max(index);
+        self.round.get_or_insert(0);
+    }
+}
+
 impl VolumeCopy {
     /// `primary` has spoken as the winner of `epoch`. Follows it, unless it is out of date.
     pub fn recognize(&mut self, cx: &mut Cx<'_>, primary: NodeId, epoch: Epoch) -> bool {

@@ -24,7 +24,9 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(4);
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(70);
 const DRAIN_INTERVAL: Duration = Duration::from_millis(200);
 
-/// How often a primary that is unfit asks to be relieved.
+/// How long a primary that is unfit gives its replicas to say how they are, and how often it then
+/// asks to be relieved.
+const INQUIRY: Duration = Duration::from_millis(50);
 const COMPLAINT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Why a handover was not begun.
@@ -113,7 +115,8 @@ impl VolumeCopy {
             }
             Phase::CatchingUp(until) if now < until => until,
             Phase::CatchingUp(_) => {
-                let is_close = !heir.is_degraded && self.log.weight(heir.flushed, last) <= WINDOW;
+                let is_close = heir.flushed >= self.log.base().index
+                    && self.log.weight(heir.flushed, last) <= WINDOW;
                 if !(is_fit && is_close && handover.has_read_map) {
                     return handover.deadline.min(now + DRAIN_INTERVAL);
                 }
@@ -152,15 +155,17 @@ impl VolumeCopy {
         if cx.now < leading.complain_at {
             return leading.complain_at;
         }
-        let fit = leading.peers.iter().filter(|peer| is_fit(cx, peer, needed));
-        let Some(to) = fit.max_by_key(|peer| (peer.condition, peer.flushed)).map(|peer| peer.node)
-        else {
-            // The news that a replica has been repaired may have been lost.
+        // Only a fresh answer counts: a replica may have just met the same damage, or the news
+        // that it has been repaired may have been lost.
+        let is_fresh = |peer: &&Peer| cx.now - peer.answered <= 2 * INQUIRY;
+        let fit = leading.peers.iter().filter(is_fresh).filter(|peer| is_fit(cx, peer, needed));
+        let best = fit.max_by_key(|peer| (peer.condition, peer.flushed)).map(|peer| peer.node);
+        let Some(to) = best.filter(|_| leading.is_inquiring) else {
             leading.peers.iter_mut().for_each(|peer| peer.question(cx.now));
-            leading.complain_at = cx.now + DRAIN_INTERVAL;
+            (leading.is_inquiring, leading.complain_at) = (true, cx.now + INQUIRY);
             return leading.complain_at;
         };
-        leading.complain_at = cx.now + COMPLAINT_INTERVAL;
+        (leading.is_inquiring, leading.complain_at) = (false, cx.now + COMPLAINT_INTERVAL);
         if leading.is_serving {
             cx.notify(Notice::WantsHandover { volume: self.volume, to });
             return leading.complain_at;

@@ -24,8 +24,10 @@ const ASK_MAX: Duration = Duration::from_millis(1600);
 /// A source that answers heartbeats but has sent nothing for this long is given up.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The wait after a failed attempt, which doubles up to 128 times this.
-const RETRY: Duration = Duration::from_millis(25);
+/// The wait after a failed attempt. For a repair, which may never succeed, each failure doubles it
+/// up to the maximum. A copy that cannot digest until it has imported does not wait longer.
+const RETRY_MIN: Duration = Duration::from_millis(25);
+const RETRY_MAX: Duration = Duration::from_secs(4);
 
 /// More damaged files than this are forgotten, and found again by the next read or scrub.
 const DAMAGED_MAX: usize = 1024;
@@ -41,7 +43,7 @@ pub(crate) struct Imports {
     /// Set when it has reported the last chunk, perhaps ahead of others.
     ended: Option<Position>,
     failures: usize,
-    retry_at: Instant,
+    failed: Instant,
     pub bytes: u64,
 }
 
@@ -97,7 +99,7 @@ impl Imports {
 
     fn fail_if(&mut self, now: Instant, has_failed: impl FnOnce(&Import) -> bool) {
         if self.current.take_if(|import| !import.is_whole && has_failed(import)).is_some() {
-            self.retry_at = now + RETRY * (1 << self.failures.min(7));
+            self.failed = now;
             self.failures += 1;
         }
     }
@@ -129,8 +131,10 @@ impl VolumeCopy {
             !cx.is_live(import.source) || now - import.heard > SOURCE_TIMEOUT
         });
         if !self.imports.is_active() && !self.area.is_digesting() && self.has_read_map {
-            if now < self.imports.retry_at {
-                return self.imports.retry_at;
+            let doublings = if is_urgent { 0 } else { self.imports.failures.min(16) };
+            let retry_at = self.imports.failed + (RETRY_MIN * (1 << doublings)).min(RETRY_MAX);
+            if now < retry_at {
+                return retry_at;
             }
             if !self.begin_import(cx, is_urgent) {
                 return now + ASK_MIN;
@@ -223,6 +227,9 @@ impl VolumeCopy {
         self.committed = self.committed.max(index);
         self.area.incomplete = None;
         (self.area.offered, self.area.digested, self.area.durable) = (index, index, index);
+        if let Role::Following(following) = &mut self.role {
+            following.resume(index);
+        }
     }
 }
 

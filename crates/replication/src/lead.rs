@@ -4,6 +4,10 @@
 //! primary is among them. Only a record of the primary's own epoch is committed by counting: an
 //! older one on two copies could still lose to a third whose log ends in a later epoch. So every
 //! epoch begins with an opening record, and the volume is served once that is committed.
+//!
+//! There is one exception. A record that *every* copy has flushed has no rival left, whatever its
+//! epoch. Without that, journals full of records that nobody knows to be committed, as after a
+//! power cut, could leave no room for the opening that would free them.
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
@@ -28,7 +32,8 @@ pub(crate) struct Leading {
     /// Whether [`Notice::Promoted`] has been given.
     pub is_serving: bool,
     pub handover: Option<Handover>,
-    /// When it may next ask to be relieved.
+    /// If it is unfit: whether it has asked how its replicas are, and when to act next.
+    pub is_inquiring: bool,
     pub complain_at: Instant,
 }
 
@@ -92,6 +97,7 @@ impl VolumeCopy {
             succession,
             is_serving: false,
             handover: None,
+            is_inquiring: false,
             complain_at: cx.now,
         });
     }
@@ -143,7 +149,10 @@ impl VolumeCopy {
         if is_planted(Bug::ConfirmBeforeReplicating) {
             index = index.max(own);
         }
-        if index >= leading.opening && index > self.committed {
+        if index < leading.opening {
+            index = self.everywhere;
+        }
+        if index > self.committed {
             self.committed = index;
             if leading.is_serving {
                 cx.notify(Notice::Committed { volume, index });

@@ -161,6 +161,7 @@ pub(crate) struct Standing {
     /// The greatest epoch that it knows to have been claimed.
     pub epoch: Epoch,
     pub last: Position,
+    pub committed: Position,
     pub trust: Trust,
     pub condition: Condition,
     pub release: Option<Release>,

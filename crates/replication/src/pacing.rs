@@ -32,7 +32,7 @@ impl VolumeCopy {
     pub fn can_append(&self, cx: &Cx<'_>, len: usize) -> bool {
         self.serving().is_some_and(|leading| !leading.is_draining())
             && self.log.written() == self.log.last().index
-            && len <= cx.journal.room()
+            && len < cx.journal.room()
             && cx.journal.fill() <= FILL_MAX
     }
 

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use crate::context::Cx;
 use crate::log::Log;
 use crate::message::{Ack, Append, Condition, Mismatch, Topic};
+use crate::pacing::FILL_EASY;
 
 /// The most that is sent beyond what the replica has flushed, give or take a message.
 pub(crate) const WINDOW: u64 = 4 << 20;
@@ -115,7 +116,7 @@ impl Peer {
             self.sent = self.sent.max(ack.flushed);
             self.progressed = now;
             self.probe_wait = PROBE_MIN;
-            self.probe_at = now + PROBE_MIN;
+            self.probe_at = if self.is_streaming { now + PROBE_MIN } else { now };
         }
     }
 
@@ -149,9 +150,7 @@ impl Peer {
             self.send(cx, stream, log.batch(self.sent, last, BATCH).collect());
         }
 
-        let lag = self.lag(log, cx.now);
-        let limit = if self.is_degraded { LAG_MAX / 10 } else { LAG_MAX };
-        self.is_degraded = lag > limit || self.flushed < log.base().index || !self.is_trusted;
+        self.assess(cx, log);
 
         let is_settled = self.is_streaming
             && !self.is_questioned
@@ -165,6 +164,19 @@ impl Peer {
             self.probe_wait = (2 * self.probe_wait).min(PROBE_MAX);
         }
         self.probe_at
+    }
+
+    /// Writers are slowed for a replica that is not degraded. So one that has been catching up
+    /// stays degraded until it has also digested the burst.
+    fn assess(&mut self, cx: &Cx<'_>, log: &Log) {
+        let lag = self.lag(log, cx.now);
+        let is_behind = if self.is_degraded {
+            let fill = cx.health_of(self.node).fill.share();
+            lag > LAG_MAX / 5 || fill > cx.journal.fill().max(FILL_EASY)
+        } else {
+            lag > LAG_MAX
+        };
+        self.is_degraded = is_behind || self.flushed < log.base().index || !self.is_trusted;
     }
 
     fn send(&mut self, cx: &mut Cx<'_>, stream: &Stream<'_>, records: SmallVec<[Record; 1]>) {

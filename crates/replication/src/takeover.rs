@@ -114,6 +114,7 @@ impl VolumeCopy {
         Standing {
             epoch: self.epoch,
             last: self.log.last(),
+            committed: self.log.position_at(self.committed).expect("the base is committed"),
             trust: self.trust,
             condition: self.condition(),
             release: self.takeover.release,
@@ -165,6 +166,15 @@ impl VolumeCopy {
         self.learn_epoch(cx, standing.epoch);
         if let Some(release) = standing.release {
             self.learn_release(cx, release);
+        }
+        // An old disk can bring back a rival to a record that was committed for having none. It
+        // may even end in a later epoch, and must not win by that.
+        let settled = standing.committed;
+        let is_rival =
+            settled.index > self.committed && settled < self.log.last() && !self.log.holds(settled);
+        let is_idle = matches!(self.role, Role::Waiting | Role::Claiming(_));
+        if is_rival && is_idle && self.trust == Trust::Unproven {
+            self.log.truncate(self.committed);
         }
     }
 
