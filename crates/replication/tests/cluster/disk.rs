@@ -1,0 +1,218 @@
+//! A journal and a shared area that do the least that their contracts allow.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use emberfs_types::{
+    Chunk, Damage, ExportId, Index, InodeId, Journal, JournalCopy, JournalEntry, JournalFull,
+    JournalMark, Position, Record, StoreEvent, StoreJob, StoredCopy, VolumeId, Wanted,
+};
+
+const OVERHEAD: usize = 64;
+
+/// Small, so that imports have many pieces to lose and many moments at which to be cut short.
+const RECORDS_PER_CHUNK: usize = 16;
+
+#[derive(Clone, Default)]
+pub struct FakeJournal {
+    capacity: usize,
+    /// How many released records a volume still has at recovery.
+    leftovers: u64,
+    pub durable: BTreeMap<VolumeId, JournalCopy>,
+    pending: VecDeque<(VolumeId, JournalEntry)>,
+    released: BTreeMap<VolumeId, Index>,
+    used: usize,
+    pub written: JournalMark,
+}
+
+fn size(entry: &JournalEntry) -> usize {
+    if let JournalEntry::Record(record) = entry { record.body.len() + OVERHEAD } else { 0 }
+}
+
+impl FakeJournal {
+    pub fn new(capacity: usize, leftovers: u64) -> Self {
+        Self { capacity, leftovers, ..Self::default() }
+    }
+
+    pub fn unflushed(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn flush(&mut self, mark: JournalMark) {
+        let count = self.pending.len() - (self.written.0 - mark.0) as usize;
+        for (volume, entry) in self.pending.drain(..count) {
+            let copy = self.durable.entry(volume).or_default();
+            let mut keep = |last: u64| {
+                let kept = copy.records.partition_point(|record| record.position.index.0 <= last);
+                copy.records.truncate(kept);
+            };
+            match entry {
+                JournalEntry::Record(record) => {
+                    keep(record.position.index.0 - 1);
+                    copy.records.push(record);
+                }
+                JournalEntry::Truncate(index) => keep(index.0),
+                JournalEntry::Seal(epoch) => copy.sealed = copy.sealed.max(epoch),
+            }
+        }
+        self.reclaim();
+    }
+
+    /// What is left after a crash that this many unflushed entries survive.
+    pub fn crash(&mut self, survivors: usize) {
+        self.flush(JournalMark(self.written.0 - (self.pending.len() - survivors) as u64));
+        self.pending.clear();
+        self.released.clear();
+        self.reclaim();
+    }
+
+    fn reclaim(&mut self) {
+        self.used = self.pending.iter().map(|(_, entry)| size(entry)).sum();
+        for (volume, copy) in &mut self.durable {
+            let released = self.released.get(volume).copied().unwrap_or_default();
+            let gone = released.0.saturating_sub(self.leftovers);
+            copy.records.drain(..copy.records.partition_point(|r| r.position.index.0 <= gone));
+            let live = copy.records.iter().filter(|record| record.position.index > released);
+            self.used += live.map(|record| record.body.len() + OVERHEAD).sum::<usize>();
+        }
+    }
+}
+
+impl Journal for FakeJournal {
+    fn append(
+        &mut self,
+        volume: VolumeId,
+        entry: &JournalEntry,
+    ) -> Result<JournalMark, JournalFull> {
+        if size(entry) > 0 && self.used + size(entry) > self.capacity {
+            return Err(JournalFull);
+        }
+        self.used += size(entry);
+        self.pending.push_back((volume, entry.clone()));
+        self.written.0 += 1;
+        Ok(self.written)
+    }
+
+    fn release(&mut self, volume: VolumeId, index: Index) {
+        self.released.insert(volume, index);
+        self.reclaim();
+    }
+
+    fn fill(&self) -> f64 {
+        (self.used as f64 / self.capacity as f64).min(1.0)
+    }
+
+    fn room(&self) -> usize {
+        self.capacity.saturating_sub(self.used + OVERHEAD)
+    }
+}
+
+/// Identifies a record and its contents.
+pub type Print = (Position, u64);
+
+pub fn print(record: &Record) -> Print {
+    let head = record.body.iter().take(8);
+    (record.position, head.fold(0, |print, &byte| print << 8 | u64::from(byte)))
+}
+
+/// A copy is simply the list of what has been folded into it.
+#[derive(Clone, Default)]
+pub struct Contents {
+    pub stored: StoredCopy,
+    pub prints: Vec<Print>,
+    /// File `n` is taken to have been last changed by record `n`.
+    pub damaged: BTreeSet<InodeId>,
+}
+
+#[derive(Clone, Default)]
+pub struct FakeStore {
+    pub now: BTreeMap<VolumeId, Contents>,
+    pub durable: BTreeMap<VolumeId, Contents>,
+    exports: BTreeMap<ExportId, (VolumeId, Contents, Wanted)>,
+}
+
+impl FakeStore {
+    pub fn crash(&mut self, is_synced: bool) {
+        if is_synced {
+            self.durable = self.now.clone();
+        }
+        self.now = self.durable.clone();
+        self.exports.clear();
+    }
+
+    pub fn open_exports(&self) -> usize {
+        self.exports.len()
+    }
+
+    pub fn run(&mut self, job: StoreJob) -> Vec<StoreEvent> {
+        match job {
+            StoreJob::Digest(volume, records) => {
+                let copy = self.now.entry(volume).or_default();
+                assert_eq!(copy.stored.incomplete, None, "digesting into an incomplete copy");
+                for record in &records {
+                    assert_eq!(record.position.index, copy.stored.digested.index.next());
+                    copy.prints.push(print(record));
+                    copy.stored.digested = record.position;
+                }
+                vec![StoreEvent::Digested(volume, copy.stored.digested)]
+            }
+            StoreJob::Checkpoint => {
+                self.durable = self.now.clone();
+                let positions = self.now.iter().map(|(&id, copy)| (id, copy.stored.digested));
+                vec![StoreEvent::Checkpointed(positions.collect())]
+            }
+            StoreJob::BeginExport(id, volume, wanted) => {
+                let snapshot = self.now.entry(volume).or_default().clone();
+                assert_eq!(snapshot.stored.incomplete, None, "exporting an incomplete copy");
+                self.exports.insert(id, (volume, snapshot, wanted));
+                Vec::new()
+            }
+            StoreJob::Export(id) => self.export(id),
+            StoreJob::EndExport(id) => {
+                self.exports.remove(&id);
+                Vec::new()
+            }
+            StoreJob::Import(volume, chunk) => self.import(volume, &chunk),
+            StoreJob::Warm(..) => Vec::new(),
+        }
+    }
+
+    fn export(&mut self, id: ExportId) -> Vec<StoreEvent> {
+        let (volume, snapshot, wanted) = self.exports.get_mut(&id).expect("the export is open");
+        let start = wanted.since.0 as usize;
+        let end = snapshot.prints.len().min(start + RECORDS_PER_CHUNK);
+        let last = end == snapshot.prints.len();
+        let repairs = if last { wanted.damaged.clone() } else { Vec::new() };
+        let is_read = |file: &&InodeId| {
+            (start + 1..=end).contains(&(file.0 as usize)) || repairs.contains(file)
+        };
+        if let Some(&file) = snapshot.damaged.iter().find(is_read) {
+            let damage = Damage::File(*volume, file);
+            return vec![StoreEvent::Damaged(damage), StoreEvent::ExportFailed(id)];
+        }
+        wanted.since = Index(end as u64);
+        let body = postcard::to_stdvec(&(start, &snapshot.prints[start..end], repairs)).unwrap();
+        let chunk = Chunk { snapshot: snapshot.stored.digested, last, body: body.into() };
+        vec![StoreEvent::Exported(id, chunk)]
+    }
+
+    fn import(&mut self, volume: VolumeId, chunk: &Chunk) -> Vec<StoreEvent> {
+        let (start, prints, repairs): (usize, Vec<Print>, Vec<InodeId>) =
+            postcard::from_bytes(&chunk.body).unwrap();
+        let copy = self.now.entry(volume).or_default();
+        let newest = copy.stored.digested.index.max(copy.stored.incomplete.unwrap_or_default());
+        assert!(chunk.snapshot.index >= newest, "importing a snapshot that is too old");
+        assert!(start <= copy.prints.len(), "a piece was skipped");
+        copy.prints.truncate(start);
+        copy.prints.extend(prints);
+        copy.damaged.retain(|file| !repairs.contains(file));
+        copy.stored.incomplete = Some(chunk.snapshot.index);
+        if chunk.last {
+            copy.stored = StoredCopy { digested: chunk.snapshot, incomplete: None };
+        }
+        let event = StoreEvent::Imported(volume, copy.stored);
+        if chunk.last {
+            self.durable = self.now.clone();
+        }
+        vec![event]
+    }
+}

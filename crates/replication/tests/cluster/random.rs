@@ -1,0 +1,246 @@
+//! Every kind of fault at once, from a seed; then calm, in which everything must mend.
+//!
+//! `SEEDS=0..100000 cargo test -p emberfs-replication random` runs more of them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::catch_unwind;
+
+use emberfs_replication::RoleName;
+use emberfs_types::planted::{self, Bug};
+use emberfs_types::{Epoch, InodeId, NodeId, Placement, VolumeId};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::world::{Disk, NODES, Setup, Weather, World, ms};
+
+struct Storm {
+    world: World,
+    volumes: Vec<VolumeId>,
+    backups: BTreeMap<NodeId, Disk>,
+    map_backup: BTreeMap<VolumeId, Placement>,
+    /// The node whose disk was lost, until it has caught up. The promises cover one at a time.
+    bereft: Option<NodeId>,
+    /// The greatest epochs that the map has forgotten. Until it is past them again, it cannot tell
+    /// a node with a lost disk what that node has forgotten.
+    forgotten: BTreeMap<VolumeId, Epoch>,
+    damaged: Vec<InodeId>,
+}
+
+impl Storm {
+    fn new(seed: u64) -> Self {
+        let setup = Setup {
+            volumes: 1 + (seed % 3) as u32,
+            log_bytes: [8 << 10, 32 << 10, 256 << 10][(seed / 3 % 3) as usize],
+            record_bytes: 100,
+            has_drift: true,
+        };
+        let mut world = World::unstarted(seed, setup);
+        world.write_interval = Some(ms(25));
+        NODES.into_iter().for_each(|node| world.start(node));
+        Self {
+            volumes: world.map.keys().copied().collect(),
+            backups: BTreeMap::new(),
+            map_backup: world.map.clone(),
+            bereft: None,
+            forgotten: BTreeMap::new(),
+            damaged: Vec::new(),
+            world,
+        }
+    }
+
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        *choices.choose(&mut self.world.rng).unwrap()
+    }
+
+    fn strike(&mut self) {
+        let (node, other) = (self.pick(&NODES), self.pick(&NODES));
+        let volume = self.pick(&self.volumes.clone());
+        let (roll, slowness) = (self.world.rng.random_range(0..24), self.pick(&[1, 1, 20, 300]));
+        let weather = Weather {
+            delay: ms(self.pick(&[1, 1, 10, 100])),
+            loss: self.pick(&[0.0, 0.02, 0.3]),
+            repeats: self.pick(&[0.0, 0.2]),
+            stragglers: self.pick(&[0.0, 0.01, 0.1]),
+        };
+        let world = &mut self.world;
+        match roll {
+            0 | 1 => world.crash(node),
+            2 => {
+                world.crash(node);
+                world.start(node);
+            }
+            3 if slowness == 1 => NODES.into_iter().for_each(|node| world.crash(node)),
+            3..=6 => NODES.into_iter().for_each(|node| world.start(node)),
+            7 => world.pause(node),
+            8 => NODES.into_iter().for_each(|node| world.resume(node)),
+            9 => world.isolate(node),
+            10 => drop(world.cuts.insert((node, other))),
+            11 => world.cuts.clear(),
+            12 => world.weather = weather,
+            13 => world.node(node).flush_time = ms(slowness),
+            14 => world.node(node).job_time = ms(slowness),
+            15 => world.node(node).is_disk_hung = slowness > 1,
+            16 => world.is_map_down = slowness == 300,
+            17 | 18 => drop(world.act(node, |core, now| core.hand_over(now, volume, other))),
+            19 => drop(self.backups.insert(node, world.image(node))),
+            20 => self.lose_disk(node),
+            21 => self.damage(node, volume),
+            22 if slowness == 1 => self.map_backup = world.map.clone(),
+            22 => self.restore_map(),
+            _ => self.calm(),
+        }
+    }
+
+    fn is_whole(&self, node: NodeId) -> bool {
+        self.volumes.iter().all(|&volume| {
+            self.world.status(node, volume).is_some_and(|copy| copy.trusted && !copy.incomplete)
+        })
+    }
+
+    fn is_bereft(&mut self) -> bool {
+        self.bereft = self.bereft.filter(|&node| !self.is_whole(node));
+        self.bereft.is_some()
+    }
+
+    fn has_damage(&mut self) -> bool {
+        NODES.into_iter().any(|node| {
+            self.world.node(node).disk.store.now.values().any(|copy| !copy.damaged.is_empty())
+        })
+    }
+
+    fn lose_disk(&mut self, node: NodeId) {
+        let is_map_behind =
+            self.forgotten.iter().any(|(v, &epoch)| self.world.map[v].epoch < epoch);
+        if (self.is_bereft() && self.bereft != Some(node)) || self.has_damage() || is_map_behind {
+            return;
+        }
+        let mut disk = self.backups.get(&node).cloned().unwrap_or(self.world.empty_disk());
+        let (current, empty) = (self.world.image(node), self.world.empty_disk());
+        match self.world.rng.random_range(0..6) {
+            0 => disk = empty,
+            1 => disk = Disk { journal: empty.journal, ..current },
+            2 => disk = Disk { store: empty.store, ..current },
+            3 => disk.journal = current.journal,
+            _ => {}
+        }
+        self.world.replace_disk(node, disk);
+        self.world.start(node);
+        self.bereft = Some(node);
+    }
+
+    /// Each file is damaged on one copy at most, but every copy may have some damaged file.
+    fn damage(&mut self, node: NodeId, volume: VolumeId) {
+        let digested = |node| Some(self.world.status(node, volume)?.durable.0);
+        let Some(everywhere @ 1..) = NODES.map(digested).into_iter().min().flatten() else {
+            return;
+        };
+        let file = InodeId(self.world.rng.random_range(1..=everywhere));
+        if !self.is_bereft() && !self.damaged.contains(&file) {
+            self.damaged.push(file);
+            self.world.damage(node, volume, file);
+        }
+    }
+
+    fn restore_map(&mut self) {
+        if self.is_bereft() {
+            return;
+        }
+        for (volume, placement) in self.map_backup.clone() {
+            let forgotten = self.forgotten.entry(volume).or_default();
+            *forgotten = self.world.map[&volume].epoch.max(*forgotten);
+            self.world.store_in_map(placement);
+        }
+    }
+
+    fn calm(&mut self) {
+        let world = &mut self.world;
+        (world.weather, world.is_map_down) = (Weather::CALM, false);
+        world.cuts.clear();
+        for id in NODES {
+            let node = world.node(id);
+            (node.flush_time, node.job_time, node.is_disk_hung) = (ms(1), ms(2), false);
+            world.resume(id);
+            world.start(id);
+            world.scrub(id);
+        }
+    }
+
+    /// Every volume has a primary that commits, and two sound replicas that keep up with it.
+    fn demand_progress(&mut self) {
+        let committed = |world: &World| world.oracles.values().map(|o| o.stream.len()).collect();
+        // Long enough for the last straggler, and for a takeover that it provokes.
+        self.world.run(ms(16_000));
+        let before: Vec<_> = committed(&self.world);
+        self.world.run(ms(1000));
+        let report = |world: &World| {
+            let copies = world.map.keys().flat_map(|&v| NODES.map(|node| world.status(node, v)));
+            copies.map(|copy| format!("{copy:?}\n")).collect::<Vec<_>>().concat()
+        };
+        let has_grown = before.iter().zip(committed(&self.world)).all(|(&old, new)| new > old + 10);
+        assert!(has_grown, "no progress:\n{}", report(&self.world));
+
+        self.world.write_interval = None;
+        self.world.run(ms(500));
+        for &volume in &self.volumes {
+            assert!(self.world.primary(volume).is_some(), "no lease:\n{}", report(&self.world));
+            for node in NODES {
+                let status = self.world.status(node, volume).unwrap();
+                let stored = self.world.node(node).disk.store.now[&volume].clone();
+                let is_mended = matches!(status.role, RoleName::Primary | RoleName::Replica)
+                    && status.trusted
+                    && stored.damaged.is_empty()
+                    && stored.prints == self.world.oracles[&volume].stream;
+                assert!(is_mended, "node {node} has not mended:\n{}", report(&self.world));
+            }
+        }
+    }
+}
+
+fn weather_a_storm(seed: u64) {
+    let mut storm = Storm::new(seed);
+    for _ in 0..60 {
+        let lull = storm.pick(&[0, 1, 3, 30, 300, 1000, 4500, 5000]);
+        let lull = ms(lull).mul_f64(storm.world.rng.random_range(0.9..1.1));
+        // Faults are at their worst in the middle of a takeover.
+        let (is_ambush, map) = (storm.world.rng.random_bool(0.5), storm.world.map.clone());
+        let delay = storm.world.weather.delay.mul_f64(storm.world.rng.random_range(0.0..12.0));
+        if storm.world.run_until(lull, |world| is_ambush && world.map != map).is_some() {
+            storm.world.run(delay);
+        }
+        storm.strike();
+    }
+    storm.calm();
+    storm.demand_progress();
+}
+
+fn seeds() -> Range<u64> {
+    let Ok(seeds) = std::env::var("SEEDS") else { return 0..300 };
+    let (first, end) = seeds.split_once("..").expect("SEEDS is FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn random_faults_lose_nothing_and_everything_mends() {
+    let failed = seeds().filter(|&seed| catch_unwind(|| weather_a_storm(seed)).is_err());
+    assert_eq!(failed.take(10).collect::<Vec<_>>(), [0; 0], "these seeds failed");
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
+fn every_planted_bug_is_caught() {
+    for bug in [
+        Bug::ConfirmBeforeReplicating,
+        Bug::SkipFlush,
+        Bug::SkipEpochCheck,
+        Bug::EmptyDiskVotes,
+        Bug::KeepCacheOnRejoin,
+    ] {
+        planted::plant(Some(bug));
+        let caught = (0..3000).find(|&seed| catch_unwind(|| weather_a_storm(seed)).is_err());
+        planted::plant(None);
+        let seed = caught.unwrap_or_else(|| panic!("{bug:?} went unnoticed"));
+        weather_a_storm(seed);
+        println!("{bug:?} was caught by seed {seed}");
+    }
+}
