@@ -63,8 +63,20 @@ links, `exec`, new private mappings, and directories that had swapped places. It
   reading is that the kernel needs its rename lock to move its old name for the directory, and the
   `rename` already holds it. A new node id for each place would avoid that, but would cut off every
   process that works inside a directory when it is renamed.
+- `RWF_APPEND`, which reaches us as a plain write at the size last seen: it turned `onetwo` into
+  `oneXwo`. And a read by `io_submit` at that size, which gives end of file unasked.
 
-All three are in `docs/semantics.md`.
+All are in `docs/semantics.md`.
+
+## The outside suites
+
+pjdfstest passes 382 on the mount and fails none, where ext4 passes 383. `link_count_max` is skipped
+because `pathconf` gives 127, glibc's guess for a file system that it does not know; a daemon has no
+say in that. A test of our own makes the 65,000 links instead.
+
+The scenarios were first run on ext4, to test the tests. Five failed there, as they should: three
+need one process to be a different lock owner on each mount, one needs fair locks, and one needs
+shared mappings to be refused.
 
 ## A create that loses a race
 
