@@ -1,0 +1,53 @@
+//! What can be said of a call by itself: how long it took, and whether it had a right to fail.
+
+use super::Checker;
+use crate::{Action, FaultKind, Nanos, Operation, Outcome, Place, Rule};
+
+/// The lease timeout of the fifth promise.
+const DEADLINE: Nanos = 5_000_000_000;
+
+impl Checker<'_> {
+    pub(super) fn check_calls(&mut self) {
+        let faults = &self.history.faults;
+        let first_fault = faults.iter().map(|fault| fault.start).min().unwrap_or(Nanos::MAX);
+        for (op, Operation { by, start, end, step, outcome }) in self.ops.iter().enumerate() {
+            let was_stopped = || {
+                faults.iter().any(|fault| {
+                    (fault.node, fault.kind) == (by.node, FaultKind::Stopped)
+                        && fault.start <= self.end(op)
+                        && fault.end.saturating_add(self.history.clock_error) >= *start
+                })
+            };
+            let may_wait = matches!(step.action, Action::Lock { wait: true, .. });
+            // The deadline runs from when the peer fell silent, and a second may during the wait.
+            let silences = faults.iter().map(|fault| fault.start).filter(|at| at < end);
+            if end - start > DEADLINE
+                && !may_wait
+                && !was_stopped()
+                && end - silences.fold(*start, Nanos::max) > DEADLINE
+            {
+                self.violation(&[Rule::Deadline, Rule::Undivided], "a call takes over 5 s", &[op]);
+            }
+            let is_message = matches!(step.file.place, Place::Message(..));
+            let by_path = matches!(
+                step.action,
+                Action::Open | Action::Stat | Action::Rename | Action::Unlink
+            );
+            match outcome {
+                Outcome::Failed(_) if self.end(op) < first_fault => {
+                    self.violation(&[Rule::Available], "a call fails for no reason", &[op]);
+                }
+                Outcome::Exists => {
+                    self.violation(&[Rule::Once], "a name that is made only once exists", &[op]);
+                }
+                Outcome::Absent if !(is_message && by_path) => {
+                    self.violation(&[Rule::Durable], "a file that must exist is gone", &[op]);
+                }
+                Outcome::Busy if !matches!(step.action, Action::Lock { .. }) => {
+                    self.violation(&[Rule::Available], "a call is refused for no reason", &[op]);
+                }
+                _ => {}
+            }
+        }
+    }
+}
