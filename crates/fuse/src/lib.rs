@@ -1,6 +1,6 @@
 //! The mount: the kernel's FUSE protocol, translated to and from [`emberfs_types::Call`].
 //!
-//! A supervisor calls [`mount`] and keeps the descriptor. Each daemon that it starts makes a
+//! A supervisor calls [`mount()`] and keeps the descriptor. Each daemon that it starts makes a
 //! [`Session`] of a copy, and drives it from the thread that runs the engine: this crate has no
 //! threads, and never blocks.
 //!

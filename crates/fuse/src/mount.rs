@@ -87,7 +87,7 @@ pub fn mount(path: &Path, options: &Options) -> Result<OwnedFd, MountError> {
 }
 
 /// Removes the mount at once, even if it is in use or nothing serves it. Files that are still open
-/// give `ENOTCONN`, at the latest when the descriptor that [`mount`] gave is closed.
+/// give `ENOTCONN`, at the latest when the descriptor that [`mount()`] gave is closed.
 pub fn unmount(path: &Path) -> io::Result<()> {
     if geteuid().is_root() {
         Ok(rustix::mount::unmount(path, UnmountFlags::FORCE | UnmountFlags::DETACH)?)

@@ -69,7 +69,7 @@ enum Awaits {
 }
 
 impl Session {
-    /// Starts serving, given a copy of the descriptor that [`crate::mount`] gave. Any earlier
+    /// Starts serving, given a copy of the descriptor that [`crate::mount()`] gave. Any earlier
     /// session must be gone. What it left unanswered comes first, as [`Arrival::Repeated`].
     pub fn resume(device: OwnedFd) -> io::Result<Self> {
         let device = Device::new(device)?;
