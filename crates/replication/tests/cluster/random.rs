@@ -37,7 +37,7 @@ impl Storm {
         };
         let mut world = World::unstarted(seed, setup);
         world.write_interval = Some(ms(25));
-        NODES.into_iter().for_each(|node| world.start(node));
+        world.each(World::start);
         Self {
             volumes: world.map.keys().copied().collect(),
             backups: BTreeMap::new(),
@@ -70,10 +70,10 @@ impl Storm {
                 world.crash(node);
                 world.start(node);
             }
-            3 if slowness == 1 => NODES.into_iter().for_each(|node| world.crash(node)),
-            3..=6 => NODES.into_iter().for_each(|node| world.start(node)),
+            3 if slowness == 1 => world.each(World::crash),
+            3..=6 => world.each(World::start),
             7 => world.pause(node),
-            8 => NODES.into_iter().for_each(|node| world.resume(node)),
+            8 => world.each(World::resume),
             9 => world.isolate(node),
             10 => drop(world.cuts.insert((node, other))),
             11 => world.cuts.clear(),

@@ -15,7 +15,7 @@ const V: VolumeId = VolumeId::ROOT;
 /// A cluster that has been taking writes on `A` for a second.
 fn running_with(setup: Setup) -> World {
     let mut world = World::unstarted(1, setup);
-    NODES.into_iter().for_each(|node| world.start(node));
+    world.each(World::start);
     world.run(ms(1000));
     assert_eq!(world.primary(V), Some(A));
     world
@@ -77,10 +77,14 @@ fn a_crash_at_any_moment_of_the_first_start_is_survived() {
         [&[A][..], &[B], &NODES].into_iter().flat_map(|v| (0..30).map(move |s| (v, s)))
     {
         let mut world = World::unstarted(step, Setup::default());
-        NODES.into_iter().for_each(|node| world.start(node));
+        world.each(World::start);
         world.run(Duration::from_micros(200 * step));
-        victims.iter().for_each(|&node| world.crash(node));
-        victims.iter().for_each(|&node| world.start(node));
+        for &node in victims {
+            world.crash(node);
+        }
+        for &node in victims {
+            world.start(node);
+        }
         expect_primary(&mut world, &NODES, ms(5500));
     }
 }
@@ -190,7 +194,9 @@ fn a_frozen_replica_does_not_slow_writers_even_with_a_full_journal() {
 fn writers_settle_at_the_speed_of_digestion() {
     let mut world = running();
     world.write_interval = Some(Duration::from_micros(200));
-    NODES.into_iter().for_each(|node| world.node(node).job_time = ms(10));
+    for node in NODES {
+        world.node(node).job_time = ms(10);
+    }
     world.run(ms(1000));
     let mut pressures = Vec::new();
     for _ in 0..200 {
@@ -218,9 +224,11 @@ fn a_primary_that_wakes_is_deposed_and_rejoins_trusted() {
 #[test]
 fn pausing_every_node_at_once_deposes_nobody() {
     let mut world = running();
-    NODES.into_iter().for_each(|node| world.pause(node));
+    world.each(World::pause);
     world.run(ms(10_000));
-    [C, B, A].into_iter().for_each(|node| world.resume(node));
+    for node in [C, B, A] {
+        world.resume(node);
+    }
     expect_primary(&mut world, &[A], ms(300));
     assert_eq!(world.map[&V].epoch, Epoch(1));
 }
@@ -253,11 +261,11 @@ fn history_is_kept_only_for_a_copy_that_needs_it_and_within_its_bound() {
 fn a_power_cut_costs_one_term_even_with_a_disk_gone() {
     for lost in [None, Some(A), Some(B)] {
         let mut world = running();
-        NODES.into_iter().for_each(|node| world.crash(node));
+        world.each(World::crash);
         if let Some(node) = lost {
             world.replace_disk(node, world.empty_disk());
         }
-        NODES.into_iter().for_each(|node| world.start(node));
+        world.each(World::start);
         assert!(expect_primary(&mut world, &NODES, ms(4600)) >= ms(4500));
         world.run(ms(1000));
         expect_identical_copies(&mut world);
@@ -287,7 +295,7 @@ fn an_empty_disk_does_not_help_a_stale_copy_to_win() {
 fn recovery_goes_on_without_a_node_that_either_survivor_is_told_is_gone() {
     for told in [B, C] {
         let mut world = running();
-        NODES.into_iter().for_each(|node| world.crash(node));
+        world.each(World::crash);
         world.start(B);
         world.start(C);
         world.run(ms(10_000));
@@ -361,7 +369,9 @@ fn a_handover_to_a_node_that_stops_answering_is_abandoned() {
 fn three_copies_with_different_damage_repair_each_other() {
     let mut world = running();
     for (node, files) in [(A, [1, 2]), (B, [2, 3]), (C, [3, 1])] {
-        files.into_iter().for_each(|file| world.damage(node, V, InodeId(file)));
+        for file in files {
+            world.damage(node, V, InodeId(file));
+        }
     }
     assert!(longest_stall(&mut world, ms(5000)) < ms(50));
     expect_identical_copies(&mut world);
@@ -370,7 +380,9 @@ fn three_copies_with_different_damage_repair_each_other() {
 #[test]
 fn a_file_damaged_everywhere_does_not_stop_the_rest() {
     let mut world = running();
-    NODES.into_iter().for_each(|node| world.damage(node, V, InodeId(1)));
+    for node in NODES {
+        world.damage(node, V, InodeId(1));
+    }
     assert!(longest_stall(&mut world, ms(20_000)) < ms(50));
     assert_eq!(world.map[&V].epoch, Epoch(1));
 }
@@ -424,12 +436,14 @@ fn an_old_disk_cannot_bring_back_a_rival_to_a_committed_record() {
     let mut world = World::unstarted(1, Setup::default());
     world.map.get_mut(&V).unwrap().epoch = Epoch(3);
     let stream: Vec<_> = (1..=5).map(|index| record(1, index, 8)).collect();
-    stream.iter().for_each(|record| world.oracles.get_mut(&V).unwrap().witness(print(record)));
+    for record in &stream {
+        world.oracles.get_mut(&V).unwrap().witness(print(record));
+    }
     lay_down(&mut world, A, stream[..3].iter().cloned().chain([record(2, 4, 8)]));
     for node in [B, C] {
         world.node(node).disk.store.run(StoreJob::Digest(V, stream.clone()));
     }
-    NODES.into_iter().for_each(|node| world.start(node));
+    world.each(World::start);
     expect_primary(&mut world, &[B, C], ms(5000));
     expect_identical_copies(&mut world);
 }

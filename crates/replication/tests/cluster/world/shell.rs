@@ -1,300 +1,19 @@
-//! Three nodes, the network between them and the map, driven by one queue of timed happenings.
+//! Plays each node's shell: delivers its inputs, carries out its outputs, and tells the oracle.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use emberfs_replication::{Config, Message, Notice, Output, Replicator, VolumeStatus};
+use emberfs_replication::{Notice, Output};
 use emberfs_types::{
-    Damage, Epoch, Event, Incarnation, Index, InodeId, Instant, JournalMark, MapEvent, MapRequest,
-    NodeId, Placement, Position, Record, StoreEvent, StoreJob, VolumeId,
+    Event, Incarnation, Index, Instant, MapEvent, MapRequest, NodeId, Placement, Position, Record,
+    StoreEvent, StoreJob, VolumeId,
 };
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::Rng;
 
-use crate::disk::{FakeJournal, FakeStore, Print, print};
-use crate::oracle::Oracle;
-
-pub const A: NodeId = NodeId(1);
-pub const B: NodeId = NodeId(2);
-pub const C: NodeId = NodeId(3);
-pub const NODES: [NodeId; 3] = [A, B, C];
-
-pub const fn ms(millis: u64) -> Duration {
-    Duration::from_millis(millis)
-}
-
-#[derive(Clone, Copy)]
-pub struct Setup {
-    pub volumes: u32,
-    pub log_bytes: usize,
-    pub record_bytes: usize,
-    /// Whether clocks run at different speeds, within what leases allow.
-    pub has_drift: bool,
-}
-
-impl Default for Setup {
-    fn default() -> Self {
-        Self { volumes: 1, log_bytes: 64 << 10, record_bytes: 200, has_drift: false }
-    }
-}
-
-#[derive(Clone, Copy)]
-pub struct Weather {
-    pub delay: Duration,
-    pub loss: f64,
-    pub repeats: f64,
-    /// The chance that a message is held up for seconds.
-    pub stragglers: f64,
-}
-
-impl Weather {
-    pub const CALM: Self =
-        Self { delay: Duration::from_micros(200), loss: 0.0, repeats: 0.0, stragglers: 0.0 };
-}
-
-#[derive(Clone)]
-pub struct Disk {
-    pub journal: FakeJournal,
-    pub store: FakeStore,
-}
-
-pub struct Node {
-    pub core: Option<Replicator<FakeJournal>>,
-    /// While the node runs, its journal is in its core.
-    pub disk: Disk,
-    pub flush_time: Duration,
-    pub job_time: Duration,
-    pub is_disk_hung: bool,
-    pub serving: BTreeMap<VolumeId, Serving>,
-    incarnation: Incarnation,
-    speed: f64,
-    /// What has come while it is paused.
-    backlog: Option<Vec<Input>>,
-    wake_at: Option<Duration>,
-    flush_asked: JournalMark,
-    is_flushing: bool,
-    jobs: VecDeque<StoreJob>,
-}
-
-pub struct Serving {
-    pub epoch: Epoch,
-    /// Appended and not yet confirmed, and when.
-    unconfirmed: VecDeque<(Print, Duration)>,
-}
-
-enum Input {
-    Message(NodeId, Message),
-    Event(Event),
-    Wake,
-    Flush(JournalMark),
-    Job,
-}
-
-enum Happening {
-    /// For one incarnation, or for whichever is running.
-    Input(NodeId, Option<Incarnation>, Input),
-    Map(NodeId, Incarnation, MapRequest),
-    Write,
-}
-
-pub struct World {
-    pub now: Duration,
-    pub rng: SmallRng,
-    pub weather: Weather,
-    /// Pairs (from, to) between which nothing passes.
-    pub cuts: BTreeSet<(NodeId, NodeId)>,
-    pub map: BTreeMap<VolumeId, Placement>,
-    pub is_map_down: bool,
-    /// How often every primary is offered a record.
-    pub write_interval: Option<Duration>,
-    pub oracles: BTreeMap<VolumeId, Oracle>,
-    /// Until a disk is lost, a confirmed record must be found on two.
-    pub has_lost_a_disk: bool,
-    pub notices: Vec<(Duration, NodeId, Notice)>,
-    /// When each record was confirmed, and how long that took.
-    pub confirmations: Vec<(Duration, Duration)>,
-    /// How many messages other than heartbeats have been sent.
-    pub messages: usize,
-    setup: Setup,
-    nodes: BTreeMap<NodeId, Node>,
-    queue: BTreeMap<(Duration, u64), Happening>,
-    serial: u64,
-}
+use super::{Happening, Input, NODES, Node, Serving, World, ms};
+use crate::disk::print;
 
 impl World {
-    /// A cluster whose volumes have never had a primary, with no node started.
-    pub fn unstarted(seed: u64, setup: Setup) -> Self {
-        let mut rng = SmallRng::seed_from_u64(seed);
-        let mut node = || Node {
-            core: None,
-            disk: Disk {
-                journal: FakeJournal::new(setup.log_bytes, rng.random_range(0..3) * 10),
-                store: FakeStore::default(),
-            },
-            flush_time: ms(1),
-            job_time: ms(2),
-            is_disk_hung: false,
-            serving: BTreeMap::new(),
-            incarnation: Incarnation(0),
-            speed: if setup.has_drift { [0.996, 1.004][rng.random_range(0..2)] } else { 1.0 },
-            backlog: None,
-            wake_at: None,
-            flush_asked: JournalMark(0),
-            is_flushing: false,
-            jobs: VecDeque::new(),
-        };
-        let nodes = NODES.into_iter().map(|id| (id, node())).collect();
-        let placement = |volume: VolumeId| Placement {
-            volume,
-            path: format!("/{volume}"),
-            junction: None,
-            epoch: Epoch(0),
-            primary: NODES[volume.0 as usize % 3],
-            copies: NODES.to_vec(),
-        };
-        let volumes = (0..setup.volumes).map(VolumeId);
-        let mut world = Self {
-            now: Duration::from_secs(100),
-            rng,
-            weather: Weather::CALM,
-            cuts: BTreeSet::new(),
-            map: volumes.clone().map(|volume| (volume, placement(volume))).collect(),
-            is_map_down: false,
-            write_interval: Some(ms(5)),
-            oracles: volumes.map(|volume| (volume, Oracle::default())).collect(),
-            has_lost_a_disk: false,
-            notices: Vec::new(),
-            confirmations: Vec::new(),
-            messages: 0,
-            setup,
-            nodes,
-            queue: BTreeMap::new(),
-            serial: 0,
-        };
-        world.after(ms(0), Happening::Write);
-        world
-    }
-
-    pub fn node(&mut self, id: NodeId) -> &mut Node {
-        self.nodes.get_mut(&id).unwrap()
-    }
-
-    pub fn is_up(&self, id: NodeId) -> bool {
-        self.nodes[&id].core.is_some()
-    }
-
-    pub fn clock(&self, id: NodeId) -> Instant {
-        Instant(0) + self.now.mul_f64(self.nodes[&id].speed)
-    }
-
-    pub fn status(&self, id: NodeId, volume: VolumeId) -> Option<VolumeStatus> {
-        let status = self.nodes[&id].core.as_ref()?.status(self.clock(id));
-        status.volumes.into_iter().find(|status| status.volume == volume)
-    }
-
-    /// The node that serves the volume under a lease.
-    pub fn primary(&self, volume: VolumeId) -> Option<NodeId> {
-        NODES.into_iter().find(|id| {
-            self.nodes[id].core.as_ref().is_some_and(|core| core.lease(volume) > self.clock(*id))
-        })
-    }
-
-    pub fn empty_disk(&self) -> Disk {
-        Disk { journal: FakeJournal::new(self.setup.log_bytes, 0), store: FakeStore::default() }
-    }
-
-    /// The node's disk as a power cut would leave it now.
-    pub fn image(&mut self, id: NodeId) -> Disk {
-        let node = self.nodes.get_mut(&id).unwrap();
-        let mut disk = node.disk.clone();
-        if let Some(core) = &mut node.core {
-            disk.journal = core.journal_mut().clone();
-        }
-        disk.journal.crash(self.rng.random_range(0..=disk.journal.unflushed()));
-        disk.store.crash(self.rng.random_bool(0.3));
-        disk
-    }
-
-    pub fn crash(&mut self, id: NodeId) {
-        let disk = self.image(id);
-        let node = self.node(id);
-        (node.disk, node.core, node.backlog, node.wake_at) = (disk, None, None, None);
-        (node.is_flushing, node.is_disk_hung) = (false, false);
-        node.serving.clear();
-        node.jobs.clear();
-    }
-
-    pub fn replace_disk(&mut self, id: NodeId, disk: Disk) {
-        self.crash(id);
-        self.node(id).disk = disk;
-        self.has_lost_a_disk = true;
-    }
-
-    pub fn start(&mut self, id: NodeId) {
-        if self.is_up(id) {
-            return;
-        }
-        let (now, incarnation) = (self.clock(id), Incarnation(self.rng.random()));
-        let config = Config { node: id, incarnation, log_bytes: self.setup.log_bytes };
-        let node = self.nodes.get_mut(&id).unwrap();
-        let Disk { journal, store } = &node.disk;
-        let stored = store.now.iter().map(|(&volume, copy)| (volume, copy.stored)).collect();
-        let found = journal.durable.clone();
-        let mut core = Replicator::new(config, journal.clone(), found, stored, now, now);
-        for placement in self.map.values() {
-            core.handle_event(now, Event::Map(MapEvent::Seen(placement.clone())));
-        }
-        (node.incarnation, node.flush_asked) = (incarnation, journal.written);
-        node.core = Some(core);
-        self.turn(id);
-    }
-
-    pub fn pause(&mut self, id: NodeId) {
-        if self.is_up(id) {
-            self.node(id).backlog.get_or_insert_default();
-        }
-    }
-
-    pub fn resume(&mut self, id: NodeId) {
-        for input in self.node(id).backlog.take().into_iter().flatten() {
-            self.deliver(id, input);
-        }
-    }
-
-    pub fn isolate(&mut self, id: NodeId) {
-        self.cuts.extend(NODES.into_iter().flat_map(|other| [(id, other), (other, id)]));
-    }
-
-    /// Damages a file of a node's copy, and has the node notice.
-    pub fn damage(&mut self, id: NodeId, volume: VolumeId, file: InodeId) {
-        let store = &mut self.node(id).disk.store;
-        for state in [&mut store.now, &mut store.durable] {
-            state.entry(volume).or_default().damaged.insert(file);
-        }
-        self.scrub(id);
-    }
-
-    pub fn scrub(&mut self, id: NodeId) {
-        let copies = self.node(id).disk.store.now.iter();
-        let found = copies.flat_map(|(&v, copy)| copy.damaged.iter().map(move |&file| (v, file)));
-        for (volume, file) in found.collect::<Vec<_>>() {
-            self.act(id, |core, now| core.handle_damage(now, Damage::File(volume, file)));
-        }
-    }
-
-    /// Calls a node's core, if it is running, and lets it act.
-    pub fn act<T>(
-        &mut self,
-        id: NodeId,
-        call: impl FnOnce(&mut Replicator<FakeJournal>, Instant) -> T,
-    ) -> Option<T> {
-        let now = self.clock(id);
-        let node = self.node(id);
-        let result = call(node.core.as_mut().filter(|_| node.backlog.is_none())?, now);
-        self.turn(id);
-        Some(result)
-    }
-
     pub fn run(&mut self, span: Duration) {
         self.run_until(span, |_| false);
     }
@@ -327,7 +46,7 @@ impl World {
         self.now.checked_sub(start)
     }
 
-    fn after(&mut self, delay: Duration, happening: Happening) {
+    pub(super) fn after(&mut self, delay: Duration, happening: Happening) {
         self.serial += 1;
         self.queue.insert((self.now + delay, self.serial), happening);
     }
@@ -367,7 +86,7 @@ impl World {
         }
     }
 
-    fn deliver(&mut self, id: NodeId, input: Input) {
+    pub(super) fn deliver(&mut self, id: NodeId, input: Input) {
         let (now, true_now) = (self.clock(id), self.now);
         let node = self.nodes.get_mut(&id).unwrap();
         if let Some(backlog) = &mut node.backlog {
@@ -395,7 +114,9 @@ impl World {
         let job = node.jobs.pop_front().unwrap();
         if let StoreJob::Digest(volume, records) = &job {
             let oracle = self.oracles.get_mut(volume).unwrap();
-            records.iter().for_each(|record| oracle.witness(print(record)));
+            for record in records {
+                oracle.witness(print(record));
+            }
         }
         let (events, job_time) = (node.disk.store.run(job), node.job_time);
         if !node.jobs.is_empty() {
@@ -413,7 +134,7 @@ impl World {
         }
     }
 
-    fn turn(&mut self, id: NodeId) {
+    pub(super) fn turn(&mut self, id: NodeId) {
         let now = self.clock(id);
         let deadline = self.node(id).core.as_mut().unwrap().turn(now);
         while let Some(output) = self.node(id).core.as_mut().unwrap().poll() {
@@ -512,7 +233,9 @@ impl World {
                 assert_eq!(copy.stored.incomplete, None, "serving from an incomplete copy");
                 assert!(tail[0].position.index <= copy.stored.digested.index.next());
                 assert_eq!(tail.last().unwrap().position.epoch, *epoch);
-                tail.iter().for_each(|record| oracle.witness(print(record)));
+                for record in tail {
+                    oracle.witness(print(record));
+                }
                 let serving = Serving { epoch: *epoch, unconfirmed: VecDeque::new() };
                 assert!(node.serving.insert(*volume, serving).is_none(), "promoted twice");
             }
