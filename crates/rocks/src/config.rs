@@ -86,8 +86,7 @@ pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::
     // number of files. This cache takes no locks, so a background thread cannot hold up a read.
     let blocks = config.cache_bytes.saturating_sub(4 * memtable).max(MIB as usize);
     let mut table = BlockBasedOptions::default();
-    let cache = Cache::new_hyper_clock_cache(blocks, 0);
-    table.set_block_cache(&cache);
+    table.set_block_cache(&Cache::new_hyper_clock_cache(blocks, 0));
     table.set_cache_index_and_filter_blocks(true);
     table.set_pin_l0_filter_and_index_blocks_in_cache(true);
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
@@ -113,20 +112,5 @@ pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::
     env.lower_thread_pool_io_priority();
     options.set_env(&env);
     options.set_max_background_jobs(4);
-    if cfg!(feature = "inline") {
-        options.set_write_buffer_size(64 << 20);
-        options.set_max_background_jobs(8);
-    }
-    if cfg!(feature = "blobs") {
-        options = options.get_options_from_string("prepopulate_blob_cache=kFlushOnly")?;
-        options.set_enable_blob_files(true);
-        options.set_min_blob_size(512);
-        options.set_blob_cache(&cache);
-        options.set_enable_blob_gc(std::env::var_os("NO_BLOB_GC").is_none());
-    } else if cfg!(feature = "inline") {
-        options.set_target_file_size_base(64 << 20);
-        options.set_max_bytes_for_level_base(512 << 20);
-        options.set_max_compaction_bytes(0);
-    }
     Ok(options)
 }

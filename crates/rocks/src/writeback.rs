@@ -42,8 +42,7 @@ impl Dirty {
     /// The next whole step. The rest of one waits, as its last page is still being appended to.
     fn take_step(&mut self) -> Option<Range<u64>> {
         let end = (self.unsent.start + 1).next_multiple_of(STEP);
-        (end <= self.unsent.end && !cfg!(feature = "unpaced"))
-            .then(|| std::mem::replace(&mut self.unsent.start, end)..end)
+        (end <= self.unsent.end).then(|| std::mem::replace(&mut self.unsent.start, end)..end)
     }
 }
 

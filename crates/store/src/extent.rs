@@ -18,7 +18,7 @@ pub const EXTENT_MAX: usize = 64 << 10;
 
 /// A blob this small lives in its row. Mail indexes grow by such writes, and are read back many at
 /// a time, which then costs one scan and no loads.
-pub const INLINE_MAX: usize = if cfg!(feature = "inline") { EXTENT_MAX } else { 512 };
+pub const INLINE_MAX: usize = 512;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Extent<'a> {
