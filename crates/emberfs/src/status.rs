@@ -219,7 +219,8 @@ fn node_problems(
         ),
     ]
     .into_iter()
-    .filter_map(|(is_so, health, what)| is_so.then(|| (health, what.into())))
+    .filter(|&(is_so, ..)| is_so)
+    .map(|(_, health, what)| (health, what.into()))
 }
 
 fn copy_problems(copy: &VolumeStatus, mount: &Path) -> Vec<(Health, String)> {
