@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -130,6 +130,25 @@ fn what_a_killed_run_left_behind_is_cleared_away() {
     let dir = cluster.dir().to_owned();
     drop(cluster);
     assert!(mounts_under(&dir).is_empty() && !dir.exists());
+}
+
+#[test]
+fn a_test_that_is_killed_with_a_file_open_on_a_paused_node_leaves_nothing_behind() {
+    const PARENT_DIR: &str = "EMBERFS_DOOMED_UNDER";
+    if let Some(parent) = std::env::var_os(PARENT_DIR) {
+        let cluster = small().under(parent).start().unwrap();
+        let _open = File::create(cluster.mount(1).join("mail")).unwrap();
+        cluster.pause(1).unwrap();
+        cluster.status(2).unwrap();
+        signal(std::process::id(), Signal::KILL);
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let mut doomed = Command::new(std::env::current_exe().unwrap());
+    doomed.arg("a_test_that_is_killed").env(PARENT_DIR, dir.path()).stdout(Stdio::null());
+    assert_eq!(doomed.status().unwrap().signal(), Some(Signal::KILL.as_raw()));
+    let is_empty = || dir.path().read_dir().unwrap().next().is_none().then_some(());
+    wait_for("the cluster to delete itself", is_empty).unwrap();
+    assert_eq!(mounts_under(dir.path()), [] as [PathBuf; 0]);
 }
 
 #[test]

@@ -20,7 +20,7 @@ use serde::Deserialize;
 use tempfile::TempDir;
 
 use crate::slot::Slot;
-use crate::{DISPOSABLE, wait_for};
+use crate::{DISPOSABLE, launcher, wait_for};
 
 /// How much of each log is shown when something has gone wrong.
 const LOG_LINES: usize = 30;
@@ -68,6 +68,7 @@ impl Builder {
     /// Starts the cluster, and returns once writes work on every mount. If this process already
     /// runs as many clusters as the machine has cores for, it first waits for one to end.
     pub fn start(self) -> Result<Cluster> {
+        launcher::start();
         let slot = Slot::take();
         let temporary = |parent: &PathBuf| {
             let open_to_all = Permissions::from_mode(0o755);
@@ -167,7 +168,8 @@ impl Cluster {
         Ok(fs::read_to_string(self.node_dir(node).join("pid"))?.trim().parse()?)
     }
 
-    /// The `emberfs` command, ready for its arguments.
+    /// The `emberfs` command, ready for its arguments. Unlike the other methods, starting it waits
+    /// while this process has a file open on a paused node.
     pub fn command(&self) -> Command {
         Command::new(&self.plan.binary)
     }
@@ -175,9 +177,11 @@ impl Cluster {
     /// Runs the `emberfs` command, and returns what it printed if it succeeds.
     pub fn emberfs(&self, args: &[&dyn AsRef<OsStr>]) -> Result<String> {
         let mut command = self.command();
-        let output = command.args(args).output()?;
+        command.args(args);
+        let line = format!("{command:?}");
+        let output = launcher::output(command)?;
         let complaint = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "{command:?} failed: {complaint}");
+        ensure!(output.status.success(), "{line} failed: {complaint}");
         Ok(String::from_utf8(output.stdout)?)
     }
 
@@ -262,7 +266,9 @@ impl Cluster {
 
     /// What `emberfs status --json` says of a node that is up, well or not.
     pub fn status(&self, node: u32) -> Result<serde_json::Value> {
-        let output = self.command().args(["status", "--json"]).arg(self.mount(node)).output()?;
+        let mut command = self.command();
+        command.args(["status", "--json"]).arg(self.mount(node));
+        let output = launcher::output(command)?;
         serde_json::from_slice(&output.stdout)
             .with_context(|| String::from_utf8_lossy(&output.stderr).into_owned())
     }
@@ -362,7 +368,9 @@ impl Drop for Cluster {
 }
 
 fn copy_tree(from: &Path, to: &Path) -> Result<()> {
-    let copied = Command::new("cp").arg("-aT").args([from, to]).status()?;
-    ensure!(copied.success(), "cannot copy {} to {}", from.display(), to.display());
+    let mut copy = Command::new("cp");
+    copy.arg("-aT").args([from, to]);
+    let output = launcher::output(copy)?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     Ok(())
 }

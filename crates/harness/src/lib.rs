@@ -13,10 +13,9 @@
 //! # anyhow::Ok(())
 //! ```
 
-#![forbid(unsafe_code)]
-
 mod cluster;
 mod etcd;
+mod launcher;
 mod port;
 mod slot;
 

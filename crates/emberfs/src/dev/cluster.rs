@@ -38,11 +38,7 @@ pub fn run(dir: &Path, options: &Options) -> Result<()> {
     }
     let abandoned = Arc::new(AtomicBool::new(false));
     if layout.is_disposable() {
-        let abandoned = Arc::clone(&abandoned);
-        thread::spawn(move || {
-            let _ = io::copy(&mut io::stdin(), &mut io::sink());
-            abandoned.store(true, SeqCst);
-        });
+        watch_owner(&abandoned);
     }
 
     if Blueprint::exists(layout.dir()) {
@@ -62,6 +58,24 @@ pub fn run(dir: &Path, options: &Options) -> Result<()> {
         delete(&layout, &configs);
     }
     outcome
+}
+
+/// Raises the flag once standard input ends, or the parent begins to.
+fn watch_owner(abandoned: &Arc<AtomicBool>) {
+    let flag = Arc::clone(abandoned);
+    thread::spawn(move || {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        flag.store(true, SeqCst);
+    });
+    // A parent that is killed with a file open on a paused node cannot finish closing its files, so
+    // its pipe stays open until we unmount. It has let go of its program by then.
+    let (flag, parent) = (Arc::clone(abandoned), std::os::unix::process::parent_id());
+    thread::spawn(move || {
+        while fs::read_link(format!("/proc/{parent}/exe")).is_ok() {
+            thread::sleep(10 * TICK);
+        }
+        flag.store(true, SeqCst);
+    });
 }
 
 /// The nodes, which are stopped when this is dropped.
