@@ -39,7 +39,7 @@ pub use volume::Volume;
 pub const FILE_MAX: u64 = i64::MAX as u64;
 
 /// The most names that a file can have. A directory can have any number of subdirectories.
-pub const LINK_MAX: u32 = 65_000;
+pub const LINK_MAX: u32 = emberfs_types::Inode::LINK_MAX;
 
 /// The longest target of a symbolic link.
 pub const TARGET_MAX: usize = 4095;

@@ -6,10 +6,6 @@ use zerocopy::{Immutable, IntoBytes};
 
 use crate::abi;
 
-/// What `stat` recommends as the size of a read or write, and so what stdio buffers. Each one is a
-/// round trip to the daemon.
-pub const BLOCK_SIZE: u32 = 64 << 10;
-
 /// The form that a successful reply takes, with what it needs of the request.
 #[derive(Clone, Copy, Debug)]
 pub enum Shape {
@@ -73,7 +69,7 @@ fn attributes(file: FileId, inode: &Inode) -> abi::Attr {
         uid: inode.uid,
         gid: inode.gid,
         device: inode.device,
-        block_size: BLOCK_SIZE,
+        block_size: Inode::BLOCK_SIZE,
         flags: 0,
     }
 }

@@ -23,7 +23,6 @@ mod session;
 mod sys;
 
 pub use device::DeviceError;
-pub use encode::BLOCK_SIZE;
 pub use handles::Handles;
 pub use mount::{MountError, Options, mount, unmount};
 pub use outage::Outage;

@@ -68,6 +68,14 @@ pub struct Inode {
     pub writer: SessionId,
 }
 
+impl Inode {
+    /// What `stat` recommends as the size of a read or write, and so what stdio buffers. Each one
+    /// is a round trip to the daemon.
+    pub const BLOCK_SIZE: u32 = 64 << 10;
+    /// The most names that a file can have. A directory can have any number of subdirectories.
+    pub const LINK_MAX: u32 = 65_000;
+}
+
 /// One component of a path: 1 to 255 bytes, without `/` or NUL, and neither `.` nor `..`.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "Bytes")]
