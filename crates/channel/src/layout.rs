@@ -1,0 +1,168 @@
+//! Where things are in a process log. Each word that one side polls has a cache line to itself.
+//!
+//! ```text
+//!        0 ┌────────────────────────────────────────────┐
+//!          │ tail            the process publishes here │
+//!       64 │ taken, freed    the node's progress        │
+//!      128 │ served, passed  the process's own counts   │
+//!      256 │ 8 × slot: a state and an outcome         │
+//!     4096 ├────────────────────────────────────────────┤
+//!          │ ring of records, 256 KiB                   │
+//!          ├────────────────────────────────────────────┤
+//!          │ 8 × 32 KiB of data that answers carry      │
+//!          └────────────────────────────────────────────┘
+//! ```
+//!
+//! A place in the ring is a count of all the bytes before it, so it never wraps.
+
+use emberfs_types::Instant;
+
+pub const TAIL: usize = 0;
+/// Records before this place may have been acted on.
+pub const TAKEN: usize = 64;
+/// Every logged write before this place has been answered, and the space can be used again.
+pub const FREED: usize = 72;
+pub const SERVED: usize = 128;
+pub const PASSED: usize = 136;
+
+const SLOTS_START: usize = 256;
+const SLOT_BYTES: usize = 256;
+const RING_START: usize = 4096;
+pub const RING_BYTES: usize = 256 << 10;
+const DATA_START: usize = RING_START + RING_BYTES;
+
+/// How many threads of a process can wait at once. Any more go through the mount.
+pub const SLOTS: usize = 8;
+/// The longest read. Beyond this the mount's cost is small beside the copying.
+pub const READ_MAX: usize = 32 << 10;
+/// The longest write.
+pub const WRITE_MAX: usize = 64 << 10;
+/// The size of a process log.
+pub const LOG_BYTES: usize = DATA_START + SLOTS * READ_MAX;
+
+/// The longest encoded request.
+pub const REQUEST_MAX: usize = 112;
+/// The longest encoded outcome.
+pub const OUTCOME_MAX: usize = SLOT_BYTES - 8;
+/// Records start at multiples of this, which bounds how many a log can hold.
+pub const RECORD_ALIGN: usize = 256;
+
+/// The one or two runs of the file, as offset and length, that hold `len` bytes from `place` on.
+pub fn runs(place: u64, len: usize) -> [(usize, usize); 2] {
+    let offset = place as usize % RING_BYTES;
+    let first = len.min(RING_BYTES - offset);
+    [(RING_START + offset, first), (RING_START, len - first)]
+}
+
+/// Where one waiting thread gets its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slot(pub(crate) u8);
+
+impl Slot {
+    pub(crate) const WAITING: u32 = 0;
+    pub(crate) const ASLEEP: u32 = 1;
+    pub(crate) const ANSWERED: u32 = 2;
+
+    /// Below [`SLOTS`].
+    pub const fn index(self) -> usize {
+        self.0 as usize
+    }
+
+    pub(crate) const fn state(self) -> usize {
+        SLOTS_START + self.index() * SLOT_BYTES
+    }
+
+    pub(crate) const fn outcome(self) -> usize {
+        self.state() + 8
+    }
+
+    pub(crate) const fn data(self) -> usize {
+        DATA_START + self.index() * READ_MAX
+    }
+}
+
+/// Counts the times that the node has taken back its leave to log writes without waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Generation(pub u16);
+
+impl Generation {
+    /// How many bits of it count.
+    pub const BITS: u32 = 14;
+}
+
+/// The end of the log, and the node's conditions for adding to it. They share a word so that one
+/// compare-and-swap both publishes a record and checks them (R9).
+///
+/// ```text
+/// ┌───────────────┬────────┬────────┬──────────┐
+/// │ generation 14 │ closed │ dozing │ place 48 │
+/// └───────────────┴────────┴────────┴──────────┘
+/// ```
+#[derive(Clone, Copy, Debug)]
+pub struct Tail(pub u64);
+
+impl Tail {
+    /// The node is not polling this log, so it takes no logged write, and needs its doorbell rung.
+    pub const DOZING: u64 = 1 << 48;
+    /// Nothing more can be added.
+    pub const CLOSED: u64 = 1 << 49;
+    pub const GENERATION: u64 = 1 << (64 - Generation::BITS);
+
+    pub const fn place(self) -> u64 {
+        self.0 % Self::DOZING
+    }
+
+    pub const fn has(self, flag: u64) -> bool {
+        self.0 & flag != 0
+    }
+
+    pub const fn generation(self) -> Generation {
+        Generation((self.0 / Self::GENERATION) as u16)
+    }
+}
+
+/// What starts a record. The encoded request follows, and then its payload.
+///
+/// ```text
+/// ┌─────────┬───────────┬───────────┬────────┬─────────┐
+/// │ stamp 8 │ payload 4 │ request 1 │ slot 1 │ spare 2 │
+/// └─────────┴───────────┴───────────┴────────┴─────────┘
+/// ```
+#[derive(Clone, Copy, Debug)]
+pub struct Header {
+    /// Read before the record was published.
+    pub stamp: Instant,
+    pub payload_len: usize,
+    pub request_len: usize,
+    /// `None` if nobody waits.
+    pub slot: Option<Slot>,
+}
+
+impl Header {
+    pub const BYTES: usize = 16;
+    const NO_SLOT: u8 = u8::MAX;
+
+    /// How far it is to the next record.
+    pub const fn span(&self) -> u64 {
+        (Self::BYTES + self.request_len + self.payload_len).next_multiple_of(RECORD_ALIGN) as u64
+    }
+
+    pub fn encode(&self) -> [u8; Self::BYTES] {
+        let slot = self.slot.map_or(Self::NO_SLOT, |slot| slot.0);
+        let lengths = self.payload_len as u128 | (self.request_len as u128) << 32;
+        (u128::from(self.stamp.0) | lengths << 64 | u128::from(slot) << 104).to_le_bytes()
+    }
+
+    /// `None` if a field is out of range.
+    pub fn decode(bytes: [u8; Self::BYTES]) -> Option<Self> {
+        let bits = u128::from_le_bytes(bytes);
+        let header = Self {
+            stamp: Instant(bits as u64),
+            payload_len: (bits >> 64) as u32 as usize,
+            request_len: bytes[12].into(),
+            slot: (bytes[13] != Self::NO_SLOT).then_some(Slot(bytes[13])),
+        };
+        let fits = header.payload_len <= WRITE_MAX && header.request_len <= REQUEST_MAX;
+        (fits && header.slot.is_none_or(|slot| slot.index() < SLOTS)).then_some(header)
+    }
+}

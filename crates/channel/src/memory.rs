@@ -1,0 +1,92 @@
+//! Memory that another process can change at any moment.
+//!
+//! No reference to plain data in it is ever formed: it is reached through atomics, or copied.
+
+#![allow(unsafe_code)]
+
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::ptr::{self, NonNull};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
+
+/// A shared mapping of a file. A forked child does not inherit it: the child may go on to drop a
+/// privilege, and must not then be able to speak for its parent (R16).
+#[derive(Debug)]
+pub struct Memory {
+    base: NonNull<u8>,
+    len: usize,
+}
+
+// SAFETY: the mapping belongs to no thread, and every access already allows for concurrent change.
+unsafe impl Send for Memory {}
+// SAFETY: as above.
+unsafe impl Sync for Memory {}
+
+impl Memory {
+    pub fn map(
+        file: BorrowedFd,
+        len: usize,
+        access: ProtFlags,
+        flags: MapFlags,
+    ) -> io::Result<Self> {
+        // SAFETY: the kernel chooses the address, so nothing is replaced.
+        let base =
+            unsafe { mmap(ptr::null_mut(), len, access, MapFlags::SHARED | flags, file, 0) }?;
+        let memory = Self { base: NonNull::new(base.cast()).expect("nothing is mapped at 0"), len };
+        // SAFETY: the advice changes nothing in this process.
+        unsafe { madvise(base, len, Advice::LinuxDontFork) }?;
+        Ok(memory)
+    }
+
+    pub fn address(&self) -> usize {
+        self.base.addr().get()
+    }
+
+    fn at(&self, offset: usize, len: usize) -> *mut u8 {
+        assert!(offset <= self.len && len <= self.len - offset, "out of bounds");
+        self.base.as_ptr().wrapping_add(offset)
+    }
+
+    pub fn u32(&self, offset: usize) -> &AtomicU32 {
+        assert!(offset.is_multiple_of(4));
+        // SAFETY: in bounds and aligned, and any bits are a valid integer.
+        unsafe { AtomicU32::from_ptr(self.at(offset, 4).cast()) }
+    }
+
+    pub fn u64(&self, offset: usize) -> &AtomicU64 {
+        assert!(offset.is_multiple_of(8));
+        // SAFETY: in bounds and aligned, and any bits are a valid integer.
+        unsafe { AtomicU64::from_ptr(self.at(offset, 8).cast()) }
+    }
+
+    pub fn write(&self, offset: usize, bytes: &[u8]) {
+        // SAFETY: in bounds; and `bytes` is elsewhere, as no slice of this memory exists.
+        unsafe {
+            self.at(offset, bytes.len()).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
+        }
+    }
+
+    pub fn read(&self, offset: usize, into: &mut [u8]) {
+        // SAFETY: as for `write`. A concurrent change tears the copy, which is checked afterwards.
+        unsafe { self.at(offset, into.len()).copy_to_nonoverlapping(into.as_mut_ptr(), into.len()) }
+    }
+
+    /// As [`Self::read`], without clearing the destination first.
+    pub fn append_to(&self, offset: usize, len: usize, vector: &mut Vec<u8>) {
+        let spare = &mut vector.spare_capacity_mut()[..len];
+        // SAFETY: as for `read`, and the copy initialises exactly the bytes that are added.
+        unsafe {
+            self.at(offset, len).copy_to_nonoverlapping(spare.as_mut_ptr().cast(), len);
+            vector.set_len(vector.len() + len);
+        }
+    }
+}
+
+impl Drop for Memory {
+    fn drop(&mut self) {
+        // SAFETY: this is the whole mapping, and whatever borrowed from it is gone.
+        let _ = unsafe { munmap(self.base.as_ptr().cast(), self.len) };
+    }
+}

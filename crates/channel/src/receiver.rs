@@ -1,0 +1,205 @@
+//! The node's end of a process log.
+//!
+//! Whatever the process does to the file, a receiver stays within its mapping, does bounded work,
+//! and has at most one request outstanding for each slot and one ring's worth of logged writes.
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
+
+use bytes::Bytes;
+use emberfs_types::Instant;
+use rustix::mm::{MapFlags, ProtFlags};
+use rustix::thread::futex;
+
+use crate::layout::{
+    self, FREED, Header, LOG_BYTES, OUTCOME_MAX, PASSED, READ_MAX, RECORD_ALIGN, REQUEST_MAX,
+    RING_BYTES, SERVED, SLOTS, Slot, TAIL, TAKEN, Tail,
+};
+use crate::memory::Memory;
+use crate::truncation::Guard;
+use crate::{Outcome, Request};
+
+/// The log holds something that the library would not have written. It has been closed there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the process log is corrupt: {0}")]
+pub struct Corrupt(&'static str);
+
+/// A private copy of a record. Each must be answered once, with [`Receiver::answer`] if it has a
+/// slot and with [`Receiver::settle`] if not.
+#[derive(Debug)]
+pub struct Received {
+    /// When it was written. A log's stamps never go back.
+    pub stamp: Instant,
+    /// Where it lies in the log.
+    pub place: u64,
+    /// Where its answer is awaited. It has none exactly if it is a [`Request::Logged`].
+    pub slot: Option<Slot>,
+    /// What it asks.
+    pub request: Request,
+    /// Its data or paths.
+    pub payload: Bytes,
+}
+
+/// Takes records from a process log.
+#[derive(Debug)]
+pub struct Receiver {
+    _guard: Guard,
+    memory: Memory,
+    taken: u64,
+    /// Set once the log is closed.
+    end: Option<u64>,
+    last_stamp: Instant,
+    /// The places of the logged writes that have no answer yet, in order.
+    unsettled: VecDeque<u64>,
+    waiting: [bool; SLOTS],
+}
+
+impl Receiver {
+    /// Maps a log, new or left by an earlier daemon. It goes on from the first logged write that
+    /// was never answered.
+    pub fn map(file: BorrowedFd) -> io::Result<Self> {
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        let memory = Memory::map(file, LOG_BYTES, access, MapFlags::empty())?;
+        Ok(Self {
+            _guard: Guard::new(&memory)?,
+            taken: Tail(memory.u64(FREED).load(Acquire)).place() & !(RECORD_ALIGN as u64 - 1),
+            memory,
+            end: None,
+            last_stamp: Instant(0),
+            unsettled: VecDeque::new(),
+            waiting: [false; SLOTS],
+        })
+    }
+
+    fn end(&self) -> u64 {
+        self.end.unwrap_or_else(|| Tail(self.memory.u64(TAIL).load(SeqCst)).place())
+    }
+
+    /// Whether there is anything to take.
+    pub fn has_more(&self) -> bool {
+        self.end() != self.taken
+    }
+
+    /// The next record, if it was stamped by `cut`.
+    pub fn take(&mut self, cut: Instant) -> Result<Option<Received>, Corrupt> {
+        self.copy_next(cut).inspect_err(|_| {
+            self.close();
+            self.end = Some(self.taken);
+        })
+    }
+
+    fn copy_next(&mut self, cut: Instant) -> Result<Option<Received>, Corrupt> {
+        let (place, end) = (self.taken, self.end());
+        if place == end {
+            return Ok(None);
+        }
+        if end < place || end - self.freed() > RING_BYTES as u64 {
+            return Err(Corrupt("its end is out of range"));
+        }
+        // Records are aligned so that these two never wrap.
+        let (mut header, mut encoded) = ([0; Header::BYTES], [0; REQUEST_MAX]);
+        let [(start, _), _] = layout::runs(place, 0);
+        self.memory.read(start, &mut header);
+        let header = Header::decode(header).filter(|header| place + header.span() <= end);
+        let header = header.ok_or(Corrupt("a header is out of range"))?;
+        if header.stamp > cut {
+            let honest = header.stamp <= crate::now();
+            return if honest { Ok(None) } else { Err(Corrupt("a stamp is in the future")) };
+        }
+        let encoded = &mut encoded[..header.request_len];
+        self.memory.read(start + Header::BYTES, encoded);
+        let request = postcard::from_bytes(encoded).map_err(|_| Corrupt("a request is garbled"))?;
+        match (header.slot, request) {
+            (None, Request::Logged { .. }) => self.unsettled.push_back(place),
+            (Some(slot), Request::File { .. } | Request::Path { .. })
+                if !self.waiting[slot.index()] =>
+            {
+                self.waiting[slot.index()] = true;
+            }
+            _ => return Err(Corrupt("a request has the wrong slot")),
+        }
+        let mut payload = Vec::with_capacity(header.payload_len);
+        let payload_place = place + (Header::BYTES + header.request_len) as u64;
+        for (offset, len) in layout::runs(payload_place, header.payload_len) {
+            self.memory.append_to(offset, len, &mut payload);
+        }
+
+        self.taken += header.span();
+        self.memory.u64(TAKEN).store(self.taken, Release);
+        self.memory.u64(FREED).store(self.freed(), Release);
+        self.last_stamp = self.last_stamp.max(header.stamp);
+        let (stamp, slot) = (self.last_stamp, header.slot);
+        Ok(Some(Received { stamp, place, slot, request, payload: payload.into() }))
+    }
+
+    fn freed(&self) -> u64 {
+        self.unsettled.front().copied().unwrap_or(self.taken)
+    }
+
+    /// Frees the space of the logged write at `place`. Until then, a daemon that finds the log
+    /// will take the write for lost.
+    pub fn settle(&mut self, place: u64) {
+        let index = self.unsettled.binary_search(&place).expect("a write is settled once");
+        self.unsettled.remove(index);
+        self.memory.u64(FREED).store(self.freed(), Release);
+    }
+
+    /// Answers the request that waits in `slot`, with at most [`READ_MAX`] bytes of data.
+    pub fn answer(&mut self, slot: Slot, outcome: &Outcome, data: &[u8]) {
+        assert!(std::mem::take(&mut self.waiting[slot.index()]), "a request is answered once");
+        assert!(data.len() <= READ_MAX);
+        let mut encoded = [0; OUTCOME_MAX];
+        let encoded = postcard::to_slice(outcome, &mut encoded).expect("every outcome fits");
+        self.memory.write(slot.data(), data);
+        self.memory.write(slot.outcome(), encoded);
+        let state = self.memory.u32(slot.state());
+        if state.swap(Slot::ANSWERED, AcqRel) == Slot::ASLEEP {
+            let _ = futex::wake(state, futex::Flags::empty(), 1);
+        }
+    }
+
+    /// Makes the next write to each of the process's files wait for its answer.
+    pub fn revoke(&self) {
+        self.memory.u64(TAIL).fetch_add(Tail::GENERATION, SeqCst);
+    }
+
+    /// Tries to stop polling the log. If it succeeds, no write can be logged until [`Self::wake`],
+    /// and whoever asks anything rings the doorbell.
+    pub fn doze(&self) -> bool {
+        self.memory.u64(TAIL).fetch_or(Tail::DOZING, SeqCst);
+        let empty = !self.has_more();
+        if !empty {
+            self.wake();
+        }
+        empty
+    }
+
+    /// Ends [`Self::doze`].
+    pub fn wake(&self) {
+        self.memory.u64(TAIL).fetch_and(!Tail::DOZING, SeqCst);
+    }
+
+    /// Refuses further records. Those already published can still be taken.
+    pub fn close(&mut self) {
+        self.memory.u64(TAIL).fetch_or(Tail::CLOSED, SeqCst);
+        self.end = Some(self.end());
+    }
+
+    /// Whether [`Self::close`] has been called, or the log was found corrupt.
+    pub const fn is_closing(&self) -> bool {
+        self.end.is_some()
+    }
+
+    /// Whether the log is closed, and all of it has been taken and answered.
+    pub fn is_finished(&self) -> bool {
+        self.end == Some(self.taken) && self.unsettled.is_empty() && !self.waiting.contains(&true)
+    }
+
+    /// What the process says of its calls on the mount: how many it served, and how many it passed
+    /// to the kernel.
+    pub fn counts(&self) -> (u64, u64) {
+        (self.memory.u64(SERVED).load(Relaxed), self.memory.u64(PASSED).load(Relaxed))
+    }
+}

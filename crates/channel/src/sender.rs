@@ -1,0 +1,222 @@
+//! The process's end of its log.
+
+use std::io::{self, IoSlice};
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicU32};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use rustix::mm::{MapFlags, ProtFlags};
+use rustix::thread::futex::{self, Timespec};
+
+use crate::layout::{
+    self, FREED, Generation, Header, LOG_BYTES, OUTCOME_MAX, PASSED, REQUEST_MAX, RING_BYTES,
+    SERVED, SLOTS, Slot, TAIL, TAKEN, Tail, WRITE_MAX,
+};
+use crate::memory::Memory;
+use crate::{Outcome, Request};
+
+/// Logged writes leave room for one that waits. That is how a writer is held to the node's pace.
+const RESERVE: u64 = WRITE_MAX as u64 + 4096;
+
+/// How often to try for a turn at publishing. It cannot be waited for: the thread that has it may
+/// be the very one whose signal handler is asking.
+const TURN_TRIES: u32 = 200;
+
+/// Why a record was not published.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// There is no room for it now, or no free slot.
+    #[error("the log is busy")]
+    Busy,
+    /// The write must wait for its answer after all.
+    #[error("the leave to log writes was taken back")]
+    Revoked,
+    /// This log takes no more records.
+    #[error("the log is closed")]
+    Closed,
+}
+
+/// A record that the node can now see.
+#[derive(Clone, Copy, Debug)]
+pub struct Published {
+    /// The node is not polling this log.
+    pub dozing: bool,
+    /// The generation that it was published in.
+    pub generation: Generation,
+    place: u64,
+}
+
+/// Adds records to a process log.
+#[derive(Debug)]
+pub struct Sender {
+    memory: Memory,
+    turn: Mutex<()>,
+    /// One bit for each slot in use.
+    slots: AtomicU8,
+}
+
+const _: () = assert!(SLOTS == u8::BITS as usize);
+
+impl Sender {
+    /// Maps a log that the node has made.
+    pub fn map(file: BorrowedFd) -> io::Result<Self> {
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        let memory = Memory::map(file, LOG_BYTES, access, MapFlags::POPULATE)?;
+        Ok(Self { memory, turn: Mutex::new(()), slots: AtomicU8::new(0) })
+    }
+
+    /// Publishes a write that nobody will wait for, if the log is still in `generation`.
+    pub fn log(
+        &self,
+        request: &Request,
+        payload: &[IoSlice],
+        generation: Generation,
+    ) -> Result<Published, Refusal> {
+        self.publish(request, payload, None, |tail| {
+            tail.generation() == generation && !tail.has(Tail::DOZING)
+        })
+    }
+
+    /// Publishes a request whose answer will be waited for.
+    pub fn ask(&self, request: &Request, payload: &[IoSlice]) -> Result<Waiter<'_>, Refusal> {
+        let claim = |used: u8| (used != u8::MAX).then(|| used | 1 << used.trailing_ones());
+        let used = self.slots.fetch_update(Acquire, Relaxed, claim).map_err(|_| Refusal::Busy)?;
+        let claim = Claim { sender: self, slot: Slot(used.trailing_ones() as u8) };
+        claim.state().store(Slot::WAITING, Relaxed);
+        let published = self.publish(request, payload, Some(claim.slot), |_| true)?;
+        Ok(Waiter { claim, published })
+    }
+
+    fn publish(
+        &self,
+        request: &Request,
+        payload: &[IoSlice],
+        slot: Option<Slot>,
+        allowed: impl Fn(Tail) -> bool,
+    ) -> Result<Published, Refusal> {
+        let mut encoded = [0; REQUEST_MAX];
+        let encoded = postcard::to_slice(request, &mut encoded).expect("every request fits");
+        let payload_len = payload.iter().map(|piece| piece.len()).sum();
+        assert!(payload_len <= WRITE_MAX);
+
+        let _turn = self.take_turn()?;
+        let header = Header { stamp: crate::now(), payload_len, request_len: encoded.len(), slot };
+        let word = self.memory.u64(TAIL);
+        let mut tail = Tail(word.load(Acquire));
+        let place = tail.place();
+        let needed = header.span() + if slot.is_none() { RESERVE } else { 0 };
+        if place + needed >= Tail::DOZING {
+            self.close();
+            return Err(Refusal::Closed);
+        }
+        if place + needed > self.memory.u64(FREED).load(Acquire) + RING_BYTES as u64 {
+            return Err(if tail.has(Tail::CLOSED) { Refusal::Closed } else { Refusal::Busy });
+        }
+        let at = self.copy(place, &header.encode());
+        payload.iter().fold(self.copy(at, encoded), |at, piece| self.copy(at, piece));
+        loop {
+            if tail.has(Tail::CLOSED) {
+                return Err(Refusal::Closed);
+            }
+            if !allowed(tail) {
+                return Err(Refusal::Revoked);
+            }
+            match word.compare_exchange(tail.0, tail.0 + header.span(), SeqCst, Acquire) {
+                Ok(_) => break,
+                Err(changed) => tail = Tail(changed),
+            }
+        }
+        Ok(Published { dozing: tail.has(Tail::DOZING), generation: tail.generation(), place })
+    }
+
+    fn take_turn(&self) -> Result<MutexGuard<'_, ()>, Refusal> {
+        let attempt = |_| self.turn.try_lock().inspect_err(|_| std::hint::spin_loop()).ok();
+        (0..TURN_TRIES).find_map(attempt).ok_or(Refusal::Busy)
+    }
+
+    fn copy(&self, place: u64, bytes: &[u8]) -> u64 {
+        let [(first, len), (second, _)] = layout::runs(place, bytes.len());
+        self.memory.write(first, &bytes[..len]);
+        self.memory.write(second, &bytes[len..]);
+        place + bytes.len() as u64
+    }
+
+    /// Refuses all further records. The node still finishes those that it has been given.
+    pub fn close(&self) {
+        self.memory.u64(TAIL).fetch_or(Tail::CLOSED, SeqCst);
+    }
+
+    /// Whether either end has closed the log.
+    pub fn is_closed(&self) -> bool {
+        Tail(self.memory.u64(TAIL).load(Relaxed)).has(Tail::CLOSED)
+    }
+
+    /// Whether the node has stopped polling the log.
+    pub fn is_dozing(&self) -> bool {
+        Tail(self.memory.u64(TAIL).load(Relaxed)).has(Tail::DOZING)
+    }
+
+    /// Counts a call on the mount, as served through this log or as passed to the kernel.
+    pub fn count(&self, served: bool) {
+        self.memory.u64(if served { SERVED } else { PASSED }).fetch_add(1, Relaxed);
+    }
+}
+
+#[derive(Debug)]
+struct Claim<'a> {
+    sender: &'a Sender,
+    slot: Slot,
+}
+
+impl Claim<'_> {
+    fn state(&self) -> &AtomicU32 {
+        self.sender.memory.u32(self.slot.state())
+    }
+}
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        self.sender.slots.fetch_and(!(1 << self.slot.0), Release);
+    }
+}
+
+/// Holds the slot in which a request will be answered. Whoever gives up on the answer must first
+/// close the log, or it could be taken for the answer to a later request.
+#[derive(Debug)]
+pub struct Waiter<'a> {
+    claim: Claim<'a>,
+    /// The request's record.
+    pub published: Published,
+}
+
+impl Waiter<'_> {
+    /// The answer, if it has come.
+    pub fn outcome(&self) -> Option<Outcome> {
+        if self.claim.state().load(Acquire) != Slot::ANSWERED {
+            return None;
+        }
+        let mut encoded = [0; OUTCOME_MAX];
+        self.claim.sender.memory.read(self.claim.slot.outcome(), &mut encoded);
+        postcard::from_bytes(&encoded).ok()
+    }
+
+    /// Sleeps until the answer comes, a signal does, or `limit` has passed.
+    pub fn sleep(&self, limit: Duration) {
+        let state = self.claim.state();
+        let _ = state.compare_exchange(Slot::WAITING, Slot::ASLEEP, AcqRel, Acquire);
+        let limit = Timespec::try_from(limit).ok();
+        let _ = futex::wait(state, futex::Flags::empty(), Slot::ASLEEP, limit.as_ref());
+    }
+
+    /// Whether the node may have acted on the request.
+    pub fn was_taken(&self) -> bool {
+        self.claim.sender.memory.u64(TAKEN).load(Acquire) > self.published.place
+    }
+
+    /// Copies out part of an [`Outcome::Data`].
+    pub fn read(&self, offset: usize, into: &mut [u8]) {
+        self.claim.sender.memory.read(self.claim.slot.data() + offset, into);
+    }
+}
