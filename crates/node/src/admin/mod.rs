@@ -112,6 +112,8 @@ pub struct Status {
     pub placements: Vec<Placement>,
     /// What its shared area has done.
     pub store: emberfs_rocks::Counters,
+    /// Which processes use the client library.
+    pub library: emberfs_server::Status,
     /// What the engine says of its volumes and sessions.
     pub engine: serde_json::Value,
 }

@@ -65,6 +65,7 @@ impl Core {
             peers: peers.collect(),
             placements: self.engine.placements().cloned().collect(),
             store: self.store.counters(),
+            library: self.library.status(),
             engine: serde_json::to_value(self.engine.status()).expect("a status is valid JSON"),
         }
     }

@@ -4,6 +4,9 @@
 //! time after the call began (R10). Outputs leave in order of how long others will take over them:
 //! messages, the journal's flush, answers, and last the jobs for other threads.
 //!
+//! The process logs are polled, not watched. What was in them when the clock was read is handed in
+//! first, so that every other input finds the writes that returned before it was sent (R2, R9).
+//!
 //! Each source gives a bounded amount in a turn. All are watched by level, so the rest of a flood
 //! simply comes in the next turn, after the others have had theirs.
 
@@ -20,8 +23,9 @@ use emberfs_engine::{Message, Output};
 use emberfs_fuse::{Handles, Processes, Request, Session, Space};
 use emberfs_log::{FileJournal, MappedLedger};
 use emberfs_net::{Lane, Net, Settings, Tls};
+use emberfs_server::Server;
 use emberfs_types::{
-    Event, Instant, JournalMark, NodeId, ProcessId, StoreJob, Timestamp, VolumeId,
+    Call, CallId, Event, Instant, JournalMark, NodeId, ProcessId, StoreJob, Timestamp, VolumeId,
 };
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -44,6 +48,7 @@ mod token {
     pub const BELL: u64 = 2;
     pub const JOURNAL: u64 = 3;
     pub const SIGNALS: u64 = 4;
+    pub const LIBRARY: u64 = 5;
     pub const NET: u64 = 16;
 }
 
@@ -97,6 +102,7 @@ pub struct Core {
     epoll: Arc<OwnedFd>,
     poller: Poller,
     session: Session,
+    library: Server,
     processes: Processes,
     handles: Handles,
     net: Net<Wire>,
@@ -118,7 +124,10 @@ impl Core {
         let Parts { mut engine, session, store, map, tls, bell, signals, started } = parts;
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?);
         let processes = Processes::new()?;
+        let spin = polling::waiters_poll_for(config.polling);
+        let library = Server::start(&config.runtime_dir(), &config.mount, spin)?;
         for (source, token) in [
+            (library.as_fd(), token::LIBRARY),
             (session.as_fd(), token::MOUNT),
             (processes.as_fd(), token::EXITS),
             (bell.as_fd(), token::BELL),
@@ -140,6 +149,7 @@ impl Core {
             epoll,
             poller: Poller::new(config.polling),
             session,
+            library,
             processes,
             handles: Handles::default(),
             net,
@@ -172,6 +182,7 @@ impl Core {
 
     fn serve(&mut self) -> Result<(), Error> {
         let mut inputs = Inputs { exits: self.engine.processes(), ..Inputs::default() };
+        inputs.exits.extend(self.library.processes());
         inputs.exits.retain(|&process| !self.processes.watch(process));
         let mut ready = Vec::with_capacity(SOURCES_PER_TURN);
         let mut now = now();
@@ -182,7 +193,7 @@ impl Core {
                 self.gather(event, &mut inputs)?;
             }
             now = self::now();
-            is_due |= now >= self.deadline;
+            is_due |= now >= self.deadline || self.library.has_records();
             if self.advance_journal()? || is_due {
                 self.engine.set_time(now, wall_clock());
                 self.hand_in(&mut inputs, now)?;
@@ -193,17 +204,15 @@ impl Core {
     }
 
     fn wait(&mut self, now: Instant, ready: &mut Vec<epoll::Event>) -> Result<(), Error> {
-        let timeout = if self.poller.polls(now) || !self.engine.journal_mut().may_sleep() {
-            Duration::ZERO
-        } else {
-            (self.deadline - now).min(if self.stopping_since.is_some() {
-                LINGER
-            } else {
-                SLEEP_MAX
-            })
-        };
+        let sleeps = !self.poller.polls(now)
+            && self.engine.journal_mut().may_sleep()
+            && self.library.may_sleep();
+        let longest = if self.stopping_since.is_some() { LINGER } else { SLEEP_MAX };
+        let timeout = if sleeps { (self.deadline - now).min(longest) } else { Duration::ZERO };
         let timeout = timeout.try_into().expect("a second is a valid timeout");
-        match epoll::wait(&self.epoll, spare_capacity(ready), Some(&timeout)) {
+        let woken = epoll::wait(&self.epoll, spare_capacity(ready), Some(&timeout));
+        self.library.woke();
+        match woken {
             Ok(_) | Err(Errno::INTR) => Ok(()),
             Err(error) => Err(error.into()),
         }
@@ -221,6 +230,7 @@ impl Core {
             }
             token::EXITS => inputs.exits.extend(self.processes.exited()),
             token::BELL => inputs.rung = self.bell.take(),
+            token::LIBRARY => self.library.handle_sockets(&mut self.processes),
             token::JOURNAL => {}
             token::SIGNALS => self.begin_stopping()?,
             token => self.net.ready(token, event.flags, now(), &mut inputs.messages),
@@ -233,10 +243,12 @@ impl Core {
             Wire::Engine(message) => !message.is_heartbeat(),
             _ => false,
         };
-        if !inputs.requests.is_empty() || inputs.messages.iter().any(is_traffic) {
+        let has_records = self.library.gather(now);
+        if has_records || !inputs.requests.is_empty() || inputs.messages.iter().any(is_traffic) {
             self.poller.note_traffic(now);
         }
         self.report_flush()?;
+        self.exchange_calls();
         for (from, wire) in inputs.messages.drain(..) {
             match wire {
                 Wire::Engine(message) => self.engine.handle_message(from, message),
@@ -250,7 +262,7 @@ impl Core {
         }
         for request in inputs.requests.drain(..) {
             match request {
-                Request::Call(id, call) => self.engine.handle_call(id, call),
+                Request::Call(id, call) => self.hand_in_from_mount(id, call),
                 Request::Interrupt(id) => self.engine.handle_interrupt(id),
                 Request::StatFs(id) => {
                     let emberfs_rocks::Space { total, available, .. } = self.store.space();
@@ -259,12 +271,40 @@ impl Core {
             }
         }
         for process in inputs.exits.drain(..) {
+            self.library.handle_exit(process);
             self.engine.handle_exit(process);
         }
         if std::mem::take(&mut inputs.rung) {
             self.hear_other_threads();
         }
         Ok(())
+    }
+
+    /// The library's knocks are answered here, and never reach the engine.
+    fn hand_in_from_mount(&mut self, id: CallId, call: Call) {
+        let Some(answer) = self.library.intercept(&call) else {
+            return self.engine.handle_call(id, call);
+        };
+        assert!(self.session.answer(id, answer).is_none(), "a knock is a single call");
+    }
+
+    /// Hands in the library's calls and gives out all answers, for as long as one leads to another.
+    /// Returns whether the engine was handed anything.
+    fn exchange_calls(&mut self) -> bool {
+        let mut called = false;
+        loop {
+            while let Some((id, answer)) = self.engine.pop_answer() {
+                if Server::owns(id) {
+                    self.library.handle_answer(id, answer);
+                } else if let Some(call) = self.session.answer(id, answer) {
+                    self.hand_in_from_mount(id, call);
+                    called = true;
+                }
+            }
+            let Some((id, call)) = self.library.next_call() else { return called };
+            self.engine.handle_call(id, call);
+            called = true;
+        }
     }
 
     fn hear_other_threads(&mut self) {
@@ -305,13 +345,9 @@ impl Core {
             // On tmpfs the flush is over at once, and a replica acknowledges in this same turn.
             self.engine.journal_mut().start_flush();
             again = self.report_flush()?;
-            while let Some((id, answer)) = self.engine.pop_answer() {
-                if let Some(call) = self.session.answer(id, answer) {
-                    self.engine.handle_call(id, call);
-                    again = true;
-                }
-            }
+            again |= self.exchange_calls();
         }
+        self.library.turn(|volume| self.engine.permit(volume));
         for job in self.jobs.drain(..) {
             self.store.submit(job);
         }
@@ -344,6 +380,7 @@ impl Core {
         if self.signals.take() && self.stopping_since.is_none() {
             info!("stopping");
             epoll::delete(&self.epoll, &self.session)?;
+            self.library.stop();
             self.stopping_since = Some(now());
         }
         Ok(())
@@ -351,7 +388,8 @@ impl Core {
 
     fn has_stopped(&self, now: Instant) -> bool {
         self.stopping_since.is_some_and(|since| {
-            now - since >= DRAIN_MAX || (now - since >= LINGER && self.engine.is_settled())
+            let is_settled = self.engine.is_settled() && self.library.is_settled();
+            now - since >= DRAIN_MAX || (now - since >= LINGER && is_settled)
         })
     }
 }

@@ -1,0 +1,109 @@
+//! Calls on open files. The right to make them was checked when the kernel opened the file.
+
+use bytes::Bytes;
+use emberfs_channel::{Binding, FileCall, Outcome, READ_MAX, Seal};
+use emberfs_types::{
+    Answer, Arrival, Call, Caller, Epoch, Errno, FileId, Handle, Lock, LockOwner, Op, Reply,
+    SetAttr, SetTime, Write,
+};
+
+use crate::channel::Channel;
+
+impl Channel {
+    /// The handle behind a binding, if it is on this file and was opened for this access.
+    fn handle(&mut self, file: FileId, binding: Binding, access: u8) -> Option<Handle> {
+        self.fresh.retain(|&fresh| fresh != binding);
+        let bound = self.bound.get(&binding)?;
+        (bound.file == file && bound.access & access == access).then_some(bound.handle)
+    }
+
+    fn call(&self, file: FileId, handle: Option<Handle>, op: Op, arrival: Arrival) -> Call {
+        let caller = Caller { process: self.process, uid: u32::MAX, gid: u32::MAX, groups: None };
+        Call { caller, file, handle, op, arrival }
+    }
+
+    /// The call for a write that the process believes to be done. If the file is no longer bound
+    /// the write is lost: it goes to the engine under an epoch that never had a primary, to be
+    /// refused, which fences the process and the file (R6).
+    pub fn logged_write(
+        &mut self,
+        file: FileId,
+        binding: Binding,
+        offset: u64,
+        epoch: Epoch,
+        data: Bytes,
+    ) -> Call {
+        let handle = self.handle(file, binding, libc::W_OK as u8);
+        let epoch = if handle.is_some() { epoch } else { Epoch(0) };
+        self.call(file, handle, write(Some(offset), data, false), Arrival::Logged(epoch))
+    }
+
+    pub fn file_call(
+        &mut self,
+        file: FileId,
+        binding: Binding,
+        call: FileCall,
+        payload: Bytes,
+    ) -> Result<Call, Outcome> {
+        let handle = self.handle(file, binding, call.needs()).ok_or(Outcome::Unproven)?;
+        let lock = |owner: Option<LockOwner>, mode, start, end| {
+            let owner = owner.ok_or(Outcome::Unproven)?;
+            let lock = Lock { owner, mode, start, end, pid: self.process.pid };
+            if start <= end && end <= Lock::END { Ok(lock) } else { Err(Outcome::Declined) }
+        };
+        let op = match call {
+            FileCall::Write { offset, sync } if offset.is_none_or(|offset| offset <= Lock::END) => {
+                write(offset, payload, sync)
+            }
+            FileCall::Read { offset, len } if offset <= Lock::END && len as usize <= READ_MAX => {
+                Op::Read { offset, len }
+            }
+            FileCall::Write { .. } | FileCall::Read { .. } => return Err(Outcome::Declined),
+            FileCall::Sync => Op::Sync,
+            FileCall::Stat => Op::GetAttr,
+            FileCall::Truncate { size } => Op::SetAttr(SetAttr {
+                size: Some(size),
+                mtime: Some(SetTime::Now),
+                drop_setid: true,
+                opened: true,
+                ..SetAttr::default()
+            }),
+            // Whoever must wait does so in the kernel, which knows what a signal is to do.
+            FileCall::Lock { mode, start, end } => {
+                Op::Lock { lock: lock(self.lock_owner, mode, start, end)?, wait: false }
+            }
+            FileCall::TestLock { mode, start, end } => {
+                Op::TestLock(lock(self.lock_owner, mode, start, end)?)
+            }
+            FileCall::Flock { mode } => {
+                let lock = lock(Some(LockOwner::Flock(handle)), mode, 0, Lock::END)?;
+                Op::Lock { lock, wait: false }
+            }
+        };
+        // `fstat` through the mount names no handle, and so works on one that is fenced.
+        Ok(self.call(file, (call != FileCall::Stat).then_some(handle), op, Arrival::Waiting))
+    }
+}
+
+/// Nobody keeps a file's set-id bits this way. The library leaves such files to the kernel, which
+/// knows who may.
+const fn write(offset: Option<u64>, data: Bytes, sync: bool) -> Op {
+    Op::Write(Write { offset, data, sync, drop_setid: true })
+}
+
+/// What to tell the process, and the data that goes with it.
+pub fn outcome(answer: &Answer, seal: impl FnOnce() -> Seal) -> (Outcome, &[u8]) {
+    let outcome = match answer {
+        Ok(Reply::Data(data)) => return (Outcome::Data(data.len() as u32), data),
+        Ok(Reply::Written { end }) => Outcome::Written { end: *end, seal: seal() },
+        Ok(Reply::Found(file, inode)) => Outcome::Found(*file, *inode),
+        Ok(Reply::Done | Reply::Conflict(None)) => Outcome::Done,
+        // The lock in the way may belong to a file that has been closed, whose release the kernel
+        // has yet to deliver. A request through the kernel queues behind that. And a write that is
+        // too far out, the kernel may cut short instead.
+        Ok(Reply::Conflict(Some(_)) | Reply::Listing { .. })
+        | Err(Errno::EAGAIN | Errno::EFBIG) => Outcome::Declined,
+        Err(errno) => Outcome::Failed(*errno),
+    };
+    (outcome, &[])
+}

@@ -1,0 +1,147 @@
+//! Watches the calls that come through the mount, for what the kernel vouches about a channel.
+
+use emberfs_channel::{Binding, Knock, SLOTS};
+use emberfs_types::{
+    Answer, Call, Caller, Errno, FileId, Handle, Lock, LockMode, LockOwner, Op, Reply,
+};
+
+use crate::Server;
+use crate::channel::{Bound, ChannelId};
+use crate::witness::Witness;
+
+/// A channel's open files beyond this many are served by the mount.
+const BINDINGS_MAX: usize = 1 << 14;
+/// How many bindings one open file can have, over all the processes that share it.
+const SHARERS_MAX: usize = 1 << 10;
+
+impl Server {
+    /// Must be shown every call through the mount, after the records that came before it have been
+    /// handed to the engine. Answers the call if it is a knock.
+    pub fn intercept(&mut self, call: &Call) -> Option<Answer> {
+        let newest = self.by_process.get(&call.caller.process).and_then(|ids| ids.last().copied());
+        if let Some(id) = newest {
+            self.channel(id).kernel_requests += 1;
+        }
+        match (&call.op, call.handle) {
+            (Op::Lookup(name), _) if call.file == FileId::ROOT => {
+                let knock = Knock::from_name(name.as_bytes())?;
+                Some(self.knock_by_name(knock, &call.caller).ok_or(Errno::ENOENT))
+            }
+            (
+                Op::Lock { lock: lock @ Lock { owner: LockOwner::Range(_), .. }, .. },
+                Some(handle),
+            ) => {
+                let knock = Knock::from_range(lock.start, lock.end)?;
+                Some(self.knock_by_lock(knock, call, handle, lock).ok_or(Errno::ENOLCK))
+            }
+            (&Op::Open { access }, Some(handle)) if newest.is_some() => {
+                for id in self.by_process[&call.caller.process].clone() {
+                    self.opened(id, Bound { file: call.file, handle, access });
+                }
+                None
+            }
+            (Op::Release, Some(handle)) => {
+                for (id, binding) in self.by_handle.remove(&handle)? {
+                    self.channel(id).bound.remove(&binding);
+                }
+                None
+            }
+            _ => None,
+        }
+    }
+
+    fn knocked(&self, knock: Knock, caller: &Caller) -> Option<ChannelId> {
+        let id = ChannelId(knock.channel);
+        (self.channels.get(&id)?.process == caller.process).then_some(id)
+    }
+
+    fn knock_by_name(&mut self, knock: Knock, caller: &Caller) -> Option<Reply> {
+        let channel = self.channels.get_mut(&self.knocked(knock, caller)?)?;
+        if knock.binding == Knock::NO_FILE {
+            if channel.witness.is_none() {
+                channel.witness = Witness::new(caller.process);
+            }
+            channel.witness.as_mut()?.admit(caller, &self.surroundings);
+            return None;
+        }
+        let ticket = channel.tickets.iter_mut().rfind(|ticket| ticket.binding == knock.binding)?;
+        ticket.shown = ticket.user == (caller.uid, caller.gid);
+        ticket.shown.then_some(Reply::Found(ticket.file, ticket.inode))
+    }
+
+    /// The kernel lets a lock through only if the file is open for the matching access.
+    fn knock_by_lock(
+        &mut self,
+        knock: Knock,
+        call: &Call,
+        handle: Handle,
+        lock: &Lock,
+    ) -> Option<Reply> {
+        let id = self.knocked(knock, &call.caller)?;
+        let access = match lock.mode {
+            LockMode::Shared => libc::R_OK as u8,
+            LockMode::Exclusive => libc::W_OK as u8,
+            LockMode::Unlocked => 0,
+        };
+        self.channel(id).lock_owner = Some(lock.owner);
+        self.bind(id, knock.binding, Bound { file: call.file, handle, access })
+            .then_some(Reply::Done)
+    }
+
+    /// Binds a file that the kernel is opening, if a ticket led to it.
+    ///
+    /// An open does not say by which name it came, so another thread's open of the same file could
+    /// be taken for the ticket's. But then the ticket's own comes too, before the binding is first
+    /// used. So an open ends the unused bindings of its file, and their owners knock instead.
+    fn opened(&mut self, id: ChannelId, bound: Bound) {
+        let channel = self.channel(id);
+        let is_rival =
+            |fresh: &&Binding| channel.bound.get(fresh).is_some_and(|it| it.file == bound.file);
+        let rivals: Vec<_> = channel.fresh.iter().filter(is_rival).copied().collect();
+        let is_it = |ticket: &crate::channel::Ticket| ticket.shown && ticket.file == bound.file;
+        let alone = rivals.is_empty() && channel.tickets.iter().filter(|it| is_it(it)).count() == 1;
+        let ticket =
+            channel.tickets.iter().position(is_it).and_then(|at| channel.tickets.remove(at));
+        for rival in rivals {
+            self.unbind(id, rival);
+        }
+        if let Some(ticket) = ticket.filter(|_| alone)
+            && self.bind(id, ticket.binding, bound)
+        {
+            let fresh = &mut self.channel(id).fresh;
+            if fresh.len() == 2 * SLOTS {
+                fresh.pop_front();
+            }
+            fresh.push_back(ticket.binding);
+        }
+    }
+
+    fn bind(&mut self, id: ChannelId, binding: Binding, mut new: Bound) -> bool {
+        if let Some(old) = self.unbind(id, binding).filter(|old| old.handle == new.handle) {
+            new.access |= old.access;
+        }
+        let shared = self.by_handle.get(&new.handle).map_or(0, Vec::len);
+        let fits = shared < SHARERS_MAX && self.channel(id).bound.len() < BINDINGS_MAX;
+        if fits {
+            self.channel(id).bound.insert(binding, new);
+            self.by_handle.entry(new.handle).or_default().push((id, binding));
+        }
+        fits
+    }
+
+    fn unbind(&mut self, id: ChannelId, binding: Binding) -> Option<Bound> {
+        let channel = self.channel(id);
+        channel.fresh.retain(|&fresh| fresh != binding);
+        let bound = channel.bound.remove(&binding)?;
+        self.unlist(bound.handle, id, binding);
+        Some(bound)
+    }
+
+    pub(crate) fn unlist(&mut self, handle: Handle, id: ChannelId, binding: Binding) {
+        let listed = self.by_handle.get_mut(&handle).expect("every binding is listed");
+        listed.retain(|&entry| entry != (id, binding));
+        if listed.is_empty() {
+            self.by_handle.remove(&handle);
+        }
+    }
+}

@@ -1,0 +1,370 @@
+//! The node's side of the client library: turns the records of process logs into calls, and their
+//! answers into outcomes. It runs on the core thread, and never blocks.
+//!
+//! Invariants:
+//! - *A write that has returned is seen* (R2, R9). [`Server::gather`] gives every record stamped by
+//!   the time that it is told, in order of stamp. The core reads that time after its other inputs,
+//!   and hands these calls to the engine before those. A frozen process delays nobody, since
+//!   publishing a record is a single step.
+//! - *Nothing in a log is believed* (R16). A call on an open file needs a binding that the kernel
+//!   has proved, and a call on a path is made as whoever the kernel says the process is now.
+//! - *Whatever is in doubt is declined*, and the process then asks the kernel. So is every refusal
+//!   of permission: only the kernel knows all the ways in which one can be granted.
+
+mod channel;
+mod files;
+mod knocks;
+mod logs;
+mod paths;
+mod permits;
+mod sockets;
+mod status;
+mod sys;
+mod walk;
+mod witness;
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::path::Path;
+use std::time::Duration;
+
+use emberfs_channel::{Binding, Board, Outcome, Received, Request, Slot};
+use emberfs_types::{Answer, Call, CallId, Epoch, FileId, Handle, Instant, ProcessId, VolumeId};
+use rustc_hash::FxHashMap;
+use tracing::warn;
+
+use channel::{Channel, ChannelId};
+use logs::Logs;
+use permits::Permits;
+use sockets::Sockets;
+pub use status::{Counts, ProcessStatus, Status};
+use walk::{Job, Progress};
+use witness::Surroundings;
+
+/// Set in the id of every call from here.
+const OURS: u64 = 1 << 63;
+
+/// A log that has been empty for this long is no longer polled, so idle processes cost nothing.
+const DOZE_AFTER: Duration = Duration::from_secs(2);
+/// How often logs are looked over for dozing and for removal.
+const TIDY_EVERY: Duration = Duration::from_millis(50);
+
+/// What to do with the answer to a call.
+enum Awaited {
+    /// Frees the space of a logged write.
+    Logged(ChannelId, u64),
+    /// Answers a call on an open file.
+    File(ChannelId, Slot, FileId),
+    /// Takes a call on a path one step further.
+    Path(ChannelId, Slot, Job),
+}
+
+/// Serves the processes of one machine. As a descriptor, it is readable when
+/// [`Server::handle_sockets`] has something to do.
+pub struct Server {
+    sockets: Sockets,
+    logs: Logs,
+    board: Board,
+    permits: Permits,
+    surroundings: Surroundings,
+
+    channels: FxHashMap<ChannelId, Channel>,
+    /// The channels whose logs are polled.
+    awake: Vec<ChannelId>,
+    by_process: FxHashMap<ProcessId, Vec<ChannelId>>,
+    /// The bindings that end when the kernel releases a handle.
+    by_handle: FxHashMap<Handle, Vec<(ChannelId, Binding)>>,
+    last_channel: ChannelId,
+
+    gathered: Vec<(ChannelId, Received)>,
+    calls: VecDeque<(CallId, Call)>,
+    awaited: FxHashMap<CallId, Awaited>,
+    last_call: CallId,
+
+    now: Instant,
+    tidy_at: Instant,
+    asleep: bool,
+    /// Of the channels that are gone.
+    past: Counts,
+}
+
+impl Server {
+    /// Starts to serve the processes that use `mount`. They poll for an answer for `spin` before
+    /// they sleep. The first calls fence whoever logged a write that the last daemon did not make.
+    pub fn start(runtime_dir: &Path, mount: &Path, spin: Duration) -> io::Result<Self> {
+        let mut server = Self {
+            logs: Logs::open(runtime_dir)?,
+            sockets: Sockets::listen(runtime_dir)?,
+            board: Board::new(spin)?,
+            permits: Permits::default(),
+            surroundings: Surroundings::of(mount)?,
+            channels: FxHashMap::default(),
+            awake: Vec::new(),
+            by_process: FxHashMap::default(),
+            by_handle: FxHashMap::default(),
+            last_channel: ChannelId::random()?,
+            gathered: Vec::new(),
+            calls: VecDeque::new(),
+            awaited: FxHashMap::default(),
+            last_call: CallId(OURS),
+            now: emberfs_channel::now(),
+            tidy_at: Instant::default(),
+            asleep: false,
+            past: Counts::default(),
+        };
+        for (process, log) in server.logs.leftovers()? {
+            // It has no bindings, so what it logged is refused and what it waits for is declined.
+            let id = server.next_channel();
+            server.add(id, Channel::new(process, log, None, server.now));
+            server.close(id);
+        }
+        Ok(server)
+    }
+
+    /// The processes that have a channel, and whose exits must be reported.
+    pub fn processes(&self) -> impl Iterator<Item = ProcessId> {
+        self.by_process.keys().copied()
+    }
+
+    /// Whether a call came from here.
+    pub const fn owns(id: CallId) -> bool {
+        id.0 & OURS != 0
+    }
+
+    /// Whether any log that is polled has a record in it.
+    pub fn has_records(&self) -> bool {
+        self.awake.iter().any(|id| self.channels[id].log.receiver.has_more())
+    }
+
+    /// Whether the core may sleep. If so, processes ring the doorbell until [`Self::woke`].
+    pub fn may_sleep(&mut self) -> bool {
+        self.asleep = true;
+        self.board.set_asleep(true);
+        !self.has_records()
+    }
+
+    /// Says that the core is polling.
+    pub fn woke(&mut self) {
+        if std::mem::take(&mut self.asleep) {
+            self.board.set_asleep(false);
+        }
+    }
+
+    /// Takes every record that was stamped by `now`. Returns whether there were any.
+    ///
+    /// A later record must be left even if it is there already: one that came before it, in a log
+    /// that has just been passed, would be missed.
+    pub fn gather(&mut self, now: Instant) -> bool {
+        self.now = now;
+        self.board.set_pulse(now);
+        let mut gathered = std::mem::take(&mut self.gathered);
+        for &id in &self.awake {
+            let channel = self.channels.get_mut(&id).expect("only channels that exist are awake");
+            while let Some(record) = channel.take(now) {
+                gathered.push((id, record));
+            }
+        }
+        let any = !gathered.is_empty();
+        gathered.sort_by_key(|(_, record)| record.stamp);
+        for (id, record) in gathered.drain(..) {
+            self.begin(id, record);
+        }
+        self.gathered = gathered;
+        any
+    }
+
+    fn begin(&mut self, id: ChannelId, Received { place, slot, request, payload, .. }: Received) {
+        let channel = self.channels.get_mut(&id).expect("a channel outlives its records");
+        match (request, slot) {
+            (Request::Logged { file, binding, offset, epoch, seal }, _) => {
+                if seal == self.logs.seal(channel.process, file) {
+                    let call = channel.logged_write(file, binding, offset, epoch, payload);
+                    let call_id = self.register(Awaited::Logged(id, place));
+                    self.calls.push_back((call_id, call));
+                } else {
+                    warn!(
+                        pid = channel.process.pid,
+                        "a process logged a write that it may not make"
+                    );
+                    channel.log.receiver.settle(place);
+                    self.close(id);
+                }
+            }
+            (Request::File { file, binding, call }, Some(slot)) => {
+                match channel.file_call(file, binding, call, payload) {
+                    Ok(call) => {
+                        let call_id = self.register(Awaited::File(id, slot, file));
+                        self.calls.push_back((call_id, call));
+                    }
+                    Err(outcome) => channel.log.receiver.answer(slot, &outcome, &[]),
+                }
+            }
+            (Request::Path { start, call, uid }, Some(slot)) => {
+                match paths::job(channel, &self.surroundings, start, call, uid, payload) {
+                    Ok(job) => {
+                        let call = self.advance(id, slot, job, None);
+                        self.calls.extend(call);
+                    }
+                    Err(outcome) => channel.log.receiver.answer(slot, &outcome, &[]),
+                }
+            }
+            (_, None) => unreachable!("the receiver has checked the slot"),
+        }
+    }
+
+    fn register(&mut self, awaited: Awaited) -> CallId {
+        self.last_call = self.last_call.next();
+        self.awaited.insert(self.last_call, awaited);
+        self.last_call
+    }
+
+    /// The next call for the engine.
+    pub fn next_call(&mut self) -> Option<(CallId, Call)> {
+        self.calls.pop_front()
+    }
+
+    /// Takes the answer to a call from here. There may be a further call afterwards.
+    pub fn handle_answer(&mut self, call: CallId, answer: Answer) {
+        match self.awaited.remove(&call).expect("a call is answered once") {
+            Awaited::Logged(id, place) => {
+                let receiver = &mut self.channel(id).log.receiver;
+                receiver.settle(place);
+                // The engine has fenced the process, which must now be made to hear of it.
+                if answer.is_err() {
+                    receiver.revoke();
+                }
+            }
+            Awaited::File(id, slot, file) => {
+                let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
+                let process = channel.process;
+                let (outcome, data) = files::outcome(&answer, || self.logs.seal(process, file));
+                match outcome {
+                    Outcome::Written { .. } => self.permits.want(file.volume, self.now),
+                    Outcome::Failed(_) => channel.log.receiver.revoke(),
+                    _ => {}
+                }
+                channel.log.receiver.answer(slot, &outcome, data);
+            }
+            Awaited::Path(id, slot, job) => {
+                if let Some(call) = self.advance(id, slot, job, Some(answer)) {
+                    self.calls.push_back(call);
+                }
+            }
+        }
+    }
+
+    fn advance(
+        &mut self,
+        id: ChannelId,
+        slot: Slot,
+        mut job: Job,
+        answer: Option<Answer>,
+    ) -> Option<(CallId, Call)> {
+        let channel = self.channel(id);
+        match job.advance(answer) {
+            // The engine has forgotten the process, and would never forget it a second time.
+            _ if channel.exited => channel.log.receiver.answer(slot, &Outcome::Declined, &[]),
+            Progress::Ask(call) => {
+                return Some((self.register(Awaited::Path(id, slot, job)), call));
+            }
+            Progress::Done(conclusion) => channel.conclude(slot, conclusion),
+        }
+        None
+    }
+
+    /// Ends a turn: shows processes the engine's permits, and looks over the logs.
+    pub fn turn(&mut self, permit: impl Fn(VolumeId) -> Option<(Epoch, Instant)>) {
+        if self.permits.refresh(&self.board, self.now, permit) {
+            self.channels.values().for_each(|channel| channel.log.receiver.revoke());
+        }
+        if self.now >= self.tidy_at {
+            self.tidy_at = self.now + TIDY_EVERY;
+            for id in std::mem::take(&mut self.awake) {
+                let now = self.now;
+                let channel = self.channel(id);
+                if channel.log.receiver.is_finished() {
+                    self.remove(id);
+                } else if now - channel.used < DOZE_AFTER || !channel.doze() {
+                    self.awake.push(id);
+                }
+            }
+        }
+    }
+
+    /// Closes the channels of a process that has exited. Its records must have been gathered.
+    pub fn handle_exit(&mut self, process: ProcessId) {
+        for id in self.by_process.get(&process).cloned().unwrap_or_default() {
+            self.channel(id).exited = true;
+            self.close(id);
+        }
+    }
+
+    /// Takes no more processes or records, so that the daemon can stop without losing a write.
+    pub fn stop(&mut self) {
+        self.sockets.stop_listening();
+        for id in self.channels.keys().copied().collect::<Vec<_>>() {
+            self.close(id);
+        }
+    }
+
+    /// Whether every record has been taken and answered.
+    pub fn is_settled(&self) -> bool {
+        self.awaited.is_empty() && !self.has_records()
+    }
+
+    fn channel(&mut self, id: ChannelId) -> &mut Channel {
+        self.channels.get_mut(&id).expect("a channel outlives its calls")
+    }
+
+    fn next_channel(&mut self) -> ChannelId {
+        loop {
+            self.last_channel = ChannelId(self.last_channel.0.wrapping_add(1));
+            if !self.channels.contains_key(&self.last_channel) {
+                return self.last_channel;
+            }
+        }
+    }
+
+    fn add(&mut self, id: ChannelId, channel: Channel) {
+        self.by_process.entry(channel.process).or_default().push(id);
+        self.channels.insert(id, channel);
+        self.awake.push(id);
+    }
+
+    fn wake(&mut self, id: ChannelId) {
+        let now = self.now;
+        if self.channel(id).wake(now) {
+            self.awake.push(id);
+        }
+    }
+
+    /// Lets a channel finish what it has, and then be removed.
+    fn close(&mut self, id: ChannelId) {
+        self.wake(id);
+        self.channel(id).log.receiver.close();
+    }
+
+    fn remove(&mut self, id: ChannelId) {
+        let channel = self.channels.remove(&id).expect("a channel is removed once");
+        for (binding, handle) in channel.bindings() {
+            self.unlist(handle, id, binding);
+        }
+        let siblings = self.by_process.get_mut(&channel.process).expect("every channel is listed");
+        siblings.retain(|&sibling| sibling != id);
+        if siblings.is_empty() {
+            self.by_process.remove(&channel.process);
+        }
+        if let Some(socket) = &channel.socket {
+            self.sockets.forget(socket);
+        }
+        self.past.add(channel.counts());
+        self.logs.discard(channel.log);
+    }
+}
+
+impl AsFd for Server {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.sockets.as_fd()
+    }
+}

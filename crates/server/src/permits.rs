@@ -1,0 +1,66 @@
+//! Keeps the board's permits in step with the engine's, for the volumes that are being written.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use emberfs_channel::Board;
+use emberfs_types::{Epoch, Instant, LEASE_TERM, VolumeId};
+
+/// The board may lag the engine by this much. A write that is logged meanwhile is still judged by
+/// the engine, which allows far longer after a planned handover.
+const REFRESH_EVERY: Duration = Duration::from_micros(500);
+/// A volume keeps its place for this long after a write to it that waited.
+const KEPT_FOR: Duration = LEASE_TERM.saturating_mul(4);
+
+struct Shown {
+    volume: VolumeId,
+    permit: Option<(Epoch, Instant)>,
+    wanted: Instant,
+}
+
+#[derive(Default)]
+pub struct Permits {
+    /// By [`Board::place`].
+    shown: BTreeMap<usize, Shown>,
+    refresh_at: Instant,
+}
+
+impl Permits {
+    /// Notes a write that had to wait, so that the next may not have to.
+    pub fn want(&mut self, volume: VolumeId, now: Instant) {
+        let shown = self.shown.entry(Board::place(volume)).or_insert_with(|| {
+            self.refresh_at = now;
+            Shown { volume, permit: None, wanted: now }
+        });
+        if shown.volume == volume {
+            shown.wanted = now;
+        }
+    }
+
+    /// Returns whether the engine has taken a permit back. A process may have read it just before,
+    /// so every log's generation must then move on (R9).
+    pub fn refresh(
+        &mut self,
+        board: &Board,
+        now: Instant,
+        permit: impl Fn(VolumeId) -> Option<(Epoch, Instant)>,
+    ) -> bool {
+        if now < self.refresh_at {
+            return false;
+        }
+        self.refresh_at = now + REFRESH_EVERY;
+        let mut revoked = false;
+        self.shown.retain(|_, shown| {
+            let kept = now - shown.wanted < KEPT_FOR;
+            let permit = permit(shown.volume).filter(|_| kept);
+            if permit != shown.permit {
+                board.set_permit(shown.volume, permit);
+                revoked |=
+                    shown.permit.is_some_and(|(old, _)| permit.is_none_or(|(new, _)| new != old));
+                shown.permit = permit;
+            }
+            kept
+        });
+        revoked
+    }
+}

@@ -1,0 +1,120 @@
+//! The socket by which a process gets its channel, rings the doorbell and hangs up.
+
+use std::fs::{self, Permissions};
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixListener;
+use std::path::Path;
+
+use emberfs_channel::{Greeting, SOCKET};
+use emberfs_fuse::Processes;
+use rustix::event::Timespec;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
+use tracing::debug;
+
+use crate::Server;
+use crate::channel::{Channel, ChannelId};
+
+/// Processes beyond this many use the mount. Their logs take half a gigabyte between them.
+pub const CHANNELS_MAX: usize = 1024;
+/// A process has one for each copy of the library in it, and for a moment those of its last `exec`.
+const PER_PROCESS_MAX: usize = 8;
+
+const LISTENER: u64 = u64::MAX;
+
+pub struct Sockets {
+    epoll: OwnedFd,
+    listener: Option<UnixListener>,
+}
+
+impl Sockets {
+    pub fn listen(runtime_dir: &Path) -> io::Result<Self> {
+        let path = runtime_dir.join(SOCKET);
+        // The supervisor has the directory locked, so whatever is there is a dead daemon's.
+        let _ = fs::remove_file(&path);
+        let listener = UnixListener::bind(&path)?;
+        listener.set_nonblocking(true)?;
+        // A channel allows nothing until the kernel has vouched for its process.
+        fs::set_permissions(&path, Permissions::from_mode(0o666))?;
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        epoll::add(&epoll, &listener, EventData::new_u64(LISTENER), EventFlags::IN)?;
+        Ok(Self { epoll, listener: Some(listener) })
+    }
+
+    pub fn stop_listening(&mut self) {
+        if let Some(listener) = self.listener.take() {
+            self.forget(&listener);
+        }
+    }
+
+    pub fn forget(&self, socket: &impl AsFd) {
+        epoll::delete(&self.epoll, socket).expect("every socket is in the set");
+    }
+}
+
+impl AsFd for Sockets {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.epoll.as_fd()
+    }
+}
+
+impl Server {
+    /// Greets at most one new process, and hears the doorbells and farewells of others.
+    pub fn handle_sockets(&mut self, processes: &mut Processes) {
+        let mut events = [MaybeUninit::uninit(); 64];
+        let ready = epoll::wait(&self.sockets.epoll, &mut events, Some(&Timespec::default()));
+        for event in ready.map(|(ready, _)| ready).unwrap_or_default() {
+            match event.data.u64() {
+                LISTENER => {
+                    if let Err(error) = self.greet(processes) {
+                        debug!("a process gets no channel, and will use the mount: {error}");
+                    }
+                }
+                id => self.hear(ChannelId(id as u32)),
+            }
+        }
+    }
+
+    fn greet(&mut self, processes: &mut Processes) -> io::Result<()> {
+        let Some(listener) = &self.sockets.listener else { return Ok(()) };
+        let socket = OwnedFd::from(listener.accept()?.0);
+        let process = processes.identify(crate::sys::peer_pid(socket.as_fd())?)?;
+        if process == Processes::UNKNOWN {
+            return Err(io::Error::other("it is gone, or outside the node's pid namespace"));
+        }
+        let siblings = self.by_process.get(&process).map_or(0, Vec::len);
+        if siblings >= PER_PROCESS_MAX || self.channels.len() >= CHANNELS_MAX {
+            return Err(io::Error::other("there are too many"));
+        }
+        let id = self.next_channel();
+        let (log, file) = self.logs.create(process, id)?;
+        let greeting = Greeting { channel: id.0, now: emberfs_channel::now() };
+        let key = EventData::new_u64(id.0.into());
+        let greeted = greeting.send(socket.as_fd(), file.as_fd(), self.board.as_fd());
+        match greeted.and_then(|()| Ok(epoll::add(&self.sockets, &socket, key, EventFlags::IN)?)) {
+            Ok(()) => self.add(id, Channel::new(process, log, Some(socket), greeting.now)),
+            Err(error) => {
+                self.logs.discard(log);
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    fn hear(&mut self, id: ChannelId) {
+        let channel = self.channels.get_mut(&id).expect("a socket goes with its channel");
+        let Some(socket) = &channel.socket else { return };
+        match recv(socket, &mut [0; 256], RecvFlags::DONTWAIT) {
+            Ok((1.., _)) | Err(Errno::AGAIN | Errno::INTR) => self.wake(id),
+            Ok(_) | Err(_) => {
+                self.sockets.forget(socket);
+                channel.socket = None;
+                self.close(id);
+            }
+        }
+    }
+}
