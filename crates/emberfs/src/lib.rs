@@ -5,6 +5,7 @@
 
 mod blueprint;
 mod dev;
+mod exec;
 mod files;
 mod setup;
 mod status;
@@ -37,6 +38,8 @@ enum Command {
     /// Creates, lists and moves volumes
     #[command(subcommand)]
     Volume(volume::Command),
+    /// Runs a program with the client library, which makes its calls on a mount much faster
+    Exec(exec::Arguments),
     /// Measures speed, on any file system, and what faults cost
     #[command(subcommand)]
     Bench(emberfs_bench::Command),
@@ -75,6 +78,7 @@ pub fn main() -> ExitCode {
 fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Status(arguments) => return status::run(&arguments),
+        Command::Exec(arguments) => return exec::run(&arguments),
         Command::Dev(arguments) => dev::run(arguments)?,
         Command::Locate(arguments) => volume::locate(&arguments)?,
         Command::Volume(command) => volume::run(command)?,

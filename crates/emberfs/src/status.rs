@@ -3,8 +3,10 @@
 //! It speaks for the volumes that one node holds or uses, as that node sees them. It never touches
 //! the mount, so it answers whatever state that is in.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -19,6 +21,7 @@ use crate::{list, print};
 
 /// So that it fits one screen. The volumes that are worst off come first.
 const ROWS_MAX: usize = 12;
+const PROCESSES_MAX: usize = 5;
 /// Above this, writers are being paced noticeably.
 const JOURNAL_HIGH: f64 = 0.8;
 
@@ -147,7 +150,30 @@ impl Report {
             uptime.as_secs() % 60,
             self.engine.fenced_processes,
         );
-        text + &self.copies()
+        text + &self.copies() + &self.library()
+    }
+
+    /// The busiest of the processes that use the client library.
+    fn library(&self) -> String {
+        let mut processes: Vec<_> = self.node.library.processes.iter().collect();
+        if processes.is_empty() {
+            return "\nNo process is using the client library: see `emberfs exec`.".into();
+        }
+        processes.sort_by_key(|process| Reverse(process.counts.served));
+        let mut text = String::from("\npid      calls       by library  open files  command\n");
+        for process in processes.iter().take(PROCESSES_MAX) {
+            let (pid, files) = (process.pid, process.open_files);
+            let calls = process.counts.served.saturating_add(process.counts.passed);
+            let share =
+                format!("{:.1}%", process.counts.served as f64 * 100.0 / calls.max(1) as f64);
+            let command = fs::read(format!("/proc/{pid}/comm")).unwrap_or_default();
+            let command = command.trim_ascii_end().escape_ascii();
+            let _ = writeln!(text, "{pid:<7}  {calls:<10}  {share:<10}  {files:<10}  {command}");
+        }
+        if processes.len() > PROCESSES_MAX {
+            let _ = writeln!(text, "and {} more: see --json", processes.len() - PROCESSES_MAX);
+        }
+        text
     }
 
     fn copies(&self) -> String {

@@ -273,6 +273,17 @@ impl Cluster {
             .with_context(|| String::from_utf8_lossy(&output.stderr).into_owned())
     }
 
+    /// The library to preload, which `make build` puts beside the command.
+    pub fn preload(&self) -> Result<PathBuf> {
+        let printed = self.emberfs(&[&"exec", &"printenv", &"LD_PRELOAD"])?;
+        Ok(printed.trim_end().into())
+    }
+
+    /// How many calls the client library has served on a node, since its daemon started.
+    pub fn served_by_library(&self, node: u32) -> Result<u64> {
+        self.status(node)?["library"]["total"]["served"].as_u64().context("the status has no count")
+    }
+
     /// What `emberfs locate` says of a path in one of the mounts.
     pub fn locate(&self, path: &Path) -> Result<Located> {
         Ok(serde_json::from_str(&self.emberfs(&[&"locate", &"--json", &path])?)?)

@@ -1,0 +1,249 @@
+//! Calls on open files.
+//!
+//! The offset of a descriptor stays in the kernel, which moves it without asking the node. Adding
+//! to it is atomic there, so those who share it are never given the same bytes (R15).
+
+use std::io::IoSlice;
+use std::os::fd::{AsRawFd, BorrowedFd};
+
+use emberfs_channel::{FileCall, Outcome, READ_MAX, Request, WRITE_MAX, now};
+use emberfs_types::{Errno, Lock, LockMode};
+use rustix::fs::{OFlags, SeekFrom, fcntl_getfl, seek, tell};
+use rustix::process::{Resource, getrlimit};
+
+use crate::descriptors::{Descriptor, leave_to_kernel, look};
+use crate::link::{Heard, Link, conclude, done};
+use crate::{Served, Stat, sys};
+
+/// A descriptor and the link that serves it.
+struct Open<'a> {
+    descriptor: Descriptor<'a>,
+    link: &'a Link,
+}
+
+fn serve<T>(fd: BorrowedFd, call: impl FnOnce(&Open) -> Served<T>) -> Served<T> {
+    let (process, mount, cached) = look(fd)?;
+    process.serve(mount, |link| call(&Open { descriptor: Descriptor::check(fd, &cached)?, link }))
+}
+
+impl Open<'_> {
+    /// Makes a call, after a knock if the node has not yet been shown that it is allowed.
+    fn ask(&self, call: FileCall, payload: &[IoSlice]) -> Option<Heard<'_>> {
+        let Descriptor { fd, file, binding, .. } = self.descriptor;
+        let ask = || self.link.ask(&Request::File { file, binding, call }, payload);
+        let proven = |heard: &Heard| heard.outcome != Outcome::Unproven;
+        if let heard @ Some(_) = Some(ask()?).filter(proven) {
+            return heard;
+        }
+        let kind = match i32::from(call.needs()) {
+            libc::R_OK => libc::F_RDLCK,
+            libc::W_OK => libc::F_WRLCK,
+            _ => libc::F_UNLCK,
+        };
+        sys::lock(fd, kind, self.link.knock(binding).range())?;
+        let heard = Some(ask()?).filter(proven);
+        if heard.is_none() {
+            leave_to_kernel(fd.as_raw_fd());
+        }
+        heard
+    }
+
+    /// The descriptor's flags, if it was opened for `access` or for both.
+    fn flags_for(&self, access: OFlags) -> Option<OFlags> {
+        let flags = fcntl_getfl(self.descriptor.fd).ok()?;
+        [access, OFlags::RDWR].contains(&(flags & OFlags::ACCMODE)).then_some(flags)
+    }
+
+    /// Whether changing the file raises no question that only the kernel can answer.
+    fn is_plain(&self) -> bool {
+        u32::from(self.descriptor.cached.stx_mode) & (libc::S_ISUID | libc::S_ISGID) == 0
+            && getrlimit(Resource::Fsize).current.is_none()
+    }
+
+    /// Gives the end of what was written.
+    fn write_and_wait(&self, data: &[IoSlice], offset: Option<u64>, sync: bool) -> Served<u64> {
+        let heard = self.ask(FileCall::Write { offset, sync }, data)?;
+        conclude(heard.outcome, |outcome| {
+            let Outcome::Written { end, seal } = outcome else { return None };
+            self.descriptor.grant(self.link, heard.waiter.published.generation, seal);
+            Some(end)
+        })
+    }
+
+    fn write_at(&self, data: &[IoSlice], len: usize, offset: u64, sync: bool) -> Served<usize> {
+        let Descriptor { file, binding, .. } = self.descriptor;
+        if !sync
+            && let Some((generation, seal)) = self.descriptor.granted(self.link)
+            && let Some(epoch) = self.link.board.permit(file.volume, now())
+            && self.link.log(
+                &Request::Logged { file, binding, offset, epoch, seal },
+                data,
+                generation,
+            )
+        {
+            return Some(Ok(len));
+        }
+        Some(self.write_and_wait(data, Some(offset), sync)?.map(|_| len))
+    }
+
+    /// Takes a range from the descriptor's offset, and writes there.
+    fn write_here(&self, data: &[IoSlice], len: usize, sync: bool) -> Served<usize> {
+        let fd = self.descriptor.fd;
+        let end = seek(fd, SeekFrom::Current(len.try_into().ok()?)).ok()?;
+        let offset = end - len as u64;
+        // Others may have taken the ranges after it, so it is too late to leave this to the caller.
+        let kernel = || rustix::io::pwritev(fd, data, offset).map_err(errno);
+        let written = self.write_at(data, len, offset, sync).unwrap_or_else(kernel);
+        give_back(fd, offset + written.unwrap_or(0) as u64, end);
+        Some(written)
+    }
+
+    /// An append waits for the node, which alone knows where it ends and so what the offset is.
+    fn append(&self, data: &[IoSlice], len: usize, moves: bool, sync: bool) -> Served<usize> {
+        Some(self.write_and_wait(data, None, sync)?.map(|end| {
+            if moves {
+                let _ = seek(self.descriptor.fd, SeekFrom::Start(end));
+            }
+            len
+        }))
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> Served<usize> {
+        // A large buffer is most often for a small file.
+        let is_cut = buffer.len() > READ_MAX;
+        if is_cut && self.descriptor.cached.stx_size.saturating_sub(offset) >= READ_MAX as u64 {
+            return None;
+        }
+        let len = buffer.len().min(READ_MAX) as u32;
+        offset.checked_add(buffer.len() as u64).filter(|&end| end <= Lock::END)?;
+        let heard = self.ask(FileCall::Read { offset, len }, &[])?;
+        if is_cut && heard.outcome == Outcome::Data(len) {
+            return None;
+        }
+        conclude(heard.outcome, |outcome| {
+            let Outcome::Data(got) = outcome else { return None };
+            heard.waiter.read(0, buffer.get_mut(..got as usize)?);
+            Some(got as usize)
+        })
+    }
+
+    /// Reads first and moves the offset after, so that it does not pass the end of the file.
+    fn read_here(&self, buffer: &mut [u8]) -> Served<usize> {
+        let fd = self.descriptor.fd;
+        let offset = tell(fd).ok()?;
+        let len = match self.read_at(buffer, offset)? {
+            Ok(len @ 1..) => len,
+            other => return Some(other),
+        };
+        let end = seek(fd, SeekFrom::Current(len.try_into().ok()?)).ok()?;
+        let taken = end - len as u64;
+        if taken == offset {
+            return Some(Ok(len));
+        }
+        // Another reader got in between, so the range that is this one's lies further on.
+        let buffer = &mut buffer[..len];
+        let got = self.read_at(buffer, taken);
+        let got = got.unwrap_or_else(|| rustix::io::pread(fd, buffer, taken).map_err(errno));
+        give_back(fd, taken + got.unwrap_or(0) as u64, end);
+        Some(got)
+    }
+}
+
+/// Moves an offset back over what was taken from it and not used, unless it has moved on since.
+fn give_back(fd: BorrowedFd, used: u64, taken: u64) {
+    if used < taken && tell(fd) == Ok(taken) {
+        let _ = seek(fd, SeekFrom::Start(used));
+    }
+}
+
+pub(crate) const fn errno(error: rustix::io::Errno) -> Errno {
+    Errno(error.raw_os_error())
+}
+
+/// `writev`, or with an offset `pwritev`.
+pub fn write(fd: BorrowedFd, data: &[IoSlice], offset: Option<u64>) -> Served<usize> {
+    serve(fd, |open| {
+        let flags = open.flags_for(OFlags::WRONLY)?;
+        let len = data.iter().try_fold(0_usize, |len, piece| len.checked_add(piece.len()))?;
+        let fits = offset.is_none_or(|offset| offset <= Lock::END - WRITE_MAX as u64);
+        let can = (1..=WRITE_MAX).contains(&len) && fits && open.is_plain();
+        // `O_SYNC` includes this bit.
+        let sync = flags.bits() & libc::O_DSYNC.cast_unsigned() != 0;
+        if flags.contains(OFlags::APPEND) {
+            let served = can.then(|| open.append(data, len, offset.is_none(), sync)).flatten();
+            if served.is_none() {
+                refresh(fd);
+            }
+            return served;
+        }
+        can.then(|| match offset {
+            Some(offset) => open.write_at(data, len, offset, sync),
+            None => open.write_here(data, len, sync),
+        })?
+    })
+}
+
+/// `read`, or with an offset `pread`.
+pub fn read(fd: BorrowedFd, buffer: &mut [u8], offset: Option<u64>) -> Served<usize> {
+    serve(fd, |open| {
+        open.flags_for(OFlags::RDONLY).filter(|_| !buffer.is_empty())?;
+        match offset {
+            Some(offset) => open.read_at(buffer, offset),
+            None => open.read_here(buffer),
+        }
+    })
+}
+
+/// `fsync` and `fdatasync`.
+pub fn sync(fd: BorrowedFd) -> Served<()> {
+    serve(fd, |open| done(open.ask(FileCall::Sync, &[])?.outcome))
+}
+
+/// `fstat`.
+pub fn fstat(fd: BorrowedFd) -> Served<Stat> {
+    serve(fd, |open| {
+        let cached = open.descriptor.cached;
+        match open.ask(FileCall::Stat, &[])?.outcome {
+            // If the kernel shows another owner, it may be mapping it for this process.
+            Outcome::Found(file, inode) => ((inode.uid, inode.gid)
+                == (cached.stx_uid, cached.stx_gid))
+                .then_some(Ok(Stat { device: open.link.mount.device, file, inode })),
+            outcome => conclude(outcome, |_| None),
+        }
+    })
+}
+
+/// `ftruncate`.
+pub fn truncate(fd: BorrowedFd, size: u64) -> Served<()> {
+    serve(fd, |open| {
+        open.flags_for(OFlags::WRONLY).filter(|_| size <= Lock::END && open.is_plain())?;
+        done(open.ask(FileCall::Truncate { size }, &[])?.outcome)
+    })
+}
+
+/// `F_SETLK` or `F_SETLKW`, from `start` to `end` inclusive, if nothing stands in the way.
+pub fn lock(fd: BorrowedFd, mode: LockMode, start: u64, end: u64) -> Served<()> {
+    serve(fd, |open| done(open.ask(FileCall::Lock { mode, start, end }, &[])?.outcome))
+}
+
+/// `F_GETLK`, if nothing stands in the way.
+pub fn test_lock(fd: BorrowedFd, mode: LockMode, start: u64, end: u64) -> Served<()> {
+    serve(fd, |open| done(open.ask(FileCall::TestLock { mode, start, end }, &[])?.outcome))
+}
+
+/// `flock`, if nothing stands in the way.
+pub fn flock(fd: BorrowedFd, mode: LockMode) -> Served<()> {
+    serve(fd, |open| done(open.ask(FileCall::Flock { mode }, &[])?.outcome))
+}
+
+/// Brings the kernel's idea of a file up to date, for a call that relies on it without asking the
+/// node: `mmap`, `sendfile` and their like, and the offset after an append. Returns whether the
+/// file is on a mount.
+pub fn refresh(fd: BorrowedFd) -> bool {
+    look(fd).is_some_and(|_| rustix::fs::fstat(fd).is_ok())
+}
+
+/// The offset of a descriptor, if its file is on a mount.
+pub fn offset(fd: BorrowedFd) -> Option<u64> {
+    look(fd).and_then(|_| tell(fd).ok())
+}

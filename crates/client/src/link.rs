@@ -1,0 +1,244 @@
+//! A process's channel to one node: getting it, waiting on it, and noticing that it is dead.
+//!
+//! A channel is never resumed. When its daemon or its socket is gone it is closed, the call at hand
+//! goes to the kernel, and a later one gets a new channel. A write that the old daemon left in the
+//! old log is found by the next daemon, which fences the process (R6).
+
+use std::io::IoSlice;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::RwLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU16, AtomicU64};
+use std::time::Duration;
+
+use emberfs_channel::{
+    Binding, BoardView, Generation, Greeting, Knock, Outcome, Published, Request, Sender, Waiter,
+    now,
+};
+use emberfs_types::{CALL_DEADLINE, Errno, Instant};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{Errno as Raw, fcntl_dupfd_cloexec, retry_on_intr};
+use rustix::net::{AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::net::{connect, send, socket_with};
+use rustix::process::{Pid, Resource, geteuid, getpid, getppid, getrlimit};
+
+use crate::Served;
+use crate::mounts::{MOUNTS_MAX, MountId};
+use crate::process::Process;
+use crate::sys::{self, Hidden};
+
+/// A call fails when its node has not run for this long (R11).
+const SILENCE_MAX: Duration = CALL_DEADLINE;
+/// How often a sleeping waiter makes sure that its node is still there.
+const CHECK_EVERY: Duration = Duration::from_millis(50);
+/// A waiter polls without a system call for this long, and then lets others have its core.
+const TIGHT_SPIN: Duration = Duration::from_micros(5);
+const GREETING_MAX: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+/// How long the kernel is used after a failure to connect.
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// The socket is kept out of the way of the numbers that shells and programs choose by hand.
+const SOCKET_NUMBER: u64 = 512;
+
+/// These are not wiped by `fork`: a child closes the sockets that it inherits, and does not take
+/// what its parent was granted for its own.
+static SOCKETS: [AtomicU64; MOUNTS_MAX] = [const { AtomicU64::new(0) }; _];
+static SERIAL: AtomicU16 = AtomicU16::new(0);
+
+/// The way to one mount's node.
+#[derive(Default)]
+pub struct Node {
+    link: RwLock<Option<Link>>,
+    retry_at: AtomicU64,
+}
+
+pub struct Link {
+    pub sender: Sender,
+    pub board: BoardView,
+    /// Tells this link from the process's earlier ones.
+    pub serial: u16,
+    pub mount: MountId,
+    channel: u32,
+    pid: Pid,
+    socket: Hidden,
+}
+
+/// An outcome, and the slot that holds any data that came with it.
+pub struct Heard<'a> {
+    pub outcome: Outcome,
+    pub waiter: Waiter<'a>,
+}
+
+impl Process {
+    /// Makes a call over the link to a mount's node, connecting first if need be, and counts it.
+    pub fn serve<T>(&self, mount: MountId, call: impl FnOnce(&Link) -> Served<T>) -> Served<T> {
+        let (node, pid) = (&self.nodes[mount.index], getpid());
+        let works =
+            |link: &Link| link.pid == pid && link.mount == mount && !link.sender.is_closed();
+        let mut guard = node.link.try_read().ok()?;
+        if !guard.as_ref().is_some_and(works) {
+            // After `vfork` the memory is the parent's, and nothing else is.
+            if guard.as_ref().is_some_and(|link| link.pid != pid && Some(link.pid) == getppid()) {
+                return None;
+            }
+            drop(guard);
+            self.reconnect(mount)?;
+            guard = node.link.try_read().ok()?;
+        }
+        let link = guard.as_ref().filter(|link| link.pid == pid && link.mount == mount)?;
+        let served = call(link);
+        link.sender.count(served.is_some());
+        served
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn reconnect(&self, mount: MountId) -> Option<()> {
+        let node = &self.nodes[mount.index];
+        if now() < Instant(node.retry_at.load(Relaxed)) {
+            return None;
+        }
+        let mut link = node.link.try_write().ok()?;
+        if link.take().is_some() || node.retry_at.load(Relaxed) != 0 {
+            // The device's number may have passed to another mount.
+            self.mounts.scan();
+        }
+        if let Some(old) = Hidden::from_bits(SOCKETS[mount.index].swap(0, Relaxed)) {
+            old.close();
+        }
+        *link = self.mounts.socket(mount).and_then(|path| Link::connect(mount, path.as_bytes()));
+        if link.is_none() {
+            node.retry_at.store((now() + RETRY_AFTER).0, Relaxed);
+        }
+        SOCKETS[mount.index].store(link.as_ref()?.socket.to_bits(), Relaxed);
+        Some(())
+    }
+}
+
+impl Link {
+    fn connect(mount: MountId, path: &[u8]) -> Option<Self> {
+        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+        let socket =
+            put_aside(&socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None).ok()?)?;
+        let before = now();
+        connect(&socket, &SocketAddrUnix::new(path).ok()?).ok()?;
+        // Any user can make a mount, and could then stop this process by truncating its log.
+        sys::peer_uid(socket.as_fd()).filter(|&uid| uid == 0 || uid == geteuid().as_raw())?;
+        retry_on_intr(|| poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&GREETING_MAX)))
+            .ok()?;
+        let (greeting, log, board) = Greeting::receive(socket.as_fd())?;
+        (before..=now()).contains(&greeting.now).then_some(())?;
+        Some(Self {
+            sender: Sender::map(log.as_fd()).ok()?,
+            board: BoardView::map(board.as_fd()).ok()?,
+            serial: SERIAL.fetch_add(1, Relaxed),
+            mount,
+            channel: greeting.channel,
+            pid: getpid(),
+            socket: Hidden::new(socket)?,
+        })
+    }
+
+    pub const fn knock(&self, binding: Binding) -> Knock {
+        Knock { channel: self.channel, binding }
+    }
+
+    /// Publishes a write that nobody will wait for. Returns whether it did.
+    pub fn log(&self, request: &Request, payload: &[IoSlice], generation: Generation) -> bool {
+        self.can_be_heard()
+            && self.sender.log(request, payload, generation).map(|it| self.announce(it)).is_ok()
+    }
+
+    /// Makes a request and waits for its outcome. `None` if nothing has been done.
+    pub fn ask(&self, request: &Request, payload: &[IoSlice]) -> Option<Heard<'_>> {
+        self.can_be_heard().then_some(())?;
+        let waiter = self.sender.ask(request, payload).ok()?;
+        self.announce(waiter.published);
+        let outcome = self.poll(&waiter).unwrap_or_else(|| self.sleep(&waiter, request));
+        Some(Heard { outcome, waiter })
+    }
+
+    /// Closes the log if the doorbell is needed and the program has closed it.
+    fn can_be_heard(&self) -> bool {
+        let lost =
+            (self.board.is_asleep() || self.sender.is_dozing()) && self.socket.get().is_none();
+        if lost {
+            self.sender.close();
+        }
+        !lost
+    }
+
+    fn announce(&self, published: Published) {
+        if published.dozing || self.board.is_asleep() {
+            self.ring();
+        }
+    }
+
+    /// Rings the doorbell. False, with the log closed, if the daemon is gone.
+    fn ring(&self) -> bool {
+        let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+        let sent = self.socket.get().map(|socket| send(socket, &[0], flags));
+        let gone = matches!(sent, Some(Err(Raw::PIPE | Raw::CONNRESET)));
+        if gone {
+            self.sender.close();
+        }
+        !gone
+    }
+
+    fn poll(&self, waiter: &Waiter) -> Option<Outcome> {
+        let (began, limit) = (now(), self.board.spin());
+        loop {
+            let spent = now() - began;
+            match waiter.outcome() {
+                None if spent < limit.min(TIGHT_SPIN) => std::hint::spin_loop(),
+                None if spent < limit => rustix::thread::sched_yield(),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn sleep(&self, waiter: &Waiter, request: &Request) -> Outcome {
+        // Silence is counted in checks, so that the time this process spends frozen is left out.
+        let (mut pulse, mut silence, mut check_at) = (None, Duration::ZERO, now() + CHECK_EVERY);
+        loop {
+            waiter.sleep(check_at - now());
+            if let Some(outcome) = waiter.outcome() {
+                return outcome;
+            }
+            if now() < check_at {
+                continue;
+            }
+            check_at = now() + CHECK_EVERY;
+            if !self.ring() {
+                let in_doubt = waiter.was_taken() && request.mutates();
+                let verdict =
+                    if in_doubt { Outcome::Failed(Errno::EIO) } else { Outcome::Declined };
+                return waiter.outcome().unwrap_or(verdict);
+            }
+            let last = pulse.replace(self.board.pulse());
+            silence = if last == pulse { silence + CHECK_EVERY } else { CHECK_EVERY };
+            if silence >= SILENCE_MAX {
+                self.sender.close();
+                return Outcome::Failed(Errno::EIO);
+            }
+        }
+    }
+}
+
+fn put_aside(socket: &OwnedFd) -> Option<OwnedFd> {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    fcntl_dupfd_cloexec(socket, SOCKET_NUMBER.min(limit / 4 * 3) as i32).ok()
+}
+
+/// The result of a call, given how to read the outcome that means success.
+pub fn conclude<T>(outcome: Outcome, success: impl FnOnce(Outcome) -> Option<T>) -> Served<T> {
+    match outcome {
+        Outcome::Declined | Outcome::Unproven => None,
+        Outcome::Failed(errno) => Some(Err(errno)),
+        outcome => Some(success(outcome).ok_or(Errno::EIO)),
+    }
+}
+
+/// The result of a call that gives nothing.
+pub fn done(outcome: Outcome) -> Served<()> {
+    conclude(outcome, |_| Some(()))
+}

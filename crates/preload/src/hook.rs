@@ -1,0 +1,106 @@
+//! What all hooks share: finding the function that they stand in for, and C's ways with arguments
+//! and errors.
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::Relaxed;
+
+use emberfs_client::Served;
+use emberfs_client::calls::At;
+
+/// Defines C functions that have one signature and one body. In the body, `$next()` makes the call
+/// through the C library.
+///
+/// They may unwind because a thread that is cancelled inside `$next()` does.
+macro_rules! hook {
+    ($name:ident $(| $alias:ident)+ ($($parameters:tt)*) -> $result:ty, |$next:ident| $body:expr) => {
+        hook!($name($($parameters)*) -> $result, |$next| $body);
+        hook!($($alias)|+($($parameters)*) -> $result, |$next| $body);
+    };
+    ($name:ident($($argument:ident: $kind:ty),*) -> $result:ty, |$next:ident| $body:expr) => {
+        #[unsafe(no_mangle)]
+        unsafe extern "C-unwind" fn $name($($argument: $kind),*) -> $result {
+            type Function = unsafe extern "C-unwind" fn($($kind),*) -> $result;
+            static NEXT: $crate::hook::Next = $crate::hook::Next::new(concat!(stringify!($name), "\0"));
+            unsafe {
+                let $next = || match std::mem::transmute::<*mut std::ffi::c_void, Option<Function>>(NEXT.get()) {
+                    Some(function) => function($($argument),*),
+                    None => $crate::hook::fail(libc::ENOSYS).into(),
+                };
+                $body
+            }
+        }
+    };
+}
+pub(crate) use hook;
+
+/// The function of some name that the program would have called without this library.
+pub struct Next {
+    name: &'static str,
+    address: AtomicPtr<c_void>,
+}
+
+impl Next {
+    /// The name ends in a NUL.
+    pub const fn new(name: &'static str) -> Self {
+        Self { name, address: AtomicPtr::new(std::ptr::null_mut()) }
+    }
+
+    pub fn get(&self) -> *mut c_void {
+        let mut address = self.address.load(Relaxed);
+        if address.is_null() {
+            address = unsafe { libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr().cast()) };
+            self.address.store(address, Relaxed);
+        }
+        address
+    }
+}
+
+/// Sets `errno`, and gives -1.
+pub fn fail(errno: c_int) -> i8 {
+    unsafe { *libc::__errno_location() = errno };
+    -1
+}
+
+/// The result of a call that gives 0 on success.
+pub fn status(served: impl FnOnce() -> Served<()>, next: impl FnOnce() -> c_int) -> c_int {
+    served().map_or_else(next, |result| result.map_or_else(|errno| fail(errno.0).into(), |()| 0))
+}
+
+/// The result of a call that gives a number of bytes.
+pub fn count(served: impl FnOnce() -> Served<usize>, next: impl FnOnce() -> isize) -> isize {
+    served().map_or_else(next, |result| {
+        result.map_or_else(|errno| fail(errno.0).into(), usize::cast_signed)
+    })
+}
+
+/// Whether `len` bytes at this address could be the program's. If not, the kernel is left to say
+/// `EFAULT`. Any other bad pointer faults, as it would in any function that is not a system call.
+pub fn is_plausible<T>(pointer: *const T, len: usize) -> bool {
+    pointer.addr() >= 4096 && pointer.addr().checked_add(len).is_some_and(|end| end < 1 << 56)
+}
+
+/// A descriptor of the caller's. One that is not open only makes system calls fail.
+pub fn descriptor<'a>(fd: c_int) -> Option<BorrowedFd<'a>> {
+    (fd >= 0).then(|| unsafe { BorrowedFd::borrow_raw(fd) })
+}
+
+pub unsafe fn string<'a>(pointer: *const c_char) -> Option<&'a [u8]> {
+    is_plausible(pointer, 1).then(|| unsafe { CStr::from_ptr(pointer) }.to_bytes())
+}
+
+pub unsafe fn at<'a>(dir: c_int, path: *const c_char) -> Option<At<'a>> {
+    let dir =
+        (dir >= 0 || dir == libc::AT_FDCWD).then(|| unsafe { BorrowedFd::borrow_raw(dir) })?;
+    Some(At(dir, unsafe { string(path) }?))
+}
+
+pub unsafe fn here<'a>(path: *const c_char) -> Option<At<'a>> {
+    unsafe { at(libc::AT_FDCWD, path) }
+}
+
+pub unsafe fn buffer<'a>(pointer: *mut c_void, len: usize) -> Option<&'a mut [u8]> {
+    is_plausible(pointer, len)
+        .then(|| unsafe { std::slice::from_raw_parts_mut(pointer.cast(), len) })
+}

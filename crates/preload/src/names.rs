@@ -1,0 +1,69 @@
+//! Calls on names.
+
+use std::ffi::{c_char, c_int, c_uint};
+
+use emberfs_client::{Served, calls};
+use libc::{AT_EACCESS, AT_SYMLINK_FOLLOW, AT_SYMLINK_NOFOLLOW, mode_t};
+
+use crate::hook::{at, buffer, count, here, hook, status, string};
+
+type Path = *const c_char;
+
+unsafe fn access_at(dir: c_int, path: Path, mask: c_int, flags: c_int) -> Served<()> {
+    let at =
+        unsafe { at(dir, path) }.filter(|_| flags & !(AT_EACCESS | AT_SYMLINK_NOFOLLOW) == 0)?;
+    calls::access(at, mask, flags & AT_SYMLINK_NOFOLLOW == 0, flags & AT_EACCESS != 0)
+}
+
+hook!(access(path: Path, mask: c_int) -> c_int,
+    |next| status(|| calls::access(here(path)?, mask, true, false), next));
+hook!(euidaccess | eaccess(path: Path, mask: c_int) -> c_int,
+    |next| status(|| calls::access(here(path)?, mask, true, true), next));
+hook!(faccessat(dir: c_int, path: Path, mask: c_int, flags: c_int) -> c_int,
+    |next| status(|| access_at(dir, path, mask, flags), next));
+
+/// The kernel takes the size as an `int`.
+unsafe fn readlink_at(dir: c_int, path: Path, into: *mut c_char, len: usize) -> Served<usize> {
+    c_int::try_from(len).ok()?;
+    unsafe { calls::readlink(at(dir, path)?, buffer(into.cast(), len)?) }
+}
+
+hook!(readlink(path: Path, into: *mut c_char, len: usize) -> isize,
+    |next| count(|| readlink_at(libc::AT_FDCWD, path, into, len), next));
+hook!(readlinkat(dir: c_int, path: Path, into: *mut c_char, len: usize) -> isize,
+    |next| count(|| readlink_at(dir, path, into, len), next));
+
+hook!(mkdir(path: Path, mode: mode_t) -> c_int, |next| status(|| calls::mkdir(here(path)?, mode), next));
+hook!(mkdirat(dir: c_int, path: Path, mode: mode_t) -> c_int,
+    |next| status(|| calls::mkdir(at(dir, path)?, mode), next));
+
+hook!(symlink(target: Path, path: Path) -> c_int,
+    |next| status(|| calls::symlink(string(target)?, here(path)?), next));
+hook!(symlinkat(target: Path, dir: c_int, path: Path) -> c_int,
+    |next| status(|| calls::symlink(string(target)?, at(dir, path)?), next));
+
+hook!(unlink(path: Path) -> c_int, |next| status(|| calls::unlink(here(path)?), next));
+hook!(unlinkat(dir: c_int, path: Path, flags: c_int) -> c_int,
+    |next| status(|| calls::unlink(at(dir, path).filter(|_| flags == 0)?), next));
+
+hook!(link(from: Path, to: Path) -> c_int,
+    |next| status(|| calls::link(here(from)?, here(to)?, false), next));
+hook!(linkat(from_dir: c_int, from: Path, to_dir: c_int, to: Path, flags: c_int) -> c_int, |next| {
+    let from = at(from_dir, from).filter(|_| flags & !AT_SYMLINK_FOLLOW == 0);
+    status(|| calls::link(from?, at(to_dir, to)?, flags != 0), next)
+});
+
+hook!(rename(from: Path, to: Path) -> c_int,
+    |next| status(|| calls::rename(here(from)?, here(to)?, true), next));
+hook!(renameat(from_dir: c_int, from: Path, to_dir: c_int, to: Path) -> c_int,
+    |next| status(|| calls::rename(at(from_dir, from)?, at(to_dir, to)?, true), next));
+hook!(renameat2(from_dir: c_int, from: Path, to_dir: c_int, to: Path, flags: c_uint) -> c_int, |next| {
+    let from = at(from_dir, from).filter(|_| flags & !libc::RENAME_NOREPLACE == 0);
+    status(|| calls::rename(from?, at(to_dir, to)?, flags == 0), next)
+});
+
+// These change one thread alone.
+hook!(setfsuid | setfsgid(id: c_uint) -> c_int, |next| {
+    calls::leave_paths_to_kernel();
+    next()
+});
