@@ -1,5 +1,6 @@
 //! The few things that are configured, and everything that follows from them.
 
+use std::thread;
 use std::time::Duration;
 
 use emberfs_store::GROUP_PREFIX;
@@ -106,10 +107,15 @@ pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::
     options.set_bytes_per_sync(crate::writeback::STEP);
     options.set_avoid_unnecessary_blocking_io(true);
 
-    // A checkpoint waits for a flush, but nothing waits for a compaction.
+    // Compaction gives way, but only so far: if it starves, tables pile up until digestion stops.
+    // RocksDB's own setting is the lowest priority or none, but its threads inherit their maker's.
     let mut env = Env::new()?;
-    env.lower_thread_pool_cpu_priority();
-    env.lower_thread_pool_io_priority();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            crate::give_way(5);
+            env.set_low_priority_background_threads(3);
+        });
+    });
     options.set_env(&env);
     options.set_max_background_jobs(4);
     Ok(options)

@@ -81,6 +81,11 @@ fn sync_parent(path: &Path) -> io::Result<()> {
     fs::File::open(path.join(".."))?.sync_all()
 }
 
+/// Lowers this thread's priority. If that is refused, its work is no less right.
+fn give_way(nice: i32) {
+    let _ = rustix::process::nice(nice);
+}
+
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic has stopped the node")
 }

@@ -147,8 +147,7 @@ impl Service {
     ) -> io::Result<()> {
         let watched = Watched(Arc::clone(&self.shared));
         self.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
-            // On Linux this is the thread's alone. If it is refused, the work is no less right.
-            let _ = rustix::process::nice(nice);
+            crate::give_way(nice);
             work(&watched.0);
             drop(watched);
         })?);
