@@ -1,0 +1,85 @@
+//! Times what a takeover asks of the map: claiming a dead node's 32 volumes together.
+//!
+//! `cargo run --release -p emberfs-map --example claims`
+
+use std::time::{Duration, Instant};
+use std::{error, thread};
+
+use emberfs_harness::EtcdCluster;
+use emberfs_map::{EtcdSettings, Location, Service};
+use emberfs_types::{Epoch, MapEvent, MapRequest, NodeId, Placement, VolumeId};
+
+type Result<T> = std::result::Result<T, Box<dyn error::Error>>;
+
+const VOLUMES: u32 = 32;
+
+fn serve(location: &Location) -> Result<Service> {
+    let map = location.open()?;
+    for volume in (0..VOLUMES).map(VolumeId) {
+        let (path, primary) = (String::new(), NodeId(1));
+        map.create(&Placement {
+            volume,
+            path,
+            junction: None,
+            epoch: Epoch(0),
+            primary,
+            copies: vec![],
+        })?;
+    }
+    let main = thread::current();
+    Ok(Service::start(map, move || main.unpark())?)
+}
+
+/// Reads and claims each volume, starting over after a failure, as a node does.
+fn claim(service: &Service, volumes: u32) -> Duration {
+    let start = Instant::now();
+    (0..volumes).for_each(|volume| service.submit(MapRequest::Read(VolumeId(volume))));
+    let mut left = volumes;
+    while left > 0 {
+        match service.try_recv() {
+            Some(MapEvent::Read(old)) => {
+                let new = Placement { epoch: old.epoch.next(), ..old.clone() };
+                service.submit(MapRequest::Swap { old: old.into(), new: new.into() });
+            }
+            Some(MapEvent::Failed(volume)) => service.submit(MapRequest::Read(volume)),
+            Some(MapEvent::Swapped(_)) => left -= 1,
+            Some(MapEvent::Seen(_)) => {}
+            None => thread::park(),
+        }
+    }
+    start.elapsed()
+}
+
+fn report(name: &str, service: &Service) {
+    for volumes in [1, VOLUMES] {
+        let mut times = [(); 21].map(|()| claim(service, volumes));
+        times.sort_unstable();
+        println!("{name}, {volumes} at once: median {:.1?}, worst {:.1?}", times[10], times[20]);
+    }
+}
+
+fn main() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    report("embedded", &serve(&Location::Embedded(dir.path().into()))?);
+
+    let mut etcd = EtcdCluster::start(&[])?;
+    let service = serve(&Location::Etcd(EtcdSettings {
+        endpoints: etcd.endpoints(),
+        ..EtcdSettings::default()
+    }))?;
+    report("etcd", &service);
+    // A member that fails with the node has been gone for a lease's term when the claims are made.
+    // The worst case is one that fails just as they are.
+    for head_start in [Duration::from_millis(4500), Duration::ZERO] {
+        for member in 0..EtcdCluster::MEMBERS {
+            etcd.pause(member)?;
+            thread::sleep(head_start);
+            let frozen = claim(&service, VOLUMES);
+            etcd.kill(member)?;
+            etcd.restart(member)?;
+            println!("member {member} frozen {head_start:?} before: {frozen:.1?}");
+            thread::sleep(Duration::from_secs(3));
+        }
+    }
+    Ok(())
+}
