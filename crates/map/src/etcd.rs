@@ -54,13 +54,7 @@ impl Member {
         let attempt = async {
             let client = match self.cached() {
                 Some(client) => client,
-                None => {
-                    Client::connect(
-                        self.url.split(',').collect::<Vec<_>>(),
-                        Some(self.options.clone()),
-                    )
-                    .await?
-                }
+                None => Client::connect([&self.url], Some(self.options.clone())).await?,
             };
             self.cache(Some(client.clone()));
             call(client).await
@@ -104,7 +98,7 @@ impl Etcd {
             .map_err(|error| Error::Unreachable(format!("cannot start a thread: {error}")))?;
         Ok(Self {
             runtime: Arc::new(runtime),
-            members: [settings.endpoints.join(",")].iter().map(member).collect(),
+            members: settings.endpoints.iter().map(member).collect(),
             answered_last: Arc::default(),
             prefix: format!("{}/volume/", settings.prefix.trim_end_matches('/')),
         })
