@@ -1,0 +1,51 @@
+# The map: a swap that nobody can hold up
+
+The map is off the path of reads and fsyncs, but on the path of every takeover, which has 250 ms from
+the end of the lease. It is needed at the very moment when something has frozen.
+
+All figures are from `cargo run --release -p emberfs-map --example claims`, which reads and claims
+volumes as a takeover does. They were taken on a busy machine (load about 40 on 32 cores), with the
+three runs of each variant all going at once.
+
+## The embedded map takes no lock
+
+`flock` around a read and a write is the obvious swap. It was ruled out on paper: `emberfs dev pause`
+can stop a node while it holds the lock, and then its replicas can never replace it. An append-only
+log of proposals needs no lock either, but cannot be compacted without one. Neither was built.
+
+So each generation of an entry is a file, and the swap is `link(2)` to the next number. The catch is
+tidying up. Once generation 8 has been removed, a node that froze while 7 was current could link its
+own 8 and believe that it had won. Keeping every generation would cure that, without bound. Instead
+the winner removes other people's proposals before it removes any generation, which leaves the
+sleeper nothing to link. A unit test stops a swap at that point and lets one to three others pass it.
+
+| read and claim, median of 21, in three runs | embedded | etcd 3.4, three members |
+| --- | --- | --- |
+| 1 volume | 2.1, 2.7, 6.6 ms | 8.7, 11.3, 3.8 ms |
+| 32 volumes together | 31, 30, 31 ms | 52, 47, 37 ms |
+
+## etcd: a connection to each member
+
+etcd-client takes a list of endpoints and balances between them, which is less code. But a frozen
+member keeps its connections open, so the balancer goes on choosing it. The other way is a connection
+to each member: a read goes to the one that answered last, and after 50 ms to the next as well. A
+write is sent once, to the member that has just answered its read. The balancer is in 27f60a0, with
+the same timeout of one second and the same retries.
+
+| 32 claims, each member frozen in turn, three runs | balancer | a connection each |
+| --- | --- | --- |
+| frozen 4.5 s earlier, as when it fails with the node | 9.1 to 14.2 s | 13 to 71 ms |
+| frozen just as the claims begin | 8.3 to 14.0 s | 13 ms to 1.7 s, and once 3.4 s |
+
+(One of the balancer's runs hit its limit of 100 s before its last figure.)
+
+The second row is a miss: a member that freezes at the very moment of a takeover can push it past
+the brief's two seconds. Part of that is our own timeout for a write that was sent to it, and if it
+was the leader, etcd's election comes on top (one to two seconds with its default settings). The two
+were not measured apart.
+
+## What is not done
+
+Every node lists and watches the whole map, so that part of its work grows with the number of volumes.
+A watch on a frozen member is found out only by gRPC's pings, in about seven seconds. Claims do not
+wait for the watch, so that delays news and no more.

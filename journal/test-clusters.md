@@ -1,0 +1,42 @@
+# Clusters for tests: the real command, and nothing left behind
+
+Tests, benchmarks and the checker all start `emberfs dev` and do their faults with `emberfs dev kill`
+and its like. Linking the node into the test would start faster, but a node in the test's own process
+cannot be killed or frozen, and the interface that scripts rely on would go untested.
+
+## Ending with the test
+
+A test that is killed runs no destructors, and a FUSE mount that it leaves hangs whoever touches it
+next. So the cluster watches a pipe from the test, and when that closes it stops and deletes itself.
+
+That was not enough, and the first run of `bench rejoin` showed it by hanging for nine minutes. The
+benchmark holds files open on a node, pauses the node, and runs `emberfs locate`. A new process
+closes what it inherited as it execs, and on FUSE every `close` waits for the daemon. So the command
+never started, the node was never resumed, and the stuck child kept the pipe open after its parent
+had been killed. Two changes followed:
+
+- Commands start from a thread that has a table of descriptors of its own (`close_range` with
+  `CLOSE_RANGE_UNSHARE`), so they inherit no file on any mount.
+- The cluster also watches its parent's `/proc/PID/exe`, which goes before the parent's files are closed.
+
+A test in `crates/emberfs/tests/dev.rs` kills itself in that state, and checks that nothing is left.
+
+## Cuts
+
+A cut has to survive a restart of the daemon, and has to work on one that is paused. A proxy between
+the nodes would do both, but would put a hop into every benchmark. Firewall rules need root, and
+outlive a killed test. Neither was built. Instead both ends of a link drop its traffic, and each
+node's faults are also in a file that its daemon reads before it sends or receives anything.
+
+## Ports
+
+A killed node must find its port free when it starts again. Ports come from below the kernel's range
+for outgoing connections, and `emberfs dev` holds the UDP port of the same number as a token, which
+other clusters on the machine respect.
+
+## Compiling RocksDB once
+
+A clean `make build` took 34 minutes of CPU, most of it RocksDB. Cargo compiles it again whenever the
+features of anything under its build script change. Comparing cargo's unit graphs showed that every
+command in the Makefile agrees on them, and so does `-p emberfs`. `-p emberfs-rocks` does not: alone,
+it gives fewer features to six crates under bindgen.
