@@ -1,7 +1,7 @@
 //! Catches a file system giving a wrong answer, knowing nothing of how it is built.
 //!
 //! A [`Client`] decides what one process does next, in POSIX's terms. A driver makes each [`Step`],
-//! on a real mount or in the simulator, and notes what came of it in a [`History`]. [`check`] then
+//! on a real mount or in the simulator, and notes what came of it in a [`History`]. [`check()`] then
 //! holds the history against each [`Rule`].
 //!
 //! A driver's whole job:
