@@ -239,6 +239,11 @@ fn node_problems(
             "This node's disk hangs, so it is giving up what it leads. Check the disk.",
         ),
         (
+            engine.replication.space_low,
+            Health::Degraded,
+            "This node's disk is full, so writes to its volumes fail. Delete files, or enlarge it.",
+        ),
+        (
             node.journal_fill > JOURNAL_HIGH,
             Health::Degraded,
             "The journal is nearly full, so heavy writers are slowed. If this lasts, check the disk.",

@@ -398,6 +398,7 @@ impl<J: Journal> Replicator<J> {
             journal_fill: self.cx.journal.fill(),
             history_bytes: self.cx.history,
             stalled: self.cx.is_stalled(),
+            space_low: self.cx.space_low,
             volumes: self.copies.all.values().map(|copy| copy.status(&self.cx)).collect(),
         }
     }

@@ -21,6 +21,8 @@ pub struct Status {
     pub history_bytes: u64,
     /// Whether a disk hangs, so that this node is giving up what it leads.
     pub stalled: bool,
+    /// Whether its disk is so full that only deleting is allowed.
+    pub space_low: bool,
     /// Each volume of which it holds a copy.
     pub volumes: Vec<VolumeStatus>,
 }
