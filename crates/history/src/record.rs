@@ -58,6 +58,8 @@ pub enum FaultKind {
     Cut,
     /// A slow or damaged disk.
     Disk,
+    /// The node was well, but this writer on it was frozen. That excuses only its own long calls.
+    Frozen(u32),
 }
 
 /// A spell during which a node was not well. A planned handover is not a fault.

@@ -9,18 +9,21 @@ const DEADLINE: Nanos = 5_000_000_000;
 impl Checker<'_> {
     pub(super) fn check_calls(&mut self) {
         let faults = &self.history.faults;
-        let first_fault = faults.iter().map(|fault| fault.start).min().unwrap_or(Nanos::MAX);
+        let of_nodes = faults.iter().filter(|fault| !matches!(fault.kind, FaultKind::Frozen(_)));
+        let starts = of_nodes.map(|fault| fault.start);
+        let first_fault = starts.clone().min().unwrap_or(Nanos::MAX);
         for (op, Operation { by, start, end, step, outcome }) in self.ops.iter().enumerate() {
             let was_stopped = || {
                 faults.iter().any(|fault| {
-                    (fault.node, fault.kind) == (by.node, FaultKind::Stopped)
+                    ((fault.node, fault.kind) == (by.node, FaultKind::Stopped)
+                        || fault.kind == FaultKind::Frozen(by.writer))
                         && fault.start <= self.end(op)
                         && fault.end.saturating_add(self.history.clock_error) >= *start
                 })
             };
             let may_wait = matches!(step.action, Action::Lock { wait: true, .. });
             // The deadline runs from when the peer fell silent, and a second may during the wait.
-            let silences = faults.iter().map(|fault| fault.start).filter(|at| at < end);
+            let silences = starts.clone().filter(|at| at < end);
             if end - start > DEADLINE
                 && !may_wait
                 && !was_stopped()

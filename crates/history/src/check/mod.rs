@@ -193,7 +193,7 @@ impl<'a> Checker<'a> {
         let away = |here: bool, from: Nanos, to: Nanos| {
             self.history.faults.iter().any(|fault| {
                 (fault.node == self.ops[read].by.node) == here
-                    && fault.kind != FaultKind::Disk
+                    && matches!(fault.kind, FaultKind::Stopped | FaultKind::Cut)
                     && fault.start <= to
                     && fault.end >= from
             })
