@@ -15,7 +15,8 @@ use std::{env, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use emberfs_types::{Epoch, NodeId, VolumeId};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
 use serde::Deserialize;
 use tempfile::TempDir;
 
@@ -195,6 +196,21 @@ impl Cluster {
     /// Kills a node's daemon, and returns once it is gone. Its mount stays.
     pub fn kill(&self, node: u32) -> Result<()> {
         self.dev("kill", node, &[])
+    }
+
+    /// Kills several daemons in the same instant, and returns once they are gone. Fails if one was
+    /// down already.
+    pub fn kill_together(&self, nodes: &[u32]) -> Result<()> {
+        let open = |&node: &u32| {
+            let pid = Pid::from_raw(self.pid(node)?.cast_signed()).context("its pid is 0")?;
+            pidfd_open(pid, PidfdFlags::empty()).with_context(|| format!("node {node} is down"))
+        };
+        let daemons = nodes.iter().map(open).collect::<Result<Vec<_>>>()?;
+        daemons.iter().try_for_each(|daemon| pidfd_send_signal(daemon, Signal::KILL))?;
+        for daemon in &daemons {
+            poll(&mut [PollFd::new(daemon, PollFlags::IN)], None)?;
+        }
+        Ok(())
     }
 
     /// Starts a node's daemon if it is down, and returns before it has caught up.
