@@ -43,6 +43,8 @@ enum Command {
     /// Measures speed, on any file system, and what faults cost
     #[command(subcommand)]
     Bench(emberfs_bench::Command),
+    /// Does faults to a cluster under load, and holds every answer against the promises
+    Check(emberfs_check::Arguments),
     /// Founds a cluster of separate servers: its certificate authority and its map in etcd
     Init(setup::Init),
     /// Prepares one server's configuration and certificate
@@ -79,6 +81,7 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Status(arguments) => return status::run(&arguments),
         Command::Exec(arguments) => return exec::run(&arguments),
+        Command::Check(arguments) => return emberfs_check::run(arguments),
         Command::Dev(arguments) => dev::run(arguments)?,
         Command::Locate(arguments) => volume::locate(&arguments)?,
         Command::Volume(command) => volume::run(command)?,

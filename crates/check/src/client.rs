@@ -1,0 +1,202 @@
+//! One client process: makes the steps of a [`Client`] as system calls, and notes each on its tape.
+//!
+//! Every call goes through libc, so that a preloaded library sees it, and none is ever retried.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::process::{self, ExitCode};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use emberfs_history::{Action, Client, File, LockKind, Outcome, Place, Plan, Process, Stamp, Step};
+use nix::fcntl::{FcntlArg, fcntl};
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Clock;
+use crate::tape::{Line, Tape};
+
+/// The exit code of a process that did its job, but had a call fail.
+pub const UNSURE: u8 = 3;
+
+/// What a process is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Preparer,
+    Auditor,
+    /// Works until its standard input ends.
+    Worker {
+        seat: u32,
+        /// Keeps to this volume, and so carries on while another has no primary.
+        only: Option<u32>,
+        /// Changes nothing, and so is still reading when the writers are stuck or fenced.
+        watches: bool,
+    },
+    /// Fills the journals as fast as they let it, with writes that nobody checks.
+    Ballast,
+}
+
+/// All that a process is told.
+#[derive(Serialize, Deserialize)]
+pub struct Orders {
+    pub role: Role,
+    pub by: Process,
+    pub plan: Plan,
+    pub clock: Clock,
+    /// The workload's directory on each volume.
+    pub dirs: Vec<PathBuf>,
+    /// Where its tape goes.
+    pub out: PathBuf,
+}
+
+/// Succeeds if every call had a definite answer, and otherwise ends with [`UNSURE`].
+pub fn run(orders: &Orders) -> Result<ExitCode> {
+    let Orders { role, by, plan, clock, .. } = *orders;
+    let (mut client, only, watches) = match role {
+        Role::Preparer => (Client::preparer(plan), None, false),
+        Role::Auditor => (Client::auditor(plan), None, false),
+        Role::Worker { seat, only, watches } => {
+            let volumes = if only.is_some() { 1 } else { plan.volumes };
+            (Client::worker(Plan { volumes, ..plan }, by.writer, seat), only, watches)
+        }
+        Role::Ballast => ballast(&orders.dirs),
+    };
+    let (working, dismissed) = mpsc::channel::<()>();
+    thread::spawn(move || {
+        _ = io::copy(&mut io::stdin(), &mut io::sink());
+        drop(working);
+    });
+    let mut is_working = matches!(role, Role::Worker { .. });
+    let tape = Tape::open(&orders.out, &by.writer.to_string())?;
+    tape.note(&Line::By(by))?;
+    let mut files = Files { orders, open: BTreeMap::new() };
+    let mut is_sure = true;
+    while let Some((rest, planned)) = client.next_step() {
+        if watches && !is_looking(planned.action) {
+            client.observe(planned, &Outcome::Busy);
+            continue;
+        }
+        if is_working && dismissed.recv_timeout(rest) == Err(RecvTimeoutError::Disconnected) {
+            is_working = false;
+            client.finish();
+            continue;
+        }
+        let volume = only.unwrap_or(planned.file.volume);
+        let step = Step { file: File { volume, ..planned.file }, ..planned };
+        tape.note(&Line::Call(clock.now(), step))?;
+        let outcome = files.make(step).unwrap_or_else(|error| {
+            Outcome::from_errno(error.raw_os_error().unwrap_or(libc::EPROTO))
+        });
+        let end = clock.now();
+        is_sure &= !outcome.is_in_doubt();
+        client.observe(planned, &outcome);
+        tape.note(&Line::Answer(end, outcome))?;
+    }
+    if role == Role::Auditor && is_sure {
+        tape.note(&Line::Audited)?;
+    }
+    Ok(if is_sure { ExitCode::SUCCESS } else { UNSURE.into() })
+}
+
+const fn is_looking(action: Action) -> bool {
+    matches!(
+        action,
+        Action::Open | Action::Close | Action::Read { .. } | Action::Stat | Action::List
+    )
+}
+
+/// Overwrites a few megabytes on each volume, until its standard input ends.
+fn ballast(dirs: &[PathBuf]) -> ! {
+    const WRITE: usize = 256 << 10;
+    thread::spawn(|| {
+        _ = io::copy(&mut io::stdin(), &mut io::sink());
+        process::exit(0);
+    });
+    let bytes = vec![0xEB; WRITE];
+    let burst = |dir: &PathBuf| -> io::Result<()> {
+        let mut options = fs::File::options();
+        let mut file =
+            options.write(true).create(true).truncate(false).open(dir.join("ballast"))?;
+        (0..16).try_for_each(|_| file.write_all(&bytes))
+    };
+    loop {
+        if dirs.iter().try_for_each(burst).is_err() {
+            thread::sleep(Duration::from_millis(100));
+        }
+    }
+}
+
+struct Files<'a> {
+    orders: &'a Orders,
+    open: BTreeMap<File, fs::File>,
+}
+
+impl Files<'_> {
+    fn make(&mut self, Step { file, action }: Step) -> io::Result<Outcome> {
+        let (plan, path) = (self.orders.plan, self.path(file));
+        let whole = |written| {
+            if written == plan.cell_bytes { Ok(()) } else { Err(io::Error::other("a short write")) }
+        };
+        match action {
+            Action::Create if file.is_directory() => fs::create_dir(path)?,
+            Action::Create | Action::Open => {
+                let mut options = fs::File::options();
+                options.read(true).write(!file.is_directory()).create_new(action == Action::Create);
+                let opened = options.append(matches!(file.place, Place::Log(_))).open(path)?;
+                self.open.insert(file, opened);
+            }
+            Action::Close => nix::unistd::close(self.open.remove(&file).expect("it is open"))?,
+            Action::Append(stamp) => whole((&self.open[&file]).write(&plan.bytes(stamp))?)?,
+            Action::Write { cell, stamp } => {
+                whole(self.open[&file].write_at(&plan.bytes(stamp), plan.offset(cell))?)?;
+            }
+            Action::Truncate(cells) => self.open[&file].set_len(plan.offset(cells))?,
+            Action::Sync => self.open[&file].sync_all()?,
+            Action::Read { cell, count } => {
+                let mut bytes = vec![0; plan.offset(count.into()) as usize];
+                let length = self.open[&file].read_at(&mut bytes, plan.offset(cell))?;
+                return Ok(plan.cells(&bytes[..length]));
+            }
+            Action::Stat => return Ok(plan.length(fs::metadata(path)?.len())),
+            Action::List => {
+                return fs::read_dir(path)?
+                    .map(stamp)
+                    .collect::<Result<_, _>>()
+                    .map(Outcome::Names);
+            }
+            Action::Rename => fs::rename(path, self.path(file.delivered()))?,
+            Action::Unlink => fs::remove_file(path)?,
+            Action::Lock { kind, wait } => lock(&self.open[&file], kind, libc::F_WRLCK, wait)?,
+            Action::Unlock(kind) => lock(&self.open[&file], kind, libc::F_UNLCK, false)?,
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn path(&self, file: File) -> PathBuf {
+        self.orders.dirs[file.volume as usize].join(file.path())
+    }
+}
+
+fn stamp(entry: io::Result<fs::DirEntry>) -> io::Result<Stamp> {
+    let name = entry?.file_name();
+    name.to_str().and_then(Stamp::parse).ok_or_else(|| io::Error::other("a name of nobody's"))
+}
+
+fn lock(file: &fs::File, kind: LockKind, mode: i32, wait: bool) -> io::Result<()> {
+    let l_type = mode.try_into().expect("modes are small");
+    let whole = libc::flock { l_type, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
+    match (kind, wait) {
+        (LockKind::Fcntl, true) => Ok(fcntl(file, FcntlArg::F_SETLKW(&whole)).map(drop)?),
+        (LockKind::Fcntl, false) => Ok(fcntl(file, FcntlArg::F_SETLK(&whole)).map(drop)?),
+        (LockKind::Flock, _) if mode == libc::F_UNLCK => file.unlock(),
+        (LockKind::Flock, true) => file.lock(),
+        (LockKind::Flock, false) => file.try_lock().map_err(|error| match error {
+            fs::TryLockError::WouldBlock => io::Error::from_raw_os_error(libc::EAGAIN),
+            fs::TryLockError::Error(error) => error,
+        }),
+    }
+}

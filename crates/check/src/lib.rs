@@ -1,0 +1,64 @@
+//! `emberfs check`: real processes use real nodes while faults are done to them, and every answer
+//! is held against the promises.
+//!
+//! The workload and the rules are those of [`emberfs_history`], which the simulator shares. This
+//! crate adds what only real machines have: the kernel, libc, threads, sockets and files.
+//!
+//! ```text
+//!  schedule ─▶ inject ─▶ nodes ◀── mount, library ── client processes ◀── crew
+//!                 │                                        │
+//!                 └──────────────▶ tapes ◀─────────────────┘
+//!                                    └─▶ verdict
+//! ```
+//!
+//! It sees the nodes only as a program or an operator could. The recorder itself holds no file open
+//! on a mount, so a frozen daemon cannot stop it from undoing the freeze.
+
+#![forbid(unsafe_code)]
+
+mod apart;
+mod client;
+mod clock;
+mod crew;
+mod inject;
+mod run;
+mod schedule;
+mod tape;
+mod verdict;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+
+/// The arguments of `emberfs check`.
+#[derive(Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    run: run::Options,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Runs this machine's share of the clients, while the faults are done by someone else
+    Record(apart::Record),
+    /// Holds what was recorded against the promises
+    Verify(apart::Verify),
+    /// One client process
+    #[command(hide = true)]
+    Client { orders: String },
+}
+
+/// Runs the command. It fails if a promise was broken.
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let is_clean = match arguments.command {
+        None => run::run(&arguments.run)?,
+        Some(Command::Verify(options)) => apart::verify(&options)?,
+        Some(Command::Record(options)) => apart::record(&options).map(|()| true)?,
+        Some(Command::Client { orders }) => return client::run(&serde_json::from_str(&orders)?),
+    };
+    Ok(if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,212 @@
+//! A whole check on one machine: a calm start, rounds of faults, and then everything read back.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+use std::{env, fs, slice, thread};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, ValueEnum};
+use emberfs_harness::{Cluster, wait_for};
+use emberfs_history::FaultKind;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::client::Role;
+use crate::clock::Clock;
+use crate::crew::{Load, Machine, Tally};
+use crate::inject::Injector;
+use crate::schedule::{self, Kind, Round};
+use crate::tape::{Recording, Tape};
+use crate::verdict;
+
+/// Small, so that the journal wraps, caches evict, and a copy that was away needs a snapshot.
+const SIZES: [&str; 2] = ["--journal-mb=16", "--cache-mb=16"];
+
+/// How many planned moves the calm start has. No call may fail during them.
+const CALM_MOVES: usize = 4;
+
+#[derive(Args)]
+pub struct Options {
+    #[command(flatten)]
+    load: Load,
+    /// How many volumes there are, the root volume included
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    volumes: u32,
+    /// The kinds of fault to do [default: all]. Clients are killed and frozen in any case
+    #[arg(long, value_name = "KINDS", value_delimiter = ',')]
+    faults: Vec<Kind>,
+    /// How many times to do each kind
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    repeats: usize,
+    /// The most faults that overlap
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
+    at_once: u8,
+    /// Where the cluster and the record are made [default: the temporary directory]
+    #[arg(long, value_name = "DIR")]
+    under: Option<PathBuf>,
+    /// Keeps the record even if every promise held
+    #[arg(long)]
+    keep: bool,
+    /// Further options for `emberfs dev`
+    #[arg(last = true, value_name = "OPTIONS")]
+    dev: Vec<String>,
+}
+
+/// Returns whether every promise held.
+pub fn run(options: &Options) -> Result<bool> {
+    let Options { load, repeats, at_once, .. } = options;
+    ensure!(load.nodes >= 3, "the promises are about three copies: give --nodes 3 or more");
+    let under = options.under.clone().unwrap_or_else(env::temp_dir);
+    let mut out = tempfile::Builder::new().prefix("emberfs-check-").tempdir_in(&under)?;
+    let builder = Cluster::builder(env::current_exe()?).nodes(load.nodes).under(under);
+    let cluster = builder.options(SIZES).options(&options.dev).start()?;
+    let kinds = if options.faults.is_empty() { Kind::value_variants() } else { &options.faults };
+    let rounds = schedule::deal(load.seed, kinds, *repeats, (*at_once).into(), load.nodes as usize);
+
+    let outcome = exercise(options, &cluster, &rounds, out.path());
+    let outcome = keep_logs(&cluster, out.path()).and(outcome);
+    drop(cluster);
+    let held = verdict::pronounce(&Recording::read(slice::from_ref(&out.path().to_owned()))?);
+    if options.keep || !held || outcome.is_err() {
+        out.disable_cleanup(true);
+        println!("\nThe record and the nodes' logs are in {}", out.path().display());
+    }
+    outcome.map(|()| held)
+}
+
+fn exercise(options: &Options, cluster: &Cluster, rounds: &[Round], out: &Path) -> Result<()> {
+    let volumes = make_volumes(cluster, options.volumes)?;
+    let machine = |node| {
+        let dirs = volumes.iter().map(|path| cluster.mount(node).join(path)).collect();
+        Machine::new(&options.load, node, 0, dirs, out.to_owned())
+    };
+    let machines = cluster.nodes().map(machine).collect::<Result<Vec<_>>>()?;
+    let (clock, tape) = (Clock::kept_in(out)?, Tape::open(out, "faults")?);
+    let injector = Injector::new(cluster, &machines, &volumes, clock, tape);
+    ensure!(machines[0].complete(Role::Preparer)?, "the files could not be made");
+    if machines[0].uses_library() {
+        ensure!(cluster.served_by_library(1)? > 0, "the library was preloaded, but is not in use");
+    }
+
+    let is_over = AtomicBool::new(false);
+    let tally = thread::scope(|scope| {
+        let goes_on = || !is_over.load(Relaxed);
+        let work = |machine| scope.spawn(move || Machine::work(machine, goes_on));
+        let crews: Vec<_> = machines.iter().map(work).collect();
+        let outcome = torment(cluster, &injector, rounds, options.load.seed);
+        is_over.store(true, Relaxed);
+        outcome?;
+        let mut tally = Tally::default();
+        for crew in crews {
+            tally += crew.join().expect("it does not panic")?;
+        }
+        anyhow::Ok(tally)
+    })?;
+    summarize(rounds, tally);
+
+    audit(machines.iter()).context("after every fault was undone")?;
+    cluster.nodes().try_for_each(|node| {
+        audit_without(node, cluster, &injector, &machines, volumes.len())
+            .with_context(|| format!("with node {node} withheld"))
+    })
+}
+
+/// The workload's directory in the root volume, and in others that the nodes lead in turn.
+fn make_volumes(cluster: &Cluster, count: u32) -> Result<Vec<PathBuf>> {
+    let paths: Vec<PathBuf> = (0..count).map(|volume| format!("volume-{volume}").into()).collect();
+    fs::create_dir(cluster.mount(1).join(&paths[0]))?;
+    for (path, node) in paths.iter().zip(cluster.nodes().cycle()).skip(1) {
+        cluster.emberfs(&[&"volume", &"create", &cluster.mount(node).join(path)])?;
+        for path in cluster.nodes().map(|node| cluster.mount(node).join(path)) {
+            let is_known = || cluster.locate(&path).ok().filter(|found| found.volume.0 != 0);
+            wait_for("every node to hear of a new volume", is_known)?;
+        }
+    }
+    cluster.wait_until_healthy()?;
+    Ok(paths)
+}
+
+fn torment(cluster: &Cluster, injector: &Injector, rounds: &[Round], seed: u64) -> Result<()> {
+    let mut rng = SmallRng::seed_from_u64(!seed);
+    for _ in 0..CALM_MOVES {
+        thread::sleep(Duration::from_millis(300));
+        injector.move_any(1, &mut rng)?;
+    }
+    let mut may_lack_a_copy = false;
+    for round in rounds {
+        // Some rounds strike while the last is being recovered from, but never at a second disk.
+        let loses_disk = round.iter().any(|spell| spell.kind.loses_disk());
+        if rng.random_bool(0.6) || (loses_disk && may_lack_a_copy) {
+            cluster.wait_until_healthy()?;
+            may_lack_a_copy = false;
+        }
+        may_lack_a_copy |= loses_disk;
+        thread::sleep(Duration::from_millis(rng.random_range(200..1000)));
+        injector.play(round)?;
+    }
+    cluster.wait_until_healthy()?;
+    thread::sleep(Duration::from_millis(500));
+    Ok(())
+}
+
+/// Reads everything on these machines at once. With nothing amiss, no call may fail.
+fn audit<'a>(machines: impl Iterator<Item = &'a Machine>) -> Result<()> {
+    let start = |machine: &Machine| Ok((machine.node, machine.start(Role::Auditor)?));
+    for (node, mut auditor) in machines.map(start).collect::<Result<Vec<_>>>()? {
+        ensure!(auditor.join()?, "not everything could be read on node {node}");
+    }
+    Ok(())
+}
+
+/// Reads everything while a node is down. The copy after it leads each of its volumes, so that over
+/// all the nodes every copy is read once.
+fn audit_without(
+    node: u32,
+    cluster: &Cluster,
+    injector: &Injector,
+    machines: &[Machine],
+    volumes: usize,
+) -> Result<()> {
+    for path in (0..volumes).map(|volume| injector.path(node, volume)) {
+        let found = cluster.locate(&path)?;
+        let mut copies: Vec<_> = found.replicas.iter().chain([&found.primary]).collect();
+        copies.sort_by_key(|copy| (copy.0 <= node, copy.0));
+        if copies.iter().any(|copy| copy.0 == node) {
+            cluster.move_volume(&path, copies[0].0)?;
+        }
+    }
+    injector.during(&[node], FaultKind::Stopped, || {
+        cluster.kill(node)?;
+        audit(machines.iter().filter(|machine| machine.node != node))?;
+        cluster.start(node)
+    })?;
+    cluster.wait_until_healthy()
+}
+
+/// Copies the nodes' logs beside the tapes. Fails if a daemon panicked, even one that was about to
+/// be killed anyway.
+fn keep_logs(cluster: &Cluster, out: &Path) -> Result<()> {
+    let mut panic = None;
+    for node in cluster.nodes() {
+        let log = fs::read_to_string(cluster.node_dir(node).join("log"))?;
+        fs::write(out.join(format!("node-{node}.log")), &log)?;
+        let lines = log.lines().skip_while(|line| !line.contains("panicked"));
+        let lines = lines.take(2).collect::<Vec<_>>().join("\n");
+        panic = panic.or((!lines.is_empty()).then(|| format!("node {node} panicked:\n{lines}")));
+    }
+    panic.map_or(Ok(()), |panic| Err(anyhow::Error::msg(panic)))
+}
+
+fn summarize(rounds: &[Round], Tally { killed, frozen }: Tally) {
+    let mut counts = BTreeMap::<Kind, usize>::new();
+    for spell in rounds.iter().flatten() {
+        *counts.entry(spell.kind).or_default() += 1;
+    }
+    let counts: Vec<_> = counts.iter().map(|(kind, count)| format!("{count} {kind}")).collect();
+    let overlapping = rounds.iter().filter(|round| round.len() > 1).count();
+    println!("faults: {}", counts.join(", "));
+    println!("rounds: {}, of which {overlapping} with several faults at once", rounds.len());
+    println!("clients: {killed} killed, {frozen} frozen");
+}

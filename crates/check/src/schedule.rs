@@ -1,0 +1,115 @@
+//! Which faults are done, together with which, and for how long: all from the seed.
+//!
+//! The kinds are dealt like cards, so that each comes up equally often. A round stays within the
+//! fault model: at most one of its spells loses a disk.
+
+use std::fmt;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+/// A kind of fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Kind {
+    /// A daemon is killed, and starts again with the same disk
+    Kill,
+    /// A daemon is frozen
+    Freeze,
+    /// A daemon is killed, and what its journal had not flushed is ruined
+    PowerLoss,
+    /// A daemon is killed, and starts again with its disk as it was earlier
+    OldDisk,
+    /// A daemon is killed, and starts again with an empty disk
+    EmptyDisk,
+    /// Every node loses power at once
+    Blackout,
+    /// The same, and one starts again with an empty disk
+    BlackoutEmptyDisk,
+    /// A node is cut off from all others
+    Cut,
+    /// A node hears nothing, but is heard
+    Deaf,
+    /// A node is not heard, but hears
+    Mute,
+    /// One link is cut, in one direction or both
+    CutLink,
+    /// Each flush of a journal takes tens of milliseconds
+    SlowDisk,
+    /// Each flush of a journal takes longer than a lease
+    HungDisk,
+    /// A burst of writes meets digestion that is held back
+    LaggingDigestion,
+    /// Volumes are handed from node to node
+    Moves,
+}
+
+impl Kind {
+    pub const fn loses_disk(self) -> bool {
+        matches!(self, Self::OldDisk | Self::EmptyDisk | Self::BlackoutEmptyDisk)
+    }
+
+    /// How many of `nodes` daemons it stops. No two spells of a round stop the same.
+    pub const fn stops(self, nodes: usize) -> usize {
+        match self {
+            Self::Kill | Self::Freeze | Self::PowerLoss | Self::OldDisk | Self::EmptyDisk => 1,
+            Self::Blackout | Self::BlackoutEmptyDisk => nodes,
+            _ => 0,
+        }
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.to_possible_value().expect("none is hidden").get_name())
+    }
+}
+
+/// One fault, from when it is done until it is undone.
+#[derive(Clone, Copy, Debug)]
+pub struct Spell {
+    pub kind: Kind,
+    /// From the start of its round.
+    pub after: Duration,
+    pub lasts: Duration,
+    /// Decides its details.
+    pub seed: u64,
+}
+
+/// Spells that overlap.
+pub type Round = Vec<Spell>;
+
+/// Deals each kind `repeats` times, into rounds of up to `at_once`.
+pub fn deal(seed: u64, kinds: &[Kind], repeats: usize, at_once: usize, nodes: usize) -> Vec<Round> {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let mut deck = kinds.repeat(repeats);
+    deck.shuffle(&mut rng);
+    let mut rounds = Vec::new();
+    while !deck.is_empty() {
+        let mut round = Round::new();
+        for _ in 0..rng.random_range(1..=at_once) {
+            let Some(card) = deck.iter().position(|&kind| fits(&round, kind, nodes)) else { break };
+            let kind = deck.remove(card);
+            let after = if round.is_empty() { 0.0 } else { rng.random_range(0.0..3.0) };
+            let lasts = match rng.random_range(0..10) {
+                _ if kind.stops(nodes) == nodes => rng.random_range(0.0..1.0),
+                0 | 1 => rng.random_range(0.0..2.0),
+                // The lease runs out just as the fault is undone.
+                2 | 3 => rng.random_range(4.2..4.8),
+                _ => rng.random_range(5.0..6.5),
+            };
+            let [after, lasts] = [after, lasts].map(Duration::from_secs_f64);
+            round.push(Spell { kind, after, lasts, seed: rng.random() });
+        }
+        rounds.push(round);
+    }
+    rounds
+}
+
+fn fits(round: &Round, kind: Kind, nodes: usize) -> bool {
+    let kinds = || round.iter().map(|spell| spell.kind).chain([kind]);
+    kinds().filter(|kind| kind.loses_disk()).count() <= 1
+        && kinds().map(|kind| kind.stops(nodes)).sum::<usize>() <= nodes
+}
