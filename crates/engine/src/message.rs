@@ -107,6 +107,8 @@ pub(crate) struct Ask {
     /// The caller can bear to hear of a change before it is committed, because its node will fence
     /// it if the change is lost. Honoured only on the primary's own machine.
     pub hurry: bool,
+    /// The caller has heard already: this is a logged write, or a leased one.
+    pub told: bool,
 }
 
 /// What keeps a call from being applied twice (R6).

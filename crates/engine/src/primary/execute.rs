@@ -88,7 +88,8 @@ impl Primary {
             Op::Sync => {
                 // Another node may hold completed writes to the file under its lease.
                 let clear = self.leases.clear(env.shared.now, ask.inode, job.session, Access::Read);
-                Ok(clear.then(|| Outcome::plain(Ok(Reply::Done), self.fs.last_change(ask.inode))))
+                let covers = self.fs.last_change(ask.inode).min(self.told);
+                Ok(clear.then(|| Outcome::plain(Ok(Reply::Done), covers)))
             }
             Op::Release => Ok(Some(Outcome::plain(Ok(Reply::Done), Index(0)))),
             _ => self.plan(&job, env),
@@ -127,8 +128,10 @@ impl Primary {
         let now = env.shared.now;
         let remote = job.node != env.shared.config.node;
         let leased = ask.once == Once::Leased;
-        let wrote_last = remote
-            && matches!(ask.op, Op::Write(_))
+        let writes = matches!(ask.op, Op::Write(_));
+        let last_change = self.fs.last_change(ask.inode);
+        let wrote_last = writes
+            && (remote || last_change > self.committed)
             && self.fs.inode(env.area, ask.inode)?.is_some_and(|inode| inode.writer == session);
         if leased && !wrote_last {
             // Its lease ended with an earlier epoch, and the file has been changed since (R8).
@@ -170,8 +173,18 @@ impl Primary {
         if is_planted(Bug::ShowUncommitted) {
             shows = Index(0);
         }
+        // On a file that several nodes are writing, a hurried write would cost each of the others'
+        // fsyncs a second commit. So it waits like theirs, and then every fsync is free.
+        if writes && !wrote_last && !ask.told {
+            shows = shows.max(last_change);
+        }
         // A node that changes a file twice running is likely to go on.
-        if wrote_last && !leased && !space_low && env.replicator.pressure(self.volume) <= 0.0 {
+        if remote
+            && wrote_last
+            && !leased
+            && !space_low
+            && env.replicator.pressure(self.volume) <= 0.0
+        {
             for change in edit.iter().flat_map(|edit| &edit.changes) {
                 if let Change::PutInode(inode, attributes) = *change {
                     grants.extend(self.grant(job, inode, attributes, true, env.shared));
@@ -226,6 +239,9 @@ impl Primary {
             let pressure = env.replicator.pressure(self.volume);
             answered.pause = self.pacer.charge(now, author, edit.data.len(), pressure);
             let index = self.append(edit, Some(author), env);
+            if hurried || ask.told {
+                self.told = index;
+            }
             if hurried {
                 answered.unconfirmed = Some(self.position(index));
             } else {

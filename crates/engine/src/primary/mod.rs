@@ -82,6 +82,9 @@ pub(crate) struct Primary {
     fs: Volume,
     last: Index,
     committed: Index,
+    /// The last record whose author has heard of it. Later ones are of calls that have not returned,
+    /// which no fsync has to cover.
+    told: Index,
     /// Where each epoch began, this one last.
     history: Vec<(Epoch, Index)>,
 
@@ -126,6 +129,7 @@ impl Primary {
             fs,
             last: tail.last().map_or(committed, |record| record.position.index),
             committed,
+            told: committed,
             history: Vec::new(),
             sessions: BTreeMap::new(),
             parked: Vec::new(),

@@ -441,8 +441,9 @@ impl Sent {
         if let Op::Lock { wait, .. } = &mut op {
             *wait &= !interrupted;
         }
+        let told = matches!(call.arrival, Arrival::Logged(_));
         let (caller, inode) = (call.caller.clone(), call.file.inode);
-        Ask { ticket, after: *after, once: *once, caller, inode, op, hurry: *hurry }
+        Ask { ticket, after: *after, once: *once, caller, inode, op, hurry: *hurry, told }
     }
 }
 

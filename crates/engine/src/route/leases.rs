@@ -63,6 +63,7 @@ impl Route {
             inode: call.file.inode,
             op: call.op.clone(),
             hurry: false,
+            told: true,
         };
         self.next_ticket += 1;
         self.leased_count += 1;
