@@ -81,7 +81,7 @@ pub(crate) enum InSession {
     Ask(Ask),
     /// Gives back file leases, up to these grants.
     Return(Vec<(InodeId, GrantNumber)>),
-    /// Answers [`Response::Orphans`] with those that this node still has open.
+    /// Answers [`ToSession::Orphans`] with those that this node still has open.
     InUse {
         round: u64,
         inodes: Vec<InodeId>,
