@@ -59,3 +59,25 @@ fn mail_that_is_lost_fails_the_benchmark() {
     let output = child.wait_with_output().unwrap();
     assert!(!output.status.success() && report(&output)["checked"]["wrong_files"] == 1);
 }
+
+/// Runs a benchmark that starts its own cluster, and gives the worst value of each figure.
+fn figures(arguments: &str) -> impl Fn(&str) -> f64 {
+    let dir = tempfile::tempdir().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_emberfs"));
+    command.arg("bench").args(arguments.split(' ')).args(["--json", "--journal-mb=32", "--dir"]);
+    let rows = report(&command.arg(dir.path()).output().unwrap());
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0, "its cluster is removed");
+    move |figure| {
+        let row = rows.as_array().unwrap().iter().find(|row| row["figure"] == figure);
+        row.unwrap_or_else(|| panic!("no {figure:?} in {rows}"))["worst"].as_f64().unwrap()
+    }
+}
+
+#[test]
+fn mail_survives_the_faults_of_the_takeover_benchmark_and_a_stale_node_fetches_only_changes() {
+    let worst = figures("takeover --rounds 1 --mailboxes 500 --processes 4 --rate 100 --seconds 1");
+    assert!(worst("replica lost and back: errors") + worst("handover: errors") == 0.0);
+
+    let worst = figures("rejoin --blocks 15000");
+    assert!(worst("all bytes received, over those changed") <= 1.2);
+}
