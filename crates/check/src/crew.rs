@@ -49,11 +49,11 @@ pub struct Load {
     rest_ms: u64,
     /// How they reach the node
     #[arg(long, default_value = "mixed")]
-    way: Way,
+    pub way: Way,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
-enum Way {
+pub enum Way {
     Mount,
     Library,
     /// Every other process has the library preloaded
@@ -109,10 +109,6 @@ impl Machine {
         let next_writer = AtomicU32::new(node * WRITERS_PER_NODE + boot);
         let (clients, clock) = (load.clients, Clock::kept_in(&out)?);
         Ok(Self { node, boot, next_writer, clients, plan, way, program, clock, dirs, out })
-    }
-
-    pub fn uses_library(&self) -> bool {
-        self.way != Way::Mount
     }
 
     pub fn start(&self, role: Role) -> Result<Member> {

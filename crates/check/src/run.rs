@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::client::Role;
 use crate::clock::Clock;
-use crate::crew::{Load, Machine, Tally};
+use crate::crew::{Load, Machine, Tally, Way};
 use crate::inject::Injector;
 use crate::schedule::{self, Kind, Round};
 use crate::tape::{Recording, Tape};
@@ -86,16 +86,15 @@ fn exercise(options: &Options, cluster: &Cluster, rounds: &[Round], out: &Path) 
     let (clock, tape) = (Clock::kept_in(out)?, Tape::open(out, "faults")?);
     let injector = Injector::new(cluster, &machines, &volumes, clock, tape);
     ensure!(machines[0].complete(Role::Preparer)?, "the files could not be made");
-    if machines[0].uses_library() {
-        ensure!(cluster.served_by_library(1)? > 0, "the library was preloaded, but is not in use");
-    }
 
     let is_over = AtomicBool::new(false);
     let tally = thread::scope(|scope| {
         let goes_on = || !is_over.load(Relaxed);
         let work = |machine| scope.spawn(move || Machine::work(machine, goes_on));
         let crews: Vec<_> = machines.iter().map(work).collect();
-        let outcome = torment(cluster, &injector, rounds, options.load.seed);
+        let mut rng = SmallRng::seed_from_u64(!options.load.seed);
+        let outcome = begin_calmly(cluster, &injector, &options.load, &mut rng)
+            .and_then(|()| torment(cluster, &injector, rounds, &mut rng));
         is_over.store(true, Relaxed);
         outcome?;
         let mut tally = Tally::default();
@@ -128,12 +127,28 @@ fn make_volumes(cluster: &Cluster, count: u32) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-fn torment(cluster: &Cluster, injector: &Injector, rounds: &[Round], seed: u64) -> Result<()> {
-    let mut rng = SmallRng::seed_from_u64(!seed);
+fn begin_calmly(
+    cluster: &Cluster,
+    injector: &Injector,
+    load: &Load,
+    rng: &mut SmallRng,
+) -> Result<()> {
     for _ in 0..CALM_MOVES {
         thread::sleep(Duration::from_millis(300));
-        injector.move_any(1, &mut rng)?;
+        injector.move_any(1, rng)?;
     }
+    // A library that left everything to the mount would pass, having been tested in nothing.
+    let has_served = |node| cluster.served_by_library(node).is_ok_and(|calls| calls > 0);
+    let is_ready = || (load.way == Way::Mount || cluster.nodes().any(has_served)).then_some(());
+    wait_for("the library to serve a call", is_ready)
+}
+
+fn torment(
+    cluster: &Cluster,
+    injector: &Injector,
+    rounds: &[Round],
+    rng: &mut SmallRng,
+) -> Result<()> {
     let mut may_lack_a_copy = false;
     for round in rounds {
         // Some rounds strike while the last is being recovered from, but never at a second disk.
