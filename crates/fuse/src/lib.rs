@@ -1,8 +1,8 @@
 //! The mount: the kernel's FUSE protocol, translated to and from [`emberfs_types::Call`].
 //!
 //! A supervisor calls [`mount()`] and keeps the descriptor. Each daemon that it starts makes a
-//! [`Session`] of a copy, and drives it from the thread that runs the engine: this crate has no
-//! threads, and never blocks.
+//! [`Session`] of a copy, and drives it from the thread that runs the engine, which never waits
+//! here. The only other threads are those that the daemon asks for, to help with replies.
 //!
 //! Invariants:
 //! - The kernel is allowed to cache no name, attribute or data (R10), so nothing has to be
@@ -11,6 +11,7 @@
 //!   [`emberfs_types::Handle`]. No table stands behind either, so a new daemon inherits nothing.
 
 mod abi;
+mod couriers;
 mod decode;
 mod device;
 mod encode;

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
 
 use crate::abi::{self, opcode};
+use crate::couriers::Couriers;
 use crate::decode::{Arguments, Decoded, decode};
 use crate::device::{Device, DeviceError};
 use crate::encode::{Shape, encode};
@@ -46,6 +47,7 @@ pub struct Space {
 #[derive(Debug)]
 pub struct Session {
     device: Device,
+    couriers: Couriers,
     request: Box<[u8]>,
     reply: Vec<u8>,
     unanswered: Table,
@@ -90,7 +92,23 @@ impl Session {
 
     fn reading(device: Device) -> Self {
         let unanswered = FxHashMap::default();
-        Self { device, request: Device::buffer(), reply: Vec::new(), unanswered }
+        Self {
+            device,
+            couriers: Couriers::default(),
+            request: Device::buffer(),
+            reply: Vec::new(),
+            unanswered,
+        }
+    }
+
+    /// Starts threads that deliver replies while calls are queueing. Each then needs a core.
+    pub fn hire_couriers(&mut self, count: usize) -> io::Result<()> {
+        (0..count).try_for_each(|_| self.couriers.hire(&self.device))
+    }
+
+    /// Says whether calls are queueing and cores are spare, so that couriers are worth waking.
+    pub const fn want_couriers(&mut self, wanted: bool) {
+        self.couriers.are_wanted = wanted;
     }
 
     /// The next request, without waiting. After `None` the descriptor may still be readable, so it
@@ -125,7 +143,7 @@ impl Session {
             Awaits::Space => panic!("request {id} is a statfs, not a call"),
         };
         let body = answer.as_ref().map(|reply| encode(shape, reply, &mut self.reply));
-        self.device.reply(unique, body.map_err(|&errno| errno));
+        self.couriers.reply(&self.device, unique, body.map_err(|&errno| errno));
         None
     }
 

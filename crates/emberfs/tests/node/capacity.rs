@@ -1,7 +1,7 @@
-//! More than the journal holds, and more than the disk does.
+//! More than the journal holds, more than the disk does, and more callers than one thread wakes.
 
-use std::fs;
 use std::io::ErrorKind;
+use std::{fs, thread};
 
 use emberfs_harness::{Cluster, wait_for};
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
@@ -42,6 +42,30 @@ fn ten_journals_of_mail_pass_through_bounded_memory() {
         let expected: Vec<_> = numbers.flat_map(|number| mail(number as u64, MESSAGE)).collect();
         assert_everywhere(&cluster, &mailbox.to_string(), &expected);
     }
+}
+
+#[test]
+fn a_crowd_of_callers_each_get_their_own_answers() {
+    let cluster = small_cluster().start().unwrap();
+    // This gives the node couriers, however few cores there are.
+    let config = cluster.node_dir(2).join("config.toml");
+    fs::write(&config, fs::read_to_string(&config).unwrap().replace("\"auto\"", "\"always\""))
+        .unwrap();
+    cluster.kill(2).unwrap();
+    cluster.start(2).unwrap();
+    thread::scope(|scope| {
+        for caller in 0..24 {
+            let path = cluster.mount(2).join(caller.to_string());
+            scope.spawn(move || {
+                assert_eq!(fs::read(&path).unwrap_err().kind(), ErrorKind::NotFound);
+                let message = mail(caller, 1000 * caller as usize);
+                deliver(&path, &message).unwrap();
+                for _ in 0..50 {
+                    assert!(fs::read(&path).unwrap() == message);
+                }
+            });
+        }
+    });
 }
 
 struct SmallDisk(TempDir);

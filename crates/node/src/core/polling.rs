@@ -2,8 +2,7 @@
 //!
 //! Waking a sleeping thread costs more than the rest of a replicated fsync, so a node with mail to
 //! carry polls through the gaps between calls. It sleeps when traffic is too thin to be worth a
-//! core, and when others want the core: a poller that has to queue for it is slower than a sleeper,
-//! whom the scheduler favours, and it slows down the very processes that it is waiting for.
+//! core, and when others want the core: a mail server's cores are there for its mail processes.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -27,6 +26,7 @@ const RETREAT: Duration = Duration::from_secs(2);
 /// With fewer cores than this, one cannot be spared.
 const CORES_FOR_CORE: usize = 6;
 const CORES_FOR_FLUSHER: usize = 16;
+const COURIERS: usize = 3;
 
 /// Whether the journal's flusher may have a core to poll on as well.
 pub fn flusher_may_poll(polling: Polling) -> bool {
@@ -37,6 +37,11 @@ pub fn flusher_may_poll(polling: Polling) -> bool {
 pub fn waiters_poll_for(polling: Polling) -> Duration {
     let may = polling == Polling::Always || (polling == Polling::Auto && cores() >= CORES_FOR_CORE);
     if may { Duration::from_micros(300) } else { Duration::ZERO }
+}
+
+/// How many threads may help with replies to the mount.
+pub fn couriers(polling: Polling) -> usize {
+    if flusher_may_poll(polling) { COURIERS } else { 0 }
 }
 
 fn cores() -> usize {
