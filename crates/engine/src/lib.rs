@@ -242,6 +242,18 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         moved.unwrap_or(Err(Refusal::NotPrimary))
     }
 
+    /// Starts to hand each volume that this node leads to a replica that is in sync, if it has one.
+    /// Returns those volumes.
+    pub fn hand_over_all(&mut self) -> Vec<VolumeId> {
+        let copies = self.replicator.status(self.shared.now).volumes;
+        let hand_over = |copy: replication::VolumeStatus| {
+            let fit = copy.replicas.iter().filter(|replica| replica.trusted && !replica.degraded);
+            let heir = fit.max_by_key(|replica| replica.flushed)?;
+            self.move_volume(copy.volume, heir.node).ok().map(|()| copy.volume)
+        };
+        copies.into_iter().filter_map(hand_over).collect()
+    }
+
     /// Takes the operator's word that a node will never return (R13).
     pub fn give_up_on(&mut self, node: NodeId) {
         self.replicator.give_up_on(self.shared.now, node);

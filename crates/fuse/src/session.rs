@@ -147,6 +147,11 @@ impl Session {
         None
     }
 
+    /// Whether any request has been received and not yet answered.
+    pub fn owes_answers(&self) -> bool {
+        !self.unanswered.is_empty()
+    }
+
     /// Answers a [`Request::StatFs`].
     pub fn answer_statfs(&mut self, id: CallId, space: Space) {
         const BLOCK: u32 = 4096;

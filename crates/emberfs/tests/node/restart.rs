@@ -12,7 +12,7 @@ use emberfs_harness::{Cluster, Direction, Signal, wait_for};
 use emberfs_types::Errno;
 use rustix::process::{Pid, kill_process};
 
-use crate::{assert_everywhere, deliver, mail, small_cluster, wait_for_log};
+use crate::{assert_everywhere, config, deliver, mail, small_cluster, wait_for_log};
 
 const MESSAGE: usize = 3000;
 
@@ -148,4 +148,36 @@ fn a_daemon_that_is_told_to_stop_first_commits_what_was_not_fsynced() {
     wait_for_log(&cluster, 1, "stopped");
     cluster.wait_for_takeover(2, 1).unwrap();
     assert_eq!(fs::read(cluster.mount(2).join("draft")).unwrap(), b"saved and not");
+}
+
+#[test]
+fn stopping_and_starting_every_node_in_turn_hands_over_and_fails_no_call() {
+    let cluster = small_cluster().start().unwrap();
+    cluster.wait_until_healthy().unwrap();
+    let (stop, confirmed) = (AtomicBool::new(false), [const { AtomicUsize::new(0) }; 3]);
+    let writers = || cluster.nodes().zip(&confirmed);
+    let restart = |node| {
+        let daemon = format!("/proc/{}", cluster.pid(node)?);
+        signal(&cluster, node, Signal::TERM);
+        wait_for("the daemon to end", || (!Path::new(&daemon).exists()).then_some(()))?;
+        let primary = config(&cluster, node).map.open()?.list()?[0].primary;
+        anyhow::ensure!(primary.0 != node, "node {node} did not hand over");
+        cluster.start(node)?;
+        cluster.wait_until_healthy()
+    };
+    thread::scope(|scope| {
+        for (node, confirmed) in writers() {
+            let (path, stop) = (cluster.mount(node).join(node.to_string()), &stop);
+            scope.spawn(move || append(&path, node, confirmed, stop).expect("no call fails"));
+        }
+        let restarted = cluster.nodes().try_for_each(restart);
+        stop.store(true, SeqCst);
+        restarted.unwrap();
+    });
+    for (writer, confirmed) in writers() {
+        let name = writer.to_string();
+        let messages = fs::read(cluster.mount(writer).join(&name)).unwrap().len() / MESSAGE;
+        assert!(messages >= confirmed.load(SeqCst));
+        assert_everywhere(&cluster, &name, &stream(writer, messages));
+    }
 }

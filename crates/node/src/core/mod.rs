@@ -13,25 +13,26 @@
 mod admin;
 mod errands;
 mod polling;
+mod stopping;
+mod wire;
 
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use emberfs_engine::{Message, Output};
+use emberfs_engine::Output;
 use emberfs_fuse::{Handles, Processes, Request, Session, Space};
 use emberfs_log::{FileJournal, MappedLedger};
 use emberfs_net::{Lane, Net, Settings, Tls};
 use emberfs_server::Server;
 use emberfs_types::{
-    Call, CallId, Event, Instant, JournalMark, NodeId, ProcessId, StoreJob, Timestamp, VolumeId,
+    Call, CallId, Event, Instant, JournalMark, NodeId, ProcessId, StoreJob, Timestamp,
 };
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
-use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
 use crate::process::StopSignals;
@@ -40,6 +41,8 @@ pub use errands::Bell;
 use errands::{Errand, Errands};
 use polling::Poller;
 pub use polling::flusher_may_poll;
+use stopping::{LINGER, Stopping};
+use wire::Wire;
 
 /// What epoll reports. The network has all tokens from [`token::NET`] up.
 mod token {
@@ -59,23 +62,8 @@ const QUEUEING: usize = 3;
 const EVENTS_PER_TURN: usize = 256;
 /// The kernel's timeouts stand still while the machine is suspended, and our deadlines do not.
 const SLEEP_MAX: Duration = Duration::from_secs(1);
-/// A stopping node serves its peers for this long, since they may be stopping too and need it.
-const LINGER: Duration = Duration::from_millis(100);
-/// How long it then waits for what it has taken on to commit.
-const DRAIN_MAX: Duration = Duration::from_secs(2);
 
 type Engine = emberfs_engine::Engine<FileJournal, emberfs_rocks::Reader, MappedLedger>;
-
-/// What nodes say to each other.
-#[derive(Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly every message is of the large kind")]
-enum Wire {
-    Engine(Message),
-    /// An operator's request, passed on to the volume's primary.
-    Move(VolumeId, NodeId),
-    /// An operator's request, passed on to a node that it concerns.
-    GiveUp(NodeId),
-}
 
 /// What the core is made from.
 pub struct Parts {
@@ -97,6 +85,7 @@ struct Inputs {
     exits: Vec<ProcessId>,
     /// Another thread has news.
     rung: bool,
+    signalled: bool,
 }
 
 pub struct Core {
@@ -118,7 +107,7 @@ pub struct Core {
     jobs: Vec<StoreJob>,
     /// When the engine or the network next wants a turn.
     deadline: Instant,
-    stopping_since: Option<Instant>,
+    stopping: Option<Stopping>,
 }
 
 impl Core {
@@ -165,7 +154,7 @@ impl Core {
             flushed: JournalMark::default(),
             jobs: Vec::new(),
             deadline: started,
-            stopping_since: None,
+            stopping: None,
         };
         core.restore_faults()?;
         Ok(core)
@@ -210,7 +199,7 @@ impl Core {
         let sleeps = !self.poller.polls(now)
             && self.engine.journal_mut().may_sleep()
             && self.library.may_sleep();
-        let longest = if self.stopping_since.is_some() { LINGER } else { SLEEP_MAX };
+        let longest = if self.stopping.is_some() { LINGER } else { SLEEP_MAX };
         let timeout = if sleeps { (self.deadline - now).min(longest) } else { Duration::ZERO };
         let timeout = timeout.try_into().expect("a second is a valid timeout");
         let woken = epoll::wait(&self.epoll, spare_capacity(ready), Some(&timeout));
@@ -235,7 +224,7 @@ impl Core {
             token::BELL => inputs.rung = self.bell.take(),
             token::LIBRARY => self.library.handle_sockets(&mut self.processes),
             token::JOURNAL => {}
-            token::SIGNALS => self.begin_stopping()?,
+            token::SIGNALS => inputs.signalled = self.signals.take(),
             token => self.net.ready(token, event.flags, now(), &mut inputs.messages),
         }
         Ok(())
@@ -280,6 +269,9 @@ impl Core {
         }
         if std::mem::take(&mut inputs.rung) {
             self.hear_other_threads();
+        }
+        if std::mem::take(&mut inputs.signalled) {
+            self.begin_stopping()?;
         }
         Ok(())
     }
@@ -377,24 +369,6 @@ impl Core {
             self.engine.handle_event(Event::Flushed(mark));
         }
         Ok(is_news)
-    }
-
-    /// Takes no more calls. They wait in the kernel for the next daemon, or for the unmount.
-    fn begin_stopping(&mut self) -> Result<(), Error> {
-        if self.signals.take() && self.stopping_since.is_none() {
-            info!("stopping");
-            epoll::delete(&self.epoll, &self.session)?;
-            self.library.stop();
-            self.stopping_since = Some(now());
-        }
-        Ok(())
-    }
-
-    fn has_stopped(&self, now: Instant) -> bool {
-        self.stopping_since.is_some_and(|since| {
-            let is_settled = self.engine.is_settled() && self.library.is_settled();
-            now - since >= DRAIN_MAX || (now - since >= LINGER && is_settled)
-        })
     }
 }
 
