@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Epoch, Index, Instant, JournalCopy, LEASE_TERM, MapEvent, MapRequest, NodeId, Placement,
-    StoreJob, StoredCopy, VolumeId,
+    Epoch, Index, Instant, JournalCopy, LEASE_TERM, NodeId, Placement, StoreJob, StoredCopy,
+    VolumeId,
 };
 
 use crate::Notice;
@@ -24,12 +24,9 @@ use crate::heartbeat::Promise;
 use crate::import::Imports;
 use crate::lead::Leading;
 use crate::log::Log;
+use crate::map::MapReads;
 use crate::message::{Condition, Topic, Trust};
 use crate::takeover::Takeover;
-
-/// How long to wait before asking the map again, when it has failed and when it is silent.
-pub(crate) const MAP_RETRY: Duration = Duration::from_millis(100);
-pub(crate) const MAP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How often to try a full journal. Room may be made by any volume, or by the journal itself.
 const JOURNAL_RETRY: Duration = Duration::from_millis(2);
@@ -46,6 +43,10 @@ pub(crate) struct VolumeCopy {
     pub volume: VolumeId,
     /// The map's entry as last heard, which may be old.
     pub placement: Placement,
+    /// Which nodes hold the copies, by the entry of the greatest epoch heard. This node may not be
+    /// one: it may be joining, or have left. While it claims or leads, the map cannot change them.
+    pub copies: Vec<NodeId>,
+    pub copies_epoch: Epoch,
     /// The greatest epoch known to have been claimed.
     pub epoch: Epoch,
     /// The latest primary known to have won, and its epoch.
@@ -55,8 +56,7 @@ pub(crate) struct VolumeCopy {
     /// Whether the map has been read since this node started. Until then the copy may have
     /// forgotten a seal, and takes no part in anything (R13).
     pub has_read_map: bool,
-    /// When to ask the map for a read, if one is wanted.
-    pub read_map_at: Instant,
+    pub map: MapReads,
     pub promise: Promise,
     pub log: Log,
     pub committed: Index,
@@ -84,13 +84,15 @@ impl VolumeCopy {
         let epoch = placement.epoch.max(log.sealed()).max(log.last().epoch);
         Self {
             volume: placement.volume,
+            copies: placement.copies.clone(),
+            copies_epoch: placement.epoch,
             placement,
             epoch,
             reign: None,
             role: Role::Waiting,
             trust: if is_planted(Bug::EmptyDiskVotes) { Trust::Proven } else { Trust::Unproven },
             has_read_map: false,
-            read_map_at: now,
+            map: MapReads::new(now),
             promise: Promise { epoch, until: started + LEASE_TERM },
             log,
             committed: stored.digested.index,
@@ -106,11 +108,29 @@ impl VolumeCopy {
 
     /// The other nodes that hold a copy.
     pub fn others(&self, me: NodeId) -> impl Iterator<Item = NodeId> {
-        self.placement.copies.iter().copied().filter(move |&node| node != me)
+        self.copies.iter().copied().filter(move |&node| node != me)
     }
 
     pub fn majority(&self) -> usize {
-        self.placement.copies.len() / 2 + 1
+        self.copies.len() / 2 + 1
+    }
+
+    pub fn is_member(&self, cx: &Cx<'_>) -> bool {
+        self.copies.contains(&cx.config.node)
+    }
+
+    /// Whether this node neither holds one of the copies nor is on its way to.
+    pub fn has_left(&self, cx: &Cx<'_>) -> bool {
+        matches!(self.role, Role::Waiting) && !self.is_member(cx)
+    }
+
+    /// Whether this copy needs heartbeats to pass between its node and that one.
+    pub fn is_concerned_with(&self, cx: &Cx<'_>, node: NodeId) -> bool {
+        match &self.role {
+            Role::Leading(leading) => leading.peer(node).is_some(),
+            Role::Following(following) if following.primary == node => true,
+            _ => !self.has_left(cx) && self.copies.contains(&node),
+        }
     }
 
     pub fn condition(&self) -> Condition {
@@ -133,9 +153,9 @@ impl VolumeCopy {
 
     /// Does whatever has become possible, and sets the deadline.
     pub fn advance(&mut self, cx: &mut Cx<'_>) {
-        let mut deadline = self.read_map(cx);
+        let mut deadline = Instant::NEVER;
         if self.has_read_map {
-            deadline = deadline.min(self.take_over(cx)).min(self.claim(cx));
+            deadline = self.take_over(cx).min(self.claim(cx));
         }
         // A checkpoint may be reported ahead of the import that it covers.
         self.log.release(cx, self.area.durable.min(self.area.digested));
@@ -147,11 +167,12 @@ impl VolumeCopy {
             Role::Following(_) => self.acknowledge(cx),
             Role::Waiting | Role::Claiming(_) => {}
         }
+        deadline = deadline.min(self.map.advance(cx, self.volume));
         self.deadline = deadline.min(self.import(cx)).min(self.export(cx)).min(self.digest(cx));
     }
 
     pub fn handle_topic(&mut self, cx: &mut Cx<'_>, from: NodeId, topic: Topic) {
-        if !self.has_read_map || !self.placement.copies.contains(&from) {
+        if !self.has_read_map {
             return;
         }
         match topic {
@@ -199,66 +220,5 @@ impl VolumeCopy {
         self.epoch = epoch;
         self.role = Role::Waiting;
         self.takeover.make_way(cx.now);
-    }
-
-    fn read_map(&mut self, cx: &mut Cx<'_>) -> Instant {
-        if self.read_map_at <= cx.now {
-            cx.ask_map(MapRequest::Read(self.volume));
-            self.read_map_at = cx.now + MAP_TIMEOUT;
-        }
-        self.read_map_at
-    }
-
-    pub fn handle_map(&mut self, cx: &mut Cx<'_>, event: MapEvent) {
-        match event {
-            // Probably just late, but the map may have been restored from a backup.
-            MapEvent::Seen(seen) if seen.epoch < self.placement.epoch => {
-                if self.read_map_at == Instant::NEVER {
-                    self.read_map_at = cx.now;
-                }
-            }
-            MapEvent::Seen(seen) => self.adopt(cx, seen),
-            MapEvent::Read(read) => {
-                self.adopt(cx, read);
-                self.read_map_at = Instant::NEVER;
-                self.takeover.end_swap(cx.now);
-                if !self.has_read_map {
-                    self.join(cx);
-                }
-                self.confirm_map(cx);
-            }
-            MapEvent::Swapped(swapped) => {
-                let epoch = swapped.epoch;
-                self.adopt(cx, swapped);
-                self.takeover.end_swap(cx.now);
-                self.begin_claim(cx, epoch);
-            }
-            MapEvent::Failed(_) => {
-                self.takeover.end_swap(cx.now + MAP_RETRY);
-                if self.read_map_at != Instant::NEVER {
-                    self.read_map_at = cx.now + MAP_RETRY;
-                }
-            }
-        }
-    }
-
-    /// Takes the map's entry. A volume keeps its copies for life, so only the epoch is news.
-    fn adopt(&mut self, cx: &mut Cx<'_>, placement: Placement) {
-        self.learn_epoch(cx, placement.epoch);
-        self.placement = placement;
-    }
-
-    /// The first read of the map. A claim is in the map before any copy seals it, so the epoch
-    /// now known is at least any that this node sealed, acknowledged or promised in a past life.
-    fn join(&mut self, cx: &mut Cx<'_>) {
-        self.has_read_map = true;
-        self.promise.epoch = self.epoch;
-        if self.epoch == Epoch(0) {
-            self.trust = Trust::Founder;
-            self.promise.until = Instant(0);
-            if self.placement.primary != cx.config.node {
-                self.takeover.defer(cx.now + LEASE_TERM);
-            }
-        }
     }
 }

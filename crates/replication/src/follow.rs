@@ -52,6 +52,8 @@ impl VolumeCopy {
         // No promise stands in the way: whoever has won has waited for the old lease to end.
         self.log.seal(epoch);
         self.reign = Some((epoch, primary));
+        // The primary needs an echo before it can get a promise, and a newcomer has sent none.
+        cx.links.entry(primary).or_default().is_urgent = true;
         self.takeover.settle(cx.now);
         self.role = Role::Following(Following {
             primary,

@@ -14,7 +14,7 @@ use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 use crate::lead::Leading;
 use crate::message::{Condition, Release};
-use crate::ship::{Peer, WINDOW};
+use crate::ship::Peer;
 
 /// A handover that has not happened in this time is abandoned.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(4);
@@ -29,20 +29,26 @@ const DRAIN_INTERVAL: Duration = Duration::from_millis(200);
 const INQUIRY: Duration = Duration::from_millis(50);
 const COMPLAINT_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Why a handover was not begun.
+/// Why a handover, or the replacement of a copy, was not begun.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     /// Only the primary can hand over.
     #[error("this node is not the volume's primary")]
     NotPrimary,
-    /// The volume cannot move to a node that has no copy of it.
-    #[error("node {0} holds no copy of the volume")]
-    NoCopy(NodeId),
+    /// Only a replica can be replaced. A primary hands over first.
+    #[error("node {0} is not a replica of the volume")]
+    NotReplica(NodeId),
+    /// A node holds one copy at most.
+    #[error("node {0} already holds a copy of the volume")]
+    HasCopy(NodeId),
+    /// A node that has been replaced cannot return in the same epoch.
+    #[error("node {0} has just given up its copy; move the volume to another replica first")]
+    JustLeft(NodeId),
     /// The heir does not answer heartbeats.
     #[error("node {0} cannot be reached")]
     Unreachable(NodeId),
-    /// Another handover is under way.
-    #[error("the volume is already being handed to node {0}")]
+    /// Another handover or replacement is under way.
+    #[error("the volume, or a copy of it, is already on its way to node {0}")]
     Busy(NodeId),
 }
 
@@ -63,13 +69,17 @@ enum Phase {
 }
 
 impl Leading {
+    pub fn is_handing_over(&self) -> bool {
+        self.handover.is_some() || self.replacement.as_ref().is_some_and(|change| change.is_move)
+    }
+
     pub fn is_draining(&self) -> bool {
         matches!(self.handover, Some(Handover { phase: Phase::Draining(_), .. }))
     }
 }
 
 /// Whether a replica could serve, and is in at least this condition.
-fn is_fit(cx: &Cx<'_>, peer: &Peer, condition: Condition) -> bool {
+pub(crate) fn is_fit(cx: &Cx<'_>, peer: &Peer, condition: Condition) -> bool {
     peer.is_trusted
         && peer.condition >= Some(condition)
         && cx.is_live(peer.node)
@@ -79,13 +89,19 @@ fn is_fit(cx: &Cx<'_>, peer: &Peer, condition: Condition) -> bool {
 impl VolumeCopy {
     pub fn begin_handover(&mut self, cx: &mut Cx<'_>, heir: NodeId) -> Result<(), Refusal> {
         let Role::Leading(leading) = &mut self.role else { return Err(Refusal::NotPrimary) };
-        match &leading.handover {
-            Some(handover) if handover.heir == heir => return Ok(()),
-            Some(handover) => return Err(Refusal::Busy(handover.heir)),
+        match leading.busy_with() {
+            Some(node) if node != heir => return Err(Refusal::Busy(node)),
+            Some(_) => {
+                leading.replacement.iter_mut().for_each(|change| change.is_move = true);
+                return Ok(());
+            }
             None if heir == cx.config.node => return Ok(()),
             None => {}
         }
-        let peer = leading.peer_mut(heir).ok_or(Refusal::NoCopy(heir))?;
+        let Some(peer) = leading.peer_mut(heir) else {
+            let outgoing = leading.most_dispensable(cx).ok_or(Refusal::NotReplica(heir))?;
+            return self.begin_replacement(cx, outgoing, heir, true);
+        };
         if !cx.is_live(heir) {
             return Err(Refusal::Unreachable(heir));
         }
@@ -96,7 +112,7 @@ impl VolumeCopy {
             phase: Phase::CatchingUp(cx.now),
             deadline: cx.now + HANDOVER_TIMEOUT,
         });
-        self.read_map_at = cx.now;
+        self.map.read_by(cx.now);
         Ok(())
     }
 
@@ -115,9 +131,7 @@ impl VolumeCopy {
             }
             Phase::CatchingUp(until) if now < until => until,
             Phase::CatchingUp(_) => {
-                let is_close = heir.flushed >= self.log.base().index
-                    && self.log.weight(heir.flushed, last) <= WINDOW;
-                if !(is_fit && is_close && handover.has_read_map) {
+                if !(is_fit && heir.is_close(&self.log) && handover.has_read_map) {
                     return handover.deadline.min(now + DRAIN_INTERVAL);
                 }
                 heir.question(now);
@@ -152,7 +166,9 @@ impl VolumeCopy {
             Condition::Damaged => Condition::Sound,
         };
         let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
-        if cx.now < leading.complain_at {
+        if leading.replacement.is_some() {
+            return Instant::NEVER;
+        } else if cx.now < leading.complain_at {
             return leading.complain_at;
         }
         // Only a fresh answer counts: a replica may have just met the same damage, or the news

@@ -61,8 +61,7 @@ impl VolumeCopy {
         epoch: Epoch,
         echo: Option<Instant>,
     ) -> bool {
-        let is_member = self.has_read_map && self.placement.copies.contains(&primary);
-        if !is_member || !self.recognize(cx, primary, epoch) {
+        if !self.has_read_map || !self.recognize(cx, primary, epoch) {
             return false;
         }
         let Role::Following(following) = &mut self.role else { return false };

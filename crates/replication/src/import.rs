@@ -122,8 +122,8 @@ impl VolumeCopy {
         let is_urgent = self.area.incomplete.is_some() || self.imports.behind.is_some();
         // An import makes the copy unreadable, so a primary hands over before it repairs.
         let can_repair = matches!(self.role, Role::Following(_));
-        if !is_urgent && (!can_repair || self.imports.damaged.is_empty()) {
-            self.imports.current = None;
+        if self.has_left(cx) || (!is_urgent && (!can_repair || self.imports.damaged.is_empty())) {
+            self.imports.current.take_if(|import| !import.is_whole);
             return Instant::NEVER;
         }
         let now = cx.now;

@@ -10,16 +10,15 @@
 //! power cut, could leave no room for the opening that would free them.
 
 use emberfs_types::planted::{Bug, is_planted};
-use emberfs_types::{
-    Epoch, Index, Instant, LEASE_TERM, MapRequest, NodeId, Placement, Position, Record, less_drift,
-};
+use emberfs_types::{Epoch, Index, Instant, LEASE_TERM, NodeId, Position, Record, less_drift};
 use smallvec::SmallVec;
 
 use crate::Notice;
 use crate::context::Cx;
-use crate::copy::{MAP_TIMEOUT, Role, VolumeCopy};
+use crate::copy::{Role, VolumeCopy};
 use crate::handover::Handover;
 use crate::log::Log;
+use crate::membership::Replacement;
 use crate::message::{Ack, Mismatch, Trust};
 use crate::ship::{Peer, Stream};
 
@@ -32,6 +31,10 @@ pub(crate) struct Leading {
     /// Whether [`Notice::Promoted`] has been given.
     pub is_serving: bool,
     pub handover: Option<Handover>,
+    pub replacement: Option<Replacement>,
+    /// Nodes that have been replaced in this epoch. None may return in it: the map's entry would
+    /// then be as it once was, and a swap delayed from that time could succeed.
+    pub departed: Vec<NodeId>,
     /// If it is unfit: whether it has asked how its replicas are, and when to act next.
     pub is_inquiring: bool,
     pub complain_at: Instant,
@@ -53,12 +56,29 @@ impl Leading {
         self.peers.iter_mut().find(|peer| peer.node == node)
     }
 
+    /// The node that the volume, or a copy of it, is on its way to.
+    pub fn busy_with(&self) -> Option<NodeId> {
+        let heir = self.handover.as_ref().map(|handover| handover.heir);
+        heir.or(self.replacement.as_ref().map(|change| change.incoming))
+    }
+
     /// Until when no other primary can be chosen.
     pub fn lease(&self, now: Instant) -> Instant {
+        self.least_over_sets(|outsider| self.lease_without(outsider, now)).max(self.vouched_lease())
+    }
+
+    pub fn lease_without(&self, outsider: Option<NodeId>, now: Instant) -> Instant {
+        let peers = self.peers.iter().filter(|peer| Some(peer.node) != outsider);
         match self.majority - 1 {
             0 => now + less_drift(LEASE_TERM),
-            needed => reached_by(needed, self.peers.iter().map(|peer| peer.promised)),
+            needed => reached_by(needed, peers.map(|peer| peer.promised)),
         }
+    }
+
+    /// How far a majority of trusted copies have flushed, when this one has flushed to `own`.
+    pub fn flushed_without(&self, outsider: Option<NodeId>, own: Index) -> Index {
+        let peers = self.peers.iter().filter(|peer| peer.is_trusted && Some(peer.node) != outsider);
+        reached_by(self.majority, peers.map(|peer| peer.flushed).chain([own]))
     }
 
     /// Starts afresh with a replica that has restarted. Its promise stands: it honours a full term.
@@ -97,6 +117,8 @@ impl VolumeCopy {
             succession,
             is_serving: false,
             handover: None,
+            replacement: None,
+            departed: Vec::new(),
             is_inquiring: false,
             complain_at: cx.now,
         });
@@ -127,7 +149,7 @@ impl VolumeCopy {
     /// Commits, ships and hands over. Returns when it next has something to do.
     pub fn lead(&mut self, cx: &mut Cx<'_>) -> Instant {
         self.commit(cx);
-        let deadline = self.hand_over(cx);
+        let deadline = self.replace(cx).min(self.hand_over(cx));
         let Role::Leading(leading) = &mut self.role else { return cx.now };
         let stream = Stream {
             volume: self.volume,
@@ -144,8 +166,7 @@ impl VolumeCopy {
         let (volume, own) = (self.volume, self.log.flushed());
         self.everywhere = leading.peers.iter().map(|peer| peer.flushed).fold(own, Index::min);
 
-        let trusted = leading.peers.iter().filter(|peer| peer.is_trusted).map(|peer| peer.flushed);
-        let mut index = reached_by(leading.majority, trusted.chain([own]));
+        let mut index = leading.least_over_sets(|outsider| leading.flushed_without(outsider, own));
         if is_planted(Bug::ConfirmBeforeReplicating) {
             index = index.max(own);
         }
@@ -171,20 +192,6 @@ impl VolumeCopy {
             let tail = self.log.batch(self.area.digested, self.committed, u64::MAX).collect();
             let Succession { previous, planned } = leading.succession;
             cx.notify(Notice::Promoted { volume, epoch: self.epoch, tail, previous, planned });
-        }
-    }
-
-    /// The map has just been read. If it has gone back in time, the primary puts it right: nodes
-    /// find the volume by it, and those that restart learn the epoch from it.
-    pub fn confirm_map(&mut self, cx: &mut Cx<'_>) {
-        let Role::Leading(leading) = &mut self.role else { return };
-        let (epoch, primary) = (self.epoch, cx.config.node);
-        if (self.placement.epoch, self.placement.primary) != (epoch, primary) {
-            let new = Box::new(Placement { epoch, primary, ..self.placement.clone() });
-            cx.ask_map(MapRequest::Swap { old: Box::new(self.placement.clone()), new });
-            self.read_map_at = cx.now + MAP_TIMEOUT;
-        } else if let Some(handover) = &mut leading.handover {
-            handover.has_read_map = true;
         }
     }
 }

@@ -11,6 +11,7 @@
 //! | `heartbeat` | the volume lease | R7 |
 //! | `takeover`, `claim` | choosing a primary, also after a restart | R12, R13 |
 //! | `handover` | giving the lease up on purpose | R8 |
+//! | `membership` | replacing one copy with another | R8 |
 //! | `digest` | folding records into the shared area, and freeing the journal | R4 |
 //! | `import`, `export` | catching up beyond the log's reach, and repair | R14 |
 //! | `pacing` | how hard writers should be held back | |
@@ -32,6 +33,8 @@ mod heartbeat;
 mod import;
 mod lead;
 mod log;
+mod map;
+mod membership;
 mod message;
 mod pacing;
 mod replicator;

@@ -1,17 +1,18 @@
 //! The way in: routes each input to the copy that it concerns, and advances only those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use emberfs_types::{
-    Damage, Event, Index, InodeId, Instant, Journal, JournalCopy, MapEvent, NodeId, Placement,
-    Position, RECORD_MAX, Record, StoreEvent, StoredCopy, VolumeId,
+    Damage, Event, Index, InodeId, Instant, Journal, JournalCopy, MapEvent, MapRequest, NodeId,
+    Placement, Position, RECORD_MAX, Record, StoreEvent, StoredCopy, VolumeId,
 };
 
 use crate::context::Context;
 use crate::copy::{Role, VolumeCopy};
 use crate::digest::checkpoint;
 use crate::heartbeat::{HEARTBEAT_INTERVAL, Link};
+use crate::lead::Leading;
 use crate::message::{Body, Heartbeat, Promises, Topic};
 use crate::{Config, Message, Output, Refusal, Status};
 
@@ -24,6 +25,8 @@ pub struct Replicator<J> {
     /// What the disks held at the start, of volumes whose placements have not been seen yet.
     journaled: BTreeMap<VolumeId, JournalCopy>,
     stored: BTreeMap<VolumeId, StoredCopy>,
+    /// Volumes that this node has been asked to join, and is looking up in the map.
+    invited: BTreeSet<VolumeId>,
     started: Instant,
     heartbeat_at: Instant,
     /// No copy's deadline is earlier.
@@ -64,6 +67,7 @@ impl<J: Journal> Replicator<J> {
             copies: Copies::default(),
             journaled: recovered_journal,
             stored,
+            invited: BTreeSet::new(),
             started,
             heartbeat_at: now,
             deadline: Instant::NEVER,
@@ -74,7 +78,7 @@ impl<J: Journal> Replicator<J> {
     /// Takes a message from another node.
     pub fn handle_message(&mut self, now: Instant, from: NodeId, message: Message) {
         self.cx.set_time(now);
-        let Some(link) = self.cx.links.get_mut(&from) else { return };
+        let link = self.cx.links.entry(from).or_default();
         let is_for_me = message.to == Some(self.cx.config.incarnation);
         if link.incarnation != Some(message.from) {
             // Incarnations have no order, so a late heartbeat can bring back a dead one. That
@@ -107,6 +111,13 @@ impl<J: Journal> Replicator<J> {
         link.is_urgent |= link.echo.is_none();
         link.echo = link.echo.max(Some(heartbeat.sent));
         link.health = heartbeat.health;
+        for (volume, _) in &heartbeat.leads {
+            // To be asked for a promise is to be asked to hold a copy.
+            if is_for_me && !self.copies.all.contains_key(volume) {
+                self.invited.insert(*volume);
+                self.cx.ask_map(MapRequest::Read(*volume));
+            }
+        }
         heartbeat.leads.retain(|&(volume, epoch)| {
             is_for_me
                 && self.copies.stir(volume).is_some_and(|copy| {
@@ -184,10 +195,11 @@ impl<J: Journal> Replicator<J> {
     fn handle_map(&mut self, event: MapEvent) {
         let volume = match &event {
             MapEvent::Seen(entry) | MapEvent::Read(entry) | MapEvent::Swapped(entry) => {
-                if !entry.copies.contains(&self.cx.config.node) {
-                    return;
-                }
-                if !self.copies.all.contains_key(&entry.volume) {
+                let is_wanted = entry.copies.contains(&self.cx.config.node)
+                    || self.invited.remove(&entry.volume)
+                    // A node that has left must still release what its journal holds.
+                    || self.journaled.contains_key(&entry.volume);
+                if is_wanted && !self.copies.all.contains_key(&entry.volume) {
                     self.add_copy(entry.clone());
                 }
                 entry.volume
@@ -204,9 +216,7 @@ impl<J: Journal> Replicator<J> {
         let journaled = self.journaled.remove(&volume).unwrap_or_default();
         let stored = self.stored.remove(&volume).unwrap_or_default();
         let copy = VolumeCopy::new(placement, journaled, stored, self.started, self.cx.now);
-        for node in copy.others(self.cx.config.node) {
-            self.cx.links.entry(node).or_insert(Link { is_urgent: true, ..Link::default() });
-        }
+        copy.link_up(&mut self.cx);
         self.copies.all.insert(volume, copy);
     }
 
@@ -286,6 +296,9 @@ impl<J: Journal> Replicator<J> {
             })
             .collect();
         for (node, echo) in due {
+            if !self.copies.all.values().any(|copy| copy.is_concerned_with(&self.cx, node)) {
+                continue;
+            }
             // A primary whose disk hangs lets its lease run out, and is replaced (R7).
             let leads = self.copies.all.values().filter(|copy| {
                 matches!(&copy.role, Role::Leading(leading) if leading.peer(node).is_some())
@@ -364,6 +377,9 @@ impl<J: Journal> Replicator<J> {
     /// Begins to hand the volume to `to`. No file lease may be outstanding from now until the
     /// handover ends (R8): with [`Deposed`](crate::Notice::Deposed), or, if `to` does not catch up
     /// within a few seconds, with [`Self::is_handing_over`] turning false.
+    ///
+    /// If `to` holds no copy it first gets one, in place of the replica that would be missed least.
+    /// That takes as long as the volume takes to copy.
     pub fn hand_over(&mut self, now: Instant, volume: VolumeId, to: NodeId) -> Result<(), Refusal> {
         self.cx.set_time(now);
         let copy = self.copies.stir(volume).filter(|copy| copy.serving().is_some());
@@ -373,7 +389,21 @@ impl<J: Journal> Replicator<J> {
     /// Whether a handover has been begun, and has neither happened nor been abandoned.
     pub fn is_handing_over(&self, volume: VolumeId) -> bool {
         let serving = self.copies.all.get(&volume).and_then(VolumeCopy::serving);
-        serving.is_some_and(|leading| leading.handover.is_some())
+        serving.is_some_and(Leading::is_handing_over)
+    }
+
+    /// Begins to give `joining` a copy of the volume in place of the replica `leaving`, which may
+    /// be dead. It has succeeded when the map says so, and is abandoned if `joining` falls silent.
+    pub fn replace_copy(
+        &mut self,
+        now: Instant,
+        volume: VolumeId,
+        leaving: NodeId,
+        joining: NodeId,
+    ) -> Result<(), Refusal> {
+        self.cx.set_time(now);
+        let copy = self.copies.stir(volume).filter(|copy| copy.serving().is_some());
+        copy.ok_or(Refusal::NotPrimary)?.begin_replacement(&mut self.cx, leaving, joining, false)
     }
 
     /// The operator says that `node` will never return, so recovery may go on without hearing it
@@ -393,13 +423,14 @@ impl<J: Journal> Replicator<J> {
 
     /// What an operator can see. Durations are as of the last input or turn.
     pub fn status(&self, now: Instant) -> Status {
+        let held = self.copies.all.values().filter(|copy| !copy.has_left(&self.cx));
         Status {
             now,
             journal_fill: self.cx.journal.fill(),
             history_bytes: self.cx.history,
             stalled: self.cx.is_stalled(),
             space_low: self.cx.space_low,
-            volumes: self.copies.all.values().map(|copy| copy.status(&self.cx)).collect(),
+            volumes: held.map(|copy| copy.status(&self.cx)).collect(),
         }
     }
 }

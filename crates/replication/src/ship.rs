@@ -101,6 +101,11 @@ impl Peer {
         log.arrival(oldest).map_or(Duration::ZERO, |arrived| now - arrived)
     }
 
+    /// Whether all that it lacks is on its way.
+    pub fn is_close(&self, log: &Log) -> bool {
+        self.flushed >= log.base().index && log.weight(self.flushed, log.last().index) <= WINDOW
+    }
+
     pub fn handle_ack(&mut self, now: Instant, log: &Log, ack: &Ack) {
         if ack.flushed > log.last().index {
             return;

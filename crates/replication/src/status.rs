@@ -84,6 +84,8 @@ pub struct VolumeStatus {
     pub pressure: f64,
     /// On the primary, whom it is handing over to.
     pub handing_to: Option<NodeId>,
+    /// On the primary, the node that is being given a copy.
+    pub joining: Option<NodeId>,
     /// On the primary, the other copies.
     pub replicas: Vec<ReplicaStatus>,
 }
@@ -179,6 +181,7 @@ impl VolumeCopy {
             lease_left: leading.map_or(Duration::ZERO, |leading| leading.lease(cx.now) - cx.now),
             pressure: self.pressure(cx),
             handing_to: leading.and_then(|leading| Some(leading.handover.as_ref()?.heir)),
+            joining: leading.and_then(|leading| Some(leading.replacement.as_ref()?.incoming)),
             replicas: replicas.collect(),
         }
     }

@@ -16,12 +16,16 @@ use emberfs_types::{Epoch, Instant, MapRequest, NodeId, Placement, Position};
 
 use crate::claim::Grant;
 use crate::context::Cx;
-use crate::copy::{MAP_TIMEOUT, Role, VolumeCopy};
+use crate::copy::{Role, VolumeCopy};
+use crate::map::MAP_TIMEOUT;
 use crate::message::{Release, Standing, Topic, Trust};
 
 /// A copy says that it is seeking this often at first, and less often as the outage goes on.
 const ANNOUNCE_MIN: Duration = Duration::from_millis(20);
 const ANNOUNCE_MAX: Duration = Duration::from_millis(200);
+
+/// How often a copy that is seeking reads the map.
+const RECHECK: Duration = Duration::from_secs(1);
 
 /// How long another copy's word that it is seeking is good for.
 const STANDING_LIFE: Duration = Duration::from_millis(650);
@@ -130,7 +134,8 @@ impl VolumeCopy {
         last: Position,
         copies: impl Iterator<Item = (NodeId, &'a Standing)> + Clone,
     ) -> bool {
-        let covered = copies.filter(|(_, standing)| standing.last <= last);
+        let covered =
+            copies.filter(|(node, standing)| self.copies.contains(node) && standing.last <= last);
         let is_trusted = |standing: &Standing| match standing.trust {
             Trust::Proven => true,
             Trust::Founder => last == Position::default(),
@@ -141,7 +146,7 @@ impl VolumeCopy {
         };
         covered.clone().filter(|(_, standing)| is_trusted(standing)).count() >= self.majority()
             || (covered.clone().count() >= self.majority()
-                && self.placement.copies.iter().all(is_accounted_for))
+                && self.copies.iter().all(is_accounted_for))
     }
 
     /// The primary of `release.epoch` has given up its lease.
@@ -187,7 +192,10 @@ impl VolumeCopy {
 
     pub fn handle_seeking(&mut self, cx: &mut Cx<'_>, from: NodeId, standing: Standing) {
         self.learn_standing(cx, &standing);
-        if cx.now >= self.free_at(cx)
+        if !self.is_member(cx) || !self.copies.contains(&from) {
+            // One of the two is wrong about who holds the copies.
+            self.map.read_by(cx.now + ANNOUNCE_MIN);
+        } else if cx.now >= self.free_at(cx)
             && self.takeover.heard.insert(from, (standing, cx.now)).is_none()
         {
             self.takeover.announce_at = cx.now;
@@ -207,9 +215,15 @@ impl VolumeCopy {
             (takeover.seeking_since, takeover.eligible_since) = (None, None);
             return free_at;
         }
+        if !self.copies.contains(&cx.config.node) {
+            self.retire(cx, free_at);
+            return Instant::NEVER;
+        }
         takeover.heard.retain(|_, (_, heard)| now - *heard < STANDING_LIFE);
         takeover.lapsed = Some(self.promise.until);
         let since = *takeover.seeking_since.get_or_insert(now);
+        // If this takes long, it may be because the copies have changed.
+        self.map.read_by(now + RECHECK);
         let standing = self.standing(cx);
         if self.takeover.announce_at <= now {
             self.takeover.announce_at = now + ((now - since) / 4).clamp(ANNOUNCE_MIN, ANNOUNCE_MAX);
@@ -250,7 +264,8 @@ impl VolumeCopy {
         takeover.ousted.get_or_insert(self.placement.primary);
         // The standings have raised `epoch` to the greatest that the quorum has seen (R12).
         let (epoch, primary) = (self.epoch.next(), cx.config.node);
-        let new = Box::new(Placement { epoch, primary, ..self.placement.clone() });
+        let copies = self.copies.clone();
+        let new = Box::new(Placement { epoch, primary, copies, ..self.placement.clone() });
         cx.ask_map(MapRequest::Swap { old: Box::new(self.placement.clone()), new });
         takeover.swap_until
     }
@@ -260,7 +275,7 @@ impl VolumeCopy {
         let me = cx.config.node;
         let heir = self.takeover.release.map(|release| release.heir);
         let merit = |node: NodeId, standing: &Standing| {
-            let order = self.placement.copies.iter().position(|&copy| copy == node);
+            let order = self.copies.iter().position(|&copy| copy == node);
             let is_named = node == self.placement.primary;
             (standing.last, Some(node) == heir, standing.condition, is_named, Reverse(order))
         };

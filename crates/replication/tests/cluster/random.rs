@@ -25,6 +25,8 @@ struct Storm {
     /// a node with a lost disk what that node has forgotten.
     forgotten: BTreeMap<VolumeId, Epoch>,
     damaged: Vec<InodeId>,
+    /// Whether copies are replaced in this run.
+    has_moves: bool,
 }
 
 impl Storm {
@@ -45,6 +47,7 @@ impl Storm {
             bereft: None,
             forgotten: BTreeMap::new(),
             damaged: Vec::new(),
+            has_moves: seed.is_multiple_of(2),
             world,
         }
     }
@@ -54,9 +57,14 @@ impl Storm {
     }
 
     fn strike(&mut self) {
-        let (node, other) = (self.pick(&NODES), self.pick(&NODES));
         let volume = self.pick(&self.volumes.clone());
-        let (roll, slowness) = (self.world.rng.random_range(0..24), self.pick(&[1, 1, 20, 300]));
+        let holders: Vec<_> = self.world.holders(volume).into_iter().collect();
+        let (node, other) = (self.pick(&holders), self.pick(&holders));
+        let (primary, anyone) = (self.world.map[&volume].primary, self.pick(&NODES));
+        let (roll, slowness) = (
+            self.world.rng.random_range(0..24 + 6 * u32::from(self.has_moves)),
+            self.pick(&[1, 1, 20, 300]),
+        );
         let weather = Weather {
             delay: ms(self.pick(&[1, 1, 10, 100])),
             loss: self.pick(&[0.0, 0.02, 0.3]),
@@ -81,20 +89,23 @@ impl Storm {
             13 => world.node(node).flush_time = ms(slowness),
             14 => world.node(node).job_time = ms(slowness),
             15 => world.node(node).is_disk_hung = slowness > 1,
-            16 => world.is_map_down = slowness == 300,
+            16 => (world.is_map_down, world.map_delay) = (slowness == 300, ms(slowness % 300 * 40)),
             17 | 18 => drop(world.act(node, |core, now| core.hand_over(now, volume, other))),
             19 => drop(self.backups.insert(node, world.image(node))),
             20 => self.lose_disk(node),
             21 => self.damage(node, volume),
             22 if slowness == 1 => self.map_backup = world.map.clone(),
             22 => self.restore_map(),
-            _ => self.calm(),
+            23 => self.calm(),
+            24 | 25 => drop(world.act(primary, |core, now| core.hand_over(now, volume, anyone))),
+            _ => drop(world.act(primary, |core, now| core.replace_copy(now, volume, node, anyone))),
         }
     }
 
     fn is_whole(&self, node: NodeId) -> bool {
         self.volumes.iter().all(|&volume| {
             self.world.status(node, volume).is_some_and(|copy| copy.trusted && !copy.incomplete)
+                || !self.world.holders(volume).contains(&node)
         })
     }
 
@@ -132,7 +143,9 @@ impl Storm {
     /// Each file is damaged on one copy at most, but every copy may have some damaged file.
     fn damage(&mut self, node: NodeId, volume: VolumeId) {
         let digested = |node| Some(self.world.status(node, volume)?.durable.0);
-        let Some(everywhere @ 1..) = NODES.map(digested).into_iter().min().flatten() else {
+        let Some(everywhere @ 1..) =
+            self.world.holders(volume).into_iter().map(digested).min().flatten()
+        else {
             return;
         };
         let file = InodeId(self.world.rng.random_range(1..=everywhere));
@@ -147,6 +160,13 @@ impl Storm {
             return;
         }
         for (volume, placement) in self.map_backup.clone() {
+            // A map that forgets a change of copies is beyond what is promised.
+            let copies = placement.copies.iter().copied().collect();
+            if self.world.holders(volume) != copies
+                || self.world.map[&volume].copies != placement.copies
+            {
+                continue;
+            }
             let forgotten = self.forgotten.entry(volume).or_default();
             *forgotten = self.world.map[&volume].epoch.max(*forgotten);
             self.world.store_in_map(placement);
@@ -155,7 +175,7 @@ impl Storm {
 
     fn calm(&mut self) {
         let world = &mut self.world;
-        (world.weather, world.is_map_down) = (Weather::CALM, false);
+        (world.weather, world.is_map_down, world.map_delay) = (Weather::CALM, false, ms(0));
         world.cuts.clear();
         for id in NODES {
             let node = world.node(id);
@@ -174,7 +194,8 @@ impl Storm {
         let before: Vec<_> = committed(&self.world);
         self.world.run(ms(1000));
         let report = |world: &World| {
-            let copies = world.map.keys().flat_map(|&v| NODES.map(|node| world.status(node, v)));
+            let copies =
+                world.map.keys().flat_map(|&v| NODES.map(|node| (node, world.status(node, v))));
             copies.map(|copy| format!("{copy:?}\n")).collect::<Vec<_>>().concat()
         };
         let has_grown = before.iter().zip(committed(&self.world)).all(|(&old, new)| new > old + 10);
@@ -184,7 +205,7 @@ impl Storm {
         self.world.run(ms(500));
         for &volume in &self.volumes {
             assert!(self.world.primary(volume).is_some(), "no lease:\n{}", report(&self.world));
-            for node in NODES {
+            for node in self.world.map[&volume].copies.clone() {
                 let status = self.world.status(node, volume).unwrap();
                 let stored = self.world.node(node).disk.store.now[&volume].clone();
                 let is_mended = matches!(status.role, RoleName::Primary | RoleName::Replica)

@@ -1,4 +1,4 @@
-//! Three nodes, the network between them and the map, driven by one queue of timed happenings.
+//! Five nodes, the network between them and the map, driven by one queue of timed happenings.
 
 mod shell;
 
@@ -19,7 +19,12 @@ use crate::oracle::Oracle;
 pub const A: NodeId = NodeId(1);
 pub const B: NodeId = NodeId(2);
 pub const C: NodeId = NodeId(3);
-pub const NODES: [NodeId; 3] = [A, B, C];
+pub const D: NodeId = NodeId(4);
+pub const E: NodeId = NodeId(5);
+pub const NODES: [NodeId; 5] = [A, B, C, D, E];
+
+/// The nodes that hold every volume at first.
+pub const FOUNDERS: [NodeId; 3] = [A, B, C];
 
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -107,10 +112,12 @@ pub struct World {
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     pub map: BTreeMap<VolumeId, Placement>,
     pub is_map_down: bool,
+    /// How much longer than a message a request takes to reach the map.
+    pub map_delay: Duration,
     /// How often every primary is offered a record.
     pub write_interval: Option<Duration>,
     pub oracles: BTreeMap<VolumeId, Oracle>,
-    /// Until a disk is lost, a confirmed record must be found on two.
+    /// Until a disk is lost, a confirmed record must be found on two of the copies in the map.
     pub has_lost_a_disk: bool,
     pub notices: Vec<(Duration, NodeId, Notice)>,
     /// When each record was confirmed, and how long that took.
@@ -151,8 +158,8 @@ impl World {
             path: format!("/{volume}"),
             junction: None,
             epoch: Epoch(0),
-            primary: NODES[volume.0 as usize % 3],
-            copies: NODES.to_vec(),
+            primary: FOUNDERS[volume.0 as usize % 3],
+            copies: FOUNDERS.to_vec(),
         };
         let volumes = (0..setup.volumes).map(VolumeId);
         let mut world = Self {
@@ -162,6 +169,7 @@ impl World {
             cuts: BTreeSet::new(),
             map: volumes.clone().map(|volume| (volume, placement(volume))).collect(),
             is_map_down: false,
+            map_delay: Duration::ZERO,
             write_interval: Some(ms(5)),
             oracles: volumes.map(|volume| (volume, Oracle::default())).collect(),
             has_lost_a_disk: false,
@@ -206,6 +214,19 @@ impl World {
         NODES.into_iter().find(|id| {
             self.nodes[id].core.as_ref().is_some_and(|core| core.lease(volume) > self.clock(*id))
         })
+    }
+
+    /// The nodes that hold a copy, or that something under way may yet give one.
+    pub fn holders(&self, volume: VolumeId) -> BTreeSet<NodeId> {
+        let swaps = self.queue.values().filter_map(|happening| match happening {
+            Happening::Map(_, _, MapRequest::Swap { new, .. }) if new.volume == volume => {
+                Some(&**new)
+            }
+            _ => None,
+        });
+        let placed = swaps.chain([&self.map[&volume]]).flat_map(|entry| entry.copies.clone());
+        let joining = NODES.into_iter().filter_map(|id| self.status(id, volume)?.joining);
+        placed.chain(joining).collect()
     }
 
     pub fn empty_disk(&self) -> Disk {

@@ -183,7 +183,7 @@ impl World {
             }
             Output::Map(request) => {
                 let (delay, incarnation) = (self.transit(), self.node(id).incarnation);
-                self.after(delay, Happening::Map(id, incarnation, request));
+                self.after(delay + self.map_delay, Happening::Map(id, incarnation, request));
             }
             Output::Notice(notice) => self.take_notice(id, notice),
         }
@@ -221,7 +221,11 @@ impl World {
                 self.after(delay, Happening::Input(id, None, Input::Event(Event::Map(seen))));
             }
         }
-        self.map.insert(placement.volume, placement);
+        let volume = placement.volume;
+        self.map.insert(volume, placement);
+        if let Some(&(position, _)) = self.oracles[&volume].stream.last() {
+            self.expect_two_copies(volume, position);
+        }
     }
 
     fn take_notice(&mut self, id: NodeId, notice: Notice) {
@@ -263,10 +267,14 @@ impl World {
         {
             self.oracles.get_mut(&volume).unwrap().witness(print);
             self.confirmations.push((self.now, self.now.saturating_sub(appended)));
-            let holders = self.nodes.values_mut().map(|node| node.holds(volume, print.0));
-            let holders = holders.filter(|&holds| holds).count();
-            assert!(holders >= 2 || self.has_lost_a_disk, "confirmed on {holders} disks");
+            self.expect_two_copies(volume, print.0);
         }
+    }
+
+    fn expect_two_copies(&mut self, volume: VolumeId, position: Position) {
+        let copies = self.map[&volume].copies.clone().into_iter();
+        let holders = copies.filter(|&id| self.node(id).holds(volume, position)).count();
+        assert!(holders >= 2 || self.has_lost_a_disk, "{position} is on {holders} of the copies");
     }
 }
 

@@ -1,0 +1,139 @@
+//! What a copy asks of the map, and makes of its answers.
+//!
+//! Anything heard from the map may be old by the time that it arrives, and the map itself may have
+//! been restored from a backup. So an entry only ever raises the epoch, and what depends on its
+//! being current is done by compare-and-swap.
+
+use std::time::Duration;
+
+use emberfs_types::{Epoch, Instant, LEASE_TERM, MapEvent, MapRequest, Placement, VolumeId};
+
+use crate::context::Cx;
+use crate::copy::{Role, VolumeCopy};
+use crate::heartbeat::Link;
+use crate::message::Trust;
+
+/// How long to wait before asking the map again, when it has failed and when it is silent.
+const MAP_RETRY: Duration = Duration::from_millis(100);
+pub(crate) const MAP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Reads of one volume's entry: one at a time, and repeated until answered.
+pub(crate) struct MapReads {
+    wanted_at: Instant,
+    awaited_until: Option<Instant>,
+    /// When one was last answered.
+    pub answered: Instant,
+}
+
+impl MapReads {
+    pub fn new(now: Instant) -> Self {
+        Self { wanted_at: now, awaited_until: None, answered: Instant(0) }
+    }
+
+    /// Has the entry read at that time, or sooner.
+    pub fn read_by(&mut self, time: Instant) {
+        self.wanted_at = self.wanted_at.min(time);
+    }
+
+    fn await_answer(&mut self, now: Instant) {
+        self.awaited_until = Some(now + MAP_TIMEOUT);
+    }
+
+    /// Asks if it is time to. Returns when it next will be.
+    pub fn advance(&mut self, cx: &mut Cx<'_>, volume: VolumeId) -> Instant {
+        if self.awaited_until.unwrap_or(self.wanted_at) <= cx.now {
+            cx.ask_map(MapRequest::Read(volume));
+            self.wanted_at = Instant::NEVER;
+            self.await_answer(cx.now);
+        }
+        self.awaited_until.unwrap_or(self.wanted_at)
+    }
+}
+
+impl VolumeCopy {
+    pub fn handle_map(&mut self, cx: &mut Cx<'_>, event: MapEvent) {
+        match event {
+            // Probably just late, but only a read can tell.
+            MapEvent::Seen(seen) if seen.epoch <= self.placement.epoch => {
+                if seen != self.placement {
+                    self.map.read_by(cx.now);
+                }
+            }
+            MapEvent::Seen(seen) => self.adopt(cx, seen),
+            MapEvent::Read(read) => {
+                (self.map.awaited_until, self.map.answered) = (None, cx.now);
+                self.adopt(cx, read);
+                self.takeover.end_swap(cx.now);
+                if !self.has_read_map {
+                    self.join(cx);
+                }
+                self.confirm_map(cx);
+            }
+            MapEvent::Swapped(swapped) => {
+                let epoch = swapped.epoch;
+                // Answers are not paired with requests, so a read that was awaited is made again.
+                if self.map.awaited_until.take().is_some() {
+                    self.map.read_by(cx.now);
+                }
+                self.adopt(cx, swapped);
+                self.takeover.end_swap(cx.now);
+                self.begin_claim(cx, epoch);
+            }
+            MapEvent::Failed(_) => {
+                self.takeover.end_swap(cx.now + MAP_RETRY);
+                if let Some(until) = &mut self.map.awaited_until {
+                    *until = cx.now + MAP_RETRY;
+                }
+            }
+        }
+    }
+
+    fn adopt(&mut self, cx: &mut Cx<'_>, placement: Placement) {
+        self.learn_epoch(cx, placement.epoch);
+        let is_pinned = matches!(self.role, Role::Claiming(_) | Role::Leading(_));
+        if placement.epoch >= self.copies_epoch && !is_pinned {
+            self.copies.clone_from(&placement.copies);
+            self.copies_epoch = placement.epoch;
+            self.link_up(cx);
+        }
+        self.placement = placement;
+        self.complete_replacement(cx);
+    }
+
+    /// Makes sure that there is a link to each other copy.
+    pub fn link_up(&self, cx: &mut Cx<'_>) {
+        for node in self.others(cx.config.node) {
+            cx.links.entry(node).or_insert(Link { is_urgent: true, ..Link::default() });
+        }
+    }
+
+    /// The first read of the map. A claim is in the map before any copy seals it, so the epoch
+    /// now known is at least any that this node sealed, acknowledged or promised in a past life.
+    fn join(&mut self, cx: &mut Cx<'_>) {
+        self.has_read_map = true;
+        self.promise.epoch = self.epoch;
+        if self.epoch == Epoch(0) {
+            self.trust = Trust::Founder;
+            self.promise.until = Instant(0);
+            if self.placement.primary != cx.config.node {
+                self.takeover.defer(cx.now + LEASE_TERM);
+            }
+        }
+    }
+
+    /// The map has just been read, and the primary makes it say what it should. That is how the
+    /// copies change, and how a map that has gone back in time is put right: nodes find the volume
+    /// by it, and those that restart learn the epoch from it.
+    fn confirm_map(&mut self, cx: &mut Cx<'_>) {
+        let Role::Leading(leading) = &mut self.role else { return };
+        let (epoch, primary) = (self.epoch, cx.config.node);
+        let copies = leading.intended_copies(&self.copies);
+        let new = Box::new(Placement { epoch, primary, copies, ..self.placement.clone() });
+        if *new != self.placement {
+            cx.ask_map(MapRequest::Swap { old: Box::new(self.placement.clone()), new });
+            self.map.await_answer(cx.now);
+        } else if let Some(handover) = &mut leading.handover {
+            handover.has_read_map = true;
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Committing, and pacing.
+
+use std::time::Duration;
+
+use emberfs_types::Epoch;
+
+use super::{
+    V, expect_identical_copies, expect_primary, longest_stall, running, running_with, status,
+};
+use crate::world::{A, B, C, FOUNDERS, Setup, ms};
+
+#[test]
+fn a_commit_costs_one_message_each_way_for_each_replica() {
+    let mut world = running();
+    world.write_interval = None;
+    world.run(ms(500));
+    world.messages = 0;
+    for _ in 0..100 {
+        world.append(A, V);
+        world.run(ms(4));
+    }
+    assert_eq!(world.messages, 400);
+
+    world.run(ms(500));
+    world.messages = 0;
+    world.run(ms(5000));
+    assert_eq!(world.messages, 0, "an idle volume is silent");
+}
+
+#[test]
+fn nothing_is_confirmed_by_one_copy() {
+    let mut world = running();
+    world.crash(B);
+    world.crash(C);
+    world.run(ms(10));
+    world.confirmations.clear();
+    world.run(ms(6000));
+    assert!(world.confirmations.is_empty());
+    assert_eq!(world.primary(V), None);
+
+    world.start(B);
+    expect_primary(&mut world, &[A], ms(300));
+    world.run(ms(300));
+    assert!(!world.confirmations.is_empty());
+    assert_eq!(status(&world, A).epoch, Epoch(1), "the primary was never replaced");
+}
+
+#[test]
+fn a_frozen_replica_does_not_slow_writers_even_with_a_full_journal() {
+    let mut world = running();
+    world.node(B).job_time = ms(400);
+    world.run(ms(1000));
+    world.pause(B);
+    world.run(ms(25));
+    assert!(status(&world, A).pressure == 0.0);
+    assert!(longest_stall(&mut world, ms(3000)) < ms(15));
+    assert!(status(&world, A).replicas[0].degraded);
+}
+
+#[test]
+fn writers_settle_at_the_speed_of_digestion() {
+    let mut world = running();
+    world.write_interval = Some(Duration::from_micros(200));
+    for node in FOUNDERS {
+        world.node(node).job_time = ms(10);
+    }
+    world.run(ms(1000));
+    let mut pressures = Vec::new();
+    for _ in 0..200 {
+        world.run(ms(10));
+        pressures.push(status(&world, A).pressure);
+    }
+    assert!(pressures.iter().any(|&pressure| pressure > 0.3));
+    assert!(status(&world, A).replicas.iter().all(|replica| !replica.degraded));
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+fn the_flush_of_a_truncated_record_is_not_taken_for_that_of_its_successor() {
+    let mut world = running_with(Setup { log_bytes: 1 << 20, ..Setup::default() });
+    world.isolate(A);
+    world.node(A).flush_time = ms(500);
+    expect_primary(&mut world, &[B, C], ms(4600));
+    let replica = if world.primary(V) == Some(B) { C } else { B };
+    world.crash(replica);
+    world.cuts.clear();
+    world.confirmations.clear();
+    world.run(ms(3000));
+    assert!(!world.confirmations.is_empty());
+}

@@ -1,0 +1,118 @@
+//! Handing over, and replacing copies.
+
+use emberfs_replication::{Notice, Refusal};
+use emberfs_types::{Epoch, Journal};
+
+use super::{V, expect_identical_copies, expect_primary, longest_stall, running};
+use crate::world::{A, B, C, D, E, FOUNDERS, Setup, World, ms};
+
+#[test]
+fn a_handover_is_brief_even_to_a_node_that_has_just_restarted() {
+    let mut world = running();
+    world.crash(C);
+    world.start(C);
+    world.run(ms(200));
+    for (from, to) in [(A, C), (C, B), (B, A)] {
+        world.act(from, |core, now| core.hand_over(now, V, to)).unwrap().unwrap();
+        assert!(longest_stall(&mut world, ms(300)) < ms(25));
+        assert_eq!(world.primary(V), Some(to));
+        let (.., promotion) = world.notices.last().unwrap();
+        assert!(
+            matches!(promotion, Notice::Promoted { previous, planned: true, .. } if *previous == Some(from))
+        );
+    }
+}
+
+#[test]
+fn a_handover_to_a_node_that_stops_answering_is_abandoned() {
+    let mut world = running();
+    world.pause(B);
+    world.act(A, |core, now| core.hand_over(now, V, B)).unwrap().unwrap();
+    assert_eq!(world.act(A, |core, now| core.hand_over(now, V, C)), Some(Err(Refusal::Busy(B))));
+    assert!(longest_stall(&mut world, ms(5000)) < ms(100));
+    assert_eq!(world.act(A, |core, _| core.is_handing_over(V)), Some(false));
+    assert_eq!(world.primary(V), Some(A));
+    let refusal = world.act(A, |core, now| core.hand_over(now, V, B));
+    assert_eq!(refusal, Some(Err(Refusal::Unreachable(B))));
+}
+
+#[test]
+fn a_dead_replica_is_replaced_without_a_pause() {
+    let mut world = running();
+    world.crash(C);
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    assert!(longest_stall(&mut world, ms(1500)) < ms(15));
+    assert_eq!(world.map[&V].copies, [A, B, D]);
+
+    world.crash(A);
+    world.start(C);
+    expect_primary(&mut world, &[B, D], ms(4600));
+    world.start(A);
+    world.run(ms(1000));
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+fn a_volume_moves_to_nodes_that_hold_no_copy_and_back() {
+    let mut world = running();
+    for (from, to) in [(A, D), (D, E), (E, C), (C, A)] {
+        world.act(from, |core, now| core.hand_over(now, V, to)).unwrap().unwrap();
+        assert!(longest_stall(&mut world, ms(2000)) < ms(25));
+        assert_eq!(world.primary(V), Some(to));
+    }
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+fn a_replacement_is_abandoned_if_the_newcomer_never_answers() {
+    let mut world = running();
+    world.crash(D);
+    world.act(A, |core, now| core.hand_over(now, V, D)).unwrap().unwrap();
+    assert!(longest_stall(&mut world, ms(5000)) < ms(15));
+    assert_eq!(world.act(A, |core, _| core.is_handing_over(V)), Some(false));
+    assert_eq!(world.map[&V].copies, FOUNDERS);
+}
+
+#[test]
+fn a_copy_that_does_not_know_it_was_replaced_cannot_take_over() {
+    let mut world = running();
+    world.isolate(B);
+    world.isolate(C);
+    world.cuts.retain(|&pair| ![(A, C), (C, A)].contains(&pair));
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(2000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+    world.cuts.retain(|&pair| ![(B, C), (C, B)].contains(&pair));
+    assert!(longest_stall(&mut world, ms(10_000)) < ms(15));
+    assert_eq!((world.map[&V].epoch, world.status(C, V)), (Epoch(1), None));
+}
+
+#[test]
+fn a_copy_that_has_left_does_not_pin_its_journal() {
+    let mut world = running();
+    // A, cut off, fills its journal with records that will never commit.
+    world.isolate(A);
+    expect_primary(&mut world, &[B, C], ms(4600));
+    let primary = world.primary(V).unwrap();
+    world.act(primary, |core, now| core.replace_copy(now, V, A, D)).unwrap().unwrap();
+    world.run(ms(1000));
+    let fill = |world: &mut World| world.act(A, |core, _| core.journal_mut().fill()).unwrap();
+    assert!(fill(&mut world) > 0.8);
+    world.cuts.clear();
+    world.run(ms(5000));
+    assert!(fill(&mut world) == 0.0);
+}
+
+#[test]
+fn a_lease_that_rests_on_the_outgoing_copy_outlives_its_replacement() {
+    let mut world = World::unstarted(1, Setup::default());
+    // With nothing to copy, the newcomer catches up before it has given a promise.
+    world.write_interval = None;
+    world.each(World::start);
+    world.run(ms(1000));
+    world.cuts.insert((A, B));
+    world.run(ms(5010));
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(1000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+    world.crash(A);
+    assert!(expect_primary(&mut world, &[B, D], ms(5000)) > ms(4400));
+}

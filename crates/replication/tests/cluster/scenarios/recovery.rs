@@ -1,0 +1,133 @@
+//! Starting: for the first time, after a power cut, and with the wrong disk.
+
+use std::time::Duration;
+
+use emberfs_replication::WaitingFor;
+use emberfs_types::{
+    Epoch, Index, Journal, JournalEntry, NodeId, Position, Record, StoreJob, VolumeId,
+};
+
+use super::{V, expect_identical_copies, expect_primary, running, status};
+use crate::disk::print;
+use crate::world::{A, B, C, FOUNDERS, Setup, World, ms};
+
+#[test]
+fn a_new_volume_starts_at_once_where_the_map_says() {
+    let mut world = World::unstarted(1, Setup { volumes: 3, ..Setup::default() });
+    world.start(C);
+    world.start(B);
+    world.run(ms(1000));
+    world.start(A);
+    world.run(ms(50));
+    assert_eq!([0, 1, 2].map(|volume| world.primary(VolumeId(volume))), FOUNDERS.map(Some));
+}
+
+#[test]
+fn a_crash_at_any_moment_of_the_first_start_is_survived() {
+    for (victims, step) in
+        [&[A][..], &[B], &FOUNDERS].into_iter().flat_map(|v| (0..30).map(move |s| (v, s)))
+    {
+        let mut world = World::unstarted(step, Setup::default());
+        world.each(World::start);
+        world.run(Duration::from_micros(200 * step));
+        for &node in victims {
+            world.crash(node);
+        }
+        for &node in victims {
+            world.start(node);
+        }
+        expect_primary(&mut world, &FOUNDERS, ms(5500));
+    }
+}
+
+#[test]
+fn a_power_cut_costs_one_term_even_with_a_disk_gone() {
+    for lost in [None, Some(A), Some(B)] {
+        let mut world = running();
+        world.each(World::crash);
+        if let Some(node) = lost {
+            world.replace_disk(node, world.empty_disk());
+        }
+        world.each(World::start);
+        assert!(expect_primary(&mut world, &FOUNDERS, ms(4600)) >= ms(4500));
+        world.run(ms(1000));
+        expect_identical_copies(&mut world);
+    }
+}
+
+#[test]
+fn an_empty_disk_does_not_help_a_stale_copy_to_win() {
+    let mut world = running();
+    world.isolate(C);
+    world.run(ms(500));
+    world.crash(A);
+    world.replace_disk(B, world.empty_disk());
+    world.cuts.clear();
+    world.start(B);
+    world.run(ms(20_000));
+    assert_eq!(world.primary(V), None);
+    assert_eq!(status(&world, C).waiting_for, Some(WaitingFor::Copies(vec![A])));
+
+    world.start(A);
+    expect_primary(&mut world, &[A], ms(5000));
+    world.run(ms(1000));
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+fn recovery_goes_on_without_a_node_that_either_survivor_is_told_is_gone() {
+    for told in [B, C] {
+        let mut world = running();
+        world.each(World::crash);
+        world.start(B);
+        world.start(C);
+        world.run(ms(10_000));
+        assert_eq!(world.primary(V), None);
+        world.act(told, |core, now| core.give_up_on(now, A));
+        expect_primary(&mut world, &[B, C], ms(500));
+    }
+}
+
+fn record(epoch: u64, index: u64, len: usize) -> Record {
+    let position = Position { epoch: Epoch(epoch), index: Index(index) };
+    Record { position, body: vec![1; len].into() }
+}
+
+/// Puts these records in the journal of a node that is down, as if by some earlier history.
+fn lay_down(world: &mut World, node: NodeId, records: impl IntoIterator<Item = Record>) {
+    let journal = &mut world.node(node).disk.journal;
+    for record in records {
+        journal.append(V, &JournalEntry::Record(record)).unwrap();
+    }
+    journal.flush(journal.written);
+}
+
+#[test]
+fn journals_too_full_for_an_opening_recover_from_a_power_cut() {
+    let mut world = World::unstarted(1, Setup::default());
+    world.map.get_mut(&V).unwrap().epoch = Epoch(1);
+    for node in FOUNDERS {
+        lay_down(&mut world, node, (1..=64).map(|index| record(1, index, 960)));
+        world.start(node);
+    }
+    expect_primary(&mut world, &FOUNDERS, ms(4700));
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+fn an_old_disk_cannot_bring_back_a_rival_to_a_committed_record() {
+    let mut world = World::unstarted(1, Setup::default());
+    world.map.get_mut(&V).unwrap().epoch = Epoch(3);
+    let stream: Vec<_> = (1..=5).map(|index| record(1, index, 8)).collect();
+    for record in &stream {
+        world.oracles.get_mut(&V).unwrap().witness(print(record));
+    }
+    lay_down(&mut world, A, stream[..3].iter().cloned().chain([record(2, 4, 8)]));
+    for node in [B, C] {
+        world.node(node).disk.store.run(StoreJob::Digest(V, stream.clone()));
+        world.node(node).disk.store.run(StoreJob::Checkpoint);
+    }
+    world.each(World::start);
+    expect_primary(&mut world, &[B, C], ms(5000));
+    expect_identical_copies(&mut world);
+}

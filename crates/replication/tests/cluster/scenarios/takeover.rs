@@ -1,0 +1,136 @@
+//! The lease, and replacing a primary that has failed.
+
+use emberfs_replication::{Notice, RoleName, WaitingFor};
+use emberfs_types::Epoch;
+
+use super::{
+    V, expect_identical_copies, expect_primary, longest_stall, running, running_with, status,
+};
+use crate::world::{A, B, C, Setup, World, ms};
+
+#[test]
+fn a_dead_primary_is_replaced_just_after_its_lease_ends() {
+    let mut world = running_with(Setup { volumes: 30, log_bytes: 1 << 20, ..Setup::default() });
+    let lease_left = status(&world, A).lease_left;
+    world.crash(A);
+    let all_are_led = |world: &mut World| world.map.keys().all(|&v| world.primary(v).is_some());
+    let outage = world.run_until(ms(4600), all_are_led).unwrap();
+    assert!(outage < lease_left + ms(100), "{outage:?} after a lease of {lease_left:?}");
+    assert_eq!(world.map[&V].epoch, Epoch(2), "one claim was enough");
+    let (.., promotion) = world.notices.last().unwrap();
+    assert!(matches!(promotion, Notice::Promoted { previous: Some(A), planned: false, .. }));
+}
+
+#[test]
+fn the_replica_with_more_records_takes_over() {
+    let mut world = running();
+    world.cuts.insert((A, B));
+    world.run(ms(2000));
+    world.crash(A);
+    expect_primary(&mut world, &[C], ms(4600));
+    world.start(A);
+    world.cuts.clear();
+    world.run(ms(1000));
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+fn a_primary_that_cannot_hear_is_replaced() {
+    let mut world = running();
+    world.cuts.extend([(B, A), (C, A)]);
+    expect_primary(&mut world, &[B, C], ms(4900));
+}
+
+#[test]
+fn a_primary_whose_disk_hangs_hands_over() {
+    let mut world = running();
+    world.node(A).is_disk_hung = true;
+    expect_primary(&mut world, &[B, C], ms(3000));
+}
+
+#[test]
+fn a_replica_that_is_cut_off_disturbs_nobody() {
+    for cuts in [&[(A, B)][..], &[(B, A)], &[(A, B), (B, A), (B, C), (C, B)]] {
+        let mut world = running();
+        world.cuts.extend(cuts);
+        assert!(longest_stall(&mut world, ms(12_000)) < ms(15));
+        world.cuts.clear();
+        assert!(longest_stall(&mut world, ms(6000)) < ms(15));
+        assert_eq!(world.map[&V].epoch, Epoch(1));
+        expect_identical_copies(&mut world);
+    }
+}
+
+#[test]
+fn a_primary_that_wakes_is_deposed_and_rejoins_trusted() {
+    let mut world = running();
+    world.pause(A);
+    expect_primary(&mut world, &[B, C], ms(4600));
+    world.run(ms(100));
+    world.resume(A);
+    assert_eq!(status(&world, A).role, RoleName::Replica);
+    assert!(status(&world, A).trusted);
+    world.run(ms(500));
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+fn pausing_every_node_at_once_deposes_nobody() {
+    let mut world = running();
+    world.each(World::pause);
+    world.run(ms(10_000));
+    for node in [C, B, A] {
+        world.resume(node);
+    }
+    expect_primary(&mut world, &[A], ms(300));
+    assert_eq!(world.map[&V].epoch, Epoch(1));
+}
+
+#[test]
+fn writes_go_on_while_the_map_is_down_and_a_takeover_waits_for_it() {
+    let mut world = running();
+    world.is_map_down = true;
+    world.act(A, |core, now| core.hand_over(now, V, B)).unwrap().unwrap();
+    assert!(longest_stall(&mut world, ms(10_000)) < ms(15));
+
+    world.pause(A);
+    world.run(ms(6000));
+    world.resume(A);
+    expect_primary(&mut world, &[A], ms(600));
+
+    world.crash(A);
+    world.run(ms(8000));
+    assert_eq!(status(&world, B).waiting_for, Some(WaitingFor::Map));
+    world.is_map_down = false;
+    expect_primary(&mut world, &[B, C], ms(200));
+}
+
+#[test]
+fn a_map_restored_from_a_backup_is_put_right() {
+    let mut world = running();
+    let backup = world.map[&V].clone();
+    world.act(A, |core, now| core.hand_over(now, V, B)).unwrap().unwrap();
+    world.run(ms(500));
+    world.store_in_map(backup);
+    assert!(longest_stall(&mut world, ms(500)) < ms(15));
+    assert_eq!((world.map[&V].epoch, world.map[&V].primary), (Epoch(2), B));
+}
+
+#[test]
+fn a_promise_renewed_while_a_claim_was_on_its_way_is_kept() {
+    for renewer in [B, C] {
+        let mut world = running();
+        // The logs stay equal, so that only the promise stands in the claim's way.
+        world.write_interval = None;
+        world.run(ms(100));
+        world.map_delay = ms(1500);
+        world.isolate(A);
+        world.run(ms(4600));
+        // The takeover has been agreed. Now one replica hears the primary again, briefly.
+        world.cuts.retain(|&pair| ![(A, renewer), (renewer, A)].contains(&pair));
+        expect_primary(&mut world, &[A], ms(1000));
+        world.isolate(A);
+        world.run(ms(4500));
+        expect_primary(&mut world, &[B, C], ms(5000));
+    }
+}
