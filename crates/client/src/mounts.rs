@@ -12,8 +12,9 @@ use emberfs_channel::{SOCKET, mount_table};
 use rustix::fs::{Mode, OFlags, open};
 use rustix::time::{ClockId, clock_gettime};
 
-/// Further mounts are used through the kernel.
-pub const MOUNTS_MAX: usize = 8;
+/// Further mounts are used through the kernel. A server has one, but a machine that runs development
+/// clusters has one for each of their nodes.
+pub const MOUNTS_MAX: usize = 32;
 /// How long after one look at the kernel's table a miss leads to another, in seconds.
 const FRESH_FOR: u64 = 3;
 
