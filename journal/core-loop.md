@@ -80,10 +80,13 @@ keep coming. A lone caller never meets one. Operations a second, flat out, journ
 | 2 | 23; 30 | 13,554; 5,778 | 61,784; 24,599 | 2,329; 1,350 |
 | 4 | 22; 48 | 15,108; 5,232 | 21,407; 26,451 | 1,259; 1,212 |
 | 6 | 28; 50 | 4,613; 7,642 | 24,749; 29,480 | 1,109; 1,447 |
+| 0, later | 48; 41; 70 | 5,775; 5,319; 7,034 | 23,998; 22,898; 23,477 | 1,212; 1,343; 1,654 |
+| 3, later | 46; 42; 78 | 16,748; 5,958; 7,365 | 77,862; 22,981; 43,143 | 1,327; 1,453; 1,532 |
 
-While the machine had cores to spare, two couriers doubled every rate. Once it was saturated they
-did nothing, as they are only woken while the core polls. A node with 16 cores or more has three.
-That number is a guess between two and four, and wants measuring on a quiet machine.
+In some runs couriers doubled or tripled the rate, and in the others they did nothing. The likely
+reason is that they are only woken while the core polls, which it stops doing on a saturated
+machine; we did not record that. A node with 16 cores or more has three. That number wants
+measuring on a quiet machine.
 
 ## The order within a turn
 
