@@ -1,0 +1,74 @@
+//! A node holds a file's lease or lock, and then cannot be reached.
+
+use std::fs;
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use emberfs_harness::{Direction, wait_for};
+
+use crate::{assert_eio, assert_everywhere, cluster, counter, inbox, read, save, until_leased};
+
+/// The fifth promise.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[track_caller]
+fn in_time<T>(call: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let answer = call();
+    assert!(start.elapsed() <= LEASE_TIMEOUT, "the call took {:?}", start.elapsed());
+    answer
+}
+
+#[test]
+fn a_reader_with_a_lease_asks_the_primary_nothing_until_the_file_changes() {
+    let cluster = cluster(4);
+    let look = || {
+        assert_eq!(read(&inbox(&cluster, 4).unwrap()).unwrap(), "saved");
+        assert_eq!(fs::read_dir(cluster.mount(4)).unwrap().count(), 1);
+        assert!(!cluster.mount(4).join("absent").exists());
+    };
+    let asked = |looks| {
+        let before = counter(&cluster, 1, "executed");
+        (0..looks).for_each(|_| look());
+        counter(&cluster, 1, "executed") - before
+    };
+    // The directory has just been changed, and is not leased until it has cooled.
+    wait_for("leases on both", || (asked(1) == 0).then_some(())).unwrap();
+    assert_eq!(asked(100), 0);
+
+    save(&inbox(&cluster, 2).unwrap(), " newer").unwrap();
+    assert_eq!(read(&inbox(&cluster, 4).unwrap()).unwrap(), "saved newer");
+}
+
+#[test]
+fn an_unreachable_lease_holder_delays_others_five_seconds_and_its_late_write_never_appears() {
+    let cluster = cluster(3);
+    let [mut holder, other] = [2, 3].map(|node| inbox(&cluster, node).unwrap());
+    let mut saved = String::from("saved");
+    until_leased(&cluster, 2, "leased_writes", || {
+        save(&holder, ".").unwrap();
+        saved.push('.');
+    });
+    cluster.cut(2, None, Direction::Both).unwrap();
+    holder.write_all(b" lost").expect("a write under a lease needs nobody");
+
+    assert_eq!(in_time(|| read(&other)).unwrap(), saved);
+    cluster.heal(2).unwrap();
+    assert_eio(holder.sync_all());
+    assert_everywhere(&cluster, &saved);
+}
+
+#[test]
+fn an_unreachable_lock_holder_delays_others_five_seconds_and_cannot_write_once_it_is_back() {
+    let cluster = cluster(3);
+    let [mut holder, other] = [2, 3].map(|node| inbox(&cluster, node).unwrap());
+    holder.lock().unwrap();
+    cluster.pause(2).unwrap();
+
+    let locked = in_time(|| other.lock());
+    cluster.resume(2).unwrap();
+    locked.unwrap();
+    assert_eio(holder.write(b" unlocked"));
+    save(&other, " locked").unwrap();
+    assert_everywhere(&cluster, "saved locked");
+}

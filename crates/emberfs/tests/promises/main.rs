@@ -1,0 +1,77 @@
+//! The promises, on real nodes: `emberfs check`, SQLite, and the cases that are worth spelling out.
+//!
+//! Node 1 leads a new cluster's root volume. To each node, this process is a writer of its own.
+
+mod leases;
+mod sqlite;
+mod takeover;
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+
+use emberfs_harness::{Cluster, wait_for};
+
+const EMBERFS: &str = env!("CARGO_BIN_EXE_emberfs");
+
+#[test]
+fn every_promise_holds_through_every_kind_of_fault() {
+    let output = Command::new(EMBERFS).args(["check", "--seed", "1"]).output().unwrap();
+    let [verdict, faults] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    assert!(output.status.success(), "{faults}{verdict}");
+}
+
+/// A healthy cluster with a file `inbox` that holds `saved`.
+fn cluster(nodes: u32) -> Cluster {
+    let builder = Cluster::builder(EMBERFS).nodes(nodes);
+    let cluster = builder.options(["--journal-mb=16", "--cache-mb=16"]).start().unwrap();
+    cluster.wait_until_healthy().unwrap();
+    save(&File::create(cluster.mount(1).join("inbox")).unwrap(), "saved").unwrap();
+    cluster
+}
+
+fn inbox(cluster: &Cluster, node: u32) -> io::Result<File> {
+    File::options().read(true).append(true).open(cluster.mount(node).join("inbox"))
+}
+
+fn save(mut file: &File, text: &str) -> io::Result<()> {
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
+}
+
+/// Reads with one call.
+fn read(file: &File) -> io::Result<String> {
+    let mut bytes = [0; 256];
+    let length = file.read_at(&mut bytes, 0)?;
+    Ok(String::from_utf8_lossy(&bytes[..length]).into_owned())
+}
+
+fn counter(cluster: &Cluster, node: u32, name: &str) -> u64 {
+    cluster.status(node).unwrap()["engine"]["counters"][name].as_u64().unwrap()
+}
+
+/// Repeats `act` until a node's counter shows that it has been done under a lease.
+fn until_leased(cluster: &Cluster, node: u32, name: &str, mut act: impl FnMut()) {
+    let before = counter(cluster, node, name);
+    let is_leased = || {
+        act();
+        (counter(cluster, node, name) > before).then_some(())
+    };
+    wait_for("a file lease", is_leased).unwrap();
+}
+
+#[track_caller]
+fn assert_eio<T: std::fmt::Debug>(result: io::Result<T>) {
+    assert_eq!(result.unwrap_err().raw_os_error(), Some(libc::EIO));
+}
+
+/// Waits for all to be well, and then reads `inbox` on every node.
+#[track_caller]
+fn assert_everywhere(cluster: &Cluster, expected: &str) {
+    cluster.wait_until_healthy().unwrap();
+    for node in cluster.nodes() {
+        let found = fs::read_to_string(cluster.mount(node).join("inbox")).unwrap();
+        assert_eq!(found, expected, "on node {node}");
+    }
+}

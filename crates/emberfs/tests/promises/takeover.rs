@@ -1,0 +1,106 @@
+//! A primary is lost, or only seems to be.
+
+use std::fs::{self, File, TryLockError};
+use std::io::Write;
+use std::thread;
+use std::time::Duration;
+
+use emberfs_harness::{Cluster, Direction};
+use nix::fcntl::{FcntlArg, fcntl};
+
+use crate::{assert_eio, assert_everywhere, cluster, inbox, read, save, until_leased};
+
+/// Gives calls that have been started the time to reach a frozen daemon's queue.
+const QUEUEING: Duration = Duration::from_millis(200);
+
+/// The primary takes a write that no replica hears of, and is frozen until it has been replaced.
+fn check_fence(come_back: impl Fn(&Cluster)) {
+    let cluster = cluster(3);
+    let kept = File::create(cluster.mount(1).join("other")).unwrap();
+    kept.sync_all().unwrap();
+    let mut closed = inbox(&cluster, 1).unwrap();
+    cluster.cut(1, None, Direction::Out).unwrap();
+    closed.write_all(b" lost").unwrap();
+    drop(closed);
+    cluster.pause(1).unwrap();
+    cluster.heal(1).unwrap();
+    cluster.wait_for_takeover(2, 1).unwrap();
+    save(&inbox(&cluster, 2).unwrap(), " newer").unwrap();
+
+    come_back(&cluster);
+    assert_everywhere(&cluster, "saved newer");
+    assert_eio(inbox(&cluster, 1).unwrap().write(b" out of order"));
+    save(&inbox(&cluster, 1).unwrap(), " told").unwrap();
+    assert_eio((&kept).write(b"it fails for good"));
+    assert_everywhere(&cluster, "saved newer told");
+}
+
+#[test]
+fn a_paused_primary_has_its_late_write_refused_and_tells_the_writer_even_after_close() {
+    check_fence(|cluster| cluster.resume(1).unwrap());
+}
+
+#[test]
+fn a_writer_is_told_of_its_lost_write_even_by_a_restarted_daemon() {
+    check_fence(|cluster| {
+        cluster.kill(1).unwrap();
+        cluster.start(1).unwrap();
+    });
+}
+
+#[test]
+fn a_paused_primary_and_a_paused_reader_wake_to_queued_reads_and_give_nothing_stale() {
+    // Node 4 has no copy, so nodes 2 and 3 can take over without it.
+    let cluster = cluster(4);
+    let files = [1, 4].map(|node| inbox(&cluster, node).unwrap());
+    until_leased(&cluster, 4, "lease_hits", || assert_eq!(read(&files[1]).unwrap(), "saved"));
+    cluster.pause(4).unwrap();
+    cluster.pause(1).unwrap();
+    // They will wake knowing nothing, and hear nothing.
+    cluster.cut(1, None, Direction::Both).unwrap();
+    cluster.cut(4, None, Direction::Both).unwrap();
+    cluster.wait_for_takeover(2, 1).unwrap();
+    save(&inbox(&cluster, 2).unwrap(), " newer").unwrap();
+
+    thread::scope(|scope| {
+        let reads = files.each_ref().map(|file| scope.spawn(|| read(file)));
+        thread::sleep(QUEUEING);
+        cluster.resume(1).and(cluster.resume(4)).unwrap();
+        thread::sleep(QUEUEING);
+        cluster.heal(1).and(cluster.heal(4)).unwrap();
+        for read in reads {
+            match read.join().unwrap() {
+                Ok(found) => assert_eq!(found, "saved newer"),
+                failed => assert_eio(failed),
+            }
+        }
+    });
+    assert_everywhere(&cluster, "saved newer");
+}
+
+#[test]
+fn descriptors_and_locks_on_other_machines_carry_on_through_a_takeover() {
+    let all =
+        libc::flock { l_type: libc::F_WRLCK as _, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
+    let cluster = cluster(3);
+    let [holder, rival] = [2, 3].map(|node| inbox(&cluster, node).unwrap());
+    let unlinked = File::create_new(cluster.mount(3).join("draft")).unwrap();
+    save(&unlinked, "nameless").unwrap();
+    fs::remove_file(cluster.mount(3).join("draft")).unwrap();
+    holder.lock().unwrap();
+    fcntl(&holder, FcntlArg::F_OFD_SETLK(&all)).unwrap();
+
+    cluster.kill(1).unwrap();
+    // The call must be waiting when the takeover comes, with time in hand for a slow machine.
+    thread::sleep(Duration::from_secs(3));
+    save(&holder, " through").unwrap();
+    assert_eq!(read(&rival).unwrap(), "saved through");
+    assert_eq!(read(&unlinked).unwrap(), "nameless");
+    assert!(matches!(rival.try_lock(), Err(TryLockError::WouldBlock)));
+    assert_eq!(fcntl(&rival, FcntlArg::F_OFD_SETLK(&all)), Err(nix::Error::EAGAIN));
+
+    drop(holder);
+    rival.lock().unwrap();
+    fcntl(&rival, FcntlArg::F_OFD_SETLKW(&all)).unwrap();
+    save(&rival, " after").unwrap();
+}
