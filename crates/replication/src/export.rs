@@ -9,7 +9,7 @@ use std::time::Duration;
 use emberfs_types::{Chunk, ExportId, Instant, NodeId, StoreJob};
 
 use crate::context::Cx;
-use crate::copy::VolumeCopy;
+use crate::copy::{Role, VolumeCopy};
 use crate::message::{Fetch, Piece, Topic, TransferId};
 
 pub(crate) const PIECES_IN_FLIGHT: u32 = 4;
@@ -54,6 +54,12 @@ fn release_snapshot(cx: &mut Cx<'_>, id: ExportId) {
 impl VolumeCopy {
     pub fn handle_fetch(&mut self, cx: &mut Cx<'_>, from: NodeId, fetch: Fetch) {
         let Fetch { transfer, .. } = fetch;
+        // A new primary may have forgotten that it once digested this far, and be unable to commit
+        // again until the importer has its snapshot. The importer's need is proof enough.
+        self.learn_epoch(cx, fetch.epoch);
+        if matches!(&self.role, Role::Leading(leading) if !leading.is_serving) {
+            self.committed = self.committed.max(fetch.at_least.min(self.log.last().index));
+        }
         match self.exports.running.get_mut(&from) {
             Some(export) if export.transfer > transfer => {}
             Some(export)

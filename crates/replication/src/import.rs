@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use emberfs_types::{
-    Chunk, ExportId, Index, InodeId, Instant, NodeId, Position, StoreJob, StoredCopy, Wanted,
+    Chunk, Epoch, ExportId, Index, InodeId, Instant, NodeId, Position, StoreJob, StoredCopy, Wanted,
 };
 
 use crate::context::Cx;
@@ -150,7 +150,7 @@ impl VolumeCopy {
         }
         if again || applied > import.reported {
             import.reported = applied;
-            cx.send(import.source, self.volume, import.fetch(applied, again));
+            cx.send(import.source, self.volume, import.fetch(self.epoch, applied, again));
         }
         import.ask_at
     }
@@ -218,7 +218,7 @@ impl VolumeCopy {
         }
         let Some(snapshot) = imports.ended.take_if(|_| imports.jobs == 0) else { return };
         let import = imports.current.take().expect("a whole import is never abandoned");
-        cx.send(import.source, self.volume, import.fetch(import.received, false));
+        cx.send(import.source, self.volume, import.fetch(self.epoch, import.received, false));
         imports.damaged.retain(|inode| !import.wanted.damaged.contains(inode));
         (imports.behind, imports.failures) = (None, 0);
 
@@ -234,11 +234,12 @@ impl VolumeCopy {
 }
 
 impl Import {
-    fn fetch(&self, applied: u32, again: bool) -> Topic {
+    fn fetch(&self, epoch: Epoch, applied: u32, again: bool) -> Topic {
         Topic::Fetch(Box::new(Fetch {
             transfer: self.transfer,
             wanted: self.wanted.clone(),
             at_least: self.at_least,
+            epoch,
             export: self.export,
             received: self.received,
             applied,

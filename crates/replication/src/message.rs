@@ -188,8 +188,9 @@ pub(crate) struct TransferId(pub u64);
 pub(crate) struct Fetch {
     pub transfer: TransferId,
     pub wanted: Wanted,
-    /// An older snapshot is of no use.
+    /// An older snapshot is of no use. The stream is committed this far, in `epoch` or before.
     pub at_least: Index,
+    pub epoch: Epoch,
     /// The export that the pieces so far came from. No other may continue them.
     pub export: Option<ExportId>,
     /// How many pieces have arrived without a gap.

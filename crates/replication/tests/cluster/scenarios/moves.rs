@@ -1,7 +1,7 @@
 //! Handing over, and replacing copies.
 
 use emberfs_replication::{Notice, Refusal};
-use emberfs_types::{Epoch, Journal};
+use emberfs_types::{Epoch, Journal, Placement};
 
 use super::{V, expect_identical_copies, expect_primary, longest_stall, running};
 use crate::world::{A, B, C, D, E, FOUNDERS, Setup, World, ms};
@@ -118,5 +118,22 @@ fn a_lease_that_rests_on_the_outgoing_copy_outlives_its_replacement() {
         world.crash(A);
         world.weather.loss = 0.0;
         expect_primary(&mut world, &[B, D], ms(5000));
+    }
+}
+
+#[test]
+fn a_volume_that_is_removed_from_the_map_falls_silent() {
+    let mut world = running();
+    world.has_lost_a_disk = true;
+    let placement = world.map[&V].clone();
+    world.store_in_map(Placement { epoch: Epoch(2), copies: Vec::new(), ..placement });
+    world.run(ms(10));
+    assert_eq!(world.primary(V), None);
+    world.messages = 0;
+    world.run(ms(10_000));
+    assert_eq!(world.messages, 0);
+    for node in FOUNDERS {
+        assert_eq!(world.status(node, V), None);
+        assert_eq!(world.act(node, |core, _| core.journal_mut().fill()), Some(0.0));
     }
 }

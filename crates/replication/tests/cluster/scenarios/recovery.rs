@@ -131,3 +131,23 @@ fn an_old_disk_cannot_bring_back_a_rival_to_a_committed_record() {
     expect_primary(&mut world, &[B, C], ms(5000));
     expect_identical_copies(&mut world);
 }
+
+#[test]
+fn a_primary_that_forgot_the_snapshot_it_was_exporting_makes_it_again() {
+    let mut world = World::unstarted(1, Setup::default());
+    world.map.get_mut(&V).unwrap().epoch = Epoch(1);
+    let stream: Vec<_> = (1..=20).map(|index| record(1, index, 8)).collect();
+    for record in &stream {
+        world.oracles.get_mut(&V).unwrap().witness(print(record));
+    }
+    // A had digested all twenty, but only ten durably. B and C were importing them.
+    lay_down(&mut world, A, stream[10..].to_vec());
+    world.node(A).disk.store.run(StoreJob::Digest(V, stream[..10].to_vec()));
+    world.has_lost_a_disk = true;
+    for node in [B, C] {
+        world.node(node).disk.store.now.entry(V).or_default().stored.incomplete = Some(Index(20));
+    }
+    world.each(World::start);
+    expect_primary(&mut world, &[A], ms(5000));
+    expect_identical_copies(&mut world);
+}
