@@ -1,5 +1,10 @@
 //! The `emberfs` command.
 
+/// Records are made on the core thread and freed on others, at hundreds of megabytes a second. The
+/// C library's allocator gives that memory back to the kernel, and the core then faults it in again.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> std::process::ExitCode {
     emberfs::main()
 }
