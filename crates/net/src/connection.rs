@@ -10,8 +10,10 @@ use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 
 use crate::Lane;
-use crate::frame::{BadFrame, Decoder};
+use crate::frame::{BadFrame, Decoder, Outbox};
 use crate::hello::Refusal;
+use crate::pump::{BULK, Pump};
+use crate::tls::Session;
 
 /// TCP doubles its wait with every lost retransmission, so a link that was cut for seconds would
 /// stay dead for seconds after it healed. We end a connection that has retransmitted for this
@@ -83,10 +85,16 @@ pub fn dial(address: SocketAddr) -> io::Result<TcpStream> {
 
 pub struct Stream {
     pub socket: TcpStream,
-    pub tls: Option<Box<rustls::Connection>>,
+    pub tls: Option<Session>,
+    /// Started by the first bulk.
+    pump: Option<Pump>,
 }
 
 impl Stream {
+    pub const fn new(socket: TcpStream) -> Self {
+        Self { socket, tls: None, pump: None }
+    }
+
     /// Readies a connected socket.
     pub fn begin(&mut self, tls: Option<rustls::Connection>) -> io::Result<()> {
         self.socket.set_nonblocking(true)?;
@@ -94,7 +102,7 @@ impl Stream {
         sockopt::set_tcp_user_timeout(&self.socket, UNACKNOWLEDGED_MAX.as_millis() as u32)?;
         self.tls = tls.map(|mut tls| {
             tls.set_buffer_limit(Some(WRITE_MAX));
-            Box::new(tls)
+            Session::new(tls)
         });
         Ok(())
     }
@@ -109,7 +117,7 @@ impl Stream {
             Ok(0) => return Err(Closed::Hangup),
             result => &scratch[..or_zero(result)?],
         };
-        let Some(tls) = &mut self.tls else { return take(bytes) };
+        let Some(mut tls) = self.tls.as_ref().map(Session::lock) else { return take(bytes) };
         while !bytes.is_empty() {
             if tls.read_tls(&mut bytes)? == 0 {
                 return Err(Closed::Hangup);
@@ -125,9 +133,23 @@ impl Stream {
         Ok(())
     }
 
+    /// Sends some or all of an outbox. Returns whether more must be written when there is room.
+    pub fn send(&mut self, outbox: &mut Outbox, may_pump: bool) -> io::Result<bool> {
+        let is_bulk = may_pump && outbox.pending().len() >= BULK;
+        if is_bulk && self.pump.is_none() {
+            self.pump = Pump::start(&self.socket, self.tls.clone()).ok();
+        }
+        if let Some(pump) = self.pump.as_ref().filter(|pump| is_bulk || pump.is_busy()) {
+            pump.take(outbox)?;
+            return Ok(!outbox.pending().is_empty());
+        }
+        outbox.consume(self.write(outbox.pending())?);
+        Ok(!outbox.pending().is_empty() || self.is_behind())
+    }
+
     /// Writes the socket at most once, and returns how many of the plain bytes were taken.
     pub fn write(&mut self, plain: &[u8]) -> io::Result<usize> {
-        let Some(tls) = &mut self.tls else {
+        let Some(mut tls) = self.tls.as_ref().map(Session::lock) else {
             return if plain.is_empty() { Ok(0) } else { or_zero(self.socket.write(plain)) };
         };
         let taken = tls.writer().write(plain)?;
@@ -139,7 +161,7 @@ impl Stream {
 
     /// Whether bytes that were taken have yet to reach the socket.
     pub fn is_behind(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+        self.tls.as_ref().is_some_and(|tls| tls.lock().wants_write())
     }
 }
 

@@ -1,7 +1,8 @@
 //! Links between nodes: messages over TCP, with mutual TLS.
 //!
-//! Waking a thread costs more than a round trip, so there are no threads here. [`Net`] puts its
-//! sockets in the caller's epoll set, and no call ever blocks.
+//! Waking a thread costs more than a round trip, so messages are sent and received on the
+//! caller's: [`Net`] puts its sockets in the caller's epoll set, and no call ever blocks. Only bulk
+//! may be left to another thread.
 //!
 //! A message arrives whole, from the node that it says, or not at all. It may be lost whenever a
 //! connection or a buffer gives out: the protocols above retransmit, so nothing here does. Whatever
@@ -15,6 +16,7 @@ mod frame;
 mod hello;
 mod link;
 mod net;
+mod pump;
 mod tls;
 
 pub use authority::{Authority, Credentials};

@@ -1,7 +1,7 @@
 //! Mutual TLS 1.3. Each side must show a certificate from the cluster's authority that names the
 //! node it says it is.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use emberfs_types::NodeId;
 use rustls::client::{Resumption, verify_server_name};
@@ -107,4 +107,23 @@ fn check_name(
 fn server_name(cluster: &str, node: NodeId) -> Result<ServerName<'static>, rustls::Error> {
     let name = certified_name(cluster, node);
     name.try_into().map_err(|_| rustls::Error::UnsupportedNameType)
+}
+
+/// One connection's TLS state, which its reader shares with its pump.
+#[derive(Clone)]
+pub struct Session(Arc<Mutex<rustls::Connection>>);
+
+impl Session {
+    /// It is held for microseconds, and sleeping for it would cost ten times that.
+    const SPINS: u32 = 2000;
+
+    pub fn new(connection: rustls::Connection) -> Self {
+        Self(Arc::new(Mutex::new(connection)))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, rustls::Connection> {
+        let attempt = |_| self.0.try_lock().inspect_err(|_| std::hint::spin_loop()).ok();
+        let held = (0..Self::SPINS).find_map(attempt);
+        held.unwrap_or_else(|| self.0.lock().expect("a panic stops the node"))
+    }
 }

@@ -32,7 +32,8 @@ impl End {
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC).unwrap());
         let peers = (1..=3).map(|peer| (NodeId(peer), format!("mail{peer}:7400"))).collect();
         let tls = keys.map(|credentials| Tls::new(credentials).unwrap());
-        let settings = Settings { cluster: cluster.into(), node, listen, peers, tls };
+        let settings =
+            Settings { cluster: cluster.into(), node, listen, peers, tls, pumps: node == ONE };
         Self { net: Net::new(settings, epoll.clone(), 100).unwrap(), epoll, inbox: Vec::new() }
     }
 
@@ -113,6 +114,27 @@ fn messages_of_every_size_arrive_in_order_when_both_ends_dial_at_once() {
         run(&mut one, &mut two, |one, two| one.inbox.len() + two.inbox.len() == 2 * sizes.len());
         assert!(one.inbox == messages.clone().map(|message| (TWO, message)));
         assert!(two.inbox == messages.map(|message| (ONE, message)));
+    }
+}
+
+#[test]
+fn order_is_kept_as_bulk_and_small_messages_take_turns() {
+    for tls in [false, true] {
+        let (mut one, mut two) = pair(tls);
+        let size =
+            |number: usize| if number % 7 == 0 { 20_000 + number * 997 % 300_000 } else { 9 };
+        let messages: Vec<_> = (0..700).map(|it| Bytes::from(vec![it as u8; size(it)])).collect();
+        assert_reaches(&mut one, &mut two);
+        one.send(TWO, "");
+        run(&mut one, &mut two, |_, two| two.inbox.last().is_some_and(|(_, last)| last.is_empty()));
+        two.inbox.clear();
+        let mut unsent = messages.iter();
+        run(&mut one, &mut two, |one, two| {
+            unsent.next().inspect(|message| one.net.send(TWO, Lane::Data, message));
+            two.send(ONE, "read while the pump writes");
+            two.inbox.len() == messages.len()
+        });
+        assert!(two.inbox.iter().map(|(_, message)| message).eq(&messages));
     }
 }
 

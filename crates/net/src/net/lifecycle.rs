@@ -205,7 +205,7 @@ impl<M: Serialize + DeserializeOwned> Net<M> {
         };
         self.last_token += 1;
         epoll::add(&self.epoll, &socket, EventData::new_u64(self.last_token), interest)?;
-        let stream = Stream { socket, tls: None };
+        let stream = Stream::new(socket);
         let connection = Connection { stream, phase, link, dialed, address, since: now, interest };
         self.connections.insert(self.last_token, connection);
         self.next_sweep = self.next_sweep.min(now + SWEEP_EVERY);
@@ -228,7 +228,7 @@ impl<M: Serialize + DeserializeOwned> Net<M> {
             return Err(Refusal::Unexpected(peer));
         }
         match &connection.stream.tls {
-            Some(session) if tls::proves(session, &self.identity.cluster, peer) => Ok(()),
+            Some(session) if tls::proves(&session.lock(), &self.identity.cluster, peer) => Ok(()),
             Some(_) => Err(Refusal::Impostor(peer)),
             None if self.directory.contains_key(&peer) => Ok(()),
             None => Err(Refusal::Unexpected(peer)),

@@ -38,6 +38,8 @@ pub struct Settings {
     pub peers: BTreeMap<NodeId, String>,
     /// `None` for plain TCP.
     pub tls: Option<Tls>,
+    /// Whether there are cores to spare for threads that send bulk.
+    pub pumps: bool,
 }
 
 /// A node's links with its peers, carrying messages of type `M`.
@@ -47,6 +49,7 @@ pub struct Settings {
 pub struct Net<M> {
     identity: Identity,
     tls: Option<Tls>,
+    pumps: bool,
     directory: BTreeMap<NodeId, String>,
     epoll: Arc<OwnedFd>,
     listener: TcpListener,
@@ -74,6 +77,7 @@ impl<M: Serialize + DeserializeOwned> Net<M> {
         Ok(Self {
             identity: Identity { cluster: settings.cluster, node: settings.node },
             tls: settings.tls,
+            pumps: settings.pumps,
             directory: settings.peers,
             epoll,
             listener,
@@ -228,16 +232,17 @@ impl<M: Serialize + DeserializeOwned> Net<M> {
     /// Writes once, and has epoll say when there is room for the rest.
     fn try_write(&mut self, token: u64) -> io::Result<()> {
         let connection = self.connections.get_mut(&token).expect("the connection stands");
-        let mut more = false;
-        if let (Phase::Open(_), Some((peer, lane))) = (&connection.phase, connection.link) {
+        let more = if let (Phase::Open(_), Some((peer, lane))) =
+            (&connection.phase, connection.link)
+        {
             let outbox = &mut self.peers.get_mut(&peer).expect("it has a link").link(lane).outbox;
-            outbox.consume(connection.stream.write(outbox.pending())?);
-            more = !outbox.pending().is_empty();
+            connection.stream.send(outbox, self.pumps)?
         } else {
             connection.stream.write(&[])?;
-        }
+            connection.stream.is_behind()
+        };
         let mut interest = EventFlags::IN;
-        interest.set(EventFlags::OUT, more || connection.stream.is_behind());
+        interest.set(EventFlags::OUT, more);
         if mem::replace(&mut connection.interest, interest) != interest {
             let token = EventData::new_u64(token);
             epoll::modify(&self.epoll, &connection.stream.socket, token, interest)?;

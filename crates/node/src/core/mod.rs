@@ -131,7 +131,8 @@ impl Core {
         epoll::add(&epoll, flushes, EventData::new_u64(token::JOURNAL), once)?;
 
         let Config { cluster, node, listen, peers, .. } = config.clone();
-        let settings = Settings { cluster, node, listen, peers, tls };
+        let pumps = flusher_may_poll(config.polling);
+        let settings = Settings { cluster, node, listen, peers, tls, pumps };
         let net = Net::new(settings, epoll.clone(), token::NET).map_err(|error| {
             let fix = "stop what has the port, or give a free port on an address of this machine";
             ConfigError::field("listen", format!("({listen}) cannot be used: {error}"), fix)
