@@ -1,0 +1,34 @@
+//! Checks a model at any size, beyond those that the tests have time for.
+
+use std::process::ExitCode;
+
+use emberfs_model::leases::Leases;
+use emberfs_model::volume::Volume;
+
+const USAGE: &str = "\
+usage: emberfs-model commit EPOCHS WRITES FAULTS     the volume, without its lease
+       emberfs-model volume EPOCHS WRITES FAULTS     the volume, with it
+       emberfs-model leases CALLS CALLS LOCAL_WRITES GRANTS TAKEOVERS";
+
+fn main() -> ExitCode {
+    let mut arguments = std::env::args().skip(1);
+    let name = arguments.next().unwrap_or_default();
+    let limits: Vec<u8> =
+        arguments.map(|it| it.parse().ok()).collect::<Option<_>>().unwrap_or_default();
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let verdict = match (name.as_str(), &limits[..]) {
+        ("commit" | "volume", &[epochs, writes, faults]) => {
+            Volume { epochs, writes, faults, leases: name == "volume", flaw: None }.check(threads)
+        }
+        ("leases", &[first, second, local_writes, grants, takeovers]) => {
+            let calls = [first, second];
+            Leases { calls, local_writes, grants, takeovers, flaw: None }.check(threads)
+        }
+        _ => {
+            eprintln!("{USAGE}");
+            return ExitCode::from(2);
+        }
+    };
+    println!("{verdict}");
+    if verdict.violated.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

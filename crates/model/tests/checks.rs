@@ -1,0 +1,101 @@
+//! Each model is right in every state at a small size, and wrong with any one flaw.
+
+use emberfs_model::Verdict;
+use emberfs_model::leases::{self, Leases};
+use emberfs_model::volume::{self, Volume};
+use emberfs_types::planted::Bug;
+
+/// The tests already run side by side.
+const THREADS: usize = 1;
+
+const COMMIT: Volume = Volume { epochs: 3, writes: 1, faults: 1, leases: false, flaw: None };
+const RESTARTS: Volume = Volume { epochs: 2, faults: Volume::UNLIMITED, ..COMMIT };
+const LEASE: Volume = Volume { epochs: 2, writes: 1, faults: 1, leases: true, flaw: None };
+const ONE_HOLDER: Leases =
+    Leases { calls: [3, 0], local_writes: 1, grants: 2, takeovers: 1, flaw: None };
+const TWO_HOLDERS: Leases = Leases { calls: [2, 1], ..ONE_HOLDER };
+
+#[track_caller]
+fn assert_sound(verdict: &Verdict) {
+    println!("{verdict}");
+    assert!(verdict.violated.is_empty() && verdict.unreached.is_empty(), "{verdict}");
+}
+
+#[track_caller]
+fn assert_violates(verdict: &Verdict, property: &str) {
+    println!("{verdict}");
+    assert!(verdict.violated.iter().any(|&(name, _)| name == property), "{verdict}");
+}
+
+#[test]
+fn confirmed_records_survive_two_takeovers() {
+    assert_sound(&COMMIT.check(THREADS));
+}
+
+#[test]
+fn confirmed_records_survive_any_number_of_restarts() {
+    assert_sound(&RESTARTS.check(THREADS));
+}
+
+#[test]
+fn the_volume_lease_ends_before_a_successor_serves() {
+    assert_sound(&LEASE.check(THREADS));
+}
+
+#[test]
+fn file_leases_are_safe_for_a_holder_with_several_calls_in_flight() {
+    assert_sound(&ONE_HOLDER.check(THREADS));
+}
+
+#[test]
+fn file_leases_are_safe_between_two_holders() {
+    assert_sound(&TWO_HOLDERS.check(THREADS));
+}
+
+/// One test for each row: the model, its flaw, and the property that must then fail.
+macro_rules! caught {
+    ($module:ident::$model:ident: $($name:ident: $base:expr, $flaw:expr => $property:ident;)*) => {$(
+        #[test]
+        fn $name() {
+            use $module::Flaw::*;
+            let flawed = $model { flaw: Some($flaw), ..$base };
+            assert_violates(&flawed.check(THREADS), $module::$property);
+        }
+    )*};
+}
+
+caught! { volume::Volume:
+    catches_confirming_before_replicating: COMMIT, Planted(Bug::ConfirmBeforeReplicating) => DURABLE;
+    catches_a_skipped_flush: COMMIT, Planted(Bug::SkipFlush) => DURABLE;
+    catches_a_skipped_epoch_check: RESTARTS, Planted(Bug::SkipEpochCheck) => KEPT;
+    catches_an_empty_disk_voting: RESTARTS, Planted(Bug::EmptyDiskVotes) => KEPT;
+    catches_a_primary_reading_without_its_lease: LEASE, Planted(Bug::SkipLeaseCheck) => FRESH;
+    catches_an_epoch_taken_from_an_old_disk: RESTARTS, TrustDiskForEpoch => KEPT;
+    catches_a_broken_promise: LEASE, IgnorePromises => FRESH;
+    catches_a_promise_forgotten_in_a_restart: LEASE, ForgetPromises => FRESH;
+    catches_a_deposed_primary_voting_at_once: LEASE, DeposedVotesAtOnce => FRESH;
+    catches_old_records_committed_by_counting: Volume { epochs: 4, faults: 0, ..COMMIT }, CountOlderEpochs => AGREED;
+}
+
+caught! { leases::Leases:
+    catches_a_cache_used_without_its_lease: ONE_HOLDER, Planted(Bug::SkipLeaseCheck) => FRESH;
+    catches_a_cache_kept_into_a_new_epoch: ONE_HOLDER, Planted(Bug::KeepCacheOnRejoin) => FRESH;
+    catches_a_skipped_recall: ONE_HOLDER, Planted(Bug::SkipRecall) => FRESH;
+    catches_a_read_of_uncommitted_bytes: ONE_HOLDER, Planted(Bug::ShowUncommitted) => COMMITTED;
+    catches_a_lease_moved_early: ONE_HOLDER, Planted(Bug::MoveLeaseEarly) => CLEAN;
+    catches_a_resend_applied_twice: ONE_HOLDER, Planted(Bug::ApplyResendTwice) => ONCE;
+    catches_a_skipped_fence: ONE_HOLDER, Planted(Bug::SkipFence) => FENCED;
+    catches_a_return_cancelling_a_later_grant: ONE_HOLDER, UnnumberedReturns => FRESH;
+    catches_a_grant_used_after_its_recall: ONE_HOLDER, UseReturnedGrants => FRESH;
+    catches_an_answer_cached_over_a_later_write: ONE_HOLDER, CacheOldAnswers => FRESH;
+    catches_leased_writes_out_of_order: ONE_HOLDER, IgnoreOrder => ONCE;
+    catches_a_late_write_accepted: ONE_HOLDER, AcceptLateWrites => NOT_LATE;
+    catches_a_late_write_hidden_by_an_earlier_change: ONE_HOLDER, WriteBehindOwnChange => NOT_LATE;
+}
+
+#[test]
+#[ignore = "needs four epochs and a lost disk, which takes minutes"]
+fn catches_a_rival_kept_from_an_old_disk() {
+    let flawed = Volume { epochs: 4, flaw: Some(volume::Flaw::KeepRivals), ..COMMIT };
+    assert_violates(&flawed.check(4), volume::AGREED);
+}
