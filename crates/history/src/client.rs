@@ -4,6 +4,9 @@
 //! so that a read lease is granted and used, or written over and over so that a write lease is; a
 //! client keeps to a file for a while, so that it is still holding a lease when another comes; and
 //! now and then it falls quiet, so that a contended file cools.
+//!
+//! A client that fsyncs is stuck from the moment that its node is cut off, which is just when there
+//! are wrong answers to be had. So some clients only read, and some only write and never wait.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -35,10 +38,21 @@ enum Role {
     Finishing,
 }
 
+/// Which runs a worker chooses from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Temper {
+    Mixed,
+    Reading,
+    /// Reads one file and nothing else, so that it can go on for as long as its cache will answer.
+    Watching,
+    Hasty,
+}
+
 /// Decides the steps of one process. Call [`Self::next_step`] and [`Self::observe`] in turn.
 pub struct Client {
     plan: Plan,
     role: Role,
+    temper: Temper,
     rng: SmallRng,
     next_stamp: Stamp,
     /// Each with the time to rest before it.
@@ -60,6 +74,7 @@ impl Client {
         Self {
             plan,
             role,
+            temper: Temper::Mixed,
             habit: (rng.random_range(0..plan.volumes), rng.random()),
             rng,
             next_stamp: Stamp { writer, serial: 0 },
@@ -86,7 +101,9 @@ impl Client {
 
     /// Works until told to [`Self::finish`]. When it dies a new writer may take its seat.
     pub fn worker(plan: Plan, writer: u32, seat: u32) -> Self {
-        Self::new(plan, writer, Role::Worker { seat })
+        let mut this = Self::new(plan, writer, Role::Worker { seat });
+        this.change_temper();
+        this
     }
 
     /// Takes every lock, to show that none is left held, and reads everything. What it fails to read
@@ -231,27 +248,52 @@ impl Client {
         stamp
     }
 
+    fn change_temper(&mut self) {
+        self.temper = match self.rng.random_range(0..10) {
+            0..5 => Temper::Mixed,
+            5 => Temper::Reading,
+            6..8 => Temper::Watching,
+            _ => Temper::Hasty,
+        };
+    }
+
+    /// Perhaps queues a step that would wait for a commit.
+    fn maybe_wait(&mut self, chance: f64, file: File, action: Action) {
+        self.maybe(if self.temper == Temper::Mixed { chance } else { chance / 20.0 }, file, action);
+    }
+
     fn plan_run(&mut self, seat: u32) {
         let Plan { volumes, seats, shared_logs, block_files, counters, rest, .. } = self.plan;
-        if self.rng.random_bool(0.2) {
+        let is_watching = self.temper == Temper::Watching;
+        if !is_watching && self.rng.random_bool(0.2) {
             self.habit = (self.rng.random_range(0..volumes), self.rng.random());
         }
         let (volume, number) = self.habit;
         let at = |place| File { volume, place };
         let (own, blocks) = (at(Place::Log(seat)), at(Place::Blocks(number % block_files)));
-        match self.rng.random_range(0..20) {
+        if self.rng.random_bool(0.02) {
+            self.change_temper();
+        }
+        let runs = match self.temper {
+            Temper::Mixed => 0..20,
+            Temper::Hasty => 0..8,
+            Temper::Reading => 8..15,
+            Temper::Watching if number % 3 == 0 => 11..13,
+            Temper::Watching => 8..11,
+        };
+        match self.rng.random_range(runs) {
             0..3 => self.plan_writes(&[own]),
             3..5 => self.plan_writes(&[at(Place::Log(seats + number % shared_logs))]),
             5..7 => self.plan_writes(&[blocks]),
             7 => self.plan_writes(&[own, blocks, at(Place::Log(seats))]),
             8..11 => self.plan_reads(blocks),
             11..13 => self.plan_reads(at(Place::Log(number % (seats + shared_logs)))),
-            13..15 => self.plan_delivery(at(Place::Top)),
-            15..17 => self.plan_browsing(at(Place::Top)),
+            13..15 => self.plan_browsing(at(Place::Top)),
+            15..17 => self.plan_delivery(at(Place::Top)),
             17..19 => self.plan_update(at(Place::Counter(number % counters)), number % counters),
             _ => self.plan_removal(),
         }
-        if self.open.len() > OPEN_MAX || (!self.open.is_empty() && self.rng.random_bool(0.2)) {
+        if self.open.len() > OPEN_MAX || (!is_watching && self.rng.random_bool(0.2)) {
             for open in self.open.clone() {
                 self.maybe(0.5, open, Action::Close);
             }
@@ -277,14 +319,14 @@ impl Client {
                 _ => Action::Write { cell, stamp: self.stamp() },
             };
             self.push_later(gap, file, action);
-            self.maybe(syncing, file, Action::Sync);
-            self.maybe(0.05, file, Action::Read { cell: 0, count: TAIL });
+            self.maybe_wait(syncing, file, Action::Sync);
+            self.maybe_wait(0.05, file, Action::Read { cell: 0, count: TAIL });
         }
-        self.maybe(0.6, files[0], Action::Sync);
+        self.maybe_wait(0.6, files[0], Action::Sync);
     }
 
     fn plan_reads(&mut self, file: File) {
-        self.maybe(0.1, file, Action::Sync);
+        self.maybe_wait(0.4, file, Action::Sync);
         for _ in 0..self.rng.random_range(1..10) {
             let read = Action::Read { cell: 0, count: TAIL };
             let action = if self.rng.random_bool(0.2) { Action::Stat } else { read };

@@ -228,6 +228,9 @@ fn only_a_lock_or_a_stopped_node_may_keep_a_call_waiting() {
     assert_verdict(&slow(Sync, FaultKind::Cut), &[Undivided, Deadline]);
     assert_verdict(&slow(Sync, FaultKind::Stopped), &[]);
     assert_verdict(&slow(LOCK, FaultKind::Cut), &[]);
+    assert_verdict(&slow(Sync, FaultKind::Disk), &[Undivided, Deadline]);
+    assert_verdict(&slow(Open, FaultKind::Cut), &[Undivided, Deadline]);
+    assert_verdict(&slow(Open, FaultKind::Disk), &[]);
 }
 
 #[test]

@@ -1,12 +1,32 @@
 //! What can be said of a call by itself: how long it took, and whether it had a right to fail.
 
-use super::Checker;
+use super::{Checker, Op};
 use crate::{Action, FaultKind, Nanos, Operation, Outcome, Place, Rule};
 
 /// The lease timeout of the fifth promise.
 const DEADLINE: Nanos = 5_000_000_000;
 
 impl Checker<'_> {
+    /// A listing is two system calls at least. A call that looks a name up first asks twice, so it
+    /// may wait for two faults in turn, or twice for a slow disk without anyone being unreachable.
+    fn deadline(&self, op: Op) -> Nanos {
+        let mut faults = self.history.faults.iter().filter(|fault| {
+            fault.start <= self.end(op)
+                && fault.end > self.start(op)
+                && !matches!(fault.kind, FaultKind::Frozen(_))
+        });
+        let first = faults.next();
+        let may_wait_twice = first.is_some_and(|first| {
+            first.kind == FaultKind::Disk
+                || faults.any(|other| other.kind == FaultKind::Disk || other.node != first.node)
+        });
+        match self.ops[op].step.action {
+            Action::List => 2 * DEADLINE,
+            Action::Open | Action::Stat | Action::Create if may_wait_twice => 2 * DEADLINE,
+            _ => DEADLINE,
+        }
+    }
+
     pub(super) fn check_calls(&mut self) {
         let faults = &self.history.faults;
         let of_nodes = faults.iter().filter(|fault| !matches!(fault.kind, FaultKind::Frozen(_)));
@@ -27,7 +47,7 @@ impl Checker<'_> {
             if end - start > DEADLINE
                 && !may_wait
                 && !was_stopped()
-                && end - silences.fold(*start, Nanos::max) > DEADLINE
+                && end - silences.fold(*start, Nanos::max) > self.deadline(op)
             {
                 self.violation(&[Rule::Deadline, Rule::Undivided], "a call takes over 5 s", &[op]);
             }
