@@ -57,8 +57,8 @@ impl Route {
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
-        let pending =
-            Pending { id, call, deadline: shared.now + CALL_DEADLINE, interrupted: false };
+        let deadline = self.silent_since.unwrap_or(shared.now).min(shared.now) + CALL_DEADLINE;
+        let pending = Pending { id, call, deadline, interrupted: false };
         let call = &pending.call;
         let blocked = self.barriers.block(call);
         self.barriers.raise(call);

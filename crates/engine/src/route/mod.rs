@@ -64,6 +64,10 @@ pub(crate) struct Route {
     valid_until: Instant,
     renew_at: Instant,
     used: Instant,
+    /// When the primary was last asked for a sign of life, and since when it has given none. A
+    /// call's deadline runs from then, since one system call may be several calls (R11).
+    asked: Instant,
+    silent_since: Option<Instant>,
     /// A call has timed out and the primary is still silent, so others fail without waiting. The
     /// kernel queues callers behind its own locks, and their waits must not add up (R11).
     unreachable: bool,
@@ -98,6 +102,8 @@ impl Route {
             valid_until: Instant::default(),
             renew_at: now,
             used: now,
+            asked: now,
+            silent_since: None,
             unreachable: false,
             accepts_logged: None,
             queued: VecDeque::new(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Epoch, Index, Instant, Ledger, NodeId, SessionId, less_drift};
+use emberfs_types::{Epoch, Index, Instant, LEASE_TERM, Ledger, NodeId, SessionId, less_drift};
 
 use super::Route;
 use super::cache::Cache;
@@ -18,6 +18,9 @@ const RENEW_BUSY: Duration = Duration::from_millis(50);
 
 /// How often a primary that has not answered yet is asked again.
 const PROBE: Duration = TICK.saturating_mul(2);
+
+/// A primary's lease that has run down by this much has missed a heartbeat.
+const ISOLATION: Duration = Duration::from_millis(150);
 
 /// An unused session is left to expire after this long.
 const IDLE: Duration = Duration::from_secs(30);
@@ -59,7 +62,7 @@ impl Route {
         if epoch > self.epoch || self.primary.is_none() {
             self.primary = Some(primary);
             self.epoch = epoch;
-            self.unreachable = false;
+            self.forgive_silence();
             self.lose_primary(shared);
         }
     }
@@ -77,11 +80,26 @@ impl Route {
 
     /// The silence was this node's own, so the primary gets another chance.
     pub fn handle_pause(&mut self, now: Instant) {
-        self.unreachable = false;
+        self.forgive_silence();
         let sent = self.sent.values_mut().map(|sent| &mut sent.pending);
         for pending in self.queued.iter_mut().chain(sent) {
             pending.deadline = pending.deadline.max(now + WAKING_GRACE);
         }
+    }
+
+    fn forgive_silence(&mut self) {
+        (self.unreachable, self.silent_since) = (false, None);
+    }
+
+    /// The primary has answered a renewal, with `term` left of its own lease. One that has lost touch
+    /// with its replicas can commit nothing, so it counts as silent from then.
+    fn note_sign_of_life(&mut self, sent: Instant, term: Duration) {
+        let isolated = less_drift(LEASE_TERM).saturating_sub(term);
+        self.silent_since = if isolated > ISOLATION {
+            Some(Instant(sent.0.saturating_sub(isolated.as_nanos() as u64)) + RENEW_BUSY)
+        } else {
+            self.silent_since.filter(|_| sent < self.asked).map(|it| it.max(sent + RENEW_BUSY))
+        };
     }
 
     /// File leases end with the epoch (R8, R14). The session itself is in the stream, and lives on.
@@ -131,10 +149,12 @@ impl Route {
             || writers.depends_on(self.volume);
         if !needed {
             self.end_session(writers, shared);
-            self.unreachable = false;
+            self.forgive_silence();
             self.renew_at = Instant::NEVER;
             return;
         }
+        self.asked = shared.now;
+        self.silent_since.get_or_insert(shared.now);
         if let Session::Closed = self.session {
             let attempt = (shared.config.incarnation, self.next_ticket);
             self.next_ticket += 1;
@@ -202,6 +222,7 @@ impl Route {
             ToSession::Renewed { sent, term, history } => {
                 self.valid_until = self.valid_until.max(sent + less_drift(term));
                 self.unreachable &= shared.now >= self.valid_until;
+                self.note_sign_of_life(sent, term);
                 self.prolong_lock_waits(sent + RENEW_BUSY);
                 if self.is_ready() {
                     self.resend(sent, shared);
