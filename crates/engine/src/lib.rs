@@ -25,10 +25,11 @@ use std::time::Duration;
 
 use emberfs_replication::{self as replication, Notice, Replicator};
 use emberfs_types::{
-    Answer, Call, CallId, Damage, Epoch, Event, Incarnation, Instant, Journal, JournalCopy, Ledger,
-    MapEvent, MapRequest, NodeId, Placement, ProcessId, SharedArea, StoreEvent, StoreJob,
+    Answer, Call, CallId, Damage, Epoch, Event, FileId, Incarnation, Instant, Journal, JournalCopy,
+    Ledger, MapEvent, MapRequest, NodeId, Placement, ProcessId, SharedArea, StoreEvent, StoreJob,
     StoredCopy, Timestamp, VolumeId,
 };
+use rustc_hash::FxHashMap;
 
 pub use emberfs_replication::Refusal;
 pub use message::Message;
@@ -90,6 +91,10 @@ struct Shared {
     config: Config,
     now: Instant,
     wall: Timestamp,
+    /// Counts the shell's batches of inputs.
+    batch: u64,
+    /// How many logged writes to each file have returned to their processes, and not been made yet.
+    logged: FxHashMap<FileId, u32>,
     /// When timers are next looked at.
     wake: Instant,
     answers: VecDeque<(CallId, Answer)>,
@@ -148,6 +153,8 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 config,
                 now,
                 wall: Timestamp::default(),
+                batch: 0,
+                logged: FxHashMap::default(),
                 wake: now,
                 answers: VecDeque::new(),
                 outputs: VecDeque::new(),
@@ -173,6 +180,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         }
         self.shared.now = now;
         self.shared.wall = wall;
+        self.shared.batch += 1;
     }
 
     /// Takes a call by a local process. It gets exactly one answer, often at once.
@@ -292,9 +300,13 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     }
 
     /// Until when local processes may put writes to a volume in their logs without waiting.
+    ///
+    /// The shell shows this to them before it next calls [`Self::set_time`], and then hands in all
+    /// that they logged before any message. A permit that has been taken back is then out of use.
     pub fn permit(&self, volume: VolumeId) -> Option<(Epoch, Instant)> {
         let epoch = self.routes.get(&volume)?.permit()?;
-        let open = self.primaries.get(&volume)?.is_staying() && !self.replicator.space_low(volume);
+        let open =
+            self.primaries.get(&volume)?.allows_logging() && !self.replicator.space_low(volume);
         open.then(|| (epoch, self.replicator.lease(volume)))
     }
 

@@ -48,6 +48,8 @@ struct Heat {
 #[derive(Debug, Default)]
 pub struct LeaseTable {
     leases: BTreeMap<InodeId, BTreeMap<SessionId, Lease>>,
+    /// The files among them whose lease is to write.
+    written: BTreeSet<InodeId>,
     recalled: BTreeSet<(SessionId, InodeId)>,
     /// Those of `recalled` that the holder has yet to be told of.
     unsent: Vec<(SessionId, InodeId)>,
@@ -64,6 +66,11 @@ impl LeaseTable {
     /// Whether any lease on the file is out.
     pub fn is_leased(&self, inode: InodeId) -> bool {
         self.leases.contains_key(&inode)
+    }
+
+    /// Whether any write lease is out.
+    pub fn has_writers(&self) -> bool {
+        !self.written.is_empty()
     }
 
     /// Whether a recall is waiting for its holder.
@@ -122,6 +129,7 @@ impl LeaseTable {
         let lease =
             self.leases.entry(inode).or_default().entry(to).or_insert(Lease { number, write });
         *lease = Lease { number, write: lease.write || write };
+        self.written.extend(write.then_some(inode));
         Some((number, lease.write))
     }
 
@@ -133,6 +141,7 @@ impl LeaseTable {
             self.recalled.remove(&(from, inode));
             if holders.is_empty() {
                 self.leases.remove(&inode);
+                self.written.remove(&inode);
             }
         }
     }
@@ -144,6 +153,7 @@ impl LeaseTable {
             holders.remove(&session);
             !holders.is_empty()
         });
+        self.written.retain(|inode| self.leases.contains_key(inode));
     }
 
     /// Recalls every lease.

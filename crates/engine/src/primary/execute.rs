@@ -6,17 +6,20 @@ use emberfs_fs::{Author, Context, Plan};
 use emberfs_lease::Access;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, CALL_DEADLINE, Change, Damage, Edit, Errno, Index, Inode, InodeId, Journal, Op, Reply,
-    SharedArea,
+    Answer, CALL_DEADLINE, Change, Damage, Edit, Errno, FileId, Index, Inode, InodeId, Journal, Op,
+    Reply, SharedArea,
 };
 
-use super::{Env, Job, Primary, sessions};
+use super::{Env, Job, Primary, Withdrawal, sessions};
 use crate::Shared;
 use crate::message::{Answered, Grant, Once, Response, ToSession};
 
 /// A parked call fails this long after it came: late enough for a silent holder's leases to have
 /// run out, and early enough for the route to learn that nothing was changed.
 const PARKED_MAX: Duration = CALL_DEADLINE.saturating_sub(Duration::from_millis(150));
+
+/// How long the permit stays withdrawn for a node that may be about to take a write lease.
+const WITHDRAWAL: Duration = Duration::from_secs(1);
 
 /// What a call came to.
 pub(super) struct Outcome {
@@ -75,6 +78,7 @@ impl Primary {
         let len = if let Op::Write(write) = &ask.op { write.data.len() } else { 0 };
         if ask.after > self.sessions[&job.node].leased
             || !self.holds_lease(env)
+            || self.follows_logged_write(&job, env.shared)
             || (ask.op.mutates() && !self.can_append(len, env))
         {
             return Some(job);
@@ -109,6 +113,16 @@ impl Primary {
                 Some(job)
             }
         }
+    }
+
+    /// Whether a call from another node must wait for a write that a local process has logged, and
+    /// that is itself still waiting (R2, R9). Local calls do so in their route. A leased write
+    /// must not: it may be what the logged one is waiting for.
+    fn follows_logged_write(&self, Job { node, ask, .. }: &Job, shared: &Shared) -> bool {
+        *node != shared.config.node
+            && shared.logged.contains_key(&FileId { volume: self.volume, inode: ask.inode })
+            && ask.once != Once::Leased
+            && !matches!(ask.op, Op::Lock { .. })
     }
 
     /// The writer has been told that this write succeeded, so its node must give up the session and
@@ -202,12 +216,20 @@ impl Primary {
         write: bool,
         shared: &mut Shared,
     ) -> Option<Grant> {
-        if !self.is_staying() {
+        if !self.is_staying() || (write && !self.withdraw_permit(shared)) {
             return None;
         }
         let (number, write) = self.leases.grant(shared.now, inode, job.session, write)?;
         shared.counters.grants += 1;
         Some(Grant { inode, number, write, attributes })
+    }
+
+    /// Stops local processes from logging, so that a write lease is exclusive (R8). Returns whether
+    /// they have stopped, and all that they logged has been handed in.
+    fn withdraw_permit(&mut self, shared: &Shared) -> bool {
+        let since = self.withdrawal.map_or(shared.batch, |withdrawal| withdrawal.since);
+        self.withdrawal = Some(Withdrawal { since, until: shared.now + WITHDRAWAL });
+        since < shared.batch
     }
 
     /// Appends a call's record, if it has one, and answers it when that may be done.

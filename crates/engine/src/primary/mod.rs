@@ -75,6 +75,15 @@ enum Tenure {
     Leaving,
 }
 
+/// Local processes may not log writes, because another node has a write lease or wants one.
+#[derive(Clone, Copy)]
+struct Withdrawal {
+    /// The batch of inputs in which it began.
+    since: u64,
+    /// It lasts at least until this, and then while any write lease is out.
+    until: Instant,
+}
+
 pub(crate) struct Primary {
     volume: VolumeId,
     epoch: Epoch,
@@ -95,6 +104,7 @@ pub(crate) struct Primary {
     held_count: u64,
 
     leases: LeaseTable,
+    withdrawal: Option<Withdrawal>,
     locks: LockTable<(NodeId, Ticket)>,
     lock_waits: BTreeMap<(NodeId, Ticket), Job>,
     /// Files that may have a waiter to grant, and those of them whose locks changed unrecorded.
@@ -136,6 +146,7 @@ impl Primary {
             held: BTreeMap::new(),
             held_count: 0,
             leases: LeaseTable::default(),
+            withdrawal: None,
             locks: LockTable::default(),
             lock_waits: BTreeMap::new(),
             locks_unsettled: BTreeSet::new(),
@@ -180,8 +191,12 @@ impl Primary {
         Position { epoch: self.epoch, index }
     }
 
-    pub fn is_staying(&self) -> bool {
+    fn is_staying(&self) -> bool {
         self.tenure == Tenure::Staying
+    }
+
+    pub fn allows_logging(&self) -> bool {
+        self.is_staying() && self.withdrawal.is_none()
     }
 
     pub fn hand_over<J: Journal, S: SharedArea>(
@@ -225,6 +240,7 @@ impl Primary {
         if now >= self.chores_at {
             self.chores_at = now + CHORES;
             self.leases.cool(now);
+            self.withdrawal.take_if(|it| now >= it.until && !self.leases.has_writers());
             self.leases.repeat_recalls();
             self.pacer.forget_idle(now);
             if let Some(reads) = self.hints.take(now) {

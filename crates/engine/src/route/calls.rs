@@ -62,6 +62,9 @@ impl Route {
         let call = &pending.call;
         let blocked = self.barriers.block(call);
         self.barriers.raise(call);
+        if let Arrival::Logged(_) = call.arrival {
+            *shared.logged.entry(call.file).or_default() += 1;
+        }
         if let Op::Lock { lock, .. } = call.op {
             // Every `close` asks this. A lock taken by a repeated call went with its session.
             if is_unlock(call) && !writers.may_hold_lock(call.file, lock.owner) {
@@ -264,6 +267,9 @@ impl Route {
         shared: &mut Shared,
     ) {
         self.barriers.lower(&call);
+        if let Arrival::Logged(_) = call.arrival {
+            count_down(&mut shared.logged, &call.file);
+        }
         match (&call.op, call.handle, &answer) {
             (Op::Create(_), Some(handle), &Ok(Reply::Found(file, _))) => {
                 writers.opened(handle, file);
@@ -424,6 +430,14 @@ impl Route {
     }
 }
 
+fn count_down<K: Eq + Hash>(counts: &mut FxHashMap<K, u32>, key: &K) {
+    let count = counts.get_mut(key).expect("every logged write is counted");
+    *count -= 1;
+    if *count == 0 {
+        counts.remove(key);
+    }
+}
+
 fn is_unlock(call: &Call) -> bool {
     matches!(call.op, Op::Lock { lock: Lock { mode: LockMode::Unlocked, .. }, .. })
 }
@@ -461,13 +475,6 @@ impl Barriers {
     }
 
     fn lower(&mut self, call: &Call) {
-        fn count_down<K: Eq + Hash>(counts: &mut FxHashMap<K, u32>, key: &K) {
-            let count = counts.get_mut(key).expect("every logged write is counted");
-            *count -= 1;
-            if *count == 0 {
-                counts.remove(key);
-            }
-        }
         if let Arrival::Logged(_) = call.arrival {
             count_down(&mut self.processes, &call.caller.process);
             count_down(&mut self.files, &call.file.inode);
