@@ -1,0 +1,75 @@
+//! Compares the copies of a volume. The processes read only through the primary, so this is what
+//! shows that the other two would have given the same answers.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use emberfs_store::Worker;
+use emberfs_types::{
+    Cookie, Damage, Entry, Inode, InodeId, Name, NodeId, NoteKey, SharedArea, VolumeId,
+};
+
+use crate::Failure;
+use crate::world::World;
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Clone, Copy)]
+enum Key {
+    Note(NoteKey),
+    File(InodeId),
+}
+
+#[derive(Debug, PartialEq)]
+enum Item {
+    Note(Bytes),
+    File(Option<Inode>, Vec<(Name, Entry)>, Bytes),
+}
+
+impl World {
+    /// Call only once each copy has digested the same records.
+    pub fn compare_copies(&self) -> Result<(), Failure> {
+        for placement in &self.map.placements {
+            let volume = placement.volume;
+            let mut first: Option<(NodeId, BTreeMap<Key, Item>)> = None;
+            for &node in placement.copies.iter().filter(|&&node| !self.machine(node).is_gone) {
+                let differs = |how: String| Failure::Copies { volume, node, how };
+                let store = Worker::open(self.machine(node).disks.store.fork());
+                let store = store.map_err(|error| differs(error.to_string()))?;
+                let copy = read(&store.reader(), volume).map_err(|it| differs(it.to_string()))?;
+                let Some((other, expected)) = &first else {
+                    first = Some((node, copy));
+                    continue;
+                };
+                let mut keys = expected.keys().chain(copy.keys());
+                if let Some(key) = keys.find(|key| expected.get(key) != copy.get(key)) {
+                    let [here, there] = [&copy, expected].map(|it| format!("{:?}", it.get(key)));
+                    return Err(differs(format!(
+                        "{key:?} is {here:.600}; node {other} has {there:.600}"
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The notes, and every file that a name or a note leads to.
+fn read(area: &impl SharedArea, volume: VolumeId) -> Result<BTreeMap<Key, Item>, Damage> {
+    let mut items = BTreeMap::new();
+    let mut unread = vec![InodeId::ROOT];
+    for (key, value) in area.notes(volume)? {
+        items.insert(Key::Note(key), Item::Note(value));
+        if let NoteKey::Orphan(inode) = key {
+            unread.push(inode);
+        }
+    }
+    while let Some(inode) = unread.pop() {
+        let attributes = area.inode(volume, inode)?;
+        let entries = area.list(volume, inode, Cookie::START, usize::MAX)?;
+        unread.extend(entries.iter().map(|(_, entry)| entry.inode));
+        // Reads a little too far, to find what a truncation should have removed.
+        let mut contents = vec![0; attributes.map_or(0, |it| it.size as usize) + (16 << 10)];
+        area.read(volume, inode, 0, &mut contents)?;
+        items.insert(Key::File(inode), Item::File(attributes, entries, contents.into()));
+    }
+    Ok(items)
+}

@@ -1,0 +1,83 @@
+//! Counts how often the paths that matter were reached, so that a clean run is known to mean something.
+
+use std::fmt;
+use std::ops::{AddAssign, Index, IndexMut};
+
+macro_rules! paths {
+    ($($path:ident: $meaning:literal,)*) => {
+        /// Something that a run may or may not get to.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Path {
+            $(#[doc = $meaning] $path,)*
+        }
+
+        impl Path {
+            /// Every path.
+            pub const ALL: &[Self] = &[$(Self::$path),*];
+
+            const fn meaning(self) -> &'static str {
+                match self {
+                    $(Self::$path => $meaning,)*
+                }
+            }
+        }
+    };
+}
+
+paths! {
+    Calls: "calls by processes",
+    InDoubt: "calls that failed or were cut short",
+    Settled: "changes shown to be permanent",
+    Messages: "messages delivered",
+    Claims: "epochs claimed after the first",
+    Handovers: "planned handovers begun",
+    Restarts: "daemons restarted",
+    CopiesLost: "disks lost, put back old, or damaged",
+    NodesLost: "nodes destroyed for good",
+    Imports: "snapshots imported",
+    Wraps: "runs of a daemon in which its journal wrapped around",
+    Fences: "processes fenced",
+    Timeouts: "calls that met their deadline",
+    SessionsEnded: "sessions ended",
+    Grants: "file leases granted",
+    LeaseHits: "calls answered under a file lease",
+    LeasedWrites: "writes made under a file lease",
+    Recalls: "file leases recalled",
+    Paced: "writes paced",
+    LoggedWrites: "writes logged under a permit",
+    Repeats: "calls put again to a new daemon",
+    Interrupts: "waits for a lock interrupted",
+    Exits: "processes that exited early",
+}
+
+/// How often each [`Path`] was reached.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Coverage([u64; Path::ALL.len()]);
+
+impl Index<Path> for Coverage {
+    type Output = u64;
+
+    fn index(&self, path: Path) -> &u64 {
+        &self.0[path as usize]
+    }
+}
+
+impl IndexMut<Path> for Coverage {
+    fn index_mut(&mut self, path: Path) -> &mut u64 {
+        &mut self.0[path as usize]
+    }
+}
+
+impl AddAssign for Coverage {
+    fn add_assign(&mut self, other: Self) {
+        for &path in Path::ALL {
+            self[path] += other[path];
+        }
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Path::ALL.iter().try_for_each(|&path| writeln!(f, "{:12} {}", self[path], path.meaning()))
+    }
+}

@@ -1,0 +1,179 @@
+//! What lies between a machine's processes and its daemon, and outlives the daemon: the calls that
+//! the kernel holds, the writes in the processes' logs, and the memory that tells them when they
+//! may log.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use emberfs_types::{
+    Answer, Arrival, Call, CallId, Epoch, Errno, Instant, NodeId, Op, ProcessId, VolumeId,
+};
+
+use crate::agenda::Time;
+use crate::daemon::Engine;
+use crate::world::{Event, World};
+use crate::{Failure, Path};
+
+/// How long the supervisor lets calls wait for a daemon.
+pub const OUTAGE: Duration = Duration::from_secs(3);
+
+/// R11.
+const DEADLINE: Duration = Duration::from_secs(5);
+
+pub enum Request {
+    Call(CallId, Box<Call>),
+    Interrupt(CallId),
+    Exit(ProcessId),
+}
+
+impl fmt::Display for Request {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Call(id, call) => {
+                let Call { caller, file, handle, op, arrival } = &**call;
+                let (pid, volume, inode) = (caller.process.pid, file.volume, file.inode);
+                write!(f, "call {id} by {pid} on {volume}:{inode} {handle:?} {arrival:?} {op:?}")
+            }
+            Self::Interrupt(id) => write!(f, "to interrupt call {id}"),
+            Self::Exit(process) => write!(f, "to forget {}", process.pid),
+        }
+    }
+}
+
+/// What the daemon last published to its processes.
+#[derive(Default)]
+pub struct Notices {
+    pub permits: BTreeMap<VolumeId, (Epoch, Instant)>,
+    pub fenced: Vec<ProcessId>,
+}
+
+struct Unanswered {
+    call: Call,
+    since: Time,
+    is_taken: bool,
+    is_interrupted: bool,
+}
+
+impl Unanswered {
+    fn is_awaited(&self) -> bool {
+        !matches!(self.call.arrival, Arrival::Logged(_)) && self.call.op != Op::Release
+    }
+}
+
+#[derive(Default)]
+pub struct Kernel {
+    pub notices: Notices,
+    /// The processes that log.
+    pub loggers: BTreeSet<ProcessId>,
+    /// Until when no daemon was running, or it was frozen.
+    pub stopped_until: Time,
+    requests: Vec<Request>,
+    unanswered: BTreeMap<CallId, Unanswered>,
+}
+
+impl Kernel {
+    pub fn take(&mut self) -> impl Iterator<Item = Request> + use<> {
+        for request in &self.requests {
+            if let Request::Call(id, _) = request {
+                self.unanswered.get_mut(id).expect("it has not been read yet").is_taken = true;
+            }
+        }
+        std::mem::take(&mut self.requests).into_iter()
+    }
+
+    /// Puts every unanswered call to a new daemon. Returns how many the last had taken.
+    pub fn resend(&mut self) -> u64 {
+        let mut repeats = 0;
+        self.requests.clear();
+        for (&id, Unanswered { call, is_taken, is_interrupted, .. }) in &mut self.unanswered {
+            if *is_taken && call.arrival == Arrival::Waiting {
+                call.arrival = Arrival::Repeated;
+                repeats += 1;
+            }
+            self.requests.push(Request::Call(id, Box::new(call.clone())));
+            self.requests.extend(is_interrupted.then_some(Request::Interrupt(id)));
+        }
+        repeats
+    }
+
+    pub fn notices_of(&self, engine: &Engine) -> Notices {
+        if self.loggers.is_empty() {
+            return Notices::default();
+        }
+        let permit = |volume| Some((volume, engine.permit(volume)?));
+        Notices {
+            permits: engine.placements().filter_map(|it| permit(it.volume)).collect(),
+            fenced: self.loggers.iter().copied().filter(|&it| engine.is_fenced(it)).collect(),
+        }
+    }
+
+    pub fn exit(&mut self, process: ProcessId) {
+        self.loggers.remove(&process);
+        self.requests.push(Request::Exit(process));
+    }
+
+    pub fn is_fsync(&self, id: CallId) -> bool {
+        self.unanswered[&id].call.op == Op::Sync
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unanswered.is_empty()
+    }
+}
+
+impl World {
+    pub fn call(&mut self, node: NodeId, call: Call) -> CallId {
+        let (id, since) = (CallId(self.next_serial().into()), self.now());
+        let machine = self.machine_mut(node);
+        machine.kernel.requests.push(Request::Call(id, Box::new(call.clone())));
+        let unanswered = Unanswered { call, since, is_taken: false, is_interrupted: false };
+        machine.kernel.unanswered.insert(id, unanswered);
+        if machine.daemon.is_none() {
+            self.agenda.after(OUTAGE, Event::Outage(node));
+        }
+        self.wake(node);
+        id
+    }
+
+    pub fn interrupt(&mut self, node: NodeId, id: CallId) {
+        let kernel = &mut self.machine_mut(node).kernel;
+        if let Some(unanswered) = kernel.unanswered.get_mut(&id) {
+            unanswered.is_interrupted = true;
+            kernel.requests.push(Request::Interrupt(id));
+            self.coverage[Path::Interrupts] += 1;
+            self.wake(node);
+        }
+    }
+
+    pub fn answer(&mut self, node: NodeId, id: CallId, answer: Answer) {
+        trace!(self, "node {node} answers call {id}: {answer:?}");
+        let now = self.now();
+        let kernel = &mut self.machine_mut(node).kernel;
+        let unanswered = kernel.unanswered.remove(&id).expect("a call is answered once");
+        if !unanswered.is_awaited() {
+            return;
+        }
+        // The history cannot be this strict, since one system call may be several calls here.
+        let Unanswered { call, since, .. } = unanswered;
+        let waited = now.saturating_sub(since.max(kernel.stopped_until));
+        if waited > DEADLINE && !matches!(call.op, Op::Lock { wait: true, .. }) {
+            let call = Request::Call(id, Box::new(call.clone())).to_string();
+            self.failure.get_or_insert(Failure::Late { node, call, waited, at: now });
+        }
+        self.continue_step(&call, answer);
+    }
+
+    /// While there is no daemon, the supervisor fails the calls that have waited long enough.
+    pub fn refuse_calls(&mut self, node: NodeId) {
+        if self.life(node).is_some() {
+            return;
+        }
+        let now = self.now();
+        let unanswered = self.machine(node).kernel.unanswered.iter();
+        let late = unanswered.filter(|(_, it)| it.is_awaited() && now >= it.since + OUTAGE);
+        for id in late.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.answer(node, id, Err(Errno::EIO));
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Runs a whole cluster from a seed, in virtual time, and checks what its processes were told.
+//!
+//! The engine, replication, the journal and the shared area are the code that ships. What is
+//! simulated is everything around them: clocks, the network, disks, the map, and the kernel between
+//! a process and its daemon. A run has four acts:
+//!
+//! 1. The cluster starts, and the workload's files are made.
+//! 2. Workers run while the [`Scenario`]'s mishaps befall the nodes, several at once.
+//! 3. The mishaps end. Now the cluster must recover, and every waiting call must be answered.
+//! 4. Every node reads everything back, the copies are compared, and the history is checked.
+//!
+//! One seed always gives the same run. To watch one: `cargo run -p emberfs-sim -- 17 --trace`.
+
+#![forbid(unsafe_code)]
+
+/// Prints a line of the trace, if one is wanted.
+macro_rules! trace {
+    ($world:expr, $($line:tt)*) => {
+        if $world.is_traced {
+            println!("{:11.6} {:.420}", $world.agenda.now().as_secs_f64(), format!($($line)*));
+        }
+    };
+}
+
+mod acts;
+mod agenda;
+mod copies;
+mod coverage;
+mod daemon;
+mod kernel;
+mod machine;
+mod map;
+mod mishaps;
+mod network;
+mod process;
+mod scenario;
+mod sweep;
+mod world;
+
+pub use acts::Failure;
+pub use coverage::{Coverage, Path};
+pub use scenario::{Cut, Disk, Mishap, Scenario, Setup, Trouble, Victim};
+pub use sweep::{Run, Sweep, run, sweep};

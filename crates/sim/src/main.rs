@@ -1,0 +1,45 @@
+//! Runs the simulator on one seed or on many.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use emberfs_sim::{Scenario, run, sweep};
+use emberfs_types::planted::Bug;
+
+/// Runs simulated clusters under faults, and checks each against the promises.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(default_value_t = 0)]
+    seed: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Prints everything that happens in one seed.
+    #[arg(long, conflicts_with = "count")]
+    trace: bool,
+    /// Breaks a rule on purpose, as in `--plant SkipFlush`.
+    #[arg(long, value_parser = bug)]
+    plant: Option<Bug>,
+    /// Stops once this many seeds have failed.
+    #[arg(long, default_value_t = 20)]
+    failures: usize,
+}
+
+fn bug(name: &str) -> Result<Bug, String> {
+    let found = Bug::ALL.into_iter().find(|bug| format!("{bug:?}") == name);
+    found.ok_or_else(|| format!("choose one of {:?}", Bug::ALL))
+}
+
+fn main() -> ExitCode {
+    let Arguments { seed, count, trace, plant, failures } = Arguments::parse();
+    if trace {
+        let scenario = Scenario::random(seed);
+        println!("{:?}", scenario.setup);
+        let verdict = run(&scenario, plant, true).verdict;
+        return ExitCode::from(u8::from(verdict.inspect_err(|it| println!("{it}")).is_err()));
+    }
+    let sweep = sweep(seed..seed + count, Scenario::random, plant, failures);
+    println!("{sweep}");
+    ExitCode::from(u8::from(!sweep.failures.is_empty()))
+}

@@ -1,0 +1,315 @@
+//! Makes things go wrong, within the fault model: anything may stop, lag or be cut off at any time,
+//! but a second copy loses data only after the first has been repaired.
+
+use std::time::Duration;
+
+use emberfs_history::FaultKind;
+use emberfs_log::Medium;
+use emberfs_store::{Memory, Worker};
+use emberfs_types::{InodeId, NodeId, SharedArea, VolumeId};
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use crate::agenda::Time;
+use crate::daemon::Input;
+use crate::kernel::{Kernel, OUTAGE};
+use crate::machine::{Clock, Disks, SharedLedger, Slowness};
+use crate::network::Noise;
+use crate::world::{Event, World};
+use crate::{Cut, Disk, Mishap, Path, Trouble, Victim};
+
+/// How long a kill or a pause waits for a turn that answers a call.
+const AMBUSH: Duration = Duration::from_millis(300);
+
+/// A mishap that waits for a turn in which there is something to lose.
+#[derive(Clone, Copy)]
+pub struct Ambush {
+    mishap: Mishap,
+    /// It strikes just after an fsync returns, rather than anywhere in a turn that answers a call.
+    pub wants_fsync: bool,
+}
+
+/// A node that may lack some of its data.
+pub struct Loss {
+    pub node: NodeId,
+    /// Its files that were damaged.
+    files: Vec<(VolumeId, InodeId)>,
+}
+
+impl World {
+    pub fn befall(&mut self, mishap: Mishap) {
+        let placement =
+            self.map.placements.choose(&mut self.rng).expect("there is a volume").clone();
+        let replicas = placement.copies.iter().filter(|&&node| node != placement.primary);
+        let replica = *replicas.choose(&mut self.rng).expect("there are three copies");
+        let node = match mishap.victim {
+            Victim::Primary => placement.primary,
+            Victim::Replica => replica,
+            Victim::Any => NodeId(self.rng.random_range(1..=self.setup.nodes)),
+            Victim::Same => self.last_victim,
+        };
+        self.last_victim = node;
+        self.nodes().for_each(|node| self.back_up(node));
+        trace!(self, "MISHAP at node {node}: {:?} for {:?}", mishap.trouble, mishap.lasts);
+        let until = self.now() + mishap.lasts;
+        match mishap.trouble {
+            Trouble::Kill(_) | Trouble::Crash(_) | Trouble::PowerCut(_) | Trouble::Pause => {
+                self.strike(node);
+                self.machine_mut(node).armed =
+                    Some(Ambush { mishap, wants_fsync: self.rng.random() });
+                let wait = if self.rng.random() { AMBUSH } else { Duration::ZERO };
+                self.calm_at = self.calm_at.max(self.now() + wait);
+                self.agenda.after(wait, Event::Strike(node));
+            }
+            Trouble::Cut(cut) => self.cut(node, cut, until),
+            Trouble::Noise => {
+                let chance = self.rng.random_range(0.01..0.4);
+                let latest = Duration::from_millis([20, 500, 6000][self.rng.random_range(0..3)]);
+                self.network.noise = Noise { until, chance, latest };
+                self.nodes().for_each(|node| self.note_fault(node, FaultKind::Cut, until));
+            }
+            Trouble::MapCut => self.cut_map(node, until),
+            Trouble::MapDown => self.nodes().for_each(|node| self.cut_map(node, until)),
+            Trouble::SlowJournal => {
+                self.machine_mut(node).slow_journal = self.slowness(node, until);
+            }
+            Trouble::SlowStore => self.machine_mut(node).slow_store = self.slowness(node, until),
+            Trouble::DamagedBlock => self.damage_files(node, placement.volume),
+            Trouble::DamagedStore if self.may_lose(node) => {
+                self.machine(node).disks.store.damage_store();
+            }
+            Trouble::DamagedStore => {}
+            Trouble::Handover => {
+                if let Some(life) = self.life(placement.primary) {
+                    self.last_victim = [placement.primary, replica][self.rng.random_range(0..2)];
+                    self.give(life, Input::Move(placement.volume, replica));
+                }
+            }
+            Trouble::Exit => {
+                let processes = self.processes.values_mut().filter(|it| it.node() == node);
+                if let Some(process) = processes.choose(&mut self.rng) {
+                    process.client.finish();
+                    self.coverage[Path::Exits] += 1;
+                }
+            }
+        }
+    }
+
+    /// Lets the mishap that is waiting for this node happen.
+    pub fn strike(&mut self, node: NodeId) {
+        let Some(Ambush { mishap: Mishap { trouble, lasts, .. }, .. }) =
+            self.machine_mut(node).armed.take()
+        else {
+            return;
+        };
+        let Some(life) = self.life(node) else { return };
+        trace!(self, "node {node} is struck: {trouble:?}");
+        let until = self.now() + lasts;
+        match trouble {
+            Trouble::Kill(disk) => {
+                self.stop(node, until);
+                self.swap_disks(node, disk);
+            }
+            Trouble::Crash(disk) => {
+                self.lose_power(node, until);
+                self.swap_disks(node, disk);
+            }
+            Trouble::PowerCut(disk) => {
+                for node in self.nodes() {
+                    let until = self.now() + lasts.mul_f64(self.rng.random_range(0.1..1.0));
+                    self.lose_power(node, until);
+                }
+                self.swap_disks(node, disk);
+            }
+            _ => {
+                self.note_stop(node, until);
+                let daemon = self.machine_mut(node).daemon.as_mut().expect("it has a life");
+                daemon.paused_until = daemon.paused_until.max(until);
+                self.agenda.at(until, Event::Resume(life));
+                self.keep_in_the_dark(node, until);
+            }
+        }
+    }
+
+    fn note_stop(&mut self, node: NodeId, until: Time) {
+        self.note_fault(node, FaultKind::Stopped, until);
+        let kernel = &mut self.machine_mut(node).kernel;
+        kernel.stopped_until = kernel.stopped_until.max(until);
+    }
+
+    fn stop(&mut self, node: NodeId, until: Time) {
+        self.note_stop(node, until);
+        self.kill_daemon(node);
+        // The shared area keeps no log of its own, so it goes back to when it was last written out.
+        if self.rng.random_bool(0.3) {
+            self.machine(node).disks.store.sync();
+        }
+        self.machine(node).disks.store.crash();
+        self.coverage[Path::Restarts] += 1;
+        self.agenda.at(until, Event::Start(node));
+        self.agenda.after(OUTAGE, Event::Outage(node));
+    }
+
+    fn lose_power(&mut self, node: NodeId, until: Time) {
+        self.stop(node, until);
+        self.kill_processes(node);
+        let seed = self.rng.random();
+        let machine = self.machine_mut(node);
+        machine.is_on = false;
+        machine.kernel = Kernel::default();
+        machine.disks.journal = machine.disks.journal.crashed(seed);
+    }
+
+    pub fn boot(&mut self, node: NodeId) {
+        let clock = Clock::new(self.now(), &mut self.rng);
+        let machine = self.machine_mut(node);
+        (machine.boot, machine.is_on) = (machine.boot + 1, true);
+        (machine.clock, machine.ledger) = (clock, SharedLedger::new());
+        for seat in (node.0 - 1..self.setup.plan.seats).step_by(self.setup.nodes as usize) {
+            self.hire(seat);
+        }
+    }
+
+    /// Destroys any node, or if one is short of data already, that one.
+    pub fn destroy_a_node(&mut self) -> Option<NodeId> {
+        let any = NodeId(self.rng.random_range(1..=self.setup.nodes));
+        let wounded = self.loss.as_ref().map_or(any, |loss| loss.node);
+        let node = [any, wounded].into_iter().find(|&node| self.may_lose(node))?;
+        trace!(self, "MISHAP at node {node}: destroyed");
+        self.lose_power(node, self.now());
+        self.machine_mut(node).is_gone = true;
+        self.coverage[Path::NodesLost] += 1;
+        Some(node)
+    }
+
+    pub fn set_store_aside(&mut self, node: NodeId) {
+        trace!(self, "node {node} sets its store aside");
+        let until = self.now() + self.about(Duration::from_millis(100));
+        self.stop(node, until);
+        self.machine_mut(node).disks.store = Memory::new();
+    }
+
+    fn back_up(&mut self, node: NodeId) {
+        let seed = self.rng.random();
+        // A backup of a damaged disk would bring the damage back long after it was repaired.
+        if self.loss.as_ref().is_some_and(|loss| loss.node == node) {
+            return;
+        }
+        let machine = self.machine_mut(node);
+        if let Some(daemon) = &mut machine.daemon {
+            let journal = daemon.engine.journal_mut().medium().crashed(seed);
+            let store = machine.disks.store.fork();
+            store.crash();
+            machine.backups.push(Disks { journal, store });
+        }
+    }
+
+    fn swap_disks(&mut self, node: NodeId, disk: Disk) {
+        if disk == Disk::Same || !self.may_lose(node) {
+            return;
+        }
+        trace!(self, "node {node} gets a disk that is {disk:?}");
+        let machine = &mut self.machines[node.0 as usize - 1];
+        match (disk, machine.backups.choose(&mut self.rng)) {
+            (Disk::Old, Some(Disks { journal, store })) => {
+                machine.disks = Disks { journal: journal.clone(), store: store.fork() };
+            }
+            (Disk::Scratched, _) => {
+                let journal = &mut machine.disks.journal;
+                (0..4).for_each(|_| journal.damage(self.rng.random_range(0..journal.size())));
+            }
+            _ => machine.disks = Disks::empty(&self.setup),
+        }
+    }
+
+    fn damage_files(&mut self, node: NodeId, volume: VolumeId) {
+        if !self.may_lose(node) {
+            return;
+        }
+        for _ in 0..3 {
+            let inode = InodeId(self.rng.random_range(2..24));
+            if self.machine(node).disks.store.damage_file(volume, inode) {
+                trace!(self, "node {node} has {volume}:{inode} damaged");
+                self.loss.as_mut().expect("it was just noted").files.push((volume, inode));
+            }
+        }
+    }
+
+    /// Whether the fault model lets this node lose data now. If so, notes that it has.
+    fn may_lose(&mut self, node: NodeId) -> bool {
+        if self.loss.as_ref().is_none_or(|loss| loss.node != node) {
+            if !self.is_repaired() {
+                return false;
+            }
+            self.loss = Some(Loss { node, files: Vec::new() });
+        }
+        self.coverage[Path::CopiesLost] += 1;
+        self.note_fault(node, FaultKind::Disk, self.now());
+        true
+    }
+
+    /// Whether the node that last lost data says that it has caught up, and can read what it has.
+    pub fn is_repaired(&self) -> bool {
+        let Some(Loss { node, files }) = &self.loss else { return true };
+        let machine = self.machine(*node);
+        let (Some(daemon), Ok(store)) = (&machine.daemon, Worker::open(machine.disks.store.fork()))
+        else {
+            return false;
+        };
+        let held = self.map.placements.iter().filter(|it| it.copies.contains(node)).count();
+        let copies = daemon.engine.status().replication.volumes;
+        let is_readable = |&(volume, inode): &(VolumeId, InodeId)| {
+            store.reader().read(volume, inode, 0, &mut vec![0; 1 << 20]).is_ok()
+        };
+        copies.len() == held
+            && copies.iter().all(|copy| copy.trusted && !copy.incomplete && copy.damaged_files == 0)
+            && files.iter().all(is_readable)
+    }
+
+    fn cut(&mut self, node: NodeId, cut: Cut, until: Time) {
+        let peers: Vec<_> = self.nodes().filter(|&peer| peer != node).collect();
+        let (one, holds) = (peers.choose(&mut self.rng), self.rng.random_bool(0.3));
+        for (peer, heartbeats) in peers.iter().flat_map(|peer| [(peer, false), (peer, true)]) {
+            let is_the_one = Some(peer) == one;
+            let (incoming, outgoing) = match cut {
+                Cut::All => (true, true),
+                Cut::Incoming => (true, false),
+                Cut::Outgoing => (false, true),
+                Cut::WithOnePeer => (is_the_one, is_the_one),
+                Cut::FromOnePeer => (is_the_one, false),
+                Cut::Heartbeats => (heartbeats, heartbeats),
+                Cut::AllButHeartbeats => (!heartbeats, !heartbeats),
+            };
+            if incoming {
+                self.network.cut((*peer, node, heartbeats), until, holds);
+            }
+            if outgoing {
+                self.network.cut((node, *peer, heartbeats), until, holds);
+            }
+        }
+        self.note_fault(node, FaultKind::Cut, until);
+        self.keep_in_the_dark(node, until);
+    }
+
+    /// Perhaps also keeps a node from the map, so that only its lease tells it that it is replaced.
+    fn keep_in_the_dark(&mut self, node: NodeId, until: Time) {
+        if self.rng.random() {
+            let beyond = self.about(Duration::from_millis(100));
+            self.cut_map(node, until + beyond);
+        }
+    }
+
+    fn cut_map(&mut self, node: NodeId, until: Time) {
+        self.note_fault(node, FaultKind::Cut, until);
+        let machine = self.machine_mut(node);
+        machine.map_cut_until = machine.map_cut_until.max(until);
+    }
+
+    fn slowness(&mut self, node: NodeId, until: Time) -> Slowness {
+        self.note_fault(node, FaultKind::Disk, until);
+        Slowness {
+            until,
+            by: Duration::from_millis([30, 400, 10_000][self.rng.random_range(0..3)]),
+        }
+    }
+}

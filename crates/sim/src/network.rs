@@ -1,0 +1,80 @@
+//! Carries messages, in their real encoding. Each pair of nodes has a lane for heartbeats and one for
+//! the rest, in each direction. A lane keeps order unless there is noise.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use emberfs_engine::Message;
+use emberfs_types::NodeId;
+use rand::Rng;
+
+use crate::Path;
+use crate::agenda::Time;
+use crate::daemon::Input;
+use crate::world::{Event, World};
+
+#[derive(Default)]
+pub struct Network {
+    /// By sender, receiver, and whether it is for heartbeats.
+    lanes: BTreeMap<(NodeId, NodeId, bool), Lane>,
+    pub noise: Noise,
+}
+
+#[derive(Default)]
+struct Lane {
+    last_arrival: Time,
+    drops_until: Time,
+    holds_until: Time,
+}
+
+/// Each message has this chance of being lost, of being repeated, and of being late.
+#[derive(Clone, Copy, Default)]
+pub struct Noise {
+    pub until: Time,
+    pub chance: f64,
+    pub latest: Duration,
+}
+
+impl Network {
+    pub fn cut(&mut self, lane: (NodeId, NodeId, bool), until: Time, holds: bool) {
+        let lane = self.lanes.entry(lane).or_default();
+        let cut = if holds { &mut lane.holds_until } else { &mut lane.drops_until };
+        *cut = until.max(*cut);
+    }
+}
+
+impl World {
+    pub fn send(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        let (now, latency) = (self.now(), self.about(self.setup.latency));
+        let lane = self.network.lanes.entry((from, to, message.is_heartbeat())).or_default();
+        if now < lane.drops_until {
+            return;
+        }
+        lane.last_arrival = lane.last_arrival.max(now.max(lane.holds_until) + latency);
+        let mut arrival = lane.last_arrival;
+        let message = postcard::to_stdvec(message).expect("a message can be encoded");
+        let Noise { until, chance, latest } = self.network.noise;
+        if now < until {
+            let belated = arrival + latest.mul_f64(self.rng.random::<f64>().powi(3));
+            self.calm_at = self.calm_at.max(belated);
+            let [is_lost, is_repeated, is_late] = [(); 3].map(|()| self.rng.random_bool(chance));
+            if is_lost {
+                return;
+            } else if is_repeated {
+                self.agenda.at(belated, Event::Arrival { from, to, message: message.clone() });
+            } else if is_late {
+                arrival = belated;
+            }
+        }
+        self.agenda.at(arrival, Event::Arrival { from, to, message });
+    }
+
+    /// A message goes to whichever daemon is running when it arrives.
+    pub fn receive(&mut self, from: NodeId, to: NodeId, message: &[u8]) {
+        if let Some(life) = self.life(to) {
+            self.coverage[Path::Messages] += 1;
+            let message = postcard::from_bytes(message).expect("a message can be decoded");
+            self.give(life, Input::Message(from, Box::new(message)));
+        }
+    }
+}

@@ -1,0 +1,329 @@
+//! A process: turns each step of the workload into the calls that the kernel would make of it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use emberfs_history::{
+    self as history, Action, Client, File, LockKind, Operation, Outcome, Place, Stamp, Step,
+};
+use emberfs_types::{
+    Answer, Arrival, Call, Caller, Cookie, Create, Errno, FileId, Handle, Kind, Lock, LockMode,
+    LockOwner, Name, NodeId, Op, ProcessId, RenameMode, Reply, SetAttr, VolumeId, Write,
+};
+use rand::Rng;
+
+use crate::agenda::Time;
+use crate::world::{Event, World};
+use crate::{Failure, Path};
+
+/// The least time between two calls of one process.
+const SYSTEM_CALL: Duration = Duration::from_micros(2);
+
+/// Few enough that a listing takes several calls.
+const LIST_LIMIT: u32 = 8;
+
+/// What a process is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Duty {
+    /// Works in this seat, and takes failures as they come.
+    Work(u32),
+    /// Runs while all is well, so none of its calls may fail.
+    Demand,
+}
+
+pub struct Process {
+    pub client: Client,
+    pub who: history::Process,
+    pub duty: Duty,
+    descriptors: BTreeMap<File, (FileId, Handle)>,
+    /// What it is resting before, or doing.
+    step: Option<Step>,
+    /// When it began that.
+    began: Option<Time>,
+    /// What it has listed so far.
+    names: Vec<Stamp>,
+    /// Whether it has looked a name up again because the file had gone, as the kernel does once.
+    has_retried: bool,
+}
+
+impl Process {
+    const fn id(&self) -> ProcessId {
+        ProcessId { pid: self.who.writer, started: 0 }
+    }
+
+    pub const fn node(&self) -> NodeId {
+        NodeId(self.who.node)
+    }
+
+    fn caller(&self) -> Caller {
+        Caller { process: self.id(), ..Caller::default() }
+    }
+
+    fn on_descriptor(&self, file: File, op: Op) -> Call {
+        let (file, handle) = self.descriptors[&file];
+        Call { handle: Some(handle), ..self.on(file, op) }
+    }
+
+    fn on(&self, file: FileId, op: Op) -> Call {
+        Call { caller: self.caller(), file, handle: None, op, arrival: Arrival::Waiting }
+    }
+
+    fn lock(&self, file: File, kind: LockKind, mode: LockMode, wait: bool) -> Call {
+        let owner = match kind {
+            LockKind::Fcntl => LockOwner::Range(self.who.writer.into()),
+            LockKind::Flock => LockOwner::Flock(self.descriptors[&file].1),
+        };
+        let lock = Lock { owner, mode, start: 0, end: Lock::END, pid: self.who.writer };
+        self.on_descriptor(file, Op::Lock { lock, wait })
+    }
+}
+
+/// What follows an answer.
+enum Next {
+    Call(Call),
+    Return(Outcome),
+}
+
+impl World {
+    pub fn spawn(&mut self, node: NodeId, duty: Duty, client: impl FnOnce(u32) -> Client) {
+        let writer = self.next_serial();
+        let process = Process {
+            client: client(writer),
+            who: history::Process { writer, node: node.0, boot: self.machine(node).boot },
+            duty,
+            descriptors: BTreeMap::new(),
+            step: None,
+            began: None,
+            names: Vec::new(),
+            has_retried: false,
+        };
+        if self.rng.random_bool(self.setup.logging) {
+            self.machine_mut(node).kernel.loggers.insert(process.id());
+        }
+        self.processes.insert(writer, process);
+        self.plan_step(writer);
+    }
+
+    pub fn hire(&mut self, seat: u32) {
+        let (plan, node) = (self.setup.plan, NodeId(seat % self.setup.nodes + 1));
+        if self.is_hiring && self.machine(node).is_on {
+            self.spawn(node, Duty::Work(seat), |writer| Client::worker(plan, writer, seat));
+        }
+    }
+
+    /// Ends a machine's processes where they stand.
+    pub fn kill_processes(&mut self, node: NodeId) {
+        let dead: Vec<_> = self.processes.extract_if(.., |_, it| it.node() == node).collect();
+        for (_, process) in dead {
+            if let (Some(step), Some(began)) = (process.step, process.began) {
+                self.record(process.who, began, step, Outcome::CutShort);
+            }
+        }
+    }
+
+    fn process_mut(&mut self, writer: u32) -> &mut Process {
+        self.processes.get_mut(&writer).expect("a process outlives its calls")
+    }
+
+    fn plan_step(&mut self, writer: u32) {
+        let process = self.process_mut(writer);
+        if let Some((rest, step)) = process.client.next_step() {
+            (process.step, process.began) = (Some(step), None);
+            return self.agenda.after(rest + SYSTEM_CALL, Event::Step(writer));
+        }
+        let (node, id, duty) = (process.node(), process.id(), process.duty);
+        self.processes.remove(&writer);
+        self.machine_mut(node).kernel.exit(id);
+        self.wake(node);
+        if let Duty::Work(seat) = duty {
+            self.hire(seat);
+        }
+    }
+
+    pub fn begin_step(&mut self, writer: u32) {
+        let now = self.now();
+        let Some(process) = self.processes.get_mut(&writer) else { return };
+        (process.began, process.has_retried) = (Some(now), false);
+        process.names.clear();
+        let (node, step) = (process.node(), process.step.expect("a step was planned"));
+        let mut call = self.first_call(writer, step);
+        if let Some(arrival) = self.permit_for(node, &call) {
+            call.arrival = arrival;
+            self.coverage[Path::LoggedWrites] += 1;
+            self.call(node, call);
+            return self.end_step(writer, Outcome::Done);
+        }
+        let id = self.call(node, call);
+        if matches!(step.action, Action::Lock { wait: true, .. })
+            && self.processes[&writer].duty != Duty::Demand
+            && self.rng.random_bool(0.2)
+        {
+            let mean = [self.setup.latency, self.setup.plan.rest][self.rng.random_range(0..2)];
+            let patience = self.about(mean);
+            self.agenda.after(patience, Event::Interrupt(node, id));
+        }
+    }
+
+    fn permit_for(&self, node: NodeId, call: &Call) -> Option<Arrival> {
+        let (machine, process) = (self.machine(node), call.caller.process);
+        let &(epoch, until) = machine.kernel.notices.permits.get(&call.file.volume)?;
+        (matches!(call.op, Op::Write(_))
+            && machine.kernel.loggers.contains(&process)
+            && !machine.kernel.notices.fenced.contains(&process)
+            && machine.clock.read(self.now()) < until)
+            .then_some(Arrival::Logged(epoch))
+    }
+
+    fn directory(&self, dir: File) -> FileId {
+        match dir.place {
+            Place::Top => FileId::root_of(VolumeId(dir.volume)),
+            _ => self.folders[&dir],
+        }
+    }
+
+    fn new_handle(&mut self) -> Handle {
+        Handle(self.next_serial().into())
+    }
+
+    fn first_call(&mut self, writer: u32, Step { file, action }: Step) -> Call {
+        let (handle, plan) = (self.new_handle(), self.setup.plan);
+        let process = &self.processes[&writer];
+        let in_parent = |op| process.on(self.directory(file.parent()), op);
+        let write = |offset, stamp| {
+            let data = plan.bytes(stamp).into();
+            process.on_descriptor(
+                file,
+                Op::Write(Write { offset, data, sync: false, drop_setid: false }),
+            )
+        };
+        match action {
+            Action::Open if file.is_directory() => Call {
+                handle: Some(handle),
+                ..process.on(self.directory(file), Op::Open { access: 4 })
+            },
+            Action::Create | Action::Open | Action::Stat => in_parent(Op::Lookup(name(file))),
+            Action::Close => process.lock(file, LockKind::Fcntl, LockMode::Unlocked, false),
+            Action::Append(stamp) => write(None, stamp),
+            Action::Write { cell, stamp } => write(Some(plan.offset(cell)), stamp),
+            Action::Truncate(cells) => {
+                let size = Some(plan.offset(cells));
+                process.on_descriptor(
+                    file,
+                    Op::SetAttr(SetAttr { size, opened: true, ..SetAttr::default() }),
+                )
+            }
+            Action::Sync => process.on_descriptor(file, Op::Sync),
+            Action::Read { cell, count } => {
+                let len = plan.offset(count.into()) as u32;
+                process.on_descriptor(file, Op::Read { offset: plan.offset(cell), len })
+            }
+            Action::List => process
+                .on(self.directory(file), Op::List { after: Cookie::START, limit: LIST_LIMIT }),
+            Action::Rename => in_parent(Op::Rename {
+                name: name(file),
+                to_dir: self.directory(file.delivered().parent()).inode,
+                to_name: name(file),
+                mode: RenameMode::Replace,
+            }),
+            Action::Unlink => in_parent(Op::Remove { name: name(file), directory: false }),
+            Action::Lock { kind, wait } => process.lock(file, kind, LockMode::Exclusive, wait),
+            Action::Unlock(kind) => process.lock(file, kind, LockMode::Unlocked, false),
+        }
+    }
+
+    pub fn continue_step(&mut self, call: &Call, answer: Answer) {
+        let writer = call.caller.process.pid;
+        match self.after(writer, call, answer) {
+            Next::Call(call) => drop(self.call(self.processes[&writer].node(), call)),
+            Next::Return(outcome) => self.end_step(writer, outcome),
+        }
+    }
+
+    fn after(&mut self, writer: u32, call: &Call, answer: Answer) -> Next {
+        let (handle, plan) = (Some(self.new_handle()), self.setup.plan);
+        let process = self.process_mut(writer);
+        let step @ Step { file, action } = process.step.expect("a step is under way");
+        let outcome = match (action, &call.op, answer) {
+            (Action::Close, _, answer) => {
+                let release =
+                    Call { caller: Caller::default(), ..process.on_descriptor(file, Op::Release) };
+                process.descriptors.remove(&file);
+                let node = process.node();
+                self.call(node, release);
+                answer.map_or_else(|errno| Outcome::from_errno(errno.0), |_| Outcome::Done)
+            }
+            (Action::Create, Op::Lookup(_), Ok(_)) => Outcome::Exists,
+            (Action::Create, Op::Lookup(name), Err(Errno::ENOENT)) => {
+                let kind = if file.is_directory() { Kind::Directory } else { Kind::File };
+                let create = Create {
+                    name: name.clone(),
+                    kind,
+                    mode: 0o700,
+                    device: 0,
+                    target: Bytes::new(),
+                };
+                let handle = handle.filter(|_| kind == Kind::File);
+                return Next::Call(Call { handle, ..process.on(call.file, Op::Create(create)) });
+            }
+            (Action::Open, Op::Lookup(_), Ok(Reply::Found(found, _))) => {
+                return Next::Call(Call { handle, ..process.on(found, Op::Open { access: 6 }) });
+            }
+            (Action::Stat, Op::Lookup(_), Ok(Reply::Found(found, _))) => {
+                return Next::Call(process.on(found, Op::GetAttr));
+            }
+            (Action::Open | Action::Stat, _, Err(Errno::ESTALE)) if !process.has_retried => {
+                process.has_retried = true;
+                return Next::Call(self.first_call(writer, step));
+            }
+            (Action::Create | Action::Open, _, Ok(Reply::Found(found, _))) => {
+                match call.handle {
+                    Some(handle) => drop(process.descriptors.insert(file, (found, handle))),
+                    None => drop(self.folders.insert(file, found)),
+                }
+                Outcome::Done
+            }
+            (Action::Stat, _, Ok(Reply::Found(_, inode))) => plan.length(inode.size),
+            (_, _, Ok(Reply::Data(data))) => plan.cells(&data),
+            (_, _, Ok(Reply::Listing { entries, .. })) => {
+                let stamp = |name: &Name| Stamp::parse(str::from_utf8(name.as_bytes()).ok()?);
+                process
+                    .names
+                    .extend(entries.iter().map(|(name, _)| stamp(name).expect("a message")));
+                let Some((last, _)) = entries.last() else {
+                    return Next::Return(Outcome::Names(std::mem::take(&mut process.names)));
+                };
+                let op = Op::List { after: last.cookie(), limit: LIST_LIMIT };
+                return Next::Call(process.on(call.file, op));
+            }
+            (_, _, Ok(_)) => Outcome::Done,
+            (_, _, Err(errno)) => Outcome::from_errno(errno.0),
+        };
+        Next::Return(outcome)
+    }
+
+    fn end_step(&mut self, writer: u32, outcome: Outcome) {
+        let process = self.process_mut(writer);
+        let (step, began) = process.step.zip(process.began).expect("a step is under way");
+        process.client.observe(step, &outcome);
+        let (who, is_refused) =
+            (process.who, process.duty == Duty::Demand && outcome.is_in_doubt());
+        self.record(who, began, step, outcome);
+        if is_refused {
+            let operation = self.history.operations.last().expect("it was just recorded");
+            self.failure.get_or_insert(Failure::Refused(operation.clone()));
+        }
+        self.plan_step(writer);
+    }
+
+    fn record(&mut self, by: history::Process, began: Time, step: Step, outcome: Outcome) {
+        let [start, end] = [began, self.now()].map(|time| time.as_nanos() as u64);
+        let operation = Operation { by, start, end, step, outcome };
+        trace!(self, "{operation}");
+        self.history.operations.push(operation);
+    }
+}
+
+fn name(file: File) -> Name {
+    Name::new(file.name().as_bytes()).expect("the workload's names are valid")
+}

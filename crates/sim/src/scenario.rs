@@ -1,0 +1,246 @@
+//! What a run is made of: a cluster, a workload, and what goes wrong when.
+//!
+//! Each seed turns on only some kinds of trouble. Mixing them all in every run would keep the
+//! cluster down for most of it, and a cluster that is down gives no wrong answers.
+
+use std::time::Duration;
+
+use emberfs_history::Plan;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+/// Everything that decides a run.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// The cluster and its workload.
+    pub setup: Setup,
+    /// What goes wrong.
+    pub mishaps: Vec<Mishap>,
+    /// Whether one node is destroyed for good when the mishaps end, if the fault model allows it.
+    pub loses_a_node: bool,
+}
+
+/// A cluster and its workload.
+#[derive(Clone, Copy, Debug)]
+pub struct Setup {
+    /// The workload, with the seed of everything else that is random.
+    pub plan: Plan,
+    /// How many nodes. Each volume has copies on three.
+    pub nodes: u32,
+    /// The size of each journal.
+    pub journal_bytes: usize,
+    /// The size of each engine's caches.
+    pub cache_bytes: usize,
+    /// The size of a piece of a snapshot.
+    pub chunk_bytes: usize,
+    /// Whether a change of names is committed before it returns.
+    pub dirsync: bool,
+    /// The share of processes that log their writes when they have a permit, as the library does.
+    pub logging: f64,
+    /// The mean time that a message takes.
+    pub latency: Duration,
+    /// The mean time that a flush takes.
+    pub flush: Duration,
+}
+
+/// One thing that goes wrong.
+#[derive(Clone, Copy, Debug)]
+pub struct Mishap {
+    /// Since the workers started.
+    pub at: Duration,
+    /// How long it lasts.
+    pub lasts: Duration,
+    /// Whom it befalls.
+    pub victim: Victim,
+    /// What.
+    pub trouble: Trouble,
+}
+
+/// Picks a node, at the time of the mishap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Victim {
+    /// Whichever the map names as the primary of some volume.
+    Primary,
+    /// Another with a copy of it.
+    Replica,
+    /// Any.
+    Any,
+    /// The victim of the mishap before.
+    Same,
+}
+
+/// What a node finds when it starts again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    /// What it left.
+    Same,
+    /// What it had some time ago.
+    Old,
+    /// Nothing.
+    Empty,
+    /// What it left, with a few bytes of the journal changed.
+    Scratched,
+}
+
+/// Which of a node's messages are stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the names say it")]
+pub enum Cut {
+    All,
+    Incoming,
+    Outgoing,
+    WithOnePeer,
+    FromOnePeer,
+    Heartbeats,
+    AllButHeartbeats,
+}
+
+/// A kind of mishap. Those that lose data are let off lightly, as with [`Disk::Same`], while an
+/// earlier loss is unrepaired: the promises are for the loss of one copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    /// The daemon is killed. Processes, the ledger and unflushed pages survive.
+    Kill(Disk),
+    /// The machine loses power.
+    Crash(Disk),
+    /// Every machine does, and the victim's disk comes back like this.
+    PowerCut(Disk),
+    /// The daemon is frozen. Its processes are not.
+    Pause,
+    /// Messages are dropped, or held back until the end as TCP would.
+    Cut(Cut),
+    /// Everywhere, messages are lost, repeated, delayed and reordered.
+    Noise,
+    /// The victim cannot reach the map.
+    MapCut,
+    /// Nobody can.
+    MapDown,
+    /// The journal's flushes are slow, or hang.
+    SlowJournal,
+    /// So are the shared area's jobs.
+    SlowStore,
+    /// A file's block is damaged in the shared area.
+    DamagedBlock,
+    /// The whole shared area is.
+    DamagedStore,
+    /// The victim hands a volume over, as planned.
+    Handover,
+    /// One of its processes exits, and another takes its seat.
+    Exit,
+}
+
+impl Trouble {
+    const ALL: [Self; 28] = [
+        Self::Kill(Disk::Same),
+        Self::Kill(Disk::Old),
+        Self::Kill(Disk::Empty),
+        Self::Crash(Disk::Same),
+        Self::Crash(Disk::Old),
+        Self::Crash(Disk::Empty),
+        Self::Crash(Disk::Scratched),
+        Self::PowerCut(Disk::Same),
+        Self::PowerCut(Disk::Old),
+        Self::PowerCut(Disk::Empty),
+        Self::Pause,
+        Self::Pause,
+        Self::Cut(Cut::All),
+        Self::Cut(Cut::Incoming),
+        Self::Cut(Cut::Outgoing),
+        Self::Cut(Cut::WithOnePeer),
+        Self::Cut(Cut::FromOnePeer),
+        Self::Cut(Cut::Heartbeats),
+        Self::Cut(Cut::AllButHeartbeats),
+        Self::Noise,
+        Self::MapCut,
+        Self::MapDown,
+        Self::SlowJournal,
+        Self::SlowStore,
+        Self::DamagedBlock,
+        Self::DamagedStore,
+        Self::Handover,
+        Self::Exit,
+    ];
+}
+
+impl Scenario {
+    /// A scenario with everything drawn from the seed.
+    pub fn random(seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(!seed);
+        let kinds = [1, 2, 3, 5, 8, Trouble::ALL.len()][rng.random_range(0..6)];
+        let mut troubles: Vec<_> = Trouble::ALL.choose_multiple(&mut rng, kinds).copied().collect();
+        if rng.random_bool(0.3) {
+            troubles.push(Trouble::Handover);
+        }
+        // With only these, no call may fail.
+        let is_calm = rng.random_bool(0.05);
+        if is_calm {
+            troubles = vec![Trouble::Handover, Trouble::Exit];
+        }
+        Self { loses_a_node: !is_calm && rng.random_bool(0.2), ..Self::of(seed, &troubles) }
+    }
+
+    /// A scenario with only these kinds of trouble.
+    pub fn of(seed: u64, troubles: &[Trouble]) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(seed.rotate_left(17));
+        let mut at = Duration::from_millis(1500);
+        let mut mishaps = Vec::new();
+        while at < Duration::from_secs(16) && mishaps.len() < 12 {
+            let victims =
+                [Victim::Primary, Victim::Primary, Victim::Replica, Victim::Any, Victim::Same];
+            // Short of a lease's term, about as long, and well beyond it.
+            let lasts = millis(rng, &[(1, 300), (300, 3000), (4300, 5200), (5200, 9000)]);
+            mishaps.push(Mishap {
+                at,
+                lasts,
+                victim: pick(rng, &victims),
+                trouble: pick(rng, troubles),
+            });
+            // Aims the next at the same moment, at the takeover, or at the recovery.
+            let recovery = lasts.as_millis() as u64;
+            at += millis(
+                rng,
+                &[(0, 30), (30, 2000), (4400, 4700), (recovery, recovery + 200), (2000, 8000)],
+            );
+        }
+        Self { setup: Setup::random(seed), mishaps, loses_a_node: false }
+    }
+}
+
+impl Setup {
+    /// A cluster and a workload drawn from the seed.
+    pub fn random(seed: u64) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(seed.rotate_left(41));
+        let nodes = pick(rng, &[3, 3, 4, 5]);
+        let seats = rng.random_range(nodes..=8);
+        Self {
+            plan: Plan {
+                seed,
+                volumes: pick(rng, &[1, 1, 2, 3]),
+                seats,
+                shared_logs: rng.random_range(1..=2),
+                block_files: pick(rng, &[1, 2, 4, 8]),
+                counters: rng.random_range(1..=2),
+                cell_bytes: pick(rng, &[24, 24, 700, 3000, 9000]),
+                rest: Duration::from_millis(u64::from(seats) * pick(rng, &[15, 30])),
+            },
+            nodes,
+            journal_bytes: pick(rng, &[512 << 10, 512 << 10, 1 << 20]),
+            cache_bytes: pick(rng, &[8 << 10, 1 << 20, 1 << 20]),
+            chunk_bytes: pick(rng, &[4 << 10, 64 << 10, 1 << 20]),
+            dirsync: rng.random_bool(0.2),
+            logging: pick(rng, &[0.0, 0.5, 1.0]),
+            latency: Duration::from_micros(pick(rng, &[50, 500, 4000])),
+            flush: Duration::from_micros(pick(rng, &[50, 1000, 6000])),
+        }
+    }
+}
+
+fn pick<T: Copy>(rng: &mut SmallRng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("there is a choice")
+}
+
+fn millis(rng: &mut SmallRng, ranges: &[(u64, u64)]) -> Duration {
+    let (from, to) = pick(rng, ranges);
+    Duration::from_micros(rng.random_range(1000 * from..1000 * to))
+}

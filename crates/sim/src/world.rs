@@ -1,0 +1,156 @@
+//! The state of a run, and the loop that moves it on.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use emberfs_history::{Fault, FaultKind, File, History};
+use emberfs_log::Flush;
+use emberfs_types::{CallId, FileId, MapRequest, NodeId};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::agenda::{Agenda, Time};
+use crate::daemon::{Input, Life};
+use crate::machine::Machine;
+use crate::map::Map;
+use crate::mishaps::Loss;
+use crate::network::Network;
+use crate::process::Process;
+use crate::{Coverage, Failure, Mishap, Setup};
+
+/// Something that is due. What names a [`Life`] is dropped if that daemon has died meanwhile.
+pub enum Event {
+    Start(NodeId),
+    Resume(Life),
+    Turn(Life),
+    Input(Life, Input),
+    FlushEnds(Life, Flush),
+    JobEnds(Life),
+    Scrub(Life),
+    Arrival {
+        from: NodeId,
+        to: NodeId,
+        message: Vec<u8>,
+    },
+    MapAsked(Life, MapRequest),
+    MapWatched(Life),
+    /// The supervisor stops waiting for a daemon, and fails the calls.
+    Outage(NodeId),
+    Step(u32),
+    Interrupt(NodeId, CallId),
+    Mishap(Mishap),
+    /// A mishap that was waiting for a busy turn has waited long enough.
+    Strike(NodeId),
+}
+
+pub struct World {
+    pub setup: Setup,
+    pub is_traced: bool,
+    pub rng: SmallRng,
+    pub agenda: Agenda<Event>,
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub map: Map,
+    /// By writer.
+    pub processes: BTreeMap<u32, Process>,
+    /// The last number given to a writer, a call or a handle.
+    pub serial: u32,
+    /// Whether a worker that ends is replaced.
+    pub is_hiring: bool,
+    /// The folders, as if every process had them open.
+    pub folders: BTreeMap<File, FileId>,
+    /// The one copy that may be missing data.
+    pub loss: Option<Loss>,
+    pub last_victim: NodeId,
+    /// When the last mishap so far will be over.
+    pub calm_at: Time,
+    pub history: History,
+    pub coverage: Coverage,
+    /// What has gone wrong that the history cannot show.
+    pub failure: Option<Failure>,
+}
+
+impl World {
+    pub fn new(setup: Setup, is_traced: bool) -> Self {
+        let mut rng = SmallRng::seed_from_u64(setup.plan.seed);
+        Self {
+            setup,
+            is_traced,
+            agenda: Agenda::new(),
+            machines: (1..=setup.nodes).map(|_| Machine::new(&setup, &mut rng)).collect(),
+            network: Network::default(),
+            map: Map::new(&setup, &mut rng),
+            rng,
+            processes: BTreeMap::new(),
+            serial: 0,
+            is_hiring: false,
+            folders: BTreeMap::new(),
+            loss: None,
+            last_victim: NodeId(1),
+            calm_at: Time::ZERO,
+            history: History::default(),
+            coverage: Coverage::default(),
+            failure: None,
+        }
+    }
+
+    pub const fn now(&self) -> Time {
+        self.agenda.now()
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (1..=self.setup.nodes).map(NodeId)
+    }
+
+    pub fn machine(&self, node: NodeId) -> &Machine {
+        &self.machines[node.0 as usize - 1]
+    }
+
+    pub fn machine_mut(&mut self, node: NodeId) -> &mut Machine {
+        &mut self.machines[node.0 as usize - 1]
+    }
+
+    pub const fn next_serial(&mut self) -> u32 {
+        self.serial += 1;
+        self.serial
+    }
+
+    /// A time that is usually near `mean`, and now and then several times as long.
+    pub fn about(&mut self, mean: Duration) -> Duration {
+        let most = if self.rng.random_ratio(1, 32) { 8.0 } else { 1.6 };
+        mean.mul_f64(self.rng.random_range(0.2..most))
+    }
+
+    /// Records a fault that begins now.
+    pub fn note_fault(&mut self, node: NodeId, kind: FaultKind, until: Time) {
+        let [start, end] = [self.now(), until].map(|time| time.as_nanos() as u64);
+        self.history.faults.push(Fault { node: node.0, kind, start, end });
+        self.calm_at = self.calm_at.max(until);
+    }
+
+    pub fn run_until(&mut self, limit: Time) {
+        while let Some(event) = self.agenda.advance(limit) {
+            self.handle(event);
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Start(node) => self.start_daemon(node),
+            Event::Resume(life) => self.resume(life),
+            Event::Turn(life) => self.turn(life),
+            Event::Input(life, input) => self.give(life, input),
+            Event::FlushEnds(life, flush) => self.end_flush(life, &flush),
+            Event::JobEnds(life) => self.end_job(life),
+            Event::Scrub(life) => self.scrub(life),
+            Event::Arrival { from, to, message } => self.receive(from, to, &message),
+            Event::MapAsked(life, request) => self.answer_map(life, request),
+            Event::MapWatched(life) => self.watch_map(life),
+            Event::Outage(node) => self.refuse_calls(node),
+            Event::Step(writer) => self.begin_step(writer),
+            Event::Interrupt(node, call) => self.interrupt(node, call),
+            Event::Mishap(mishap) => self.befall(mishap),
+            Event::Strike(node) => self.strike(node),
+        }
+    }
+}

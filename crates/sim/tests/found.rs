@@ -1,0 +1,56 @@
+//! The circumstances of bugs that the simulator has found; `journal/simulator.md` tells of each.
+//!
+//! A seed's run changes with any change to the code, so what is kept is the shape of its scenario,
+//! with enough seeds for the bug to show in several.
+
+use std::time::Duration;
+
+use emberfs_sim::{Cut, Disk, Mishap, Scenario, Trouble, Victim, sweep};
+
+/// What goes wrong: when and for how long in milliseconds, and to whom.
+type Script<'a> = &'a [(u64, u64, Victim, Trouble)];
+
+#[track_caller]
+fn survives(seeds: u64, script: Script<'_>, adjust: impl Fn(&mut Scenario) + Sync) {
+    let scenario = |seed| {
+        let mishap = |&(at, lasts, victim, trouble)| {
+            let [at, lasts] = [at, lasts].map(Duration::from_millis);
+            Mishap { at, lasts, victim, trouble }
+        };
+        let mishaps = script.iter().map(mishap).collect();
+        let mut scenario = Scenario { mishaps, ..Scenario::random(seed) };
+        (scenario.setup.plan.volumes, scenario.loses_a_node) = (1, false);
+        adjust(&mut scenario);
+        scenario
+    };
+    let sweep = sweep(0..seeds, scenario, None, 1);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+}
+
+/// Every process logs its writes, to few files, and recalls are slow.
+fn crowd(scenario: &mut Scenario) {
+    let setup = &mut scenario.setup;
+    (setup.logging, setup.latency) = (1.0, Duration::from_millis(4));
+    (setup.plan.block_files, setup.plan.shared_logs) = (2, 1);
+    (setup.plan.cell_bytes, setup.plan.rest) = (24, Duration::from_millis(40));
+}
+
+#[test]
+fn a_logged_write_is_not_overtaken_under_another_nodes_write_lease() {
+    survives(40, &[(3000, 0, Victim::Any, Trouble::Exit)], crowd);
+}
+
+#[test]
+fn other_nodes_wait_for_logged_writes_that_are_held_up_by_a_dead_nodes_lease() {
+    survives(40, &[(1500, 5000, Victim::Replica, Trouble::Crash(Disk::Same))], crowd);
+}
+
+#[test]
+fn a_late_answer_from_a_silent_primary_does_not_restart_the_deadline() {
+    let script = [
+        (1000, 4700, Victim::Primary, Trouble::Cut(Cut::Outgoing)),
+        (1000, 10_000, Victim::Same, Trouble::MapDown),
+        (1100, 10_000, Victim::Same, Trouble::Cut(Cut::Incoming)),
+    ];
+    survives(40, &script, |scenario| scenario.setup.plan.cell_bytes = 24);
+}

@@ -1,0 +1,50 @@
+//! Each planted bug makes a process get a wrong answer, and the checker names the rule.
+
+#![cfg(debug_assertions)]
+
+use emberfs_history::Rule;
+use emberfs_sim::{Cut, Disk, Failure, Scenario, Trouble, run, sweep};
+use emberfs_types::planted::Bug;
+
+/// The trouble that a bug needs in order to show, and the rule that it then breaks.
+const fn exposure(bug: Bug) -> (&'static [Trouble], Rule) {
+    match bug {
+        Bug::ConfirmBeforeReplicating => (&[Trouble::Cut(Cut::All)], Rule::Durable),
+        Bug::SkipFlush => (&[Trouble::PowerCut(Disk::Empty), Trouble::SlowJournal], Rule::Durable),
+        Bug::SkipEpochCheck => (&[Trouble::Cut(Cut::FromOnePeer)], Rule::Durable),
+        Bug::SkipLeaseCheck => (&[Trouble::Cut(Cut::All)], Rule::Undivided),
+        Bug::KeepCacheOnRejoin => (&[Trouble::Pause, Trouble::Handover], Rule::Rejoin),
+        Bug::EmptyDiskVotes => (&[Trouble::Crash(Disk::Empty), Trouble::Pause], Rule::Durable),
+        Bug::ShowUncommitted => (&[Trouble::Cut(Cut::All)], Rule::Fresh),
+        Bug::SkipFence => (&[Trouble::Cut(Cut::All)], Rule::Told),
+        Bug::MoveLeaseEarly => (&[Trouble::Noise], Rule::Fresh),
+        Bug::SkipRecall => (&[Trouble::Exit], Rule::Fresh),
+        Bug::ApplyResendTwice => (&[Trouble::Noise], Rule::Once),
+    }
+}
+
+#[test]
+fn every_planted_bug_is_caught() {
+    const SEEDS: u64 = 3000;
+    for bug in Bug::ALL {
+        let (troubles, rule) = exposure(bug);
+        let scenario = |seed| {
+            // With one volume, the mishaps are all aimed where the calls are.
+            let mut scenario = Scenario::of(seed, troubles);
+            scenario.setup.plan.volumes = 1;
+            scenario
+        };
+        let breaks_the_rule = |(_, failure): &&(u64, Failure)| matches!(failure, Failure::Wrong(report) if report.count(rule) > 0);
+        let mut from = 0;
+        let seed = loop {
+            assert!(from < SEEDS, "{bug:?} does not break {rule:?} in {SEEDS} seeds");
+            let sweep = sweep(from..SEEDS, scenario, Some(bug), 1);
+            if let Some(&(seed, _)) = sweep.failures.iter().find(breaks_the_rule) {
+                break seed;
+            }
+            from += sweep.runs;
+        };
+        println!("{bug:?} breaks {rule:?} in seed {seed}");
+        run(&scenario(seed), None, false).verdict.expect("without the bug the same run is clean");
+    }
+}

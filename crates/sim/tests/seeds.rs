@@ -1,0 +1,22 @@
+//! The cluster keeps its promises under every mix of faults, and the simulator is not vacuous.
+
+use emberfs_sim::{Path, Scenario, run, sweep};
+
+#[test]
+fn two_thousand_clusters_keep_every_promise() {
+    let sweep = sweep(0..2000, Scenario::random, None, 5);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+    for &path in Path::ALL {
+        assert!(sweep.coverage[path] >= 100, "{path:?} is hardly reached\n{sweep}");
+    }
+    // A cluster that is always down gives no wrong answers.
+    assert!(sweep.coverage[Path::InDoubt] < sweep.coverage[Path::Calls] / 10, "{sweep}");
+}
+
+#[test]
+fn a_seed_always_gives_the_same_run() {
+    for seed in 0..5 {
+        let [first, second] = [(); 2].map(|()| run(&Scenario::random(seed), None, false));
+        assert!(first.history == second.history && first.coverage == second.coverage, "{seed}");
+    }
+}
