@@ -145,7 +145,7 @@ impl Primary {
         let writes = matches!(ask.op, Op::Write(_));
         let last_change = self.fs.last_change(ask.inode);
         let wrote_last = writes
-            && (remote || last_change > self.committed)
+            && (remote || leased || last_change > self.committed)
             && self.fs.inode(env.area, ask.inode)?.is_some_and(|inode| inode.writer == session);
         if leased && !wrote_last {
             // Its lease ended with an earlier epoch, and the file has been changed since (R8).
