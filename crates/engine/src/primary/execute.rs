@@ -53,7 +53,9 @@ impl Primary {
     pub(super) fn retry_parked<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         let mut jobs = std::mem::take(&mut self.parked);
         // Calls that came out of order wait for leased writes that are now among the parked.
-        jobs.sort_by_key(|job| job.ask.after);
+        // All others keep their turn, or a full journal would starve the nodes that have had leases.
+        let applied = |node| self.sessions.get(&node).map_or(0, |session| session.leased);
+        jobs.sort_by_key(|job| job.ask.after.saturating_sub(applied(job.node)));
         for job in jobs {
             if self.session_mut(job.node, job.session).is_none() {
                 continue;
