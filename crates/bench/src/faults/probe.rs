@@ -31,10 +31,9 @@ pub struct Findings {
 }
 
 impl Findings {
-    /// The end of the first round whose fsync was confirmed after the longest silence.
-    pub fn resumed(&self) -> Option<Instant> {
-        let silences = self.rounds.windows(2).map(|pair| (pair[1].0 - pair[0].0, pair[1].1));
-        silences.max().map(|(_, end)| end)
+    /// The end of the first round whose fsync was confirmed after this moment.
+    pub fn first_after(&self, moment: Instant) -> Option<Instant> {
+        self.rounds.iter().find(|&&(confirmed, _)| confirmed > moment).map(|&(_, end)| end)
     }
 
     fn call(&mut self, call: impl FnOnce() -> io::Result<()>) -> io::Result<()> {

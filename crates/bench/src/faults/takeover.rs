@@ -174,9 +174,10 @@ impl Bench<'_> {
         fault.end(cluster, old)?;
         fs::remove_file(cluster.mount(self.primary).join("ballast"))?;
 
+        ensure!(expired > failed, "the new primary's promise ran out before the fault");
         let report = &mut self.report;
         let on_primary = findings.iter().find(|(node, _)| *node == self.primary);
-        let resumed = on_primary.and_then(|(_, found)| found.resumed()).filter(|&end| end > failed);
+        let resumed = on_primary.and_then(|(_, found)| found.first_after(expired));
         let resumed = resumed.context("the probe on the new primary never got through")?;
         report.add("takeover: journal free at the fault", (1.0 - fill) * 100.0, "%", None);
         report.add_time("takeover: fault to first fsync and read", resumed - failed, None);
