@@ -28,8 +28,12 @@ We built 3. If anyone else changed the file in the moment between the takeover a
 write is refused and the writer fenced, so it can never land on top of newer data. If the holder is
 itself cut off, its session ends after a term, and what it had not committed never appears.
 
-What it gives up: in that same moment, an fsync on a third machine does not cover the writes that are
-still on their way.
+At first that gave something up: in that same moment, an fsync on a third machine did not cover the
+writes still on their way, and a read missed them. With the holder cut off, the moment was 4.5 s
+long, and a test on real nodes showed a write appearing after an fsync and a read had both gone
+without it. So now a file waits for the session that last changed it, until that has told the new
+primary of its backlog and sent it. A session that is silent for 200 ms is passed over, and then has
+its backlog refused (`primary/backlogs.rs`).
 
 ## When to grant
 

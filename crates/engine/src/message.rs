@@ -77,6 +77,7 @@ pub(crate) enum InSession {
     Renew {
         sent: Instant,
         history: Option<Epoch>,
+        backlog: Option<Backlog>,
     },
     Ask(Ask),
     /// Gives back file leases, up to these grants.
@@ -86,6 +87,15 @@ pub(crate) enum InSession {
         round: u64,
         inodes: Vec<InodeId>,
     },
+}
+
+/// Leased writes of ended epochs that are not known to be committed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Backlog {
+    /// The epoch in which the oldest was made.
+    pub since: Epoch,
+    /// How many leased writes the session had made with the newest.
+    pub upto: u64,
 }
 
 /// Numbers a route's calls, in the order that they were first sent.

@@ -72,3 +72,22 @@ fn an_unreachable_lock_holder_delays_others_five_seconds_and_cannot_write_once_i
     save(&other, " locked").unwrap();
     assert_everywhere(&cluster, "saved locked");
 }
+
+#[test]
+fn a_leased_write_that_others_have_missed_does_not_appear_after_a_takeover() {
+    // Node 4 has no copy, so nodes 2 and 3 can take over without it.
+    let cluster = cluster(4);
+    let [mut holder, other] = [4, 3].map(|node| inbox(&cluster, node).unwrap());
+    until_leased(&cluster, 4, "leased_writes", || save(&holder, ".").unwrap());
+    cluster.cut(4, None, Direction::Both).unwrap();
+    holder.write_all(b" late").expect("a write under a lease needs nobody");
+    cluster.kill(1).unwrap();
+    cluster.wait_for_takeover(3, 1).unwrap();
+
+    let settled = wait_for("an fsync", || other.sync_all().and_then(|()| read(&other)).ok());
+    cluster.heal(4).unwrap();
+    let settled = settled.unwrap();
+    assert_eq!(holder.sync_all().is_ok(), settled.ends_with("late"));
+    cluster.start(1).unwrap();
+    assert_everywhere(&cluster, &settled);
+}

@@ -12,7 +12,7 @@ use emberfs_types::{
 
 use super::{Env, Job, Primary, Withdrawal, sessions};
 use crate::Shared;
-use crate::message::{Answered, Grant, Once, Response, ToSession};
+use crate::message::{Answered, Ask, Grant, Once, Response, ToSession};
 
 /// A parked call fails this long after it came: late enough for a silent holder's leases to have
 /// run out, and early enough for the route to learn that nothing was changed.
@@ -91,12 +91,7 @@ impl Primary {
                 let conflict = self.locks.test(ask.inode, job.session, &lock);
                 Ok(Some(Outcome::plain(Ok(Reply::Conflict(conflict)), self.last)))
             }
-            Op::Sync => {
-                // Another node may hold completed writes to the file under its lease.
-                let clear = self.leases.clear(env.shared.now, ask.inode, job.session, Access::Read);
-                let covers = self.fs.last_change(ask.inode).min(self.told);
-                Ok(clear.then(|| Outcome::plain(Ok(Reply::Done), covers)))
-            }
+            Op::Sync => self.sync(&job, env),
             Op::Release => Ok(Some(Outcome::plain(Ok(Reply::Done), Index(0)))),
             _ => self.plan(&job, env),
         };
@@ -125,6 +120,18 @@ impl Primary {
             && shared.logged.contains_key(&FileId { volume: self.volume, inode: ask.inode })
             && ask.once != Once::Leased
             && !matches!(ask.op, Op::Lock { .. })
+    }
+
+    /// Works out what an fsync covers, or `None` while another node may hold completed writes.
+    fn sync<J: Journal, S: SharedArea>(
+        &mut self,
+        &Job { session, ask: Ask { inode, .. }, .. }: &Job,
+        env: &Env<'_, J, S>,
+    ) -> Result<Option<Outcome>, Damage> {
+        let clear = !self.awaits_backlog(&[inode], session, env)?
+            && self.leases.clear(env.shared.now, inode, session, Access::Read);
+        let covers = self.fs.last_change(inode).min(self.told);
+        Ok(clear.then(|| Outcome::plain(Ok(Reply::Done), covers)))
     }
 
     /// The writer has been told that this write succeeded, so its node must give up the session and
@@ -170,7 +177,7 @@ impl Primary {
             (Some(_), false) => Access::Change,
         };
         let blocked = touches.iter().filter(|&&it| !self.leases.clear(now, it, session, access));
-        if blocked.count() > 0 {
+        if blocked.count() > 0 || self.awaits_backlog(&touches, session, env)? {
             return Ok(None);
         }
         self.reaper.spare(ask.inode);
@@ -244,7 +251,8 @@ impl Primary {
         outcome: Outcome,
         env: &mut Env<'_, J, S>,
     ) {
-        let Outcome { answer, edit, mut shows, grants } = outcome;
+        let Outcome { answer, edit, shows, grants } = outcome;
+        let mut shows = shows.max(self.last_ending);
         let Job { node, session, ref ask, .. } = *job;
         let now = env.shared.now;
         let mut answered = Answered { grants, ..Answered::plain(ask.ticket, answer) };

@@ -8,6 +8,7 @@
 //! All that a successor must know is in the stream. When this node is deposed the rest is dropped,
 //! and the routes send their calls again.
 
+mod backlogs;
 mod execute;
 mod hints;
 mod locks;
@@ -87,6 +88,7 @@ struct Withdrawal {
 pub(crate) struct Primary {
     volume: VolumeId,
     epoch: Epoch,
+    promoted: Instant,
     tenure: Tenure,
     fs: Volume,
     last: Index,
@@ -98,6 +100,9 @@ pub(crate) struct Primary {
     history: Vec<(Epoch, Index)>,
 
     sessions: BTreeMap<NodeId, Session>,
+    /// The latest record that ends a session. Every answer shows it: were it lost, that session's
+    /// leased writes could land after others had been told that they are not there.
+    last_ending: Index,
     parked: Vec<Job>,
     /// Responses, by the index that must be committed first and then by order of arrival.
     held: BTreeMap<(Index, u64), (NodeId, Response)>,
@@ -135,6 +140,7 @@ impl Primary {
         let mut this = Self {
             volume,
             epoch,
+            promoted: now,
             tenure: Tenure::Staying,
             fs,
             last: tail.last().map_or(committed, |record| record.position.index),
@@ -142,6 +148,7 @@ impl Primary {
             told: committed,
             history: Vec::new(),
             sessions: BTreeMap::new(),
+            last_ending: Index(0),
             parked: Vec::new(),
             held: BTreeMap::new(),
             held_count: 0,

@@ -13,6 +13,7 @@ use emberfs_types::{
     SharedArea, read_note,
 };
 
+use super::backlogs::Owed;
 use super::{Env, Job, Primary};
 use crate::message::{
     Answered, Ask, Attempt, InSession, Once, Request, Response, SLOTS, Ticket, ToSession,
@@ -34,6 +35,7 @@ pub(super) struct Session {
     receipts: BTreeMap<u16, Receipt>,
     /// How many of its leased writes have been applied.
     pub leased: u64,
+    pub owed: Owed,
     /// One of them has been refused, so the session is only waiting to be replaced or to expire.
     pub refused: bool,
     /// Calls taken on and not yet answered.
@@ -47,9 +49,11 @@ struct Receipt {
 }
 
 impl Session {
+    /// Without an `attempt`, it is one that an earlier primary opened.
     pub fn new(id: SessionId, attempt: Option<Attempt>, expires: Instant) -> Self {
         let (receipts, in_hand) = Default::default();
-        Self { id, attempt, expires, receipts, leased: 0, refused: false, in_hand }
+        let owed = if attempt.is_some() { Owed::UpTo(0) } else { Owed::Unknown };
+        Self { id, attempt, expires, receipts, leased: 0, owed, refused: false, in_hand }
     }
 
     pub fn restore_receipt(&mut self, slot: u16, note: &[u8]) {
@@ -119,8 +123,15 @@ impl Primary {
             return;
         };
         match request {
-            InSession::Renew { sent, history } => {
+            InSession::Renew { sent, history, backlog } => {
                 session.expires = now + LEASE_TERM;
+                let is_first = session.owed == Owed::Unknown;
+                if !self.accept_backlog(node, backlog) {
+                    return self.respond(node, Response::In(id, ToSession::Ended), env.shared);
+                }
+                if is_first {
+                    self.retry_parked(env);
+                }
                 if self.holds_lease(env) {
                     let term = env.replicator.lease(self.volume) - now;
                     let history = history.map(|from| {
@@ -218,7 +229,7 @@ impl Primary {
             return false;
         }
         let id = session.id;
-        self.append(edit, None, env);
+        self.last_ending = self.append(edit, None, env);
         self.sessions.remove(&node);
         self.leases.end_session(id);
         self.drop_ended_locks();

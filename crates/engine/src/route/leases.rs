@@ -92,6 +92,7 @@ impl Route {
             }
             writers.confirm_leased(self.volume);
             written.push(ask.inode);
+            self.backlog.take_if(|backlog| ask.after + 1 >= backlog.upto);
         }
         written.retain(|&inode| self.cache.is_wanted_back(inode));
         self.give_back(written, shared);

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 use emberfs_types::{Answer, Call, CallId, Epoch, InodeId, Instant, NodeId, ProcessId, VolumeId};
 use rustc_hash::FxHashMap;
 
-use crate::message::{Ask, Body, InSession, Once, Request, SLOTS, Ticket};
+use crate::message::{Ask, Backlog, Body, InSession, Once, Request, SLOTS, Ticket};
 use crate::writers::Slot;
 use crate::{Shared, VolumeUse};
 use cache::Cache;
@@ -88,6 +88,8 @@ pub(crate) struct Route {
     leased_bytes: usize,
     /// How many leased writes this session has made.
     leased_count: u64,
+    /// Those of them that the present primary did not grant the leases for.
+    backlog: Option<Backlog>,
     /// A question about orphans, which waits for the creates before this ticket.
     orphans: Option<(u64, Vec<InodeId>, Ticket)>,
 }
@@ -116,6 +118,7 @@ impl Route {
             leased: VecDeque::new(),
             leased_bytes: 0,
             leased_count: 0,
+            backlog: None,
             orphans: None,
         }
     }

@@ -6,7 +6,7 @@ use emberfs_types::{Epoch, Index, Instant, LEASE_TERM, Ledger, NodeId, SessionId
 
 use super::Route;
 use super::cache::Cache;
-use crate::message::{Attempt, InSession, Request, Response, ToSession};
+use crate::message::{Attempt, Backlog, InSession, Request, Response, ToSession};
 use crate::writers::Writers;
 use crate::{Shared, TICK};
 
@@ -60,6 +60,8 @@ impl Route {
     /// Takes news of who leads in an epoch.
     pub fn follow(&mut self, primary: NodeId, epoch: Epoch, shared: &mut Shared) {
         if epoch > self.epoch || self.primary.is_none() {
+            let since = self.backlog.map_or(self.epoch, |backlog| backlog.since);
+            self.backlog = self.leased.back().map(|_| Backlog { since, upto: self.leased_count });
             self.primary = Some(primary);
             self.epoch = epoch;
             self.forgive_silence();
@@ -164,7 +166,10 @@ impl Route {
             self.request(Request::Open { attempt, replaces }, shared);
         } else {
             let history = writers.oldest_appended(self.volume).filter(|&it| it < self.epoch);
-            self.tell(InSession::Renew { sent: shared.now, history }, shared);
+            self.tell(
+                InSession::Renew { sent: shared.now, history, backlog: self.backlog },
+                shared,
+            );
         }
         self.renew_at = shared.now
             + match (self.unreachable, self.is_ready()) {
@@ -274,7 +279,7 @@ impl Route {
         self.session = Session::Closed;
         self.lose_primary(shared);
         self.leased.clear();
-        (self.leased_bytes, self.leased_count) = (0, 0);
+        (self.leased_bytes, self.leased_count, self.backlog) = (0, 0, None);
         let lost = writers.end_session(self.volume);
         if lost > 0 {
             let session = replaces.unwrap_or_default();
