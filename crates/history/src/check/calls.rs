@@ -7,8 +7,8 @@ use crate::{Action, FaultKind, Nanos, Operation, Outcome, Place, Rule};
 const DEADLINE: Nanos = 5_000_000_000;
 
 impl Checker<'_> {
-    /// A listing is two system calls at least. A call that looks a name up first asks twice, so it
-    /// may wait for two faults in turn, or twice for a slow disk without anyone being unreachable.
+    /// A call that looks a name up first asks twice, so it may wait for two faults in turn, or twice
+    /// for a slow disk without anyone being unreachable.
     fn deadline(&self, op: Op) -> Nanos {
         let mut faults = self.history.faults.iter().filter(|fault| {
             fault.start <= self.end(op)
@@ -21,8 +21,7 @@ impl Checker<'_> {
                 || faults.any(|other| other.kind == FaultKind::Disk || other.node != first.node)
         });
         match self.ops[op].step.action {
-            Action::List => 2 * DEADLINE,
-            Action::Open | Action::Stat | Action::Create if may_wait_twice => 2 * DEADLINE,
+            Action::Open | Action::Stat | Action::Create | Action::List if may_wait_twice => 2 * DEADLINE,
             _ => DEADLINE,
         }
     }
