@@ -7,21 +7,18 @@ use crate::{Action, FaultKind, Nanos, Operation, Outcome, Place, Rule};
 const DEADLINE: Nanos = 5_000_000_000;
 
 impl Checker<'_> {
-    /// A call that looks a name up first asks twice, so it may wait for two faults in turn, or twice
-    /// for a slow disk without anyone being unreachable.
+    /// A call that looks a name up first, or lists in pages, asks twice of the primary. If a disk is
+    /// slow that may answer both slowly, without ever being unreachable.
     fn deadline(&self, op: Op) -> Nanos {
-        let mut faults = self.history.faults.iter().filter(|fault| {
-            fault.start <= self.end(op)
+        let has_slow_disk = self.history.faults.iter().any(|fault| {
+            fault.kind == FaultKind::Disk
+                && fault.start <= self.end(op)
                 && fault.end > self.start(op)
-                && !matches!(fault.kind, FaultKind::Frozen(_))
-        });
-        let first = faults.next();
-        let may_wait_twice = first.is_some_and(|first| {
-            first.kind == FaultKind::Disk
-                || faults.any(|other| other.kind == FaultKind::Disk || other.node != first.node)
         });
         match self.ops[op].step.action {
-            Action::Open | Action::Stat | Action::Create | Action::List if may_wait_twice => 2 * DEADLINE,
+            Action::Open | Action::Stat | Action::Create | Action::List if has_slow_disk => {
+                2 * DEADLINE
+            }
             _ => DEADLINE,
         }
     }
