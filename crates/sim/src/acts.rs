@@ -90,7 +90,8 @@ impl World {
                     world.give(life, Input::GiveUp(gone));
                 }
             }
-            world.is_whole() && (gone.is_some() || world.is_repaired())
+            world.is_whole()
+                && world.nodes().all(|node| Some(node) == gone || world.is_repaired(node))
         })?;
         self.run_until(self.now() + ENCORE);
         self.is_hiring = false;
@@ -119,7 +120,8 @@ impl World {
     }
 
     fn copies(&self, volume: VolumeId) -> Vec<VolumeStatus> {
-        let daemons = self.machines.iter().filter_map(|machine| machine.daemon.as_ref());
+        let holders = &self.map.placements[volume.0 as usize].copies;
+        let daemons = holders.iter().filter_map(|&node| self.machine(node).daemon.as_ref());
         let copies = daemons.flat_map(|daemon| daemon.engine.status().replication.volumes);
         copies.filter(|copy| copy.volume == volume).collect()
     }

@@ -31,6 +31,7 @@ paths! {
     Messages: "messages delivered",
     Claims: "epochs claimed after the first",
     Handovers: "planned handovers begun",
+    Replacements: "copies moved to another node",
     Restarts: "daemons restarted",
     CopiesLost: "disks lost, put back old, or damaged",
     NodesLost: "nodes destroyed for good",

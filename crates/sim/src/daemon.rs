@@ -335,7 +335,8 @@ impl World {
 
     /// Only a store that has been damaged is scrubbed: any other would cost time and find nothing.
     pub fn scrub(&mut self, life: Life) {
-        let is_suspect = self.loss.as_ref().is_some_and(|loss| loss.node == life.node);
+        let is_suspect =
+            self.machine(life.node).is_wounded || !self.machine(life.node).damaged.is_empty();
         let Some(daemon) = self.daemon(life) else { return };
         let events = if is_suspect { daemon.worker.scrub() } else { Vec::new() };
         self.report(life, events);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use emberfs_log::{MemoryLedger, SimMedium};
 use emberfs_store::Memory;
-use emberfs_types::{Instant, Ledger};
+use emberfs_types::{InodeId, Instant, Ledger, VolumeId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -21,6 +21,10 @@ pub struct Machine {
     pub is_on: bool,
     /// Destroyed for good.
     pub is_gone: bool,
+    /// It has lost data, and has not yet been seen to have caught up.
+    pub is_wounded: bool,
+    /// The files that have ever been damaged here.
+    pub damaged: Vec<(VolumeId, InodeId)>,
     pub clock: Clock,
     pub kernel: Kernel,
     pub ledger: SharedLedger,
@@ -41,6 +45,8 @@ impl Machine {
             boot: 0,
             is_on: false,
             is_gone: false,
+            is_wounded: false,
+            damaged: Vec::new(),
             clock: Clock::new(Time::ZERO, rng),
             kernel: Kernel::default(),
             ledger: SharedLedger::new(),

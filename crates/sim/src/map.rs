@@ -80,12 +80,12 @@ impl World {
         let entry = &mut self.map.placements[volume.0 as usize];
         let mut answer = MapEvent::Read(entry.clone());
         if let Some((_, new)) = swap.filter(|(old, _)| old == entry) {
+            let is_claim = new.epoch > entry.epoch.max(Epoch(1));
+            self.coverage[Path::Claims] += u64::from(is_claim);
+            self.coverage[Path::Replacements] += u64::from(new.copies != entry.copies);
             entry.clone_from(&new);
-            trace!(
-                self,
-                "map: volume {volume} epoch {} claimed by node {}", new.epoch, new.primary
-            );
-            self.coverage[Path::Claims] += u64::from(new.epoch > Epoch(1));
+            let Placement { epoch, primary, copies, .. } = &new;
+            trace!(self, "map: volume {volume} epoch {epoch} primary {primary} of {copies:?}");
             for watcher in self.nodes().filter_map(|node| self.life(node)).collect::<Vec<_>>() {
                 let delay = self.about(LATENCY);
                 self.agenda.after(delay, Event::MapWatched(watcher));

@@ -29,13 +29,6 @@ pub struct Ambush {
     pub wants_fsync: bool,
 }
 
-/// A node that may lack some of its data.
-pub struct Loss {
-    pub node: NodeId,
-    /// Its files that were damaged.
-    files: Vec<(VolumeId, InodeId)>,
-}
-
 impl World {
     pub fn befall(&mut self, mishap: Mishap) {
         let placement =
@@ -79,10 +72,14 @@ impl World {
                 self.machine(node).disks.store.damage_store();
             }
             Trouble::DamagedStore => {}
-            Trouble::Handover => {
+            Trouble::Handover | Trouble::Relocation => {
+                let may_take = |node: &NodeId| {
+                    mishap.trouble == Trouble::Relocation && !placement.copies.contains(node)
+                };
+                let heir = self.nodes().filter(may_take).choose(&mut self.rng).unwrap_or(replica);
                 if let Some(life) = self.life(placement.primary) {
-                    self.last_victim = [placement.primary, replica][self.rng.random_range(0..2)];
-                    self.give(life, Input::Move(placement.volume, replica));
+                    self.last_victim = [placement.primary, heir][self.rng.random_range(0..2)];
+                    self.give(life, Input::Move(placement.volume, heir));
                 }
             }
             Trouble::Exit => {
@@ -173,8 +170,7 @@ impl World {
     /// Destroys any node, or if one is short of data already, that one.
     pub fn destroy_a_node(&mut self) -> Option<NodeId> {
         let any = NodeId(self.rng.random_range(1..=self.setup.nodes));
-        let wounded = self.loss.as_ref().map_or(any, |loss| loss.node);
-        let node = [any, wounded].into_iter().find(|&node| self.may_lose(node))?;
+        let node = [any].into_iter().chain(self.nodes()).find(|&node| self.may_lose(node))?;
         trace!(self, "MISHAP at node {node}: destroyed");
         self.lose_power(node, self.now());
         self.machine_mut(node).is_gone = true;
@@ -186,15 +182,12 @@ impl World {
         trace!(self, "node {node} sets its store aside");
         let until = self.now() + self.about(Duration::from_millis(100));
         self.stop(node, until);
-        self.machine_mut(node).disks.store = Memory::new();
+        let machine = self.machine_mut(node);
+        (machine.disks.store, machine.is_wounded) = (Memory::new(), true);
     }
 
     fn back_up(&mut self, node: NodeId) {
         let seed = self.rng.random();
-        // A backup of a damaged disk would bring the damage back long after it was repaired.
-        if self.loss.as_ref().is_some_and(|loss| loss.node == node) {
-            return;
-        }
         let machine = self.machine_mut(node);
         if let Some(daemon) = &mut machine.daemon {
             let journal = daemon.engine.journal_mut().medium().crashed(seed);
@@ -230,40 +223,40 @@ impl World {
             let inode = InodeId(self.rng.random_range(2..24));
             if self.machine(node).disks.store.damage_file(volume, inode) {
                 trace!(self, "node {node} has {volume}:{inode} damaged");
-                self.loss.as_mut().expect("it was just noted").files.push((volume, inode));
+                self.machine_mut(node).damaged.push((volume, inode));
             }
         }
     }
 
     /// Whether the fault model lets this node lose data now. If so, notes that it has.
     fn may_lose(&mut self, node: NodeId) -> bool {
-        if self.loss.as_ref().is_none_or(|loss| loss.node != node) {
-            if !self.is_repaired() {
-                return false;
-            }
-            self.loss = Some(Loss { node, files: Vec::new() });
+        if !self.nodes().all(|other| other == node || self.is_repaired(other)) {
+            return false;
         }
+        self.machine_mut(node).is_wounded = true;
         self.coverage[Path::CopiesLost] += 1;
         self.note_fault(node, FaultKind::Disk, self.now());
         true
     }
 
-    /// Whether the node that last lost data says that it has caught up, and can read what it has.
-    pub fn is_repaired(&self) -> bool {
-        let Some(Loss { node, files }) = &self.loss else { return true };
-        let machine = self.machine(*node);
-        let (Some(daemon), Ok(store)) = (&machine.daemon, Worker::open(machine.disks.store.fork()))
-        else {
-            return false;
+    /// Whether a node lacks nothing: if it has lost data, it has since said that it has caught up,
+    /// and it can read its files.
+    pub fn is_repaired(&mut self, node: NodeId) -> bool {
+        let machine = &mut self.machines[node.0 as usize - 1];
+        let Ok(store) = Worker::open(machine.disks.store.fork()) else { return false };
+        let held = || self.map.placements.iter().filter(|it| it.copies.contains(&node));
+        if let Some(daemon) = &machine.daemon {
+            let copies = daemon.engine.status().replication.volumes;
+            let is_whole = |volume| {
+                (copies.iter()).any(|it| it.volume == volume && it.trusted && !it.incomplete)
+            };
+            machine.is_wounded &= !held().all(|it| is_whole(it.volume));
+        }
+        let is_unreadable = |&(volume, inode): &(VolumeId, InodeId)| {
+            held().any(|it| it.volume == volume)
+                && store.reader().read(volume, inode, 0, &mut vec![0; 1 << 20]).is_err()
         };
-        let held = self.map.placements.iter().filter(|it| it.copies.contains(node)).count();
-        let copies = daemon.engine.status().replication.volumes;
-        let is_readable = |&(volume, inode): &(VolumeId, InodeId)| {
-            store.reader().read(volume, inode, 0, &mut vec![0; 1 << 20]).is_ok()
-        };
-        copies.len() == held
-            && copies.iter().all(|copy| copy.trusted && !copy.incomplete && copy.damaged_files == 0)
-            && files.iter().all(is_readable)
+        !machine.is_wounded && !machine.damaged.iter().any(is_unreadable)
     }
 
     fn cut(&mut self, node: NodeId, cut: Cut, until: Time) {

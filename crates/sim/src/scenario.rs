@@ -126,12 +126,14 @@ pub enum Trouble {
     DamagedStore,
     /// The victim hands a volume over, as planned.
     Handover,
+    /// It hands one to a node that has no copy, which first replaces a replica.
+    Relocation,
     /// One of its processes exits, and another takes its seat.
     Exit,
 }
 
 impl Trouble {
-    const ALL: [Self; 28] = [
+    const ALL: [Self; 29] = [
         Self::Kill(Disk::Same),
         Self::Kill(Disk::Old),
         Self::Kill(Disk::Empty),
@@ -159,6 +161,7 @@ impl Trouble {
         Self::DamagedBlock,
         Self::DamagedStore,
         Self::Handover,
+        Self::Relocation,
         Self::Exit,
     ];
 }
@@ -170,12 +173,12 @@ impl Scenario {
         let kinds = [1, 2, 3, 5, 8, Trouble::ALL.len()][rng.random_range(0..6)];
         let mut troubles: Vec<_> = Trouble::ALL.choose_multiple(&mut rng, kinds).copied().collect();
         if rng.random_bool(0.3) {
-            troubles.push(Trouble::Handover);
+            troubles.push(pick(&mut rng, &[Trouble::Handover, Trouble::Relocation]));
         }
         // With only these, no call may fail.
         let is_calm = rng.random_bool(0.05);
         if is_calm {
-            troubles = vec![Trouble::Handover, Trouble::Exit];
+            troubles = vec![Trouble::Handover, Trouble::Relocation, Trouble::Exit];
         }
         Self { loses_a_node: !is_calm && rng.random_bool(0.2), ..Self::of(seed, &troubles) }
     }

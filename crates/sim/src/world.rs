@@ -13,7 +13,6 @@ use crate::agenda::{Agenda, Time};
 use crate::daemon::{Input, Life};
 use crate::machine::Machine;
 use crate::map::Map;
-use crate::mishaps::Loss;
 use crate::network::Network;
 use crate::process::Process;
 use crate::{Coverage, Failure, Mishap, Setup};
@@ -59,8 +58,6 @@ pub struct World {
     pub is_hiring: bool,
     /// The folders, as if every process had them open.
     pub folders: BTreeMap<File, FileId>,
-    /// The one copy that may be missing data.
-    pub loss: Option<Loss>,
     pub last_victim: NodeId,
     /// When the last mishap so far will be over.
     pub calm_at: Time,
@@ -85,7 +82,6 @@ impl World {
             serial: 0,
             is_hiring: false,
             folders: BTreeMap::new(),
-            loss: None,
             last_victim: NodeId(1),
             calm_at: Time::ZERO,
             history: History::default(),
