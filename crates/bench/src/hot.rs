@@ -45,6 +45,9 @@ pub struct Options {
     /// The length of a record
     #[arg(long, default_value_t = 256, value_parser = value_parser!(u32).range(24..=1 << 20))]
     bytes: u32,
+    /// Under a lock, how many writes it takes to put a record in place
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=24))]
+    pieces: u32,
     #[command(flatten)]
     common: Common,
 }
@@ -167,7 +170,12 @@ impl Operation for Update {
                 let mut count = [0; COUNT as usize];
                 file.read_exact_at(&mut count, 0)?;
                 let count = u64::from_le_bytes(count);
-                file.write_all_at(&self.record, COUNT + count * self.record.len() as u64)?;
+                let mut offset = COUNT + count * self.record.len() as u64;
+                let piece = self.record.len().div_ceil(self.job.options.pieces as usize);
+                for piece in self.record.chunks(piece) {
+                    file.write_all_at(piece, offset)?;
+                    offset += piece.len() as u64;
+                }
                 file.write_all_at(&(count + 1).to_le_bytes(), 0)?;
                 file.sync_all()?;
                 sys::set_lock(&file, Lock::None)?;

@@ -32,6 +32,18 @@ pub enum Access {
     Change,
 }
 
+/// What a session has just done that a lease would help it to go on with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Occasion {
+    /// It has read the file, and may get a read lease.
+    Read,
+    /// It has written the file twice running, and may get the write lease.
+    Write,
+    /// It has taken an exclusive lock. Other writers will wait their turn, so it may get the write
+    /// lease even on a hot file.
+    Lock,
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Lease {
     number: GrantNumber,
@@ -105,15 +117,18 @@ impl LeaseTable {
         clear
     }
 
-    /// Grants or prolongs a lease, if the file is cool and nobody else's stands in the way. A write
-    /// lease stays one when its holder reads. Returns the grant's number, and whether it is to write.
+    /// Grants or prolongs a lease, if it is likely to stay put and nobody else's stands in the way.
+    /// A write lease stays one when its holder reads. Returns the grant's number, and whether it is
+    /// to write.
     pub fn grant(
         &mut self,
         now: Instant,
         inode: InodeId,
         to: SessionId,
-        write: bool,
+        occasion: Occasion,
     ) -> Option<(GrantNumber, bool)> {
+        let write = occasion != Occasion::Read;
+        let is_hot = self.hot.get(&inode).is_some_and(|heat| now < heat.until);
         let stands_in_the_way = |(&holder, lease): (&SessionId, &Lease)| {
             (holder != to && (write || lease.write)) || self.recalled.contains(&(holder, inode))
         };
@@ -121,7 +136,7 @@ impl LeaseTable {
             Some(holders) => holders.iter().any(stands_in_the_way),
             None => self.leases.len() >= FILES_MAX,
         };
-        if refused || self.hot.get(&inode).is_some_and(|heat| now < heat.until) {
+        if refused || (is_hot && occasion != Occasion::Lock) {
             return None;
         }
         self.granted.0 += 1;
@@ -197,8 +212,8 @@ mod tests {
     #[test]
     fn a_change_waits_for_every_reader() {
         let mut table = LeaseTable::default();
-        let (a, _) = table.grant(START, FILE, A, false).unwrap();
-        let (b, _) = table.grant(START, FILE, B, false).unwrap();
+        let (a, _) = table.grant(START, FILE, A, Occasion::Read).unwrap();
+        let (b, _) = table.grant(START, FILE, B, Occasion::Read).unwrap();
         assert!(table.clear(START, FILE, A, Access::Read));
         assert!(!table.clear(START, FILE, A, Access::Change));
         assert_eq!(table.take_recalls(), [(A, vec![(FILE, a)]), (B, vec![(FILE, b)])].into());
@@ -211,18 +226,18 @@ mod tests {
     #[test]
     fn a_write_lease_keeps_out_other_readers_but_not_its_holder() {
         let mut table = LeaseTable::default();
-        table.grant(START, FILE, A, true).unwrap();
+        table.grant(START, FILE, A, Occasion::Write).unwrap();
         assert!(table.clear(START, FILE, A, Access::Read));
         assert!(table.clear(START, FILE, A, Access::LeasedWrite));
-        assert_eq!(table.grant(START, FILE, B, false), None);
+        assert_eq!(table.grant(START, FILE, B, Occasion::Read), None);
         assert!(!table.clear(START, FILE, B, Access::Read));
     }
 
     #[test]
     fn a_return_does_not_cancel_a_grant_that_crossed_it() {
         let mut table = LeaseTable::default();
-        let (first, _) = table.grant(START, FILE, A, false).unwrap();
-        table.grant(START, FILE, A, false).unwrap();
+        let (first, _) = table.grant(START, FILE, A, Occasion::Read).unwrap();
+        table.grant(START, FILE, A, Occasion::Read).unwrap();
         table.take_back(FILE, A, first);
         assert!(table.is_leased(FILE));
     }
@@ -230,16 +245,18 @@ mod tests {
     #[test]
     fn a_contended_file_is_not_leased_until_it_cools() {
         let mut table = LeaseTable::default();
-        let (number, _) = table.grant(START, FILE, A, true).unwrap();
+        let (number, _) = table.grant(START, FILE, A, Occasion::Write).unwrap();
         assert!(!table.clear(START, FILE, B, Access::Change));
         table.take_back(FILE, A, number);
         let mut now = START;
         for session in [A, B, A, B, A] {
             now = now + COOLING / 2;
             assert!(table.clear(now, FILE, session, Access::Change));
-            assert_eq!(table.grant(now, FILE, session, true), None);
+            assert_eq!(table.grant(now, FILE, session, Occasion::Write), None);
         }
+        let (number, _) = table.grant(now, FILE, A, Occasion::Lock).expect("a lock is enough");
+        table.take_back(FILE, A, number);
         assert!(table.clear(now + COOLING / 2, FILE, A, Access::Change));
-        assert!(table.grant(now + COOLING, FILE, A, true).is_some());
+        assert!(table.grant(now + COOLING, FILE, A, Occasion::Write).is_some());
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use emberfs_types::{Damage, InodeId, Journal, NodeId, SessionId, SharedArea};
 
-use super::{Env, Primary};
+use super::{Env, Primary, Session};
 use crate::message::Backlog;
 
 /// Many round trips, yet short enough for a call to outlast a takeover and this too.
@@ -27,6 +27,16 @@ pub(super) enum Owed {
     PassedOver,
     /// It is in once this many of the session's leased writes are.
     UpTo(u64),
+}
+
+impl Session {
+    pub fn may_have_backlog(&self) -> bool {
+        match self.owed {
+            Owed::Unknown => true,
+            Owed::PassedOver => false,
+            Owed::UpTo(count) => self.leased < count,
+        }
+    }
 }
 
 impl Primary {
@@ -53,11 +63,7 @@ impl Primary {
         env: &Env<'_, J, S>,
     ) -> Result<bool, Damage> {
         for session in self.sessions.values_mut().filter(|it| it.id != by && !it.refused) {
-            let is_open = match session.owed {
-                Owed::Unknown => true,
-                Owed::PassedOver => false,
-                Owed::UpTo(count) => session.leased < count,
-            };
+            let is_open = session.may_have_backlog();
             for &inode in inodes.iter().filter(|_| is_open) {
                 if self.fs.inode(env.area, inode)?.is_none_or(|it| it.writer != session.id) {
                     continue;

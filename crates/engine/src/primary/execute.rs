@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use emberfs_fs::{Author, Context, Plan};
-use emberfs_lease::Access;
+use emberfs_lease::{Access, Occasion};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Answer, CALL_DEADLINE, Change, Damage, Edit, Errno, FileId, Index, Inode, InodeId, Journal, Op,
@@ -187,7 +187,7 @@ impl Primary {
             self.hints.note(&ask.op, &touches);
             for &inode in touches.iter().filter(|_| remote) {
                 if let Some(attributes) = self.fs.inode(env.area, inode)? {
-                    grants.extend(self.grant(job, inode, attributes, false, env.shared));
+                    grants.extend(self.grant(job, inode, attributes, Occasion::Read, env.shared));
                 }
             }
         }
@@ -202,33 +202,35 @@ impl Primary {
             shows = shows.max(last_change);
         }
         // A node that changes a file twice running is likely to go on.
-        if remote
-            && wrote_last
-            && !leased
-            && !space_low
-            && env.replicator.pressure(self.volume) <= 0.0
-        {
+        if wrote_last && !leased && self.may_lease_writes(job, env) {
             for change in edit.iter().flat_map(|edit| &edit.changes) {
                 if let Change::PutInode(inode, attributes) = *change {
-                    grants.extend(self.grant(job, inode, attributes, true, env.shared));
+                    grants.extend(self.grant(job, inode, attributes, Occasion::Write, env.shared));
                 }
             }
         }
         Ok(Some(Outcome { answer, edit, shows, grants }))
     }
 
-    fn grant(
+    /// A writer that does not wait can be neither paced nor told that the disk is full.
+    pub(super) fn may_lease_writes<J: Journal, S>(&self, job: &Job, env: &Env<'_, J, S>) -> bool {
+        job.node != env.shared.config.node
+            && !env.replicator.space_low(self.volume)
+            && env.replicator.pressure(self.volume) <= 0.0
+    }
+
+    pub(super) fn grant(
         &mut self,
         job: &Job,
         inode: InodeId,
         attributes: Inode,
-        write: bool,
+        occasion: Occasion,
         shared: &mut Shared,
     ) -> Option<Grant> {
-        if !self.is_staying() || (write && !self.withdraw_permit(shared)) {
+        if !self.is_staying() || (occasion != Occasion::Read && !self.withdraw_permit(shared)) {
             return None;
         }
-        let (number, write) = self.leases.grant(shared.now, inode, job.session, write)?;
+        let (number, write) = self.leases.grant(shared.now, inode, job.session, occasion)?;
         shared.counters.grants += 1;
         Some(Grant { inode, number, write, attributes })
     }

@@ -1,11 +1,14 @@
 //! File locks. Who holds them is a note in the stream, so they survive a takeover if their holder
 //! does. Who waits for them is not: a waiter's route asks the new primary again.
 
-use emberfs_lease::Holder;
-use emberfs_types::{Change, Edit, Errno, InodeId, Journal, Lock, Op, Reply, SharedArea};
+use emberfs_lease::{Holder, Occasion};
+use emberfs_types::{
+    Change, Edit, Errno, Inode, InodeId, Journal, Kind, Lock, LockMode, Op, Reply, SharedArea,
+};
 
 use super::execute::Outcome;
-use super::{Env, Job, Primary};
+use super::{Env, Job, Primary, Session};
+use crate::message::Grant;
 
 /// The most that the note of one file's locks can take.
 const NOTE_MAX: usize = 64 << 10;
@@ -98,12 +101,35 @@ impl Primary {
         Edit { changes: [self.locks.note(inode)].into_iter().collect(), ..Edit::default() }
     }
 
-    fn conclude_lock<J: Journal, S>(&mut self, job: &Job, env: &mut Env<'_, J, S>) {
-        let edit = Some(self.note_locks(job.ask.inode));
+    fn conclude_lock<J: Journal, S: SharedArea>(&mut self, job: &Job, env: &mut Env<'_, J, S>) {
+        let mut edit = self.note_locks(job.ask.inode);
+        let grant = self.lease_with_lock(job, env);
+        edit.changes.extend(grant.iter().map(|it| Change::PutInode(it.inode, it.attributes)));
+        let (answer, grants) = (Ok(Reply::Done), grant.into_iter().collect());
         self.conclude(
             job,
-            Outcome { edit, ..Outcome::plain(Ok(Reply::Done), self.committed) },
+            Outcome { answer, edit: Some(edit), shows: self.committed, grants },
             env,
         );
+    }
+
+    /// The write lease goes with an exclusive lock, so that all the writes made under the lock share
+    /// one commit. The inode that comes with it names its new writer, and must be recorded.
+    fn lease_with_lock<J: Journal, S: SharedArea>(
+        &mut self,
+        job: &Job,
+        env: &mut Env<'_, J, S>,
+    ) -> Option<Grant> {
+        let exclusive =
+            matches!(job.ask.op, Op::Lock { lock, .. } if lock.mode == LockMode::Exclusive);
+        // A backlog's files are known by the writer that they name, so that must not change yet.
+        let has_backlog = self.sessions.values().any(Session::may_have_backlog);
+        if !exclusive || has_backlog || !self.may_lease_writes(job, env) {
+            return None;
+        }
+        let file = self.fs.inode(env.area, job.ask.inode).ok()??;
+        let file = (file.kind == Kind::File).then_some(Inode { writer: job.session, ..file })?;
+        self.reaper.spare(job.ask.inode);
+        self.grant(job, job.ask.inode, file, Occasion::Lock, env.shared)
     }
 }

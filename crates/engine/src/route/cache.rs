@@ -11,7 +11,7 @@ use bytes::Bytes;
 use emberfs_fs::permits;
 use emberfs_lease::GrantNumber;
 use emberfs_types::{
-    Answer, Call, Cookie, Errno, FileId, Inode, InodeId, Instant, Name, Op, Reply,
+    Answer, Call, Cookie, Errno, FileId, Inode, InodeId, Instant, LockMode, Name, Op, Reply,
 };
 
 use crate::message::{Grant, Ticket};
@@ -86,6 +86,7 @@ impl Cache {
         file.number = file.number.max(grant.number);
         if usable && !file.wanted_back {
             file.known.attributes = Some(grant.attributes);
+            (file.write, file.size) = (grant.write, grant.attributes.size);
             file.used = now;
         }
         usable && !file.wanted_back
@@ -136,7 +137,11 @@ impl Cache {
         let child = |dir, name| *self.files.get(&dir)?.known.names.get(name)?;
         let file = call.file.inode;
         let others = match &call.op {
-            Op::Lock { .. } => return Vec::new(),
+            // The write lease came with the lock, and the next holder will want it.
+            Op::Lock { lock, .. } => {
+                let is_done = lock.mode == LockMode::Unlocked && self.writable_size(file).is_some();
+                return is_done.then_some(file).into_iter().collect();
+            }
             Op::Link { target, .. } => [Some(*target), None, None],
             Op::Remove { name, .. } => [child(file, name), None, None],
             Op::Rename { name, to_dir, to_name, .. } => {
