@@ -128,7 +128,7 @@ impl LeaseTable {
         occasion: Occasion,
     ) -> Option<(GrantNumber, bool)> {
         let write = occasion != Occasion::Read;
-        let is_hot = self.hot.get(&inode).is_some_and(|heat| now < heat.until) && !policy("move");
+        let is_hot = self.hot.get(&inode).is_some_and(|heat| now < heat.until);
         let stands_in_the_way = |(&holder, lease): (&SessionId, &Lease)| {
             (holder != to && (write || lease.write)) || self.recalled.contains(&(holder, inode))
         };
@@ -259,11 +259,4 @@ mod tests {
         assert!(table.clear(now + COOLING / 2, FILE, A, Access::Change));
         assert!(table.grant(now + COOLING, FILE, A, Occasion::Write).is_some());
     }
-}
-
-/// Whether `EMBERFS_LEASING` names this policy: `move`, `travel` or `cool`. For one comparison.
-pub fn policy(name: &str) -> bool {
-    static CHOSEN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("EMBERFS_LEASING").unwrap_or_default());
-    *CHOSEN == name
 }

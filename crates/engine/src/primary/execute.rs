@@ -202,8 +202,7 @@ impl Primary {
             shows = shows.max(last_change);
         }
         // A node that changes a file twice running is likely to go on.
-        let wanted = wrote_last || (writes && emberfs_lease::files::policy("move"));
-        if wanted && !leased && self.may_lease_writes(job, env) {
+        if wrote_last && !leased && self.may_lease_writes(job, env) {
             for change in edit.iter().flat_map(|edit| &edit.changes) {
                 if let Change::PutInode(inode, attributes) = *change {
                     grants.extend(self.grant(job, inode, attributes, Occasion::Write, env.shared));
@@ -216,7 +215,6 @@ impl Primary {
     /// A writer that does not wait can be neither paced nor told that the disk is full.
     pub(super) fn may_lease_writes<J: Journal, S>(&self, job: &Job, env: &Env<'_, J, S>) -> bool {
         job.node != env.shared.config.node
-            && !emberfs_lease::files::policy("travel")
             && !env.replicator.space_low(self.volume)
             && env.replicator.pressure(self.volume) <= 0.0
     }

@@ -124,7 +124,7 @@ impl Primary {
             matches!(job.ask.op, Op::Lock { lock, .. } if lock.mode == LockMode::Exclusive);
         // A backlog's files are known by the writer that they name, so that must not change yet.
         let has_backlog = self.sessions.values().any(Session::may_have_backlog);
-        if emberfs_lease::files::policy("cool") || !exclusive || has_backlog || !self.may_lease_writes(job, env) {
+        if !exclusive || has_backlog || !self.may_lease_writes(job, env) {
             return None;
         }
         let file = self.fs.inode(env.area, job.ask.inode).ok()??;
