@@ -2,8 +2,8 @@
 //!
 //! Each byte costs its writer time, at a price that doubles many times over as pressure rises from 0
 //! to 1. The price settles where the heavy writers together match digestion, so there is no cliff at
-//! "full". A writer may run up a little cost for free, and so one that writes a few kilobytes every
-//! few milliseconds never waits.
+//! "full". A writer may run up a little cost for free, and so one that delivers ordinary mail does
+//! not wait.
 //!
 //! It is the *answer* that is kept back, not the write: the record ships at once, and nobody who
 //! reads or fsyncs the file waits for its writer's pause.
@@ -14,24 +14,27 @@ use std::time::Duration;
 use emberfs_fs::Author;
 use emberfs_types::{Instant, ProcessId, SessionId};
 
-/// The price of a byte at no pressure, which is 4 GB/s, and how often it doubles on the way to
-/// full pressure, which is about 500 KB/s.
+/// The price of a byte at no pressure, which is 4 GB/s, and how often it doubles on the way to full.
 const NANOS_PER_BYTE: f64 = 0.25;
-const DOUBLINGS: f64 = 13.0;
+const DOUBLINGS: f64 = 12.0;
+
+/// The price also grows as the room that is left shrinks, down to this share of it. So if digestion
+/// cannot keep up even with the light writers, they too are slowed before the journal is full.
+const ROOM_MIN: f64 = 1.0 / 256.0;
 
 /// What a record costs beyond its data.
 const RECORD_BYTES: usize = 512;
 
 /// What a writer may owe without waiting.
-const FREE_BYTES: usize = 64 << 10;
+const FREE_BYTES: f64 = 65_536.0;
 
-/// The most that a writer can owe, so that no pause comes near a call's deadline.
-const DEBT_MAX: Duration = Duration::from_secs(1);
+/// The longest pause. Debt beyond it is forgiven, so that no pause comes near a call's deadline.
+const PAUSE_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Pacer {
-    /// When each writer will have paid for what it has written.
-    paid_at: BTreeMap<(SessionId, ProcessId), Instant>,
+    /// The bytes that each writer had yet to pay for, when it last wrote.
+    debts: BTreeMap<(SessionId, ProcessId), (f64, Instant)>,
 }
 
 impl Pacer {
@@ -46,15 +49,17 @@ impl Pacer {
         if pressure <= 0.0 {
             return Duration::ZERO;
         }
-        let price = NANOS_PER_BYTE * (DOUBLINGS * pressure.min(1.0)).exp2();
-        let cost = |bytes: usize| Duration::from_secs_f64(bytes as f64 * price / 1e9);
-        let paid_at = self.paid_at.entry((writer.session, writer.process)).or_default();
-        *paid_at = (now.max(*paid_at) + cost(bytes + RECORD_BYTES)).min(now + DEBT_MAX);
-        (*paid_at - now).saturating_sub(cost(FREE_BYTES))
+        let nanos = NANOS_PER_BYTE * (DOUBLINGS * pressure).exp2() / (1.0 - pressure).max(ROOM_MIN);
+        let paid_in = |span: Duration| span.as_nanos() as f64 / nanos;
+        let (debt, since) = self.debts.entry((writer.session, writer.process)).or_default();
+        *debt = (*debt - paid_in(now - *since)).max(0.0) + (bytes + RECORD_BYTES) as f64;
+        *debt = debt.min(FREE_BYTES + paid_in(PAUSE_MAX));
+        *since = now;
+        Duration::from_secs_f64((*debt - FREE_BYTES).max(0.0) * nanos / 1e9)
     }
 
     pub fn forget_idle(&mut self, now: Instant) {
-        self.paid_at.retain(|_, paid_at| *paid_at > now);
+        self.debts.retain(|_, (_, since)| now - *since < 2 * PAUSE_MAX);
     }
 }
 
@@ -75,16 +80,22 @@ mod tests {
     }
 
     #[test]
-    fn a_mailbox_process_never_pauses() {
-        assert_eq!(run(1.0, 8 << 10, Duration::from_millis(24)).1, Duration::ZERO);
+    fn a_mailbox_process_goes_on_while_heavy_writers_are_held_to_a_trickle() {
+        assert_eq!(run(0.8, 8 << 10, Duration::from_millis(24)).1, Duration::ZERO);
+        assert!(run(0.8, 64 << 10, Duration::ZERO).0 < 15 << 20);
+    }
+
+    #[test]
+    fn even_a_mailbox_process_is_slowed_before_the_journal_is_full() {
+        assert!(run(1.0, 8 << 10, Duration::from_millis(24)).0 < 256 << 10);
     }
 
     #[test]
     fn a_heavy_writer_slows_by_degrees() {
         let written = |tenths| run(f64::from(tenths) / 10.0, 64 << 10, Duration::from_micros(10)).0;
-        for tenths in 1..10 {
+        for tenths in 1..8 {
             let (before, after) = (written(tenths), written(tenths + 1));
-            assert!(after < before && after > before / 3, "{before} then {after}");
+            assert!(after < before && after > before / 4, "{before} then {after}");
         }
     }
 }
