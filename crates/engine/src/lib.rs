@@ -385,6 +385,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             Notice::Promoted { volume, epoch, tail, previous, planned } => {
                 let Self { shared, replicator, area, .. } = self;
                 let env = &mut primary::Env { shared, replicator, area };
+                tracing::info!(%volume, %epoch, previous = previous.map(|it| it.0), planned, "now the primary");
                 let fallen = previous.filter(|&previous| !planned && previous != node);
                 match Primary::load(volume, epoch, &tail, fallen, env) {
                     Ok(primary) => drop(self.primaries.insert(volume, primary)),
@@ -396,6 +397,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 route.handle_promoted(&mut self.shared);
             }
             Notice::Deposed { volume, planned } => {
+                tracing::info!(%volume, planned, "no longer the primary");
                 self.primaries.remove(&volume);
                 if let Some(route) = self.routes.get_mut(&volume) {
                     route.handle_deposed(planned, &mut self.shared);
