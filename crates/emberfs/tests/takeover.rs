@@ -24,7 +24,9 @@ fn writes_made_under_a_lease_survive_on_the_node_that_takes_over_as_on_the_other
     });
 
     cluster.kill(1).unwrap();
-    files.iter_mut().for_each(|file| file.write_all(b"late").unwrap());
+    for file in &mut files {
+        file.write_all(b"late").unwrap();
+    }
     for (file, node) in files.iter().zip([2, 3]) {
         file.sync_all().unwrap();
         let text = fs::read_to_string(cluster.mount(2).join(node.to_string())).unwrap();

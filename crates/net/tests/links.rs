@@ -121,8 +121,9 @@ fn messages_of_every_size_arrive_in_order_when_both_ends_dial_at_once() {
 fn order_is_kept_as_bulk_and_small_messages_take_turns() {
     for tls in [false, true] {
         let (mut one, mut two) = pair(tls);
-        let size =
-            |number: usize| if number % 7 == 0 { 20_000 + number * 997 % 300_000 } else { 9 };
+        let size = |number: usize| {
+            if number.is_multiple_of(7) { 20_000 + number * 997 % 300_000 } else { 9 }
+        };
         let messages: Vec<_> = (0..700).map(|it| Bytes::from(vec![it as u8; size(it)])).collect();
         assert_reaches(&mut one, &mut two);
         one.send(TWO, "");
