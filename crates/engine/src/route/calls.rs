@@ -3,8 +3,8 @@
 use std::hash::Hash;
 
 use emberfs_types::{
-    Answer, Arrival, CALL_DEADLINE, Call, CallId, Errno, FileId, Instant, Ledger, Lock, LockMode,
-    Op, Reply,
+    Answer, Arrival, CALL_DEADLINE, Call, CallId, Errno, FileId, InodeId, Instant, Ledger, Lock,
+    LockMode, LockOwner, Op, Reply,
 };
 use rustc_hash::FxHashMap;
 
@@ -37,7 +37,14 @@ impl Route {
 
     fn release<L: Ledger>(&mut self, call: &Call, writers: &mut Writers<L>, shared: &mut Shared) {
         let Some(handle) = call.handle else { return };
-        for owner in writers.lock_owners(call.file, handle) {
+        let mut owners = writers.lock_owners(call.file, handle);
+        if !self.barriers.locks.is_empty() {
+            let pending = self.queued.iter().chain(self.sent.values().map(|sent| &sent.pending));
+            let calls = pending.map(|it| &it.call).filter(|it| it.handle == Some(handle));
+            let locks = calls.filter(|it| !is_unlock(it)).filter_map(lock_barrier);
+            owners.extend(locks.map(|(_, owner)| owner));
+        }
+        for owner in owners {
             let lock = Lock { owner, mode: LockMode::Unlocked, start: 0, end: Lock::END, pid: 0 };
             let op = Op::Lock { lock, wait: false };
             self.submit(
@@ -67,7 +74,8 @@ impl Route {
         }
         if let Op::Lock { lock, .. } = call.op {
             // Every `close` asks this. A lock taken by a repeated call went with its session.
-            if is_unlock(call) && !writers.may_hold_lock(call.file, lock.owner) {
+            let is_alone = self.barriers.locks.get(&(call.file.inode, lock.owner)) <= Some(&1);
+            if is_unlock(call) && is_alone && !writers.may_hold_lock(call.file, lock.owner) {
                 return self.finish(pending, Ok(Reply::Done), writers, shared);
             }
         } else if call.arrival == Arrival::Repeated && call.op.mutates() {
@@ -431,7 +439,7 @@ impl Route {
 }
 
 fn count_down<K: Eq + Hash>(counts: &mut FxHashMap<K, u32>, key: &K) {
-    let count = counts.get_mut(key).expect("every logged write is counted");
+    let count = counts.get_mut(key).expect("every barrier is counted");
     *count -= 1;
     if *count == 0 {
         counts.remove(key);
@@ -440,6 +448,14 @@ fn count_down<K: Eq + Hash>(counts: &mut FxHashMap<K, u32>, key: &K) {
 
 fn is_unlock(call: &Call) -> bool {
     matches!(call.op, Op::Lock { lock: Lock { mode: LockMode::Unlocked, .. }, .. })
+}
+
+/// The file and the owner whose later calls for locks must wait for this one.
+fn lock_barrier(call: &Call) -> Option<(InodeId, LockOwner)> {
+    match call.op {
+        Op::Lock { lock, wait } if !wait || is_unlock(call) => Some((call.file.inode, lock.owner)),
+        _ => None,
+    }
 }
 
 impl Pending {
@@ -465,12 +481,15 @@ impl Barriers {
     fn block(&self, call: &Call) -> bool {
         self.processes.contains_key(&call.caller.process)
             || self.files.contains_key(&call.file.inode)
+            || matches!(call.op, Op::Lock { lock, .. } if self.locks.contains_key(&(call.file.inode, lock.owner)))
     }
 
     fn raise(&mut self, call: &Call) {
         if let Arrival::Logged(_) = call.arrival {
             *self.processes.entry(call.caller.process).or_default() += 1;
             *self.files.entry(call.file.inode).or_default() += 1;
+        } else if let Some(key) = lock_barrier(call) {
+            *self.locks.entry(key).or_default() += 1;
         }
     }
 
@@ -478,6 +497,8 @@ impl Barriers {
         if let Arrival::Logged(_) = call.arrival {
             count_down(&mut self.processes, &call.caller.process);
             count_down(&mut self.files, &call.file.inode);
+        } else if let Some(key) = lock_barrier(call) {
+            count_down(&mut self.locks, &key);
         }
     }
 }

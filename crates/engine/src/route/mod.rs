@@ -13,7 +13,9 @@ mod session;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use emberfs_types::{Answer, Call, CallId, Epoch, InodeId, Instant, NodeId, ProcessId, VolumeId};
+use emberfs_types::{
+    Answer, Call, CallId, Epoch, InodeId, Instant, LockOwner, NodeId, ProcessId, VolumeId,
+};
 use rustc_hash::FxHashMap;
 
 use crate::message::{Ask, Backlog, Body, InSession, Once, Request, SLOTS, Ticket};
@@ -48,10 +50,14 @@ struct Sent {
 
 /// Logged writes that are still pending. Their processes have moved on, so later calls by those
 /// processes, or about those files, wait behind them (R2, R9).
+///
+/// Also pending calls for locks, other than waits. Nobody may be waiting for one, if its process has
+/// died or the route made it, so only this keeps an owner's locks and unlocks in order.
 #[derive(Default)]
 struct Barriers {
     processes: FxHashMap<ProcessId, u32>,
     files: FxHashMap<InodeId, u32>,
+    locks: FxHashMap<(InodeId, LockOwner), u32>,
 }
 
 /// This node's dealings with one volume.

@@ -1,0 +1,201 @@
+//! Four engines in virtual time, with instant disks and a network that loses what a test names.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use emberfs_engine::{Config, Engine, Message, Output, Recovered};
+use emberfs_log::{Log, MemoryLedger, SimMedium};
+use emberfs_store::{Memory, Reader, Worker};
+use emberfs_types::{
+    Answer, Arrival, Call, CallId, Caller, Create, Epoch, Event, FileId, Handle, Incarnation,
+    Instant, Kind, MapEvent, MapRequest, Name, NodeId, Op, Placement, ProcessId, Reply, Timestamp,
+    VolumeId, Write,
+};
+
+/// The first primary, its replicas, and a node that holds no copy.
+pub const A: NodeId = NodeId(1);
+pub const B: NodeId = NodeId(2);
+pub const C: NodeId = NodeId(3);
+pub const D: NodeId = NodeId(4);
+
+const JOURNAL: usize = 4 << 20;
+
+/// What a message takes to arrive.
+const STEP: Duration = Duration::from_millis(1);
+
+/// Says whether to lose a message, given its sender, its receiver and how it prints.
+type Loss = Box<dyn Fn(NodeId, NodeId, &str) -> bool>;
+
+struct Node {
+    engine: Engine<Log<SimMedium>, Reader<Memory>, MemoryLedger>,
+    worker: Worker,
+    events: Vec<Event>,
+}
+
+/// An open file. Each has a process of its own.
+#[derive(Clone, Copy)]
+pub struct Open {
+    pub node: NodeId,
+    pub file: FileId,
+    pub handle: Handle,
+}
+
+pub struct Rig {
+    now: Instant,
+    nodes: BTreeMap<NodeId, Node>,
+    map: Placement,
+    mail: Vec<(NodeId, NodeId, Message)>,
+    loss: Option<Loss>,
+    answers: BTreeMap<CallId, Answer>,
+    serial: u64,
+}
+
+impl Rig {
+    /// A cluster that `A` leads.
+    pub fn new() -> Self {
+        let now = Instant(1_000_000_000);
+        let map = Placement {
+            volume: VolumeId::ROOT,
+            path: "/".into(),
+            junction: None,
+            epoch: Epoch(0),
+            primary: A,
+            copies: vec![A, B, C],
+        };
+        let start = |node: NodeId| {
+            let config = Config {
+                node,
+                incarnation: Incarnation(node.0.into()),
+                dirsync: false,
+                cache_bytes: 1 << 20,
+                log_bytes: JOURNAL,
+            };
+            let (log, _) = Log::open(SimMedium::new(JOURNAL as u64), 1).unwrap();
+            let worker = Worker::open(Memory::new()).unwrap();
+            let (ledger, recovered) = (MemoryLedger::new(64), Recovered::default());
+            let engine = Engine::new(config, log, worker.reader(), ledger, recovered, now);
+            (node, Node { engine, worker, events: vec![Event::Map(MapEvent::Seen(map.clone()))] })
+        };
+        let nodes = [A, B, C, D].map(start).into();
+        let (mail, answers) = Default::default();
+        let mut rig = Self { now, nodes, map, mail, loss: None, answers, serial: 0 };
+        rig.run(Duration::from_millis(500));
+        rig
+    }
+
+    pub fn lose(&mut self, loss: impl Fn(NodeId, NodeId, &str) -> bool + 'static) {
+        self.loss = Some(Box::new(loss));
+    }
+
+    pub fn heal(&mut self) {
+        self.loss = None;
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        let until = self.now + span;
+        while self.now < until {
+            self.step();
+        }
+    }
+
+    /// Makes an empty file through `node`, and keeps it open.
+    pub fn create(&mut self, node: NodeId) -> Open {
+        self.serial += 1;
+        let name = Name::new(self.serial.to_string().as_bytes()).unwrap();
+        let create =
+            Create { name, kind: Kind::File, mode: 0o666, device: 0, target: Bytes::new() };
+        let root = Open { node, file: FileId::ROOT, handle: Handle(self.serial) };
+        let Ok(Reply::Found(file, _)) = self.call(root, Op::Create(create)) else {
+            panic!("the file could not be made");
+        };
+        Open { file, ..root }
+    }
+
+    pub fn open(&mut self, node: NodeId, file: FileId) -> Open {
+        self.serial += 1;
+        let open = Open { node, file, handle: Handle(self.serial) };
+        self.call(open, Op::Open { access: 6 }).unwrap();
+        open
+    }
+
+    /// Begins a call, and lets no time pass.
+    pub fn begin(&mut self, Open { node, file, handle }: Open, op: Op) -> CallId {
+        self.serial += 1;
+        let process = ProcessId { pid: handle.0 as u32, started: 0 };
+        let caller = Caller { process, ..Caller::default() };
+        let call = Call { caller, file, handle: Some(handle), op, arrival: Arrival::Waiting };
+        let engine = &mut self.nodes.get_mut(&node).unwrap().engine;
+        engine.handle_call(CallId(self.serial), call);
+        self.answers.extend(std::iter::from_fn(|| engine.pop_answer()));
+        CallId(self.serial)
+    }
+
+    /// Waits for a call's answer, which must come within the five seconds of R11.
+    pub fn finish(&mut self, id: CallId) -> Answer {
+        let deadline = self.now + Duration::from_secs(5);
+        while !self.answers.contains_key(&id) {
+            assert!(self.now < deadline, "a call hangs");
+            self.step();
+        }
+        self.answers[&id].clone()
+    }
+
+    pub fn call(&mut self, open: Open, op: Op) -> Answer {
+        let id = self.begin(open, op);
+        self.finish(id)
+    }
+
+    fn step(&mut self) {
+        self.now = self.now + STEP;
+        for node in self.nodes.values_mut() {
+            node.engine.set_time(self.now, Timestamp::default());
+        }
+        for (from, to, message) in std::mem::take(&mut self.mail) {
+            let is_lost = |loss: &Loss| loss(from, to, &format!("{message:?}"));
+            if let Some(node) = self.nodes.get_mut(&to)
+                && !self.loss.as_ref().is_some_and(is_lost)
+            {
+                node.engine.handle_message(from, message);
+            }
+        }
+        let before = self.map.clone();
+        for (&id, Node { engine, worker, events }) in &mut self.nodes {
+            events.drain(..).for_each(|event| engine.handle_event(event));
+            engine.turn();
+            while let Some(output) = engine.poll() {
+                match output {
+                    Output::Send(to, message) => self.mail.push((id, to, message)),
+                    Output::Store(job) => {
+                        events.extend(worker.run(job).into_iter().map(Event::Store))
+                    }
+                    Output::Map(request) => events.push(Event::Map(ask(&mut self.map, request))),
+                    Output::StoreDamaged => panic!("nothing damages a store here"),
+                }
+            }
+            if let Some(flush) = engine.journal_mut().begin_flush() {
+                engine.journal_mut().complete(&flush).unwrap();
+                events.push(Event::Flushed(flush.mark));
+            }
+            self.answers.extend(std::iter::from_fn(|| engine.pop_answer()));
+        }
+        for node in self.nodes.values_mut().filter(|_| self.map != before) {
+            node.events.push(Event::Map(MapEvent::Seen(self.map.clone())));
+        }
+    }
+}
+
+fn ask(map: &mut Placement, request: MapRequest) -> MapEvent {
+    match request {
+        MapRequest::Swap { old, new } if *old == *map => {
+            *map = *new;
+            MapEvent::Swapped(map.clone())
+        }
+        _ => MapEvent::Read(map.clone()),
+    }
+}
+
+/// A write at the start of the file.
+pub fn write(data: &'static str) -> Op {
+    Op::Write(Write { offset: Some(0), data: data.into(), sync: false, drop_setid: false })
+}
