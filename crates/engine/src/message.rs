@@ -76,6 +76,8 @@ pub(crate) enum InSession {
     /// from that one on began.
     Renew {
         sent: Instant,
+        /// When the last renewal that was answered was sent: proof that the node is not deaf.
+        heard: Instant,
         history: Option<Epoch>,
         backlog: Option<Backlog>,
     },

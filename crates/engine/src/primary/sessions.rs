@@ -1,8 +1,8 @@
 //! Sessions at the primary: who is in touch, and what each has already done (R6).
 //!
 //! A session and its receipts are notes in the stream, so they survive a takeover together with the
-//! changes that they describe. A session ends when its node has been silent for a term, by which
-//! time every file lease that it held has run out (R8), or when the node itself replaces it.
+//! changes that they describe. A session ends when its node has been silent or deaf for a term,
+//! by which time every file lease that it held has run out (R8), or when the node replaces it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,6 +32,8 @@ pub(super) struct Session {
     pub id: SessionId,
     attempt: Option<Attempt>,
     expires: Instant,
+    /// The latest renewal whose answer the node has said that it got.
+    heard: Option<Instant>,
     receipts: BTreeMap<u16, Receipt>,
     /// How many of its leased writes have been applied.
     pub leased: u64,
@@ -53,7 +55,17 @@ impl Session {
     pub fn new(id: SessionId, attempt: Option<Attempt>, expires: Instant) -> Self {
         let (receipts, in_hand) = Default::default();
         let owed = if attempt.is_some() { Owed::UpTo(0) } else { Owed::Unknown };
-        Self { id, attempt, expires, receipts, leased: 0, owed, refused: false, in_hand }
+        Self {
+            id,
+            attempt,
+            expires,
+            heard: None,
+            receipts,
+            leased: 0,
+            owed,
+            refused: false,
+            in_hand,
+        }
     }
 
     pub fn restore_receipt(&mut self, slot: u16, note: &[u8]) {
@@ -111,7 +123,7 @@ impl Primary {
         request: Request,
         env: &mut Env<'_, J, S>,
     ) {
-        let now = env.shared.now;
+        let (now, volume) = (env.shared.now, self.volume);
         let (id, request) = match request {
             Request::Open { attempt, replaces } => return self.open(node, attempt, replaces, env),
             Request::In(id, request) => (id, request),
@@ -123,8 +135,15 @@ impl Primary {
             return;
         };
         match request {
-            InSession::Renew { sent, history, backlog } => {
-                session.expires = now + LEASE_TERM;
+            InSession::Renew { sent, heard, history, backlog } => {
+                let lease = env.replicator.lease(volume);
+                // A deaf node can give nothing back, so it is let go like a silent one. But while
+                // this primary cannot answer, not hearing proves nothing.
+                if Some(heard) > session.heard || now >= lease {
+                    session.heard = session.heard.max(Some(heard));
+                    session.expires = now + LEASE_TERM;
+                }
+                let term = lease.min(session.expires) - now;
                 let is_first = session.owed == Owed::Unknown;
                 if !self.accept_backlog(node, backlog) {
                     return self.respond(node, Response::In(id, ToSession::Ended), env.shared);
@@ -133,7 +152,6 @@ impl Primary {
                     self.retry_parked(env);
                 }
                 if self.holds_lease(env) {
-                    let term = env.replicator.lease(self.volume) - now;
                     let history = history.map(|from| {
                         self.history.iter().copied().filter(|&(epoch, _)| epoch >= from).collect()
                     });

@@ -68,6 +68,8 @@ pub(crate) struct Route {
     session: Session,
     /// Until when file leases hold, and the primary counts as heard from.
     valid_until: Instant,
+    /// When the latest renewal that has been answered was sent.
+    heard: Instant,
     renew_at: Instant,
     used: Instant,
     /// When the primary was last asked for a sign of life, and since when it has given none. A
@@ -108,6 +110,7 @@ impl Route {
             epoch: Epoch::default(),
             session: Session::Closed,
             valid_until: Instant::default(),
+            heard: Instant::default(),
             renew_at: now,
             used: now,
             asked: now,

@@ -166,10 +166,8 @@ impl Route {
             self.request(Request::Open { attempt, replaces }, shared);
         } else {
             let history = writers.oldest_appended(self.volume).filter(|&it| it < self.epoch);
-            self.tell(
-                InSession::Renew { sent: shared.now, history, backlog: self.backlog },
-                shared,
-            );
+            let (sent, heard, backlog) = (shared.now, self.heard, self.backlog);
+            self.tell(InSession::Renew { sent, heard, history, backlog }, shared);
         }
         self.renew_at = shared.now
             + match (self.unreachable, self.is_ready()) {
@@ -226,6 +224,7 @@ impl Route {
         match response {
             ToSession::Renewed { sent, term, history } => {
                 self.valid_until = self.valid_until.max(sent + less_drift(term));
+                self.heard = self.heard.max(sent);
                 self.unreachable &= shared.now >= self.valid_until;
                 self.note_sign_of_life(sent, term);
                 self.prolong_lock_waits(sent + RENEW_BUSY);

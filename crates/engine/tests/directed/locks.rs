@@ -12,7 +12,7 @@ fn set(owner: LockOwner, mode: LockMode) -> Op {
     Op::Lock { lock: Lock { owner, mode, start: 0, end: Lock::END, pid: 0 }, wait: false }
 }
 
-fn lock(owner: u64) -> Op {
+pub fn lock(owner: u64) -> Op {
     set(LockOwner::Range(owner), LockMode::Exclusive)
 }
 

@@ -167,7 +167,7 @@ impl Rig {
                 match output {
                     Output::Send(to, message) => self.mail.push((id, to, message)),
                     Output::Store(job) => {
-                        events.extend(worker.run(job).into_iter().map(Event::Store))
+                        events.extend(worker.run(job).into_iter().map(Event::Store));
                     }
                     Output::Map(request) => events.push(Event::Map(ask(&mut self.map, request))),
                     Output::StoreDamaged => panic!("nothing damages a store here"),
