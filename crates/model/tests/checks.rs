@@ -14,6 +14,7 @@ const LEASE: Volume = Volume { epochs: 2, writes: 1, faults: 1, leases: true, fl
 const ONE_HOLDER: Leases =
     Leases { calls: [3, 0], local_writes: 1, grants: 2, takeovers: 1, flaw: None };
 const TWO_HOLDERS: Leases = Leases { calls: [2, 1], ..ONE_HOLDER };
+const TWO_TAKEOVERS: Leases = Leases { calls: [2, 0], takeovers: 2, ..ONE_HOLDER };
 
 #[track_caller]
 fn assert_sound(verdict: &Verdict) {
@@ -50,6 +51,11 @@ fn file_leases_are_safe_for_a_holder_with_several_calls_in_flight() {
 #[test]
 fn file_leases_are_safe_between_two_holders() {
     assert_sound(&TWO_HOLDERS.check(THREADS));
+}
+
+#[test]
+fn file_leases_are_safe_through_two_takeovers() {
+    assert_sound(&TWO_TAKEOVERS.check(THREADS));
 }
 
 /// One test for each row: the model, its flaw, and the property that must then fail.
@@ -89,8 +95,9 @@ caught! { leases::Leases:
     catches_a_grant_used_after_its_recall: ONE_HOLDER, UseReturnedGrants => FRESH;
     catches_an_answer_cached_over_a_later_write: ONE_HOLDER, CacheOldAnswers => FRESH;
     catches_leased_writes_out_of_order: ONE_HOLDER, IgnoreOrder => ONCE;
-    catches_a_late_write_accepted: ONE_HOLDER, AcceptLateWrites => NOT_LATE;
-    catches_a_late_write_hidden_by_an_earlier_change: ONE_HOLDER, WriteBehindOwnChange => NOT_LATE;
+    catches_a_missed_write_appearing: ONE_HOLDER, IgnoreBacklogs => NOT_LATE;
+    catches_a_missed_write_appearing_an_epoch_later: TWO_TAKEOVERS, AcceptOldBacklogs => NOT_LATE;
+    catches_an_ended_session_coming_back: ONE_HOLDER, HideEndings => NOT_LATE;
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //! answered before they are shipped, sessions that expire, and takeovers.
 //!
 //! Two nodes reach the file through their routes, with any number of calls in flight, and a process
-//! on the primary's machine writes it directly. A call that is parked is one that has not arrived
+//! on the primary's machine uses it directly. A call that is parked is one that has not arrived
 //! yet. Answers from the cache change nothing, so the properties ask what one *would* say.
 
 mod state;
@@ -25,7 +25,7 @@ pub const COMMITTED: &str = "a cache shows only what is committed";
 pub const ONCE: &str = "a write is applied once, and in order";
 /// Property: while writes under a lease are on their way, others cannot read or sync past them.
 pub const CLEAN: &str = "a lease moves only when it is clean";
-/// Property: a write that has returned never lands on top of one that began later.
+/// Property: a write that has returned, and that a later call has missed, is lost for good.
 pub const NOT_LATE: &str = "an overtaken write never appears";
 /// Property: a write that has returned is committed, or on its way, or its writer is fenced.
 pub const FENCED: &str = "no write is lost in silence";
@@ -43,11 +43,13 @@ pub enum Flaw {
     CacheOldAnswers,
     /// A call does not wait for the leased writes before it.
     IgnoreOrder,
-    /// A write under an ended lease is applied although another machine has changed the file.
-    AcceptLateWrites,
-    /// A lease is written under while the route's own change to the file is in flight. If that
-    /// change lands after another machine's, it hides it from the check on late writes.
-    WriteBehindOwnChange,
+    /// A new primary takes a write made under an ended lease whenever its route was the last to
+    /// change the file, though others may have read or synced without it.
+    IgnoreBacklogs,
+    /// Such a write is taken by a later primary than the next, which may have passed it over.
+    AcceptOldBacklogs,
+    /// A call is answered before the end of the session that stood in its way is committed.
+    HideEndings,
 }
 
 /// The model, and how far to follow it.
@@ -138,6 +140,9 @@ impl Model for Leases {
         (0..state.routes.len()).for_each(|me| self.route_steps(state, me, steps));
         if state.local_writes < self.local_writes {
             steps.push(Step::LocalWrite);
+        }
+        if state.routes.iter().any(Route::has_unconfirmed_writes) {
+            steps.push(Step::LocalRead);
         }
         if state.committed < state.last() {
             steps.push(Step::Commit);

@@ -44,8 +44,8 @@ pub(super) struct Call {
     /// The last epoch in which it was sent. It can arrive for as long as that epoch lasts.
     pub sent_in: u8,
     pub is_answered: bool,
-    /// For the properties alone: the epoch in which it was made, and the index of the first write
-    /// that another machine has made since, without it.
+    /// For the properties alone: the epoch in which it was made, and how much of the stream
+    /// must be committed for another machine to be told that it has read or written without it.
     pub made_in: u8,
     pub overtaken_at: Option<u8>,
 }
@@ -98,6 +98,23 @@ impl Route {
     }
 }
 
+/// What a primary knows of the leased writes that a route still had on their way at the takeover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Owed {
+    Unknown,
+    /// Unknown, and others have gone ahead without them.
+    PassedOver,
+    /// They are in once this many of the route's leased writes are.
+    UpTo(u8),
+    Refused,
+}
+
+impl Default for Owed {
+    fn default() -> Self {
+        Self::UpTo(0)
+    }
+}
+
 /// A state of the whole system.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
@@ -107,6 +124,7 @@ pub struct State {
     /// The primary's lease table, by route, and how many grants it has made.
     pub(super) leases: [Option<Lease>; 2],
     pub(super) granted: GrantNumber,
+    pub(super) owed: [Owed; 2],
     pub(super) routes: [Route; 2],
     pub(super) local_writes: u8,
 }
@@ -142,6 +160,12 @@ impl State {
     pub(super) fn find(&self, route: usize, ticket: Ticket) -> Option<u8> {
         let at = self.stream.iter().position(|&record| record == Record::Write(route, ticket))?;
         Some(at as u8 + 1)
+    }
+
+    /// How many of a route's leased writes have been applied.
+    pub(super) fn applied(&self, route: usize) -> u8 {
+        let leased = self.routes[route].leased();
+        leased.filter(|&(ticket, _)| self.find(route, ticket).is_some()).count() as u8
     }
 
     pub(super) fn has_session(&self, route: usize) -> bool {

@@ -3,7 +3,9 @@
 
 use emberfs_types::planted::Bug;
 
-use super::state::{Answer, Cached, Call, GrantNumber, Kind, Lease, Record, Route, State, Ticket};
+use super::state::{
+    Answer, Cached, Call, GrantNumber, Kind, Lease, Owed, Record, Route, State, Ticket,
+};
 use super::{Flaw, Leases};
 
 /// Something that happens. Where there is a route, it is named first.
@@ -28,6 +30,8 @@ pub enum Step {
     End(usize),
     /// A process on the primary's machine writes.
     LocalWrite,
+    /// A process on the primary's machine reads, or calls fsync.
+    LocalRead,
     /// The next record is committed.
     Commit,
     /// Another primary takes over, with this much of the stream.
@@ -60,10 +64,7 @@ impl Leases {
                 let is_any = self.has(Flaw::UnnumberedReturns);
                 state.leases[route].take_if(|lease| lease.number <= floor || is_any)?;
             }
-            Step::Renew(route) => {
-                state.has_session(route).then_some(())?;
-                self.renew(&mut state.routes[route], state.epoch);
-            }
+            Step::Renew(route) => self.renew(state, route)?,
             Step::Expire(route) => {
                 state.has_session(route).then_some(())?;
                 state.routes[route].is_valid = false;
@@ -76,10 +77,10 @@ impl Leases {
                 (route.has_ended, route.is_valid, route.cached) = (true, false, None);
             }
             Step::LocalWrite => {
-                self.is_clear(state, None, Access::Change).then_some(())?;
+                self.admit(state, None, Access::Change, Some(Record::LocalWrite))?;
                 state.local_writes += 1;
-                append(state, Record::LocalWrite);
             }
+            Step::LocalRead => _ = self.admit(state, None, Access::Read, None)?,
             Step::Commit => state.committed += 1,
             Step::Takeover(kept) => take_over(state, kept),
         }
@@ -96,9 +97,7 @@ impl Leases {
             Kind::Read => {}
             Kind::Write => self.surrender(route, 0),
             Kind::Leased => {
-                let is_behind_a_change = !self.has(Flaw::WriteBehindOwnChange)
-                    && route.calls.iter().any(|call| call.kind == Kind::Write && !call.is_answered);
-                (self.may_use_lease(route) && !is_behind_a_change).then_some(())?;
+                self.may_use_lease(route).then_some(())?;
                 let cached =
                     route.cached.as_mut().filter(|it| it.lease.write && !it.wanted_back)?;
                 (cached.is_written, cached.known) = (true, None);
@@ -115,6 +114,24 @@ impl Leases {
         Some(())
     }
 
+    /// Lets a call go ahead, and appends its record if it has one. Returns how much must be
+    /// committed before it is answered.
+    fn admit(
+        self,
+        state: &mut State,
+        by: Option<usize>,
+        access: Access,
+        record: Option<Record>,
+    ) -> Option<u8> {
+        self.is_clear(state, by, access).then_some(())?;
+        self.pass_backlogs(state, by)?;
+        state.stream.extend(record);
+        // Every record is a write to this file or the end of a session, and an answer shows both.
+        let shows = if self.has(Flaw::HideEndings) { state.last_change() } else { state.last() };
+        overtake(state, by, shows);
+        Some(if record.is_none() && self.has_bug(Bug::ShowUncommitted) { 0 } else { shows })
+    }
+
     /// `LeaseTable::clear`. The recalls that it would send can always arrive.
     fn is_clear(self, state: &State, by: Option<usize>, access: Access) -> bool {
         let access = if self.has_bug(Bug::SkipRecall) { Access::Read } else { access };
@@ -127,12 +144,25 @@ impl Leases {
         })
     }
 
+    /// `primary/backlogs.rs`, `awaits_backlog`, with the grace run out.
+    fn pass_backlogs(self, state: &mut State, by: Option<usize>) -> Option<()> {
+        let is_other = |&route: &usize| Some(route) != by && state.has_session(route);
+        let Some(writer) = (0..2).filter(is_other).find(|&route| state.wrote_last(route)) else {
+            return Some(());
+        };
+        match state.owed[writer] {
+            _ if self.has(Flaw::IgnoreBacklogs) => {}
+            Owed::UpTo(count) if state.applied(writer) < count => return None,
+            Owed::Unknown => state.owed[writer] = Owed::PassedOver,
+            _ => {}
+        }
+        Some(())
+    }
+
     /// `primary/sessions.rs`, `take_on`; and `primary/execute.rs`.
     fn execute(self, state: &mut State, route: usize, ticket: Ticket, grant: bool) -> Option<()> {
-        let sender = &state.routes[route];
-        let call = sender.calls[usize::from(ticket)];
-        let applied = sender.leased().filter(|&(it, _)| state.find(route, it).is_some()).count();
-        let is_in_turn = usize::from(call.after) <= applied || self.has(Flaw::IgnoreOrder);
+        let call = state.routes[route].calls[usize::from(ticket)];
+        let is_in_turn = call.after <= state.applied(route) || self.has(Flaw::IgnoreOrder);
         (call.sent_in == state.epoch && state.has_session(route) && is_in_turn).then_some(())?;
 
         let mut answer = Answer { ticket, shows: state.last(), grant: None };
@@ -141,17 +171,11 @@ impl Leases {
             let (access, earns) = match call.kind {
                 Kind::Read => (Access::Read, true),
                 Kind::Write => (Access::Change, wrote_last),
-                Kind::Leased if wrote_last || self.has(Flaw::AcceptLateWrites) => {
-                    (Access::LeasedWrite, false)
-                }
+                Kind::Leased if wrote_last => (Access::LeasedWrite, false),
                 Kind::Leased => return None,
             };
-            self.is_clear(state, Some(route), access).then_some(())?;
-            if access != Access::Read {
-                append(state, Record::Write(route, ticket));
-            }
-            let is_hasty = access == Access::Read && self.has_bug(Bug::ShowUncommitted);
-            answer.shows = if is_hasty { 0 } else { state.last_change() };
+            let record = (access != Access::Read).then_some(Record::Write(route, ticket));
+            answer.shows = self.admit(state, Some(route), access, record)?;
             if grant && earns {
                 let lease = self.grant(state, route, access == Access::Change)?;
                 answer.grant = Some((lease, state.version(state.last())));
@@ -215,8 +239,25 @@ impl Leases {
         route.floor = route.floor.max(number);
     }
 
-    /// `route/session.rs`, `follow` and `confirm_session`.
-    fn renew(self, route: &mut Route, epoch: u8) {
+    /// `route/session.rs`, `follow` and `confirm_session`; and `primary/backlogs.rs`,
+    /// `accept_backlog`. Only a route that is answered sends its calls again.
+    fn renew(self, state: &mut State, me: usize) -> Option<()> {
+        (state.has_session(me) && state.owed[me] != Owed::Refused).then_some(())?;
+        let (epoch, applied, route) = (state.epoch, state.applied(me), &mut state.routes[me]);
+        let oldest = route.leased().find(|(_, call)| !call.is_answered).map(|(_, it)| it.made_in);
+        let is_next = oldest.is_some_and(|since| since + 1 == epoch);
+        state.owed[me] = match state.owed[me] {
+            known @ Owed::UpTo(_) => known,
+            _ if route.leased_count() <= applied => Owed::UpTo(0),
+            Owed::Unknown if is_next || self.has(Flaw::AcceptOldBacklogs) => {
+                Owed::UpTo(route.leased_count())
+            }
+            _ if self.has(Flaw::IgnoreBacklogs) => Owed::UpTo(0),
+            _ => Owed::Refused,
+        };
+        if state.owed[me] == Owed::Refused {
+            return Some(());
+        }
         if route.epoch < epoch {
             (route.epoch, route.floor) = (epoch, 0);
             route.cached.take_if(|_| !self.has_bug(Bug::KeepCacheOnRejoin));
@@ -225,25 +266,22 @@ impl Leases {
             waiting.for_each(|call| call.sent_in = epoch);
         }
         route.is_valid = true;
+        Some(())
     }
 }
 
-/// Appends a write, and notes the completed writes of other machines that it has gone ahead of.
-fn append(state: &mut State, record: Record) {
-    let index = state.last() + 1;
-    for route in 0..state.routes.len() {
-        if matches!(record, Record::Write(author, _) if author == route) {
-            continue;
-        }
+/// For the properties: notes the writes of other machines that have returned, and that a call which
+/// is answered once `shows` is committed has gone ahead without.
+fn overtake(state: &mut State, by: Option<usize>, shows: u8) {
+    for route in (0..state.routes.len()).filter(|&route| Some(route) != by) {
         for ticket in 0..state.routes[route].calls.len() {
             let is_missing = state.find(route, ticket as Ticket).is_none();
             let call = &mut state.routes[route].calls[ticket];
             if call.kind == Kind::Leased && is_missing {
-                call.overtaken_at.get_or_insert(index);
+                call.overtaken_at.get_or_insert(shows);
             }
         }
     }
-    state.stream.push(record);
 }
 
 /// What the volume model guarantees: the committed records are kept, and the volume lease, with
@@ -259,4 +297,5 @@ fn take_over(state: &mut State, kept: u8) {
     state.stream.truncate(kept.into());
     (state.epoch, state.committed) = (state.epoch + 1, kept);
     (state.leases, state.granted) = Default::default();
+    state.owed = [Owed::Unknown; 2];
 }
