@@ -46,6 +46,8 @@ enum Temper {
     /// Reads one file and nothing else, so that it can go on for as long as its cache will answer.
     Watching,
     Hasty,
+    /// Reads and fsyncs, and seldom writes. It never changes its temper.
+    Visiting,
 }
 
 /// Decides the steps of one process. Call [`Self::next_step`] and [`Self::observe`] in turn.
@@ -104,6 +106,11 @@ impl Client {
         let mut this = Self::new(plan, writer, Role::Worker { seat });
         this.change_temper();
         this
+    }
+
+    /// A worker that mostly reads and fsyncs, so that its node seldom gets a write lease.
+    pub fn visitor(plan: Plan, writer: u32, seat: u32) -> Self {
+        Self { temper: Temper::Visiting, ..Self::new(plan, writer, Role::Worker { seat }) }
     }
 
     /// Takes every lock, to show that none is left held, and reads everything. What it fails to read
@@ -259,7 +266,8 @@ impl Client {
 
     /// Perhaps queues a step that would wait for a commit.
     fn maybe_wait(&mut self, chance: f64, file: File, action: Action) {
-        self.maybe(if self.temper == Temper::Mixed { chance } else { chance / 20.0 }, file, action);
+        let is_patient = matches!(self.temper, Temper::Mixed | Temper::Visiting);
+        self.maybe(if is_patient { chance } else { chance / 20.0 }, file, action);
     }
 
     fn plan_run(&mut self, seat: u32) {
@@ -271,13 +279,14 @@ impl Client {
         let (volume, number) = self.habit;
         let at = |place| File { volume, place };
         let (own, blocks) = (at(Place::Log(seat)), at(Place::Blocks(number % block_files)));
-        if self.rng.random_bool(0.02) {
+        if self.temper != Temper::Visiting && self.rng.random_bool(0.02) {
             self.change_temper();
         }
         let runs = match self.temper {
             Temper::Mixed => 0..20,
             Temper::Hasty => 0..8,
-            Temper::Reading => 8..15,
+            Temper::Visiting if self.rng.random_bool(0.02) => 17..19,
+            Temper::Reading | Temper::Visiting => 8..15,
             Temper::Watching if number % 3 == 0 => 11..13,
             Temper::Watching => 8..11,
         };

@@ -108,7 +108,10 @@ impl World {
     pub fn hire(&mut self, seat: u32) {
         let (plan, node) = (self.setup.plan, NodeId(seat % self.setup.nodes + 1));
         if self.is_hiring && self.machine(node).is_on {
-            self.spawn(node, Duty::Work(seat), |writer| Client::worker(plan, writer, seat));
+            let is_home = self.map.placements.iter().any(|it| it.primary == node);
+            let client =
+                if is_home || !self.setup.has_visitors { Client::worker } else { Client::visitor };
+            self.spawn(node, Duty::Work(seat), |writer| client(plan, writer, seat));
         }
     }
 

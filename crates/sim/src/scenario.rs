@@ -38,6 +38,9 @@ pub struct Setup {
     pub dirsync: bool,
     /// The share of processes that log their writes when they have a permit, as the library does.
     pub logging: f64,
+    /// Whether only the primaries' own processes write much, as in a mail fleet. Nobody may log
+    /// while another node has a write lease, so without this few do.
+    pub has_visitors: bool,
     /// The mean time that a message takes.
     pub latency: Duration,
     /// The mean time that a flush takes.
@@ -233,6 +236,7 @@ impl Setup {
             chunk_bytes: pick(rng, &[4 << 10, 64 << 10, 1 << 20]),
             dirsync: rng.random_bool(0.2),
             logging: pick(rng, &[0.0, 0.5, 1.0]),
+            has_visitors: rng.random_bool(0.3),
             latency: Duration::from_micros(pick(rng, &[50, 500, 4000])),
             flush: Duration::from_micros(pick(rng, &[50, 1000, 6000])),
         }
