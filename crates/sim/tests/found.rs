@@ -46,6 +46,19 @@ fn other_nodes_wait_for_logged_writes_that_are_held_up_by_a_dead_nodes_lease() {
 }
 
 #[test]
+fn a_handover_leaves_no_logged_write_behind_a_full_journal() {
+    let script = [
+        (500, 2000, Victim::Primary, Trouble::SlowStore),
+        (1500, 0, Victim::Primary, Trouble::Handover),
+    ];
+    survives(200, &script, |scenario| {
+        crowd(scenario);
+        let setup = &mut scenario.setup;
+        (setup.has_visitors, setup.plan.cell_bytes, setup.journal_bytes) = (true, 9000, 512 << 10);
+    });
+}
+
+#[test]
 fn a_late_answer_from_a_silent_primary_does_not_restart_the_deadline() {
     let script = [
         (1000, 4700, Victim::Primary, Trouble::Cut(Cut::Outgoing)),

@@ -237,7 +237,7 @@ impl Primary {
 
     /// Stops local processes from logging, so that a write lease is exclusive (R8). Returns whether
     /// they have stopped, and all that they logged has been handed in.
-    fn withdraw_permit(&mut self, shared: &Shared) -> bool {
+    pub(super) fn withdraw_permit(&mut self, shared: &Shared) -> bool {
         let since = self.withdrawal.map_or(shared.batch, |withdrawal| withdrawal.since);
         self.withdrawal = Some(Withdrawal { since, until: shared.now + WITHDRAWAL });
         since < shared.batch

@@ -212,8 +212,9 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) -> Result<(), Refusal> {
         env.shared.wake_soon();
-        if self.leases.is_empty() {
-            if self.tenure != Tenure::Leaving {
+        let is_leaving = self.tenure == Tenure::Leaving;
+        if is_leaving || (self.leases.is_empty() && self.has_made_logged_writes(env)) {
+            if !is_leaving {
                 self.tenure = Tenure::Staying;
             }
             env.replicator.hand_over(env.shared.now, self.volume, to)?;
@@ -224,6 +225,13 @@ impl Primary {
             self.send_recalls(env.shared);
         }
         Ok(())
+    }
+
+    /// Whether no logged write would be left over for an heir, where other nodes' later calls could
+    /// overtake it (R2). One that is being logged just now is made at once unless room is short.
+    fn has_made_logged_writes<J: Journal, S>(&mut self, env: &Env<'_, J, S>) -> bool {
+        (env.replicator.pressure(self.volume) <= 0.0 || self.withdraw_permit(env.shared))
+            && !env.shared.logged.keys().any(|file| file.volume == self.volume)
     }
 
     pub fn handle_committed(&mut self, index: Index, shared: &mut Shared) {
