@@ -5,6 +5,7 @@
 
 mod blueprint;
 mod dev;
+mod events;
 mod exec;
 mod files;
 mod setup;
@@ -35,6 +36,11 @@ enum Command {
     Status(status::Arguments),
     /// Says which volume holds a path, and where its copies are
     Locate(volume::Locate),
+    /// Prints where each volume is, and then each move, as lines of JSON
+    Events {
+        /// A mount, or any path inside one
+        mount: PathBuf,
+    },
     /// Creates, lists and moves volumes
     #[command(subcommand)]
     Volume(volume::Command),
@@ -84,6 +90,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Check(arguments) => return emberfs_check::run(arguments),
         Command::Dev(arguments) => dev::run(arguments)?,
         Command::Locate(arguments) => volume::locate(&arguments)?,
+        Command::Events { mount } => events::run(&mount)?,
         Command::Volume(command) => volume::run(command)?,
         Command::Bench(command) => emberfs_bench::run(command)?,
         Command::Init(arguments) => setup::init(arguments)?,

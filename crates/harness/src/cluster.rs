@@ -169,6 +169,13 @@ impl Cluster {
         Ok(fs::read_to_string(self.node_dir(node).join("pid"))?.trim().parse()?)
     }
 
+    /// Where a node serves HTTP, as `host:port`.
+    pub fn http(&self, node: u32) -> Result<String> {
+        let config = fs::read_to_string(self.node_dir(node).join("config.toml"))?;
+        let value = config.lines().find_map(|line| line.strip_prefix("http = "));
+        Ok(value.context("the configuration has no `http`")?.trim_matches('"').into())
+    }
+
     /// The `emberfs` command, ready for its arguments. Unlike the other methods, starting it waits
     /// while this process has a file open on a paused node.
     pub fn command(&self) -> Command {

@@ -4,7 +4,7 @@
 //! loaded, and every complaint names the field and says how to put it right.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -33,6 +33,9 @@ pub struct Config {
     pub node: NodeId,
     /// Where it listens for its peers.
     pub listen: SocketAddr,
+    /// Where it serves HTTP, to anyone who can connect. The default is on loopback.
+    #[serde(default = "default_http")]
+    pub http: SocketAddr,
     /// Where the file system appears.
     pub mount: PathBuf,
     /// The shared area, and the journal unless `log_dir` is set.
@@ -62,6 +65,9 @@ pub struct Config {
     /// Whether a daemon that dies is started again without being asked.
     #[serde(default = "yes")]
     pub restart: bool,
+    /// A program and its arguments, run whenever this node gains or loses a volume.
+    #[serde(default)]
+    pub on_move: Vec<String>,
     /// Whether the admin socket may inject faults. For test clusters only.
     #[serde(default)]
     pub faults: bool,
@@ -151,6 +157,10 @@ impl ConfigError {
     }
 }
 
+fn default_http() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, 7480).into()
+}
+
 const fn default_journal_mb() -> usize {
     256
 }
@@ -185,6 +195,7 @@ impl Config {
             cluster,
             node,
             listen,
+            http: default_http(),
             mount,
             data_dir,
             log_dir: None,
@@ -196,6 +207,7 @@ impl Config {
             shared_mappings: false,
             polling: Polling::Auto,
             restart: true,
+            on_move: Vec::new(),
             faults: false,
             plaintext: false,
             tls: TlsFiles::default(),

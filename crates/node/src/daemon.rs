@@ -19,8 +19,9 @@ use signal_hook::low_level::exit;
 use tracing::{error, info, warn};
 
 use crate::core::{self, Bell, Core, Parts};
+use crate::moves::Moves;
 use crate::process::{StopSignals, start_logging};
-use crate::{Config, ConfigError, Error, dirs};
+use crate::{Config, ConfigError, Error, dirs, http};
 
 /// Holds the supervisor's pid, in the environment of a daemon. Its standard input is `/dev/fuse`.
 pub const SUPERVISOR_VARIABLE: &str = "EMBERFS_SUPERVISOR";
@@ -136,7 +137,9 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     let recovered = Recovered { journal: recovery.copies, stored, started };
     let engine = Engine::new(settings, journal, area, ledger, recovered, core::now());
     let session = Session::resume(io::stdin().as_fd().try_clone_to_owned()?)?;
-    let parts = Parts { engine, session, store, map, tls, bell, signals, started };
+    let (moves, herald) = Moves::start(config)?;
+    http::start(config, moves)?;
+    let parts = Parts { engine, session, store, map, herald, tls, bell, signals, started };
     let core = Core::new(config, fs::canonicalize(path)?, parts)?;
     info!(listen = %config.listen, took = ?(core::now() - started), "running");
     Ok(core)

@@ -19,9 +19,12 @@ mod core;
 mod daemon;
 mod dirs;
 mod error;
+mod http;
 pub mod mounts;
+pub mod moves;
 mod process;
 mod supervisor;
+mod visitors;
 
 use std::path::Path;
 

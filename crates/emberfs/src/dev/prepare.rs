@@ -102,6 +102,8 @@ fn configure(
             ..Config::new(cluster, node, port.address(), mount, "data".into(), map)
         }
     };
+    // The same number on another address, so that one reservation keeps both.
+    config.http = ([127, 0, 0, 2], port.address().port()).into();
     config.peers.clone_from(&blueprint.nodes);
     options.tuning.apply(&mut config);
     files::make_dir(&layout.mount(node))?;

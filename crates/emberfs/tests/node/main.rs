@@ -3,6 +3,7 @@
 mod bad_input;
 mod capacity;
 mod damage;
+mod moves;
 mod restart;
 
 use std::fs::{self, File};

@@ -35,6 +35,7 @@ use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 use tracing::{info, warn};
 
+use crate::moves::Herald;
 use crate::process::StopSignals;
 use crate::{Config, ConfigError, Error};
 pub use errands::Bell;
@@ -71,6 +72,7 @@ pub struct Parts {
     pub session: Session,
     pub store: emberfs_rocks::Service,
     pub map: emberfs_map::Service,
+    pub herald: Herald,
     pub tls: Option<Tls>,
     pub bell: Bell,
     pub signals: StopSignals,
@@ -99,6 +101,7 @@ pub struct Core {
     net: Net<Wire>,
     store: emberfs_rocks::Service,
     map: emberfs_map::Service,
+    herald: Herald,
     errands: Errands,
     bell: Bell,
     signals: StopSignals,
@@ -112,7 +115,8 @@ pub struct Core {
 
 impl Core {
     pub fn new(config: &Config, file: PathBuf, parts: Parts) -> Result<Self, Error> {
-        let Parts { mut engine, mut session, store, map, tls, bell, signals, started } = parts;
+        let Parts { mut engine, mut session, store, map, herald, tls, bell, signals, started } =
+            parts;
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?);
         let processes = Processes::new()?;
         let spin = polling::waiters_poll_for(config.polling);
@@ -148,6 +152,7 @@ impl Core {
             net,
             store,
             map,
+            herald,
             errands: Errands::start(&config.runtime_dir(), &bell)?,
             bell,
             signals,
@@ -314,6 +319,7 @@ impl Core {
                     Errand::Admin(request, reply) => _ = reply.send(self.administer(request)),
                 }
             } else if let Some(event) = self.map.try_recv() {
+                self.herald.note(&event);
                 self.engine.handle_event(Event::Map(event));
             } else {
                 return;
