@@ -225,6 +225,8 @@ impl Route {
             self.take_grants(grants, None, shared);
             return self.confirm_leased(ticket, writers, shared);
         };
+        // An answer that was long on its way shows only that the primary was there when it was asked.
+        self.silent_since = self.silent_since.map(|since| since.min(sent.at));
         let call = &sent.pending.call;
         // What was read may be older than a leased write made since.
         let current = (sent.after == self.leased_count).then_some((call, &answer));
