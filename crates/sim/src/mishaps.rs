@@ -35,7 +35,9 @@ impl World {
             self.map.placements.choose(&mut self.rng).expect("there is a volume").clone();
         let replicas = placement.copies.iter().filter(|&&node| node != placement.primary);
         let replica = *replicas.choose(&mut self.rng).expect("there are three copies");
+        let is_outside = |node: &NodeId| !placement.copies.contains(node);
         let node = match mishap.victim {
+            Victim::Outsider => self.nodes().find(is_outside).unwrap_or(replica),
             Victim::Primary => placement.primary,
             Victim::Replica => replica,
             Victim::Any => NodeId(self.rng.random_range(1..=self.setup.nodes)),

@@ -67,6 +67,8 @@ pub enum Victim {
     Primary,
     /// Another with a copy of it.
     Replica,
+    /// One with no copy of it, if there is one.
+    Outsider,
     /// Any.
     Any,
     /// The victim of the mishap before.

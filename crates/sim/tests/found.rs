@@ -59,6 +59,19 @@ fn a_handover_leaves_no_logged_write_behind_a_full_journal() {
 }
 
 #[test]
+fn a_leased_write_does_not_turn_up_after_another_node_has_fsynced_without_it() {
+    let script = [
+        (1000, 7000, Victim::Outsider, Trouble::Cut(Cut::AllButHeartbeats)),
+        (1300, 8000, Victim::Primary, Trouble::Crash(Disk::Same)),
+    ];
+    survives(300, &script, |scenario| {
+        let setup = &mut scenario.setup;
+        (setup.nodes, setup.plan.seats, setup.has_visitors) = (4, 8, false);
+        (setup.plan.cell_bytes, setup.plan.rest) = (24, Duration::from_millis(60));
+    });
+}
+
+#[test]
 fn a_late_answer_from_a_silent_primary_does_not_restart_the_deadline() {
     let script = [
         (1000, 4700, Victim::Primary, Trouble::Cut(Cut::Outgoing)),
