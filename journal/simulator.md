@@ -1,0 +1,80 @@
+# The simulator, and what it found
+
+`crates/sim` runs the engine, replication, the journal and the shared area, as they ship, in virtual
+time. `crates/history` makes the workload and judges the answers. It was written from the promises and
+the rules, and knows only POSIX calls, so `emberfs check` uses it on real mounts too.
+
+    cargo run -p emberfs-sim -- 0 --count 2000        # seeds 0 to 1,999, on every core
+    cargo run -p emberfs-sim -- 17 --trace            # every message and call of one
+    cargo run -p emberfs-sim -- 0 --count 500 --plant SkipFence
+
+A seed is 3 to 5 nodes, 1 to 3 volumes, up to 12 mishaps and about 2,000 calls, and takes about 75 ms
+of one core (on a busy machine). Any change to the code changes every seed's run, so the seed numbers
+below are history. What is kept of each bug is the shape of its scenario, in `tests/found.rs`; each of
+those tests was seen to fail with its fix taken out.
+
+## How the answers are judged
+
+A general test for linearizability does not fit. It searches, so it does not scale, and it would be
+wrong: a write that has returned may be lost until something shows it to be permanent. So the checker
+finds, for each change, the first moment at which it was *settled*: somebody read it, an fsync covered
+it, or its writer's next change was settled with no error in between. Every later read must reflect
+it. Each write stores a stamp of its own, so all this is sorts and sweeps: a million calls take about
+a second. Why a change was settled says which promise a read that misses it has broken.
+
+One reading is stricter than the five promises, and it found most of the bugs below. By R2 an fsync
+covers every write to the file that has returned, on any machine. Another machine cannot know of a
+write that is lost, so the check is: *if the write survives*, it was visible once that fsync returned.
+
+## Bugs in the system
+
+| bug | how it showed | fix |
+| --- | --- | --- |
+| Logged writes that waited for a recall were queued in their own node's route, where the primary did not see them. Another node's fsync did not cover them, and they could land on top of a later, fsynced write. | with the next, 22 of the first 3,000 seeds | Other nodes' calls on the file wait for them (R9). |
+| The permit to log covered files on which another node had the write lease, so two machines wrote one file without waiting and their writes were reordered. It needed no fault. | seeds 115, 873 | A write lease is granted only after the permit has been withdrawn and the logs drained. |
+| A handover with a full journal passed logged writes on to the heir, and other nodes' calls got there first. | 5 of 200 seeds aimed at it, after the model suggested it | The primary leaves only once they are made. |
+| A replica half way through an import was ahead of what a new primary knew to be committed. It could not acknowledge until it had imported, and the primary could not export until it had committed. | seed 3570: no progress | The importer's request says how far the stream is committed. Replication's own tests found it at the same time, and that fix was kept. |
+| An `open` is a lookup and then an open. A late message answered the first after 4.7 s, the second got a fresh deadline, and the call took 9.6 s. | seeds 2769, 4963, 8314 | The deadline runs from when the primary fell silent, as R11 says. |
+| The same on a primary that was cut off: it still heard from itself. 5.2 s and 6.0 s. | seeds 685, 4784 | It counts as silent from when its lease stopped growing. |
+| The same once more, by 90 ms: an idle route notices silence only at its next renewal. | the test kept for the first | A late answer dates the silence from when it was asked for. |
+
+The second fix has a price. While any other node has a write lease in a volume, and for a second
+after one has wanted one, the primary's own processes wait for the node on each write there. A permit
+for each file would avoid that, but a mail fleet's volumes are written from their own server.
+
+## What it missed
+
+`emberfs check` found, on real nodes, a leased write that was missed by another machine's fsync after
+a takeover and turned up later. The checker has the rule, but some 30,000 random seeds had not made the
+case: the holder must have no copy, be cut off just before the primary dies, and come back in time,
+while others read the file and nobody writes it. Aimed at that, the simulator finds it too.
+
+## Mistakes in the simulator
+
+- **Every client fsynced.** So on a node that was cut off all of them were stuck at once, and nobody
+  was left to be served a stale block: a skipped lease check went unnoticed in 1,000 seeds. With
+  clients that only read or never wait, and nodes kept from the map, it shows in 9 of 1,000.
+- **A fix hid a path.** Once remote write leases withdrew the permit, hardly anything was logged, and
+  200 seeds aimed at the handover bug were clean. Three runs in ten now have only the primary's own
+  processes write much.
+- **A killed daemon kept its store's unsaved state**, which the next took to be durable, and a power
+  cut then lost fsynced data (seed 57). The real store has no log of its own and loses that state with
+  the process, so the model was wrong and was changed.
+- **The five seconds were first relaxed too far.** For a while the checker allowed an open 10 s under
+  faults on two nodes. With that, the test of the 9.6 s open passed even without its fix, so it went.
+  One allowance is left: a call by path may take 10 s while a disk is slow, since its two requests may
+  each wait for room without anyone being unreachable (seed 1256: 5.2 s, behind its own node's leased
+  writes to another file). Each single request is held to 5 s whatever happens.
+
+## The planted bugs
+
+`tests/planted.rs` runs each under the trouble that exposes it, demands that the checker names the
+rule, and that the same seed is clean without it. Under the general mix some are rare, which says how
+thinly random seeds cover a narrow window: of 1,000, `SkipFlush` showed in 2, `SkipEpochCheck` in 3,
+`SkipLeaseCheck` in 9 and `MoveLeaseEarly` in none, while `SkipRecall` showed in 43 of 48.
+
+## Not simulated
+
+The shell itself (FUSE, sockets, RocksDB, the library's rings), a full disk, a map restored from a
+backup, a crash between two writes to the ledger, shared and byte-range locks, `O_SYNC`, links, and
+renames over a name that exists.
