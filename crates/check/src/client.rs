@@ -33,8 +33,6 @@ pub enum Role {
         seat: u32,
         /// Keeps to this volume, and so carries on while another has no primary.
         only: Option<u32>,
-        /// Changes nothing, and so is still reading when the writers are stuck or fenced.
-        watches: bool,
     },
     /// Fills the journals as fast as they let it, with writes that nobody checks.
     Ballast,
@@ -56,12 +54,12 @@ pub struct Orders {
 /// Succeeds if every call had a definite answer, and otherwise ends with [`UNSURE`].
 pub fn run(orders: &Orders) -> Result<ExitCode> {
     let Orders { role, by, plan, clock, .. } = *orders;
-    let (mut client, only, watches) = match role {
-        Role::Preparer => (Client::preparer(plan), None, false),
-        Role::Auditor => (Client::auditor(plan), None, false),
-        Role::Worker { seat, only, watches } => {
+    let (mut client, only) = match role {
+        Role::Preparer => (Client::preparer(plan), None),
+        Role::Auditor => (Client::auditor(plan), None),
+        Role::Worker { seat, only } => {
             let volumes = if only.is_some() { 1 } else { plan.volumes };
-            (Client::worker(Plan { volumes, ..plan }, by.writer, seat), only, watches)
+            (Client::worker(Plan { volumes, ..plan }, by.writer, seat), only)
         }
         Role::Ballast => ballast(&orders.dirs),
     };
@@ -76,10 +74,6 @@ pub fn run(orders: &Orders) -> Result<ExitCode> {
     let mut files = Files { orders, open: BTreeMap::new() };
     let mut is_sure = true;
     while let Some((rest, planned)) = client.next_step() {
-        if watches && !is_looking(planned.action) {
-            client.observe(planned, &Outcome::Busy);
-            continue;
-        }
         if is_working && dismissed.recv_timeout(rest) == Err(RecvTimeoutError::Disconnected) {
             is_working = false;
             client.finish();
@@ -100,13 +94,6 @@ pub fn run(orders: &Orders) -> Result<ExitCode> {
         tape.note(&Line::Audited)?;
     }
     Ok(if is_sure { ExitCode::SUCCESS } else { UNSURE.into() })
-}
-
-const fn is_looking(action: Action) -> bool {
-    matches!(
-        action,
-        Action::Open | Action::Close | Action::Read { .. } | Action::Stat | Action::List
-    )
 }
 
 /// Overwrites a few megabytes on each volume, until its standard input ends.

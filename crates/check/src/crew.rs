@@ -114,11 +114,12 @@ impl Machine {
     pub fn start(&self, role: Role) -> Result<Member> {
         let Self { node, boot, plan, clock, .. } = *self;
         let writer = self.next_writer.fetch_add(1, Relaxed);
-        let by = Process { writer, node, boot };
+        let logs = self.way == Way::Library || (self.way == Way::Mixed && writer.is_multiple_of(2));
+        let by = Process { writer, node, boot, logs };
         let orders =
             Orders { role, by, plan, clock, dirs: self.dirs.clone(), out: self.out.clone() };
         let mut command = Command::new(&self.program);
-        if self.way == Way::Library || (self.way == Way::Mixed && writer.is_multiple_of(2)) {
+        if logs {
             command.arg("exec").arg(&self.program);
         }
         command.args(["check", "client"]).arg(serde_json::to_string(&orders)?);
@@ -210,7 +211,7 @@ impl Crew<'_> {
         let Machine { node, clients, plan, .. } = *self.machine;
         let only = self.rng.random_bool(0.6).then(|| self.rng.random_range(0..plan.volumes));
         let seat = (node - 1) * clients + chair;
-        self.machine.start(Role::Worker { seat, only, watches: chair % 4 == 3 })
+        self.machine.start(Role::Worker { seat, only })
     }
 
     fn tend(&mut self) -> Result<()> {

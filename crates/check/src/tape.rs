@@ -120,7 +120,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let file = emberfs_history::File { volume: 0, place: Place::Log(0) };
         let tape = Tape::open(dir.path(), "1").unwrap();
-        tape.note(&Line::By(Process { writer: 1, node: 1, boot: 0 })).unwrap();
+        tape.note(&Line::By(Process { writer: 1, node: 1, boot: 0, logs: false })).unwrap();
         tape.note(&Line::Call(10, Step { file, action: Action::Sync })).unwrap();
         tape.note(&Line::Answer(20, Outcome::Done)).unwrap();
         let path = dir.path().join("1.tape");

@@ -1,8 +1,9 @@
 //! What a recording shows: the rules of [`emberfs_history`], and what only real calls can get wrong.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use emberfs_history::{Action, Fault, FaultKind, Operation, Outcome, check};
+use emberfs_history::{Action, Fault, FaultKind, History, Operation, Outcome, Step, check};
 
 use crate::tape::Recording;
 
@@ -13,7 +14,49 @@ const SHOWN: usize = 3;
 pub fn pronounce(Recording { history, audits }: &Recording) -> bool {
     let report = check(history);
     println!("{}", count(&history.operations));
-    // It is the call that came nearest to breaking the fifth promise.
+    println!("{}", waits(history));
+    print!("{report}");
+
+    let wrong: Vec<_> =
+        history.operations.iter().filter(|op| has_wrong_error(history, op)).collect();
+    if !wrong.is_empty() {
+        println!("\nBROKEN  a fault gives no error but EIO ({} times)", wrong.len());
+        wrong.iter().take(SHOWN).for_each(|op| println!("    {op}"));
+    }
+    match audits {
+        0 => println!("\nUNPROVEN  nobody read everything back, so a loss may have gone unseen"),
+        _ => println!("everything was read back {audits} times"),
+    }
+    report.is_clean() && wrong.is_empty() && *audits > 0
+}
+
+/// A fault gives `EIO`. The one exception is a file that has lost its last name, and that only a
+/// node which fell silent still had open.
+fn has_wrong_error(history: &History, op: &Operation) -> bool {
+    let earlier = |action| {
+        let is_it =
+            move |it: &&Operation| it.step == Step { action, ..op.step } && it.start <= op.end;
+        history.operations.iter().filter(is_it)
+    };
+    match op.outcome {
+        Outcome::Failed(libc::ESTALE) if matches!(op.step.action, Action::Read { .. }) => {
+            let opened = earlier(Action::Open).rfind(|open| open.by == op.by);
+            let silenced = |fault: &Fault| {
+                (fault.kind == FaultKind::Cut || fault.kind == FaultKind::Stopped)
+                    && fault.node == op.by.node
+                    && fault.start <= op.end
+                    && opened.is_some_and(|open| open.start <= fault.end)
+            };
+            earlier(Action::Unlink).next().is_none() || !history.faults.iter().any(silenced)
+        }
+        Outcome::Failed(errno) => errno != libc::EIO,
+        _ => false,
+    }
+}
+
+/// How near the fifth promise came to being broken. The rules let a call wait for two faults in turn,
+/// and this shows how often one did.
+fn waits(history: &History) -> String {
     let is_timed = |op: &&Operation| {
         let excuses = |fault: &Fault| {
             (fault.kind == FaultKind::Frozen(op.by.writer)
@@ -24,24 +67,11 @@ pub fn pronounce(Recording { history, audits }: &Recording) -> bool {
         !matches!(op.step.action, Action::Lock { wait: true, .. })
             && !history.faults.iter().any(excuses)
     };
-    if let Some(op) = history.operations.iter().filter(is_timed).max_by_key(|op| op.end - op.start)
-    {
-        println!("longest wait on a running node: {:.3} s", (op.end - op.start) as f64 / 1e9);
-    }
-    print!("{report}");
-
-    let is_wrong =
-        |op: &&Operation| matches!(op.outcome, Outcome::Failed(errno) if errno != libc::EIO);
-    let wrong: Vec<_> = history.operations.iter().filter(is_wrong).collect();
-    if !wrong.is_empty() {
-        println!("\nBROKEN  a fault gives no error but EIO ({} times)", wrong.len());
-        wrong.iter().take(SHOWN).for_each(|op| println!("    {op}"));
-    }
-    match audits {
-        0 => println!("\nUNPROVEN  nobody read everything back, so a loss may have gone unseen"),
-        _ => println!("everything was read back {audits} times"),
-    }
-    report.is_clean() && wrong.is_empty() && *audits > 0
+    let timed = history.operations.iter().filter(is_timed);
+    let waits: Vec<_> = timed.map(|op| Duration::from_nanos(op.end - op.start)).collect();
+    let longest = waits.iter().max().copied().unwrap_or_default();
+    let over = waits.iter().filter(|wait| wait.as_secs() >= 5).count();
+    format!("waits on running nodes: the longest {longest:.3?}, {over} over 5 s")
 }
 
 fn count(operations: &[Operation]) -> String {

@@ -19,6 +19,8 @@ pub struct Process {
     pub node: u32,
     /// Changes whenever that machine, or its mount, starts afresh. No process outlives a boot.
     pub boot: u32,
+    /// Whether it uses the library, whose writes return before its node has heard of them.
+    pub logs: bool,
 }
 
 /// A step, and what came of it.

@@ -13,6 +13,7 @@ pub enum Rule {
     Fresh,
     Rejoin,
     Undivided,
+    Visible,
     Told,
     Once,
     Deadline,
@@ -22,12 +23,13 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule, the five promises first.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Durable,
         Self::Prefix,
         Self::Fresh,
         Self::Rejoin,
         Self::Undivided,
+        Self::Visible,
         Self::Told,
         Self::Once,
         Self::Deadline,
@@ -45,6 +47,7 @@ impl Rule {
             Self::Fresh => "promise 3: reads see what was fsynced, and never what is later lost",
             Self::Rejoin => "promise 4: a node that rejoins serves nothing stale from its cache",
             Self::Undivided => "promise 5: clients wait 5 s at most, and never see divergent data",
+            Self::Visible => "a change that has returned is seen everywhere at once, or never",
             Self::Told => "R6: a lost write fails its fsync, and its writer's next write",
             Self::Once => "R6: no change is applied twice",
             Self::Deadline => "R11: no call on a running node waits longer than 5 s",

@@ -41,7 +41,7 @@ fn found(stamps: &[Stamp]) -> Outcome {
 fn history(calls: &[Call]) -> History {
     let operations =
         (1..).zip(calls.iter().cloned()).map(|(at, (writer, place, action, outcome))| {
-            let by = Process { writer, node: writer / 10, boot: 0 };
+            let by = Process { writer, node: writer / 10, boot: 0, logs: false };
             let step = Step { file: File { volume: 0, place }, action };
             Operation { by, start: 100 * at, end: 100 * at + 50, step, outcome }
         });
@@ -166,7 +166,17 @@ fn a_stale_read_is_named_for_the_fault_behind_it() {
 #[test]
 fn calls_closer_than_the_clock_error_are_concurrent() {
     assert_verdict(&History { clock_error: 49, ..stale_read() }, &[Fresh]);
-    assert_verdict(&History { clock_error: 50, ..stale_read() }, &[]);
+    assert_verdict(&History { clock_error: 50, ..stale_read() }, &[Visible]);
+    assert_verdict(&History { clock_error: 150, ..stale_read() }, &[]);
+}
+
+#[test]
+fn a_write_that_has_returned_is_seen_at_once_or_never_unless_it_was_logged() {
+    let (missed, seen) = ((20, LOG, READ, found(&[])), (20, LOG, READ, found(&[A])));
+    let mut late = history(&[(10, LOG, Append(A), Done), missed, seen]);
+    assert_verdict(&late, &[Visible]);
+    late.operations[0].by.logs = true;
+    assert_verdict(&late, &[]);
 }
 
 #[test]

@@ -88,9 +88,10 @@ enum Next {
 impl World {
     pub fn spawn(&mut self, node: NodeId, duty: Duty, client: impl FnOnce(u32) -> Client) {
         let writer = self.next_serial();
+        let logs = self.rng.random_bool(self.setup.logging);
         let process = Process {
             client: client(writer),
-            who: history::Process { writer, node: node.0, boot: self.machine(node).boot },
+            who: history::Process { writer, node: node.0, boot: self.machine(node).boot, logs },
             duty,
             descriptors: BTreeMap::new(),
             step: None,
@@ -98,7 +99,7 @@ impl World {
             names: Vec::new(),
             has_retried: false,
         };
-        if self.rng.random_bool(self.setup.logging) {
+        if logs {
             self.machine_mut(node).kernel.loggers.insert(process.id());
         }
         self.processes.insert(writer, process);

@@ -23,6 +23,8 @@ pub(super) enum Reason {
     Synced,
     Seen,
     Followed(Op),
+    /// It turns out to be permanent, so it has been visible since it returned.
+    Returned,
 }
 
 /// Shows that a change is permanent. The earliest is the least.
@@ -142,6 +144,17 @@ impl Checker<'_> {
                 && let Some(proof) = syncs.least_after(self.end(change))
             {
                 self.prove(change, proof);
+            }
+        }
+    }
+
+    pub(super) fn settle_returned_survivors(&mut self) {
+        for by in 0..self.ops.len() {
+            let is_write =
+                matches!(self.ops[by].step.action, Action::Append(_) | Action::Write { .. });
+            let may_be_logged = is_write && self.ops[by].by.logs;
+            if self.settled[by].is_some() && self.is_accepted(by) && !may_be_logged {
+                self.prove(by, Proof { at: self.end(by), reason: Reason::Returned, by });
             }
         }
     }

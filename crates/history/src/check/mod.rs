@@ -32,18 +32,12 @@ pub fn check(history: &History) -> Report {
     let mut checker = Checker::new(history);
     checker.check_calls();
     checker.settle();
-    for (file, ops) in checker.by_file.clone() {
-        match file.place {
-            Place::Log(_) => checker.check_log(&ops),
-            Place::Blocks(_) | Place::Message(..) => checker.check_cells(&ops),
-            Place::Counter(_) => {
-                checker.check_cells(&ops);
-                checker.check_exclusion(&ops);
-            }
-            Place::Top | Place::Folder(_) => {}
-        }
+    checker.check_files();
+    // This is the stronger demand, but it comes second, as it would hide which promise was broken.
+    if checker.report.is_clean() {
+        checker.settle_returned_survivors();
+        checker.check_files();
     }
-    checker.check_names();
     let mut report = checker.report;
     report.operations = history.operations.len();
     report.in_doubt = history.operations.iter().filter(|op| op.outcome.is_in_doubt()).count();
@@ -110,6 +104,21 @@ impl<'a> Checker<'a> {
             last_seen: vec![None; ops.len()],
             report: Report::default(),
         }
+    }
+
+    fn check_files(&mut self) {
+        for (file, ops) in self.by_file.clone() {
+            match file.place {
+                Place::Log(_) => self.check_log(&ops),
+                Place::Blocks(_) | Place::Message(..) => self.check_cells(&ops),
+                Place::Counter(_) => {
+                    self.check_cells(&ops);
+                    self.check_exclusion(&ops);
+                }
+                Place::Top | Place::Folder(_) => {}
+            }
+        }
+        self.check_names();
     }
 
     fn start(&self, op: Op) -> Nanos {
@@ -184,6 +193,10 @@ impl<'a> Checker<'a> {
             (Reason::Seen, false) => (vec![Rule::Fresh], "a change that was read is later lost"),
             (Reason::Seen, true) => {
                 (vec![Rule::Fresh, Rule::Undivided], "a read misses a change that another had seen")
+            }
+            (Reason::Returned, _) => {
+                let what = "a read misses a change that had returned, and that appears later";
+                return self.violation(&[Rule::Visible], what, &[&[read, change], also].concat());
             }
             (Reason::Followed(_), _) => (
                 vec![Rule::Prefix, Rule::Told],
