@@ -1,7 +1,7 @@
 //! What a cluster's nodes have in common, kept in one directory from which each is set up:
 //!
 //! ```text
-//! cluster.toml   the name, where the map is, and each node's address
+//! cluster.toml   the name, where the map is, and the addresses of the first nodes
 //! ca.pem         the authority's certificate
 //! ca.key         its key, which no node needs
 //! ```
@@ -10,16 +10,14 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use emberfs_fleet::{COPIES, Fleet};
 use emberfs_map::{Location, Map};
 use emberfs_net::Authority;
 use emberfs_node::Config;
-use emberfs_types::{Epoch, NodeId, Placement, VolumeId};
+use emberfs_types::{Member, MemberState, NodeId, Placement, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, PUBLIC, SECRET};
-
-/// How many copies a volume has, and so the fewest nodes in a cluster.
-pub const COPIES: usize = 3;
 
 const FILE: &str = "cluster.toml";
 
@@ -47,26 +45,30 @@ impl Blueprint {
         files::write(&dir.join(FILE), &toml::to_string(self)?, PUBLIC)
     }
 
-    /// Makes the authority and the root volume. The blueprint is saved last, so a founding that was
-    /// interrupted can be repeated.
-    pub fn found(&self, dir: &Path, map: &dyn Map) -> Result<()> {
+    /// Makes the authority, the members and the root volume. The blueprint is saved last, so a
+    /// founding that was interrupted can be repeated.
+    pub fn found(&self, dir: &Path, map: &dyn Map, racks: &BTreeMap<NodeId, String>) -> Result<()> {
         ensure!(
             self.nodes.len() >= COPIES,
             "a cluster needs at least {COPIES} nodes, because each file has {COPIES} copies"
         );
-        let copies: Vec<_> = self.nodes.keys().copied().take(COPIES).collect();
-        let root = Placement {
-            volume: VolumeId::ROOT,
-            path: "/".into(),
-            junction: None,
-            epoch: Epoch(0),
-            primary: copies[0],
-            copies,
+        let member = |(&node, address): (&NodeId, &String)| Member {
+            node,
+            address: address.clone(),
+            rack: racks.get(&node).cloned(),
+            state: MemberState::Active,
         };
+        let members: Vec<_> = self.nodes.iter().map(member).collect();
+        let primary = members[0].node;
+        // Of nodes that are equally good, the first, since those are started first.
+        let copies = Fleet::new(&members).place(VolumeId::ROOT, primary, |node| node.0 as usize);
+        let copies = copies.expect("there are enough nodes");
+        let root = Placement { path: "/".into(), primary, copies, ..Placement::default() };
         let authority = Authority::generate(&self.cluster)?;
         if !map.create(&root)? && map.read(VolumeId::ROOT)? != Some(root) {
             bail!("the map already holds a cluster named {}; choose another name", self.cluster);
         }
+        members.iter().try_for_each(|member| map.set_member(member))?;
         files::write(&dir.join("ca.key"), &authority.key_pem(), SECRET)?;
         files::write(&dir.join("ca.pem"), authority.certificate_pem(), PUBLIC)?;
         self.save(dir)

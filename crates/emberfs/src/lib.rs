@@ -4,10 +4,12 @@
 //! where there is something to do, what.
 
 mod blueprint;
+mod cluster;
 mod dev;
 mod events;
 mod exec;
 mod files;
+mod fleet;
 mod setup;
 mod status;
 mod volume;
@@ -41,7 +43,7 @@ enum Command {
         /// A mount, or any path inside one
         mount: PathBuf,
     },
-    /// Creates, lists and moves volumes
+    /// Creates, lists, moves and removes volumes
     #[command(subcommand)]
     Volume(volume::Command),
     /// Runs a program with the client library, which makes its calls on a mount much faster
@@ -55,12 +57,10 @@ enum Command {
     Init(setup::Init),
     /// Prepares one server's configuration and certificate
     Enroll(setup::Enroll),
-    /// Runs one node, as on a server
-    Node {
-        /// The node's configuration, as `emberfs enroll` writes it
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
+    /// Runs one node, as on a server; or lists, drains or forgets nodes
+    Node(fleet::Node),
+    /// Spreads the volumes evenly over the nodes and racks
+    Rebalance(fleet::Rebalance),
     /// Says that a node's copies will never return, so that recovery stops waiting for them
     ///
     /// When no two copies of a volume have stayed up, as after a power cut, recovery hears all
@@ -95,7 +95,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Bench(command) => emberfs_bench::run(command)?,
         Command::Init(arguments) => setup::init(arguments)?,
         Command::Enroll(arguments) => setup::enroll(arguments)?,
-        Command::Node { config } => emberfs_node::run(&config)?,
+        Command::Node(node) => node.run()?,
+        Command::Rebalance(rebalance) => rebalance.run()?,
         Command::GiveUp { node, mount } => {
             admin::ask(&mount, &Request::GiveUp(node))?;
             println!("Recovery goes on without node {node}. Follow it with `emberfs status`.");

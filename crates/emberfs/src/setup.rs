@@ -1,5 +1,6 @@
 //! `emberfs init` and `emberfs enroll`: a cluster on separate servers.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{self, PathBuf};
 
@@ -7,11 +8,11 @@ use anyhow::{Context, Result, ensure};
 use clap::{ArgAction, Args};
 use emberfs_map::{EtcdSettings, Location};
 use emberfs_node::Config;
-use emberfs_types::NodeId;
+use emberfs_types::{Member, MemberState, NodeId};
 
 use crate::blueprint::{self, Blueprint};
 use crate::files::{self, SECRET};
-use crate::{list, node_id};
+use crate::node_id;
 
 const DEFAULT_PORT: u16 = 7400;
 
@@ -42,7 +43,7 @@ pub struct Init {
     #[arg(long, value_name = "FILE", requires = "etcd_user")]
     etcd_password_file: Option<PathBuf>,
     /// The servers, which become nodes 1, 2, 3 and so on. The port is 7400 unless given
-    #[arg(value_name = "HOST[:PORT]", required = true)]
+    #[arg(value_name = "HOST[:PORT][@RACK]", required = true)]
     servers: Vec<String>,
 }
 
@@ -54,6 +55,12 @@ pub struct Enroll {
     /// The directory that `emberfs init` made
     #[arg(long)]
     dir: PathBuf,
+    /// Where its peers reach it, for a node that joins now or has moved
+    #[arg(long, value_name = "HOST[:PORT]")]
+    address: Option<String>,
+    /// Its rack. No two copies of a volume are put in one
+    #[arg(long)]
+    rack: Option<String>,
     /// Where to put the node's files [default: DIR/node/NODE]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -79,6 +86,9 @@ pub struct Tuning {
     /// The size of a node's caches, in MiB
     #[arg(long, value_name = "MB")]
     cache_mb: Option<usize>,
+    /// How long a node may be silent before its copies are rebuilt elsewhere
+    #[arg(long, value_name = "SECONDS")]
+    repair_after: Option<u64>,
     /// Makes a change of names durable when its call returns, as Postfix needs
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", action = ArgAction::Set)]
     dirsync: Option<bool>,
@@ -94,6 +104,7 @@ impl Tuning {
     pub fn apply(&self, config: &mut Config) {
         config.journal_mb = self.journal_mb.unwrap_or(config.journal_mb);
         config.cache_mb = self.cache_mb.unwrap_or(config.cache_mb);
+        config.repair_after_s = self.repair_after.unwrap_or(config.repair_after_s);
         config.dirsync = self.dirsync.unwrap_or(config.dirsync);
         config.shared_mappings = self.shared_mappings.unwrap_or(config.shared_mappings);
         config.plaintext = self.no_tls;
@@ -121,14 +132,15 @@ pub fn init(arguments: Init) -> Result<()> {
         password_file: absolute(arguments.etcd_password_file)?,
         ..etcd_settings(&arguments.name, arguments.etcd)
     });
-    let address = |server: String| match port_of(&server) {
-        Some(_) => server,
-        None => format!("{server}:{DEFAULT_PORT}"),
-    };
-    let nodes = (1..).map(NodeId).zip(arguments.servers.into_iter().map(address)).collect();
+    let (mut nodes, mut racks) = (BTreeMap::new(), BTreeMap::new());
+    for (node, server) in (1..).map(NodeId).zip(&arguments.servers) {
+        let (address, rack) = server.split_once('@').unzip();
+        nodes.insert(node, with_port(address.unwrap_or(server).into()));
+        racks.extend(rack.map(|rack| (node, rack.to_owned())));
+    }
     let blueprint = Blueprint { cluster: arguments.name, map, nodes };
     files::make_dir(dir)?;
-    blueprint.found(dir, &*blueprint.map.open()?)?;
+    blueprint.found(dir, &*blueprint.map.open()?, &racks)?;
 
     println!(
         "Founded the cluster {}. Keep {} secret.",
@@ -143,17 +155,14 @@ pub fn init(arguments: Init) -> Result<()> {
 }
 
 pub fn enroll(arguments: Enroll) -> Result<()> {
-    let Enroll { node, dir, out, mount, data_dir, log_dir, tuning } = arguments;
+    let Enroll { node, dir, address, rack, out, mount, data_dir, log_dir, tuning } = arguments;
     ensure!(
         Blueprint::exists(&dir),
         "{} holds no cluster; run `emberfs init` first",
         dir.display()
     );
-    let Blueprint { cluster, mut map, nodes } = Blueprint::load(&dir)?;
-    let address = nodes.get(&node).cloned().with_context(|| {
-        let (known, file) = (list(nodes.keys()), dir.join("cluster.toml"));
-        format!("the nodes are {known}; to have node {node}, add it to {}", file.display())
-    })?;
+    let Blueprint { cluster, mut map, .. } = Blueprint::load(&dir)?;
+    let address = admit(&map, node, address, rack)?;
     let port =
         port_of(&address).with_context(|| format!("{address:?} needs a port, as in host:7400"))?;
     let any = if address.starts_with('[') {
@@ -181,7 +190,6 @@ pub fn enroll(arguments: Enroll) -> Result<()> {
     let (listen, mount) = (SocketAddr::new(any, port), path::absolute(mount)?);
     let mut config = Config::new(cluster, node, listen, mount, path::absolute(data_dir)?, map);
     config.log_dir = log_dir.map(path::absolute).transpose()?;
-    config.peers = nodes;
     tuning.apply(&mut config);
     blueprint::equip(&dir, &config, &out)?;
 
@@ -191,6 +199,36 @@ pub fn enroll(arguments: Enroll) -> Result<()> {
     );
     println!("  emberfs node --config /etc/emberfs/config.toml");
     Ok(())
+}
+
+/// Enters a node in the map, or changes its entry. Returns its address.
+fn admit(
+    map: &Location,
+    node: NodeId,
+    address: Option<String>,
+    rack: Option<String>,
+) -> Result<String> {
+    let map = map.open()?;
+    let members = map.members()?;
+    let known = members.iter().find(|member| member.node == node);
+    let state = known.map_or(MemberState::Active, |known| known.state);
+    ensure!(state != MemberState::Forgotten, "node {node} has been forgotten; choose a new number");
+    let address = address.map(with_port).or_else(|| Some(known?.address.clone()));
+    let address = address.with_context(|| format!("node {node} is new; give its --address"))?;
+    let rack = rack.or_else(|| known?.rack.clone());
+    ensure!(
+        rack.is_some() || known.is_some() || members.iter().all(|member| member.rack.is_none()),
+        "the other nodes name their racks; give node {node}'s with --rack"
+    );
+    let member = Member { node, address, rack, state };
+    if known != Some(&member) {
+        map.set_member(&member)?;
+    }
+    Ok(member.address)
+}
+
+fn with_port(server: String) -> String {
+    if port_of(&server).is_some() { server } else { format!("{server}:{DEFAULT_PORT}") }
 }
 
 fn port_of(address: &str) -> Option<u16> {

@@ -87,7 +87,9 @@ fn a_new_cluster_is_laid_out_as_promised_and_open_to_all_users() {
     let dir = cluster.dir();
     assert!(refusal(&[&"dev", &"--dir", &dir]).contains("already runs"));
     assert!(refusal(&[&"dev", &"kill", &"5", &"--dir", &dir]).contains("1, 2, 3, 4"));
-    assert!(refusal(&[&"volume", &"move", &cluster.mount(1), &"--to=4"]).contains("no copy"));
+    assert!(
+        refusal(&[&"volume", &"move", &cluster.mount(1), &"--to=5"]).contains("no active node")
+    );
 }
 
 #[test]
@@ -225,7 +227,7 @@ fn a_volume_is_created_placed_and_moved_apart_from_the_rest() {
     let users = |node| cluster.mount(node).join("users");
     fs::create_dir(users(1)).unwrap();
     fs::set_permissions(users(1), fs::Permissions::from_mode(0o750)).unwrap();
-    cluster.emberfs(&[&"volume", &"create", &users(3)]).unwrap();
+    cluster.emberfs(&[&"volume", &"create", &users(3), &"--replicas=4,1"]).unwrap();
     deliver(&users(3).join("mail"), "apart").unwrap();
 
     let found = cluster.locate(&users(3).join("mail")).unwrap();
@@ -280,12 +282,13 @@ fn separate_servers_are_set_up_by_init_and_enroll() {
             Command::new(EMBERFS).args(line.split(' ')).current_dir(&dir).output().unwrap();
         assert!(status.status.success(), "{line}: {status:?}");
     };
-    let ports = [(); 3].map(|()| Port::reserve().unwrap());
-    let servers = ports.each_ref().map(|port| port.address().to_string()).join(" ");
+    let ports = [(); 4].map(|()| Port::reserve().unwrap());
+    let servers = [0, 1, 2].map(|k| format!("{}@rack{k}", ports[k].address())).join(" ");
     run(format!("init --dir admin --etcd {} {servers}", etcd.endpoints().join(",")));
 
-    let _servers = [1, 2, 3].map(|k| {
-        run(format!("enroll {k} --dir admin --mount mnt{k} --data-dir data{k} --journal-mb 32"));
+    let start = |k: u32, options: &str| {
+        let dirs = format!("--dir admin --mount mnt{k} --data-dir data{k}");
+        run(format!("enroll {k} {dirs} --journal-mb 32{options}"));
         fs::rename(dir.path().join(format!("admin/node/{k}")), dir.path().join(format!("etc{k}")))
             .unwrap();
         let mut node = Command::new("setpriv");
@@ -297,11 +300,17 @@ fn separate_servers_are_set_up_by_init_and_enroll() {
             &format!("etc{k}/config.toml"),
         ]);
         Server(node.current_dir(&dir).stderr(Stdio::null()).spawn().unwrap())
-    });
+    };
+    let _servers = [1, 2, 3].map(|k| start(k, ""));
     let mount = |k: u32| dir.path().join(format!("mnt{k}"));
     wait_for("the servers", || (1..=3).all(|k| status_code(&mount(k)) == 0).then_some(())).unwrap();
     deliver(&mount(2).join("mail"), "hello").unwrap();
     assert_eq!(fs::read_to_string(mount(3).join("mail")).unwrap(), "hello");
+
+    // The others learn from the map alone where the newcomer is.
+    let _newcomer = start(4, &format!(" --address {} --rack rack1", ports[3].address()));
+    run("volume move mnt1 --to 4".into());
+    assert_eq!(fs::read_to_string(mount(4).join("mail")).unwrap(), "hello");
 }
 
 #[test]

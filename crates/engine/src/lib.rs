@@ -26,8 +26,8 @@ use std::time::Duration;
 use emberfs_replication::{self as replication, Notice, Replicator};
 use emberfs_types::{
     Answer, Call, CallId, Damage, Epoch, Event, FileId, Incarnation, Instant, Journal, JournalCopy,
-    Ledger, MapEvent, MapRequest, NodeId, Placement, ProcessId, SharedArea, StoreEvent, StoreJob,
-    StoredCopy, Timestamp, VolumeId,
+    Ledger, MapEvent, MapRequest, Name, NodeId, Placement, ProcessId, SharedArea, StoreEvent,
+    StoreJob, StoredCopy, Timestamp, VolumeId,
 };
 use rustc_hash::FxHashMap;
 
@@ -186,8 +186,8 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     /// Takes a call by a local process. It gets exactly one answer, often at once.
     pub fn handle_call(&mut self, id: CallId, mut call: Call) {
         self.shared.counters.calls += 1;
-        if let Err(errno) = self.namespace.cross_junction(&mut call) {
-            return self.shared.answers.push_back((id, Err(errno)));
+        if let Some(answer) = self.namespace.answer(&mut call) {
+            return self.shared.answers.push_back((id, answer));
         }
         let volume = call.file.volume;
         let route = self.routes.entry(volume).or_insert_with(|| {
@@ -262,6 +262,18 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         copies.into_iter().filter_map(hand_over).collect()
     }
 
+    /// Starts to give `joining` a copy of a volume that this node leads, in place of a replica.
+    pub fn replace_copy(
+        &mut self,
+        volume: VolumeId,
+        leaving: NodeId,
+        joining: NodeId,
+    ) -> Result<(), Refusal> {
+        let begun = self.replicator.replace_copy(self.shared.now, volume, leaving, joining);
+        self.settle();
+        begun
+    }
+
     /// Takes the operator's word that a node will never return (R13).
     pub fn give_up_on(&mut self, node: NodeId) {
         self.replicator.give_up_on(self.shared.now, node);
@@ -274,6 +286,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             self.shared.wake = Instant::NEVER;
             for route in self.routes.values_mut() {
                 route.tick(&mut self.writers, &mut self.shared);
+                route.search(&self.namespace, &mut self.shared);
             }
             let Self { shared, replicator, area, .. } = self;
             for primary in self.primaries.values_mut() {
@@ -329,6 +342,21 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     /// The map, as far as this node knows it.
     pub fn placements(&self) -> impl Iterator<Item = &Placement> {
         self.namespace.placements()
+    }
+
+    /// One volume's entry in the map, as far as this node knows it.
+    pub fn placement(&self, volume: VolumeId) -> Option<&Placement> {
+        self.namespace.placement(volume)
+    }
+
+    /// The entry of the volume that holds the file at the end of these names.
+    pub fn locate(&self, path: &[Name]) -> Option<&Placement> {
+        self.namespace.locate(path)
+    }
+
+    /// How the copies that this node holds are.
+    pub fn copies(&self) -> Vec<replication::VolumeStatus> {
+        self.replicator.status(self.shared.now).volumes
     }
 
     /// A report for the operator.

@@ -67,6 +67,8 @@ pub(crate) enum Request {
         replaces: Option<SessionId>,
     },
     In(SessionId, InSession),
+    /// Asks nothing. Like any request, it has the primary of a later epoch make itself known.
+    Search,
 }
 
 /// A request within a session.

@@ -1,25 +1,75 @@
 //! Joins the volumes into one namespace, from the cached map alone.
+//!
+//! Reaching a volume must not need another to be up, and the whole fleet must not walk through one
+//! primary. So the directories above a junction are *fixed*: the map has their names and
+//! attributes, every node answers for them by itself, and whatever would make the map wrong is
+//! refused. What else is in them is their own volume's business, as in any directory.
 
 use std::collections::BTreeMap;
 
-use emberfs_types::{Call, Errno, FileId, InodeId, Name, Op, Placement, VolumeId};
+use emberfs_types::{
+    Answer, Call, Errno, FileId, Inode, InodeId, Kind, Name, Op, Placement, Reply, SessionId,
+    SetAttr, VolumeId, Waypoint,
+};
 
 /// The map as this node has heard it.
 #[derive(Default)]
 pub(crate) struct Namespace {
     placements: BTreeMap<VolumeId, Placement>,
-    junctions: BTreeMap<FileId, BTreeMap<Name, VolumeId>>,
+    /// The names that lead to fixed directories, and to the roots of volumes.
+    names: BTreeMap<FileId, BTreeMap<Name, FileId>>,
+    fixed: BTreeMap<FileId, Fixed>,
+}
+
+struct Fixed {
+    shown: Inode,
+    /// How many volumes lie below it.
+    volumes: usize,
 }
 
 impl Namespace {
     pub fn learn(&mut self, placement: &Placement) {
-        if self.placement(placement.volume).is_some_and(|known| known.epoch > placement.epoch) {
+        let known = self.placement(placement.volume);
+        if known.is_some_and(|known| known.epoch > placement.epoch || known.is_removed()) {
             return;
         }
-        if let Some((dir, name)) = &placement.junction {
-            self.junctions.entry(*dir).or_default().insert(name.clone(), placement.volume);
+        match (known.is_some(), placement.is_removed()) {
+            (false, false) => self.attach(placement),
+            (true, true) => self.detach(placement),
+            _ => {}
         }
         self.placements.insert(placement.volume, placement.clone());
+    }
+
+    fn attach(&mut self, placement: &Placement) {
+        let mut above = None;
+        for waypoint in &placement.way {
+            let shown = shown(waypoint, above);
+            self.fixed.entry(waypoint.dir).or_insert(Fixed { shown, volumes: 0 }).volumes += 1;
+            above = Some(waypoint.dir);
+        }
+        for (dir, name, target) in steps(placement) {
+            self.names.entry(dir).or_default().insert(name, target);
+        }
+    }
+
+    fn detach(&mut self, placement: &Placement) {
+        for Waypoint { dir, .. } in &placement.way {
+            if let Some(fixed) = self.fixed.get_mut(dir) {
+                fixed.volumes -= 1;
+                if fixed.volumes == 0 {
+                    self.fixed.remove(dir);
+                }
+            }
+        }
+        for (dir, name, target) in steps(placement) {
+            let is_needed = target.volume != placement.volume
+                && (target.inode == InodeId::ROOT || self.fixed.contains_key(&target));
+            // Another volume may have been made at the same path, and heard of first.
+            if !is_needed && self.target(dir, &name) == Some(target) {
+                self.names.entry(dir).or_default().remove(&name);
+            }
+        }
     }
 
     pub fn placement(&self, volume: VolumeId) -> Option<&Placement> {
@@ -30,28 +80,73 @@ impl Namespace {
         self.placements.values()
     }
 
-    /// Turns a lookup of a junction into a call on the volume beyond it, and refuses to move or
-    /// remove one, as the kernel does with a mount point.
-    pub fn cross_junction(&self, call: &mut Call) -> Result<(), Errno> {
-        let junction = |inode: InodeId, name| {
-            self.junctions.get(&FileId { inode, ..call.file })?.get(name).copied()
-        };
-        let dir = call.file.inode;
-        match &call.op {
-            Op::Lookup(name) => {
-                if let Some(volume) = junction(dir, name) {
-                    call.file = FileId::root_of(volume);
-                    call.op = Op::GetAttr;
-                }
-                Ok(())
-            }
-            Op::Remove { name, .. } if junction(dir, name).is_some() => Err(Errno::EBUSY),
-            Op::Rename { name, to_dir, to_name, .. }
-                if junction(dir, name).or(junction(*to_dir, to_name)).is_some() =>
-            {
-                Err(Errno::EBUSY)
-            }
-            _ => Ok(()),
+    /// The volume that holds the file at the end of these names.
+    pub fn locate(&self, path: &[Name]) -> Option<&Placement> {
+        let mut dir = FileId::ROOT;
+        for name in path {
+            let Some(next) = self.target(dir, name) else { break };
+            dir = next;
         }
+        self.placement(dir.volume)
     }
+
+    fn target(&self, dir: FileId, name: &Name) -> Option<FileId> {
+        self.names.get(&dir)?.get(name).copied()
+    }
+
+    /// Answers a call if the map can. A lookup of a junction becomes a call on the volume beyond it.
+    pub fn answer(&self, call: &mut Call) -> Option<Answer> {
+        let dir = call.file;
+        let is_fixed = |inode, name| self.target(FileId { inode, ..dir }, name).is_some();
+        let refusal = match &call.op {
+            Op::Lookup(name) => {
+                (call.file, call.op) = (self.target(dir, name)?, Op::GetAttr);
+                return self.answer(call);
+            }
+            Op::GetAttr => return Some(Ok(Reply::Found(dir, self.fixed.get(&dir)?.shown))),
+            Op::SetAttr(change) => contradicts(change, &self.fixed.get(&dir)?.shown),
+            Op::Remove { name, .. } => is_fixed(dir.inode, name),
+            Op::Rename { name, to_dir, to_name, .. } => {
+                is_fixed(dir.inode, name) || is_fixed(*to_dir, to_name)
+            }
+            _ => false,
+        };
+        refusal.then_some(Err(Errno::EBUSY))
+    }
+}
+
+/// Each step from `/` to a volume's root: the directory, the name in it, and where that leads.
+fn steps(placement: &Placement) -> impl Iterator<Item = (FileId, Name, FileId)> {
+    let names = placement.path.split('/').flat_map(|name| Name::new(name.as_bytes()));
+    let way = placement.way.windows(2).zip(names);
+    let root = FileId::root_of(placement.volume);
+    way.map(|(pair, name)| (pair[0].dir, name, pair[1].dir))
+        .chain(placement.junction.clone().map(|(dir, name)| (dir, name, root)))
+}
+
+/// A count of one link tells `find` that the number of subdirectories is not known.
+fn shown(waypoint: &Waypoint, above: Option<FileId>) -> Inode {
+    let &Waypoint { dir, mode, uid, gid, time } = waypoint;
+    Inode {
+        kind: Kind::Directory,
+        mode,
+        uid,
+        gid,
+        links: 1,
+        device: 0,
+        size: 0,
+        stored: 0,
+        atime: time,
+        mtime: time,
+        ctime: time,
+        parent: above.filter(|above| above.volume == dir.volume).map_or(dir.inode, |it| it.inode),
+        writer: SessionId::default(),
+    }
+}
+
+fn contradicts(change: &SetAttr, shown: &Inode) -> bool {
+    change.mode.is_some_and(|mode| mode != shown.mode)
+        || change.uid.is_some_and(|uid| uid != shown.uid)
+        || change.gid.is_some_and(|gid| gid != shown.gid)
+        || change.atime.or(change.mtime).is_some()
 }

@@ -401,7 +401,7 @@ impl Drop for Cluster {
     }
 }
 
-fn copy_tree(from: &Path, to: &Path) -> Result<()> {
+pub(crate) fn copy_tree(from: &Path, to: &Path) -> Result<()> {
     let mut copy = Command::new("cp");
     copy.arg("-aT").args([from, to]);
     let output = launcher::output(copy)?;

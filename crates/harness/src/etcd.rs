@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
+use crate::cluster::copy_tree;
 use crate::{Port, tool, wait_for};
 
 /// An etcd cluster on loopback, whose members are numbered from 0. They end when it is dropped, or
@@ -90,6 +91,23 @@ impl EtcdCluster {
             process.wait()?;
         }
         Ok(())
+    }
+
+    /// Copies the members' disks, as they are while all are frozen.
+    pub fn back_up(&self) -> Result<TempDir> {
+        let backup = tempfile::tempdir()?;
+        (0..Self::MEMBERS).try_for_each(|member| self.pause(member))?;
+        copy_tree(self.dir.path(), backup.path())?;
+        (0..Self::MEMBERS).try_for_each(|member| self.resume(member))?;
+        Ok(backup)
+    }
+
+    /// Starts every member again from a backup, without waiting for them.
+    pub fn restore(&mut self, backup: &TempDir) -> Result<()> {
+        (0..Self::MEMBERS).try_for_each(|member| self.kill(member))?;
+        fs::remove_dir_all(self.dir.path())?;
+        copy_tree(backup.path(), self.dir.path())?;
+        (0..Self::MEMBERS).try_for_each(|member| self.restart(member))
     }
 
     /// Freezes a member, so that its connections stand but nothing answers.

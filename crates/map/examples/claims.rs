@@ -7,7 +7,7 @@ use std::{error, thread};
 
 use emberfs_harness::EtcdCluster;
 use emberfs_map::{EtcdSettings, Location, Service};
-use emberfs_types::{Epoch, MapEvent, MapRequest, NodeId, Placement, VolumeId};
+use emberfs_types::{MapEvent, MapRequest, NodeId, Placement, VolumeId};
 
 type Result<T> = std::result::Result<T, Box<dyn error::Error>>;
 
@@ -16,18 +16,10 @@ const VOLUMES: u32 = 32;
 fn serve(location: &Location) -> Result<Service> {
     let map = location.open()?;
     for volume in (0..VOLUMES).map(VolumeId) {
-        let (path, primary) = (String::new(), NodeId(1));
-        map.create(&Placement {
-            volume,
-            path,
-            junction: None,
-            epoch: Epoch(0),
-            primary,
-            copies: vec![],
-        })?;
+        map.create(&Placement { volume, copies: vec![NodeId(1)], ..Placement::default() })?;
     }
     let main = thread::current();
-    Ok(Service::start(map, move || main.unpark())?)
+    Ok(Service::start(map, NodeId(1), move || main.unpark())?)
 }
 
 /// Reads and claims each volume, starting over after a failure, as a node does.

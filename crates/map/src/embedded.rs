@@ -6,6 +6,7 @@
 //! ```text
 //! DIR/VOLUME/7         the entry's seventh generation; the greatest is the current one
 //! DIR/VOLUME/8.x3Fq    somebody's proposal for the eighth
+//! DIR/node.2           a member, replaced by renaming
 //! ```
 //!
 //! A swap writes a proposal, checks that its predecessor is still current, and links it to its
@@ -24,13 +25,15 @@ use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use emberfs_types::{Placement, VolumeId};
+use emberfs_types::{Member, NodeId, Placement, VolumeId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
 use tempfile::{Builder, NamedTempFile};
 
-use crate::{Error, Map, Swap, Watch, format};
+use crate::{Entry, Error, Map, Swap, Watch, format};
+
+const MEMBER_PREFIX: &str = "node.";
 
 /// A map in a directory.
 #[derive(Clone, Debug)]
@@ -66,7 +69,7 @@ impl Embedded {
             Ok((generation, bytes)) => {
                 // Whoever stored it may have stopped short of making it durable.
                 sync(&history.0).and_then(|()| sync(&self.dir)).map_err(|e| self.failed(e))?;
-                Ok(Some((generation, format::decode(&bytes)?)))
+                Ok(Some((generation, format::decode_as(&bytes, Entry::placement)?)))
             }
             Err(error) if error.kind() == ErrorKind::NotFound && self.dir.exists() => Ok(None),
             Err(error) => Err(self.failed(error)),
@@ -90,6 +93,14 @@ impl Embedded {
         };
         sync(&self.dir)?;
         Ok(created)
+    }
+
+    fn try_set_member(&self, member: &Member) -> io::Result<()> {
+        let mut draft = Builder::new().prefix("new.").tempfile_in(&self.dir)?;
+        draft.write_all(&format::encode(member))?;
+        draft.as_file().sync_all()?;
+        draft.persist(self.dir.join(format!("{MEMBER_PREFIX}{}", member.node)))?;
+        sync(&self.dir)
     }
 }
 
@@ -125,13 +136,29 @@ impl Map for Embedded {
         self.read_all(self.volumes().map_err(|e| self.failed(e))?)
     }
 
-    fn watch(&self) -> Result<Box<dyn Watch>, Error> {
+    fn set_member(&self, member: &Member) -> Result<(), Error> {
+        self.try_set_member(member).map_err(|e| self.failed(e))
+    }
+
+    fn members(&self) -> Result<Vec<Member>, Error> {
+        let mut members = Vec::new();
+        for name in names(&self.dir).map_err(|e| self.failed(e))? {
+            if name.starts_with(MEMBER_PREFIX) {
+                let bytes = fs::read(self.dir.join(name)).map_err(|e| self.failed(e))?;
+                members.push(format::decode_as(&bytes, Entry::member)?);
+            }
+        }
+        members.sort_by_key(|member| member.node);
+        Ok(members)
+    }
+
+    fn watch(&self, _: Option<NodeId>) -> Result<Box<dyn Watch>, Error> {
         let inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)
             .map_err(|e| self.failed(e))?;
         inotify::add_watch(&inotify, &self.dir, WatchFlags::MOVED_TO)
             .map_err(|e| self.failed(e))?;
-        let map = self.clone();
-        Ok(Box::new(Watcher { map, inotify, watched: BTreeMap::new(), look_for_new: true }))
+        let (map, watched) = (self.clone(), BTreeMap::new());
+        Ok(Box::new(Watcher { map, inotify, watched, look_for_new: true, look_for_members: true }))
     }
 }
 
@@ -200,6 +227,7 @@ struct Watcher {
     inotify: OwnedFd,
     watched: BTreeMap<i32, VolumeId>,
     look_for_new: bool,
+    look_for_members: bool,
 }
 
 impl Watcher {
@@ -223,9 +251,11 @@ impl Watcher {
             if event.events().intersects(ReadFlags::QUEUE_OVERFLOW | ReadFlags::IGNORED) {
                 return Err(io::Error::other("changes were missed"));
             }
-            let is_proposal = event.file_name().is_some_and(|n| n.to_bytes().contains(&b'.'));
+            let name = event.file_name().unwrap_or_default().to_bytes();
+            let is_proposal = name.contains(&b'.');
             match self.watched.get(&event.wd()) {
                 Some(&volume) => changed.extend((!is_proposal).then_some(volume)),
+                None if name.starts_with(MEMBER_PREFIX.as_bytes()) => self.look_for_members = true,
                 None => self.look_for_new = true,
             }
         }
@@ -243,9 +273,14 @@ impl Watcher {
 }
 
 impl Watch for Watcher {
-    fn next(&mut self, timeout: Duration) -> Result<Vec<Placement>, Error> {
+    fn next(&mut self, timeout: Duration) -> Result<Vec<Entry>, Error> {
         let changed = self.changed(timeout).map_err(|e| self.map.failed(e))?;
-        self.map.read_all(changed)
+        let mut news = Vec::new();
+        if std::mem::take(&mut self.look_for_members) {
+            news.extend(self.map.members()?.into_iter().map(Entry::Member));
+        }
+        news.extend(self.map.read_all(changed)?.into_iter().map(Entry::Placement));
+        Ok(news)
     }
 }
 
@@ -259,7 +294,7 @@ fn sync(path: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use emberfs_types::{Epoch, NodeId};
+    use emberfs_types::Epoch;
 
     use super::*;
 
@@ -268,6 +303,7 @@ mod tests {
             volume: VolumeId::ROOT,
             path: "/".into(),
             junction: None,
+            way: Vec::new(),
             epoch: Epoch(epoch),
             primary: NodeId(1),
             copies: vec![NodeId(1)],

@@ -1,16 +1,27 @@
 //! The map in etcd: one key for each volume, swapped by a transaction on its revision.
 //!
-//! Each member has a connection of its own, because a balancer would keep sending a share of the
+//! ```text
+//! PREFIX/node/N     a node
+//! PREFIX/volume/V   a volume
+//! PREFIX/news/N     the latest claim of any volume of which node N holds a copy
+//! PREFIX/news/all   the latest change of any other kind
+//! ```
+//!
+//! A change writes its news in the same transaction. A watch is told every value that a key takes,
+//! so a node follows two keys, and a claim costs three notifications however large the fleet is.
+//!
+//! Each member of etcd has a connection of its own, because a balancer would keep sending a share of the
 //! calls to a member that is frozen. A read goes to the member that answered last, and if that one
 //! is slow, to the others as well. A write cannot be repeated so freely, so it is sent once, to the
 //! member that has just answered the read before it.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use emberfs_types::{Placement, VolumeId};
+use emberfs_types::{NodeId, Placement, VolumeId};
 use etcd_client::{
     Certificate, Client, Compare, CompareOp, ConnectOptions, EventType, GetOptions, GetResponse,
     Identity, KeyValue, TlsOptions, Txn, TxnOp, WatchOptions, WatchStream,
@@ -19,7 +30,7 @@ use tokio::runtime::{self, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::{Error, EtcdSettings, Map, Swap, Watch, format};
+use crate::{Entry, Error, EtcdSettings, Map, Swap, Watch, format};
 
 /// How long a member may take over a read before the next one is asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(50);
@@ -29,6 +40,11 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const KEEP_ALIVE: (Duration, Duration) = (Duration::from_secs(6), Duration::from_secs(1));
 /// Entries in one reply, which must stay below gRPC's four megabytes.
 const PAGE: i64 = 1000;
+
+const NODES: &str = "node";
+const VOLUMES: &str = "volume";
+const NEWS: &str = "news";
+const EVERYONE: &str = "all";
 
 /// A map in etcd.
 #[derive(Clone)]
@@ -100,13 +116,17 @@ impl Etcd {
             runtime: Arc::new(runtime),
             members: settings.endpoints.iter().map(member).collect(),
             answered_last: Arc::default(),
-            prefix: format!("{}/volume/", settings.prefix.trim_end_matches('/')),
+            prefix: settings.prefix.trim_end_matches('/').into(),
         })
     }
 
-    /// Padded, so that keys sort as volumes do.
-    fn key(&self, volume: VolumeId) -> String {
-        format!("{}{:010}", self.prefix, volume.0)
+    /// Padded, so that keys sort as their numbers do.
+    fn key(&self, table: &str, number: u32) -> String {
+        format!("{}/{table}/{number:010}", self.prefix)
+    }
+
+    fn news_for_all(&self) -> String {
+        format!("{}/{NEWS}/{EVERYONE}", self.prefix)
     }
 
     /// A linearizable read, and the member that answered it first.
@@ -143,39 +163,56 @@ impl Etcd {
 
     /// A volume's entry and its revision, which is zero if it has none.
     fn current(&self, volume: VolumeId) -> Result<(Option<Placement>, i64, &Member), Error> {
-        let (reply, member) = self.get(self.key(volume).as_bytes(), &GetOptions::new())?;
+        let (reply, member) =
+            self.get(self.key(VOLUMES, volume.0).as_bytes(), &GetOptions::new())?;
         let entry = reply.kvs().first();
-        Ok((entry.map(decode).transpose()?, entry.map_or(0, KeyValue::mod_revision), member))
+        let found = entry.map(|entry| format::decode_as(entry.value(), Entry::placement));
+        Ok((found.transpose()?, entry.map_or(0, KeyValue::mod_revision), member))
     }
 
-    fn put_if_at(&self, member: &Member, revision: i64, new: &Placement) -> Result<bool, Error> {
-        let key = self.key(new.volume);
-        let txn = Txn::new()
-            .when([Compare::mod_revision(key.clone(), CompareOp::Equal, revision)])
-            .and_then([TxnOp::put(key, format::encode(new), None)]);
+    fn put_if_at(
+        &self,
+        member: &Member,
+        revision: i64,
+        new: &Placement,
+        audience: Vec<String>,
+    ) -> Result<bool, Error> {
+        let key = self.key(VOLUMES, new.volume.0);
+        let unchanged = Compare::mod_revision(key.clone(), CompareOp::Equal, revision);
+        let keys = [key].into_iter().chain(audience);
+        self.put(member, Txn::new().when([unchanged]), keys, &format::encode(new))
+    }
+
+    fn put(
+        &self,
+        member: &Member,
+        txn: Txn,
+        keys: impl IntoIterator<Item = String>,
+        value: &[u8],
+    ) -> Result<bool, Error> {
+        let puts: Vec<_> = keys.into_iter().map(|key| TxnOp::put(key, value, None)).collect();
+        let txn = txn.and_then(puts);
         let reply = self.runtime.block_on(member.call(async |mut client| client.txn(txn).await))?;
         Ok(reply.succeeded())
     }
 
-    /// Every entry as of one revision, that revision, and a member that is up.
-    fn snapshot(&self) -> Result<(Vec<Placement>, i64, &Member), Error> {
-        let mut placements: Vec<Placement> = Vec::new();
-        // Zero asks for the latest.
-        let mut revision = 0;
+    /// A table as of a revision, that revision, and a member that is up. Zero asks for the latest.
+    fn scan(&self, table: &str, mut revision: i64) -> Result<(Vec<Entry>, i64, &Member), Error> {
+        let (mut entries, mut from) = (Vec::new(), self.key(table, 0).into_bytes());
         loop {
-            let from = placements.last().map_or(VolumeId::ROOT, |last| last.volume.next());
-            let end = format!("{}~", self.prefix);
+            let end = format!("{}/{table}/~", self.prefix);
             let options =
                 GetOptions::new().with_range(end).with_limit(PAGE).with_revision(revision);
-            let (page, member) = self.get(self.key(from).as_bytes(), &options)?;
+            let (page, member) = self.get(&from, &options)?;
             if revision == 0 {
                 revision = page.header().map_or(0, etcd_client::ResponseHeader::revision);
             }
             for entry in page.kvs() {
-                placements.push(decode(entry)?);
+                entries.push(format::decode(entry.value())?);
             }
-            if !page.more() {
-                return Ok((placements, revision, member));
+            match page.kvs().last() {
+                Some(last) if page.more() => from = [last.key(), &[0]].concat(),
+                _ => return Ok((entries, revision, member)),
             }
         }
     }
@@ -194,7 +231,12 @@ impl Map for Etcd {
             if found != *old {
                 return Ok(Swap::Lost(found));
             }
-            if self.put_if_at(member, revision, new)? {
+            let audience = if old.copies == new.copies {
+                new.copies.iter().map(|node| self.key(NEWS, node.0)).collect()
+            } else {
+                vec![self.news_for_all()]
+            };
+            if self.put_if_at(member, revision, new, audience)? {
                 return Ok(Swap::Won);
             }
         }
@@ -202,34 +244,70 @@ impl Map for Etcd {
 
     fn create(&self, placement: &Placement) -> Result<bool, Error> {
         let (found, _, member) = self.current(placement.volume)?;
-        Ok(found.is_none() && self.put_if_at(member, 0, placement)?)
+        Ok(found.is_none() && self.put_if_at(member, 0, placement, vec![self.news_for_all()])?)
     }
 
     fn list(&self) -> Result<Vec<Placement>, Error> {
-        Ok(self.snapshot()?.0)
+        Ok(self.scan(VOLUMES, 0)?.0.into_iter().filter_map(Entry::placement).collect())
     }
 
-    fn watch(&self) -> Result<Box<dyn Watch>, Error> {
-        let (snapshot, revision, member) = self.snapshot()?;
-        let options = WatchOptions::new().with_prefix().with_start_revision(revision + 1);
-        let watch = async |mut client: Client| client.watch(&*self.prefix, Some(options)).await;
-        let stream = self.runtime.block_on(member.call(watch))?;
+    fn set_member(&self, node: &emberfs_types::Member) -> Result<(), Error> {
+        let key = self.key(NODES, node.node.0);
+        let (_, member) = self.get(key.as_bytes(), &GetOptions::new())?;
+        self.put(member, Txn::new(), [key, self.news_for_all()], &format::encode(node)).map(drop)
+    }
+
+    fn members(&self) -> Result<Vec<emberfs_types::Member>, Error> {
+        Ok(self.scan(NODES, 0)?.0.into_iter().filter_map(Entry::member).collect())
+    }
+
+    fn watch(&self, node: Option<NodeId>) -> Result<Box<dyn Watch>, Error> {
+        let (mut snapshot, revision, _) = self.scan(NODES, 0)?;
+        let (volumes, _, member) = self.scan(VOLUMES, revision)?;
+        snapshot.extend(volumes);
+        let options = WatchOptions::new().with_start_revision(revision + 1);
+        let claims = match node {
+            Some(node) => (self.key(NEWS, node.0), options.clone()),
+            None => (format!("{}/{VOLUMES}/", self.prefix), options.clone().with_prefix()),
+        };
+        let watch = async |mut client: Client| {
+            let mut stream = client.watch(self.news_for_all(), Some(options)).await?;
+            stream.watch(claims.0, Some(claims.1)).await?;
+            Ok(stream)
+        };
         Ok(Box::new(Watcher {
             snapshot: Some(snapshot),
-            stream,
+            stream: self.runtime.block_on(member.call(watch))?,
+            latest: BTreeMap::new(),
             runtime: Arc::clone(&self.runtime),
         }))
     }
 }
 
 struct Watcher {
-    snapshot: Option<Vec<Placement>>,
+    snapshot: Option<Vec<Entry>>,
     stream: WatchStream,
+    /// The revision last reported of each volume. News on one key can overtake that on the other.
+    latest: BTreeMap<VolumeId, i64>,
     runtime: Arc<Runtime>,
 }
 
+impl Watcher {
+    fn unless_overtaken(&mut self, news: &KeyValue) -> Result<Option<Entry>, Error> {
+        let entry = format::decode(news.value())?;
+        if let Entry::Placement(placement) = &entry {
+            let latest = self.latest.entry(placement.volume).or_default();
+            if *latest > news.mod_revision() {
+                return Ok(None);
+            }
+            *latest = news.mod_revision();
+        }
+        Ok(Some(entry))
+    }
+}
+
 impl Watch for Watcher {
-    fn next(&mut self, patience: Duration) -> Result<Vec<Placement>, Error> {
+    fn next(&mut self, patience: Duration) -> Result<Vec<Entry>, Error> {
         if let Some(snapshot) = self.snapshot.take() {
             return Ok(snapshot);
         }
@@ -241,14 +319,11 @@ impl Watch for Watcher {
             Ok(Ok(Some(news))) if news.canceled() => Err(ended(news.cancel_reason())),
             Ok(Ok(Some(news))) => {
                 let puts = news.events().iter().filter(|e| e.event_type() == EventType::Put);
-                puts.filter_map(etcd_client::Event::kv).map(decode).collect()
+                let puts = puts.filter_map(etcd_client::Event::kv);
+                puts.filter_map(|put| self.unless_overtaken(put).transpose()).collect()
             }
         }
     }
-}
-
-fn decode(entry: &KeyValue) -> Result<Placement, Error> {
-    format::decode(entry.value())
 }
 
 fn connect_options(settings: &EtcdSettings) -> Result<ConnectOptions, Error> {

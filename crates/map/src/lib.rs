@@ -1,4 +1,5 @@
-//! The map: one [`Placement`] for each volume, changed only by compare-and-swap.
+//! The map: one [`Placement`] for each volume, changed only by compare-and-swap, and one
+//! [`Member`] for each node.
 //!
 //! [`Map`] is the blocking interface that the backends share, and [`Service`] puts it on threads of
 //! its own so that a node's core never waits for it. Nothing here decides anything: safety rests
@@ -16,12 +17,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use emberfs_types::{Placement, VolumeId};
+use emberfs_types::{Member, NodeId, Placement, VolumeId};
 use serde::{Deserialize, Serialize};
 
 pub use embedded::Embedded;
 pub use etcd::Etcd;
-pub use service::{REQUEST_TIMEOUT, Service};
+pub use service::{Curiosity, REQUEST_TIMEOUT, Service};
 
 /// Why the map gave no answer. A swap or a creation that fails may still have happened.
 #[derive(Debug, thiserror::Error)]
@@ -35,7 +36,7 @@ pub enum Error {
     /// The settings cannot work, whatever the map does.
     #[error("the map's settings are wrong: {0}")]
     Settings(String),
-    /// An entry is not a placement.
+    /// An entry cannot be understood.
     #[error("an entry of the map is damaged: {0}")]
     Damaged(String),
     /// An entry was written by another version.
@@ -55,7 +56,40 @@ pub enum Swap {
     Lost(Placement),
 }
 
-/// A store of placements. Whatever a call returns is durable.
+/// What the map says of one volume or one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the types explain them")]
+pub enum Entry {
+    Placement(Placement),
+    Member(Member),
+}
+
+impl Entry {
+    /// The placement, if it is one.
+    pub fn placement(self) -> Option<Placement> {
+        if let Self::Placement(placement) = self { Some(placement) } else { None }
+    }
+
+    /// The member, if it is one.
+    pub fn member(self) -> Option<Member> {
+        if let Self::Member(member) = self { Some(member) } else { None }
+    }
+}
+
+impl From<&Placement> for Entry {
+    fn from(placement: &Placement) -> Self {
+        Self::Placement(placement.clone())
+    }
+}
+
+impl From<&Member> for Entry {
+    fn from(member: &Member) -> Self {
+        Self::Member(member.clone())
+    }
+}
+
+/// A store of placements and members. Whatever a call returns is durable.
 pub trait Map: Send + Sync {
     /// A volume's entry, as it was at some moment during the call.
     fn read(&self, volume: VolumeId) -> Result<Option<Placement>, Error>;
@@ -66,18 +100,25 @@ pub trait Map: Send + Sync {
     /// Stores a volume's first entry. Returns false, and changes nothing, if it has one.
     fn create(&self, placement: &Placement) -> Result<bool, Error>;
 
-    /// Every entry, in order of volume.
+    /// Every placement, in order of volume.
     fn list(&self) -> Result<Vec<Placement>, Error>;
 
-    /// Starts to follow the map.
-    fn watch(&self) -> Result<Box<dyn Watch>, Error>;
+    /// Stores a node's entry, whatever it was.
+    fn set_member(&self, member: &Member) -> Result<(), Error>;
+
+    /// Every member, in order of node.
+    fn members(&self) -> Result<Vec<Member>, Error>;
+
+    /// Starts to follow the map. A `node` may be spared the claims of volumes of which it holds no
+    /// copy: a lost rack makes a thousand at once, and few concern any one node.
+    fn watch(&self, node: Option<NodeId>) -> Result<Box<dyn Watch>, Error>;
 }
 
 /// News of a map. After an error it may have missed some: start another.
 pub trait Watch: Send {
     /// At first every entry, and then those that have changed, or none once `timeout` has passed.
     /// An entry that was soon replaced may be skipped.
-    fn next(&mut self, timeout: Duration) -> Result<Vec<Placement>, Error>;
+    fn next(&mut self, timeout: Duration) -> Result<Vec<Entry>, Error>;
 }
 
 /// Where a cluster's map is, as a node's configuration gives it.

@@ -4,16 +4,22 @@
 //! Requests run side by side, because all the volumes of a dead node are claimed together. While the
 //! map is down they are retried until their time is up, so a core that asks again at once after a
 //! failure does not spin.
+//!
+//! Nothing is reported of a volume before the junctions inside it are known, or a lookup would find
+//! the directory that one covers. And what a map restored from a backup has never heard of, this
+//! node and the volumes that it holds, is put back.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use emberfs_types::{MapEvent, MapRequest, VolumeId};
+use emberfs_types::{MapEvent, MapRequest, Member, NodeId, Placement, VolumeId};
 use tracing::{info, warn};
 
-use crate::{Error, Map, Swap};
+use crate::{Entry, Error, Map, Swap};
 
 /// How long a request may take before it is answered with [`MapEvent::Failed`].
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -22,21 +28,40 @@ const WORKERS: usize = 16;
 /// Further requests fail at once.
 const MAX_PENDING: usize = 1 << 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// How soon the watcher notices that the service was dropped.
-const WATCH_SLICE: Duration = Duration::from_secs(1);
+/// How soon the watcher notices that the service was dropped, or has become curious.
+const WATCH_SLICE: Duration = Duration::from_millis(250);
 
 /// Threads that serve one node's requests and follow the map for it. They end after it is dropped.
 pub struct Service {
     shared: Arc<Shared>,
     events: mpsc::Receiver<MapEvent>,
+    members: mpsc::Receiver<Vec<Member>>,
+}
+
+/// A switch that has a service report every claim, even of volumes that are not its node's.
+#[derive(Clone, Default)]
+pub struct Curiosity(Arc<AtomicBool>);
+
+impl Curiosity {
+    /// Turns it on, for good. The whole map is then reported afresh.
+    pub fn arouse(&self) {
+        self.0.store(true, Relaxed);
+    }
+
+    fn is_aroused(&self) -> bool {
+        self.0.load(Relaxed)
+    }
 }
 
 struct Shared {
     map: Arc<dyn Map>,
+    node: NodeId,
+    curiosity: Curiosity,
     requests: Mutex<Requests>,
     submitted: Condvar,
     first_pending: Condvar,
     events: mpsc::Sender<MapEvent>,
+    members: mpsc::Sender<Vec<Member>>,
     wake: Box<dyn Fn() + Send + Sync>,
 }
 
@@ -50,23 +75,40 @@ struct Requests {
     queue: VecDeque<(Ticket, MapRequest)>,
     /// Not yet answered. Whoever removes a ticket gives the answer.
     pending: BTreeMap<Ticket, (VolumeId, Instant)>,
+    /// None is served until the whole map has been reported.
+    open: bool,
     stopped: bool,
+}
+
+/// The entries that name this node, as last heard.
+#[derive(Default)]
+struct Own {
+    member: Option<Member>,
+    placements: BTreeMap<VolumeId, Placement>,
 }
 
 impl Service {
     /// Starts the threads. Every placement arrives as [`MapEvent::Seen`] as soon as the map
-    /// answers, and again when it changes. `wake` is called after each event becomes ready.
-    pub fn start(map: Arc<dyn Map>, wake: impl Fn() + Send + Sync + 'static) -> io::Result<Self> {
+    /// answers, and again as [`Map::watch`] says. `wake` is called after each event becomes ready.
+    pub fn start(
+        map: Arc<dyn Map>,
+        node: NodeId,
+        wake: impl Fn() + Send + Sync + 'static,
+    ) -> io::Result<Self> {
         let (sender, events) = mpsc::channel();
+        let (member_sender, members) = mpsc::channel();
         let shared = Arc::new(Shared {
             map,
+            node,
+            curiosity: Curiosity::default(),
             requests: Mutex::default(),
             submitted: Condvar::new(),
             first_pending: Condvar::new(),
             events: sender,
+            members: member_sender,
             wake: Box::new(wake),
         });
-        let service = Self { shared, events };
+        let service = Self { shared, events, members };
         service.spawn("map-watch", Shared::follow)?;
         service.spawn("map-timer", Shared::expire)?;
         for _ in 0..WORKERS {
@@ -78,6 +120,11 @@ impl Service {
     fn spawn(&self, name: &str, body: fn(&Shared)) -> io::Result<()> {
         let shared = Arc::clone(&self.shared);
         thread::Builder::new().name(name.into()).spawn(move || body(&shared)).map(drop)
+    }
+
+    /// The service's switch, for whoever may come to need every claim.
+    pub fn curiosity(&self) -> Curiosity {
+        self.shared.curiosity.clone()
     }
 
     /// Hands in a request, without waiting.
@@ -102,6 +149,11 @@ impl Service {
     pub fn try_recv(&self) -> Option<MapEvent> {
         self.events.try_recv().ok()
     }
+
+    /// The entries of some nodes, if any are new or may have changed.
+    pub fn try_recv_members(&self) -> Option<Vec<Member>> {
+        self.members.try_recv().ok()
+    }
 }
 
 impl Drop for Service {
@@ -125,7 +177,9 @@ impl Shared {
 
     fn serve(&self) {
         loop {
-            let idle = |requests: &mut Requests| requests.queue.is_empty() && !requests.stopped;
+            let idle = |requests: &mut Requests| {
+                (requests.queue.is_empty() || !requests.open) && !requests.stopped
+            };
             let next =
                 self.submitted.wait_while(self.lock(), idle).expect(UNPOISONED).queue.pop_front();
             let Some((ticket, request)) = next else { return };
@@ -190,8 +244,9 @@ impl Shared {
     }
 
     fn follow(&self) {
-        let mut down = false;
-        while let Err(error) = self.relay_news(&mut down) {
+        let (mut down, mut own) = (false, Own::default());
+        while !self.lock().stopped {
+            let Err(error) = self.relay_news(&mut down, &mut own) else { continue };
             if !std::mem::replace(&mut down, true) {
                 warn!("{error}; reads and fsyncs go on, but takeovers and moves wait for the map");
             }
@@ -199,21 +254,63 @@ impl Shared {
         }
     }
 
-    /// Passes on what one watch reports, until it fails or the service is dropped.
-    fn relay_news(&self, down: &mut bool) -> Result<(), Error> {
-        if self.lock().stopped {
-            return Ok(());
+    /// Passes on what one watch reports, until it fails or is no longer the one wanted.
+    fn relay_news(&self, down: &mut bool, own: &mut Own) -> Result<(), Error> {
+        let is_curious = self.curiosity.is_aroused();
+        let mut watch = self.map.watch((!is_curious).then_some(self.node))?;
+        let everything = watch.next(WATCH_SLICE)?;
+        self.put_back(own, &everything)?;
+        self.relay(everything, own);
+        self.lock().open = true;
+        self.submitted.notify_all();
+        if std::mem::take(down) {
+            info!("the map answers again");
         }
-        let mut watch = self.map.watch()?;
-        while !self.lock().stopped {
-            for placement in watch.next(WATCH_SLICE)? {
-                self.emit(MapEvent::Seen(placement));
-            }
-            if std::mem::take(down) {
-                info!("the map answers again");
-            }
+        while !self.lock().stopped && self.curiosity.is_aroused() == is_curious {
+            self.relay(watch.next(WATCH_SLICE)?, own);
         }
         Ok(())
+    }
+
+    fn relay(&self, entries: Vec<Entry>, own: &mut Own) {
+        let (mut members, mut placements) = (Vec::new(), Vec::new());
+        for entry in entries {
+            match entry {
+                Entry::Member(member) => members.push(member),
+                Entry::Placement(placement) => placements.push(placement),
+            }
+        }
+        if let Some(member) = members.iter().rfind(|member| member.node == self.node) {
+            own.member = Some(member.clone());
+        }
+        if !members.is_empty() && self.members.send(members).is_ok() {
+            (self.wake)();
+        }
+        placements.sort_by_key(|placement| Reverse(placement.path.len()));
+        for placement in placements {
+            if placement.copies.contains(&self.node) {
+                own.placements.insert(placement.volume, placement.clone());
+            } else {
+                own.placements.remove(&placement.volume);
+            }
+            self.emit(MapEvent::Seen(placement));
+        }
+    }
+
+    /// An entry that is merely old is put right by the volume's primary.
+    fn put_back(&self, own: &Own, everything: &[Entry]) -> Result<(), Error> {
+        let (mut member, mut placements) = (own.member.as_ref(), own.placements.clone());
+        for entry in everything {
+            match entry {
+                Entry::Member(found) => member = member.filter(|own| own.node != found.node),
+                Entry::Placement(found) => drop(placements.remove(&found.volume)),
+            }
+        }
+        for (volume, placement) in &placements {
+            warn!(%volume, "the map has lost a volume that this node holds; putting it back");
+            self.map.create(placement)?;
+        }
+        member.map_or(Ok(()), |member| self.map.set_member(member))
     }
 }
 

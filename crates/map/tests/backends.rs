@@ -9,8 +9,10 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use emberfs_harness::{EtcdCluster, wait_for};
-use emberfs_map::{Embedded, Error, EtcdSettings, Location, Map, Service, Swap, Watch};
-use emberfs_types::{Epoch, FileId, MapEvent, MapRequest, Name, NodeId, Placement, VolumeId};
+use emberfs_map::{Embedded, Entry, Error, EtcdSettings, Location, Map, Service, Swap, Watch};
+use emberfs_types::{
+    Epoch, FileId, MapEvent, MapRequest, Member, MemberState, Name, NodeId, Placement, VolumeId,
+};
 use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
 
 fn placement(volume: u32, epoch: u64, primary: u32) -> Placement {
@@ -18,6 +20,7 @@ fn placement(volume: u32, epoch: u64, primary: u32) -> Placement {
         volume: VolumeId(volume),
         path: format!("/{volume}"),
         junction: Some((FileId::ROOT, Name::new(b"not UTF-8: \xff").unwrap())),
+        way: Vec::new(),
         epoch: Epoch(epoch),
         primary: NodeId(primary),
         copies: [1, 2, 3].map(NodeId).into(),
@@ -55,15 +58,22 @@ fn check_basics(map: &dyn Map) {
     assert!(map.create(&first).unwrap());
     assert!(!map.create(&second).unwrap());
 
-    let mut watch = map.watch().unwrap();
+    let mut watch = map.watch(Some(NodeId(1))).unwrap();
     let mut news = || wait_for("news", || watch.next(Duration::ZERO).unwrap().pop()).unwrap();
-    assert_eq!(news(), first);
+    assert_eq!(news(), Entry::from(&first));
     assert_eq!(map.swap(&first, &second).unwrap(), Swap::Won);
-    assert_eq!(news(), second);
+    assert_eq!(news(), Entry::from(&second));
     assert_eq!(map.swap(&first, &placement(10, 1, 3)).unwrap(), Swap::Lost(second.clone()));
     assert!(map.create(&placement(9, 0, 1)).unwrap());
-    assert_eq!(news(), placement(9, 0, 1));
+    assert_eq!(news(), Entry::from(&placement(9, 0, 1)));
     assert_eq!(map.list().unwrap(), [placement(9, 0, 1), second]);
+
+    for state in [MemberState::Active, MemberState::Draining] {
+        let member = Member { node: NodeId(7), address: "mail7:7400".into(), rack: None, state };
+        map.set_member(&member).unwrap();
+        assert_eq!(news(), Entry::from(&member));
+        assert_eq!(map.members().unwrap(), [member]);
+    }
 }
 
 fn check_each_epoch_has_one_winner(location: &Location) {
@@ -118,12 +128,38 @@ fn the_map_in_etcd_swaps_lists_and_watches() {
 }
 
 #[test]
+fn in_etcd_a_node_without_a_copy_hears_of_new_copies_and_of_claims_only_if_curious() {
+    let etcd = EtcdCluster::start(&[]).unwrap();
+    let map = Location::Etcd(settings(&etcd)).open().unwrap();
+    let (first, claimed) = (placement(0, 0, 1), placement(0, 1, 2));
+    let moved = Placement { copies: [2, 3, 4].map(NodeId).into(), ..claimed.clone() };
+    map.create(&first).unwrap();
+    let mut watch = map.watch(Some(NodeId(9))).unwrap();
+    let mut news = || {
+        let some = || Some(watch.next(Duration::ZERO).unwrap()).filter(|news| !news.is_empty());
+        wait_for("news", some).unwrap()
+    };
+    assert_eq!(news(), [Entry::from(&first)]);
+    map.swap(&first, &claimed).unwrap();
+    map.swap(&claimed, &moved).unwrap();
+    assert_eq!(news(), [Entry::from(&moved)]);
+
+    let curious = Service::start(map.clone(), NodeId(9), || ()).unwrap();
+    wait_to_see(&curious, &moved);
+    curious.curiosity().arouse();
+    wait_to_see(&curious, &moved);
+    let again = claim(&moved).1;
+    map.swap(&moved, &again).unwrap();
+    wait_to_see(&curious, &again);
+}
+
+#[test]
 fn claims_and_news_go_on_whichever_member_of_etcd_is_lost() {
     let mut etcd = EtcdCluster::start(&[]).unwrap();
     let location = Location::Etcd(settings(&etcd));
     let map = location.open().unwrap();
     map.create(&placement(0, 0, 1)).unwrap();
-    let observer = Service::start(location.open().unwrap(), || ()).unwrap();
+    let observer = Service::start(location.open().unwrap(), NodeId(1), || ()).unwrap();
     wait_to_see(&observer, &placement(0, 0, 1));
     let claim_and_see = || {
         let new = patiently(|| {
@@ -238,8 +274,16 @@ impl Map for Hanging {
         self.0.list()
     }
 
-    fn watch(&self) -> Result<Box<dyn Watch>, Error> {
-        self.0.watch()
+    fn set_member(&self, member: &Member) -> Result<(), Error> {
+        self.0.set_member(member)
+    }
+
+    fn members(&self) -> Result<Vec<Member>, Error> {
+        self.0.members()
+    }
+
+    fn watch(&self, node: Option<NodeId>) -> Result<Box<dyn Watch>, Error> {
+        self.0.watch(node)
     }
 }
 
@@ -248,7 +292,7 @@ fn a_request_that_hangs_fails_once_and_holds_up_no_other() {
     let dir = tempfile::tempdir().unwrap();
     let map = Arc::new(Hanging(Embedded::open(dir.path()).unwrap(), AtomicBool::new(true)));
     (0..=32).for_each(|volume| assert!(map.create(&placement(volume, 0, 1)).unwrap()));
-    let service = Service::start(map.clone(), || ()).unwrap();
+    let service = Service::start(map.clone(), NodeId(1), || ()).unwrap();
 
     service.submit(MapRequest::Read(VolumeId::ROOT));
     let mut expected = BTreeMap::from([(VolumeId::ROOT, MapEvent::Failed(VolumeId::ROOT))]);

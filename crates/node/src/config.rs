@@ -53,6 +53,9 @@ pub struct Config {
     /// The size of all caches together, in MiB.
     #[serde(default = "default_cache_mb")]
     pub cache_mb: usize,
+    /// For how many seconds a replica may be silent before its copy is rebuilt elsewhere.
+    #[serde(default = "default_repair_after_s")]
+    pub repair_after_s: u64,
     /// Whether a change of names is durable when its call returns.
     #[serde(default)]
     pub dirsync: bool,
@@ -79,7 +82,7 @@ pub struct Config {
     pub tls: TlsFiles,
     /// Where the map is kept.
     pub map: Location,
-    /// Each peer's `host:port`. This node may be listed too, so that all can share one table.
+    /// The `host:port` of peers that this node must reach by another address than the map gives.
     #[serde(default)]
     pub peers: BTreeMap<NodeId, String>,
 }
@@ -169,6 +172,11 @@ const fn default_cache_mb() -> usize {
     512
 }
 
+/// Long enough for a server to reboot.
+const fn default_repair_after_s() -> u64 {
+    600
+}
+
 const fn yes() -> bool {
     true
 }
@@ -203,6 +211,7 @@ impl Config {
             pid_file: None,
             journal_mb: default_journal_mb(),
             cache_mb: default_cache_mb(),
+            repair_after_s: default_repair_after_s(),
             dirsync: false,
             shared_mappings: false,
             polling: Polling::Auto,

@@ -90,7 +90,7 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     plant_bug();
     let tls = load_tls(config)?;
     let bell = Bell::new()?;
-    let map = emberfs_map::Service::start(config.map.open()?, bell.ringer())?;
+    let map = emberfs_map::Service::start(config.map.open()?, config.node, bell.ringer())?;
 
     let options = emberfs_log::Options {
         size: config.journal_bytes() as u64,
@@ -137,7 +137,7 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     let recovered = Recovered { journal: recovery.copies, stored, started };
     let engine = Engine::new(settings, journal, area, ledger, recovered, core::now());
     let session = Session::resume(io::stdin().as_fd().try_clone_to_owned()?)?;
-    let (moves, herald) = Moves::start(config)?;
+    let (moves, herald) = Moves::start(config, map.curiosity())?;
     http::start(config, moves)?;
     let parts = Parts { engine, session, store, map, herald, tls, bell, signals, started };
     let core = Core::new(config, fs::canonicalize(path)?, parts)?;

@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use emberfs_replication::{Config, Output, Replicator};
 use emberfs_types::{
-    Epoch, Event, Incarnation, Index, Instant, Journal, JournalEntry, JournalFull, JournalMark,
-    MapEvent, MapRequest, NodeId, Placement, StoreEvent, StoreJob, VolumeId,
+    Event, Incarnation, Index, Instant, Journal, JournalEntry, JournalFull, JournalMark, MapEvent,
+    MapRequest, NodeId, Placement, StoreEvent, StoreJob, VolumeId,
 };
 
 const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
@@ -38,7 +38,7 @@ impl Journal for Sink {
 
 fn placement(volume: VolumeId) -> Placement {
     let (path, copies) = (String::new(), NODES.to_vec());
-    Placement { volume, path, junction: None, epoch: Epoch(0), primary: NODES[0], copies }
+    Placement { volume, path, primary: NODES[0], copies, ..Placement::default() }
 }
 
 /// Runs the nodes until none has anything to say. Every disk answers at once.

@@ -28,7 +28,7 @@ pub struct Status {
 }
 
 /// What a copy is doing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RoleName {
     /// It serves the volume.
@@ -38,11 +38,12 @@ pub enum RoleName {
     /// It has claimed an epoch, and does not serve yet.
     Candidate,
     /// It knows of no primary.
+    #[default]
     Waiting,
 }
 
 /// One copy of one volume.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct VolumeStatus {
     /// The volume.
     pub volume: VolumeId,
@@ -91,7 +92,7 @@ pub struct VolumeStatus {
 }
 
 /// A primary's view of a replica.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     /// The replica.
     pub node: NodeId,

@@ -34,6 +34,7 @@ impl Map {
                 volume: VolumeId(volume),
                 path: format!("/{name}"),
                 junction: Name::new(name.as_bytes()).ok().map(|name| (FileId::ROOT, name)),
+                way: Vec::new(),
                 epoch: Epoch(0),
                 primary: copies[0],
                 copies,
@@ -83,10 +84,13 @@ impl World {
             let is_claim = new.epoch > entry.epoch.max(Epoch(1));
             self.coverage[Path::Claims] += u64::from(is_claim);
             self.coverage[Path::Replacements] += u64::from(new.copies != entry.copies);
+            // As in etcd, only the copies hear of a claim.
+            let is_for_all = entry.copies != new.copies;
             entry.clone_from(&new);
             let Placement { epoch, primary, copies, .. } = &new;
             trace!(self, "map: volume {volume} epoch {epoch} primary {primary} of {copies:?}");
-            for watcher in self.nodes().filter_map(|node| self.life(node)).collect::<Vec<_>>() {
+            let audience = self.nodes().filter(|node| is_for_all || copies.contains(node));
+            for watcher in audience.filter_map(|node| self.life(node)).collect::<Vec<_>>() {
                 let delay = self.about(LATENCY);
                 self.agenda.after(delay, Event::MapWatched(watcher));
             }

@@ -2,23 +2,73 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, FileId, Name, NodeId, VolumeId};
+use crate::{Epoch, FileId, Name, NodeId, Timestamp, VolumeId};
 
 /// The map's entry for a volume.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Placement {
     /// The volume.
     pub volume: VolumeId,
-    /// Where it appears in the namespace, for people.
+    /// Where it appears in the namespace.
     pub path: String,
     /// The directory and name at which it appears. The root volume has none.
     pub junction: Option<(FileId, Name)>,
+    /// The directories that `path` leads through, from `/` to the junction's.
+    #[serde(default)]
+    pub way: Vec<Waypoint>,
     /// The greatest epoch claimed so far.
     pub epoch: Epoch,
     /// Who claimed it, and so leads or is about to. In epoch 0, who should lead first.
     pub primary: NodeId,
     /// The nodes that hold a copy, the primary among them.
     pub copies: Vec<NodeId>,
+}
+
+impl Placement {
+    /// Whether the volume has been removed. Its entry stays, so that its number is never reused.
+    pub fn is_removed(&self) -> bool {
+        self.copies.is_empty()
+    }
+}
+
+/// A directory above a junction. It is shown like this for as long as a volume lies below it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Waypoint {
+    /// The directory.
+    pub dir: FileId,
+    /// Its permission bits.
+    pub mode: u16,
+    /// Its owner.
+    pub uid: u32,
+    /// Its group.
+    pub gid: u32,
+    /// When it was last modified, before the first volume was made below it.
+    pub time: Timestamp,
+}
+
+/// The map's entry for a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// The node.
+    pub node: NodeId,
+    /// The `host:port` at which its peers reach it.
+    pub address: String,
+    /// What it may fail together with. A node that names no rack is taken to fail alone.
+    pub rack: Option<String>,
+    /// What the operator wants of it.
+    pub state: MemberState,
+}
+
+/// What the operator wants of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberState {
+    /// It may be given copies.
+    Active,
+    /// Its copies are to go elsewhere.
+    Draining,
+    /// It will never return, and nobody waits for it.
+    Forgotten,
 }
 
 /// What the core asks of the map. The shell answers each with one [`MapEvent`], in any order.

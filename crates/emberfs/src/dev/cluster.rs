@@ -13,16 +13,18 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
+use emberfs_fleet::Step;
 use emberfs_harness::wait_for;
-use emberfs_node::{Config, admin, mounts};
-use emberfs_types::NodeId;
+use emberfs_node::admin::{self, Request};
+use emberfs_node::{Config, mounts};
+use emberfs_types::{NodeId, Placement};
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::process::{self, Process};
 use super::{Layout, Options, prepare};
 use crate::blueprint::Blueprint;
-use crate::{files, status, volume};
+use crate::{files, status};
 
 const TICK: Duration = Duration::from_millis(25);
 /// How long the nodes have to stop by themselves. Killing them loses nothing that was confirmed.
@@ -239,7 +241,13 @@ fn wait_until_ready(layout: &Layout, nodes: &[NodeId]) -> Result<()> {
     }
     let first = nodes[0];
     insist("it to lead the root volume", first, &|mount| {
-        volume::hand_over(mount, first).map(drop)
+        let Placement { volume, primary, copies, .. } = admin::locate(mount)?;
+        // The root may have been moved off it on purpose.
+        if primary == first || !copies.contains(&first) {
+            return Ok(());
+        }
+        admin::ask(mount, &Request::Step { volume, primary, step: Step::HandOver(first) })?;
+        bail!("node {primary} still leads it")
     })?;
     for &node in nodes {
         insist("a write to work", node, &|mount| {

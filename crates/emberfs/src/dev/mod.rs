@@ -45,6 +45,9 @@ struct Options {
     /// How many nodes to run [default: 3]
     #[arg(long, value_name = "N")]
     nodes: Option<u32>,
+    /// Deals the nodes out to this many racks [default: each has its own]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    racks: Option<u32>,
     /// Keeps node K's journal in DIR2/K. On tmpfs this stands in for persistent memory
     #[arg(long, value_name = "DIR2")]
     log_dir: Option<PathBuf>,

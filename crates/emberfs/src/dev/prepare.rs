@@ -6,13 +6,14 @@
 use std::path;
 
 use anyhow::{Result, ensure};
+use emberfs_fleet::COPIES;
 use emberfs_harness::Port;
 use emberfs_map::Location;
 use emberfs_node::Config;
-use emberfs_types::NodeId;
+use emberfs_types::{Member, MemberState, NodeId};
 
 use super::{Layout, Options};
-use crate::blueprint::{self, Blueprint, COPIES};
+use crate::blueprint::{self, Blueprint};
 use crate::{files, setup};
 
 /// More would not fit one machine.
@@ -46,10 +47,20 @@ pub fn nodes(layout: &Layout, options: &Options) -> Result<Vec<(Config, Port)>> 
             "this cluster's map is in its directory; leave out --etcd, or choose another --dir"
         ),
     }
+    let map = seen_from(&blueprint.map, dir).open()?;
+    let rack = |node: NodeId| Some(format!("r{}", (node.0 - 1) % options.racks? + 1));
     if is_new {
-        blueprint.found(dir, &*seen_from(&blueprint.map, dir).open()?)?;
+        let racks = blueprint.nodes.keys().filter_map(|&node| Some((node, rack(node)?)));
+        blueprint.found(dir, &*map, &racks.collect())?;
     } else {
         blueprint.save(dir)?;
+        let members = map.members()?;
+        for (&node, address) in &blueprint.nodes {
+            let known = members.iter().find(|member| member.node == node);
+            let rack = rack(node).or_else(|| known?.rack.clone());
+            let state = known.map_or(MemberState::Active, |known| known.state);
+            map.set_member(&Member { node, address: address.clone(), rack, state })?;
+        }
     }
     let configure = |(node, port)| Ok((configure(layout, &blueprint, options, node, &port)?, port));
     ids.zip(ports).map(configure).collect()
@@ -104,7 +115,7 @@ fn configure(
     };
     // The same number on another address, so that one reservation keeps both.
     config.http = ([127, 0, 0, 2], port.address().port()).into();
-    config.peers.clone_from(&blueprint.nodes);
+    config.peers.clear();
     options.tuning.apply(&mut config);
     files::make_dir(&layout.mount(node))?;
     blueprint::equip(layout.dir(), &config, &layout.node(node))

@@ -127,6 +127,7 @@ impl Primary {
         let (id, request) = match request {
             Request::Open { attempt, replaces } => return self.open(node, attempt, replaces, env),
             Request::In(id, request) => (id, request),
+            Request::Search => return,
         };
         let Some(session) = self.session_mut(node, id) else {
             if matches!(request, InSession::Renew { .. }) {

@@ -71,6 +71,8 @@ pub(crate) struct Route {
     /// When the latest renewal that has been answered was sent.
     heard: Instant,
     renew_at: Instant,
+    /// When the other copies are next asked who leads, while the primary is silent.
+    search_at: Option<Instant>,
     used: Instant,
     /// When the primary was last asked for a sign of life, and since when it has given none. A
     /// call's deadline runs from then, since one system call may be several calls (R11).
@@ -112,6 +114,7 @@ impl Route {
             valid_until: Instant::default(),
             heard: Instant::default(),
             renew_at: now,
+            search_at: None,
             used: now,
             asked: now,
             silent_since: None,

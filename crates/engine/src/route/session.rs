@@ -6,7 +6,8 @@ use emberfs_types::{Epoch, Index, Instant, LEASE_TERM, Ledger, NodeId, SessionId
 
 use super::Route;
 use super::cache::Cache;
-use crate::message::{Attempt, Backlog, InSession, Request, Response, ToSession};
+use crate::message::{Attempt, Backlog, Body, InSession, Request, Response, ToSession};
+use crate::namespace::Namespace;
 use crate::writers::Writers;
 use crate::{Shared, TICK};
 
@@ -21,6 +22,10 @@ const PROBE: Duration = TICK.saturating_mul(2);
 
 /// A primary's lease that has run down by this much has missed a heartbeat.
 const ISOLATION: Duration = Duration::from_millis(150);
+
+/// After about this long without a renewal, a volume's other copies are asked who leads, this often.
+const SILENCE: Duration = Duration::from_secs(1);
+const SEARCH: Duration = Duration::from_millis(100);
 
 /// An unused session is left to expire after this long.
 const IDLE: Duration = Duration::from_secs(30);
@@ -133,6 +138,22 @@ impl Route {
             self.renew(writers, shared);
         }
         shared.wake_at(self.renew_at);
+    }
+
+    /// Asks the other copies while the primary is silent. The map tells only them of a takeover,
+    /// and a new primary's word to the sessions may be lost, or this node may have none yet.
+    pub fn search(&mut self, namespace: &Namespace, shared: &mut Shared) {
+        if self.valid_until - shared.now > LEASE_TERM.saturating_sub(SILENCE)
+            || self.renew_at == Instant::NEVER
+        {
+            self.search_at = None;
+        } else if shared.now >= *self.search_at.get_or_insert(shared.now + PROBE) {
+            self.search_at = Some(shared.now + SEARCH);
+            let copies = namespace.placement(self.volume).into_iter().flat_map(|it| &it.copies);
+            for &node in copies.filter(|&&node| Some(node) != self.primary) {
+                shared.send(node, self.volume, self.epoch, Body::Request(Request::Search));
+            }
+        }
     }
 
     /// Notes that the volume is in use, and opens a session if there is none.

@@ -59,6 +59,7 @@ impl Rig {
             volume: VolumeId::ROOT,
             path: "/".into(),
             junction: None,
+            way: Vec::new(),
             epoch: Epoch(0),
             primary: A,
             copies: vec![A, B, C],

@@ -169,6 +169,14 @@ impl<M: Serialize + DeserializeOwned> Net<M> {
         self.lookups.pop()
     }
 
+    /// Adds a peer's `host:port` to those of the settings, or changes it.
+    pub fn introduce(&mut self, peer: NodeId, address: &str) {
+        let is_news = self.directory.insert(peer, address.into()).is_none_or(|old| old != address);
+        if let Some(known) = self.peers.get_mut(&peer).filter(|_| is_news) {
+            known.address = Address::new(address);
+        }
+    }
+
     /// Says where a peer's name leads.
     pub fn set_addresses(&mut self, peer: NodeId, addresses: Vec<SocketAddr>) {
         self.peer(peer).address.known = addresses;

@@ -11,6 +11,7 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use emberfs_fleet::Step;
 use emberfs_types::{NodeId, Placement, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -33,16 +34,18 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub enum Request {
     /// Gives [`Response::Status`].
     Status,
-    /// Finds the volume of a path within the cluster's namespace, from the cached map alone. Gives
+    /// Finds the volume of a path within the cluster's namespace, even if the map is down. Gives
     /// [`Response::Located`]. See also [`locate`].
     Locate(PathBuf),
-    /// Begins to hand a volume over. Any node passes this on to the primary, but it may be lost
-    /// on the way: locate the volume to see when it has moved.
-    Move {
+    /// Begins a step of a move. Any node passes this on to the primary, but it may be lost on the
+    /// way: the map shows when it has been taken.
+    Step {
         /// The volume.
         volume: VolumeId,
-        /// One of its replicas.
-        to: NodeId,
+        /// The node that leads it.
+        primary: NodeId,
+        /// What that is to do.
+        step: Step,
     },
     /// Says that a node will never return (R13). It is passed on to those who shared its volumes.
     GiveUp(NodeId),
@@ -108,7 +111,7 @@ pub struct Status {
     pub journal_fill: f64,
     /// The peers that the node has had reason to talk to.
     pub peers: Vec<PeerStatus>,
-    /// The node's view of the map.
+    /// The node's view of the map, for the root and the volumes that it holds or uses.
     pub placements: Vec<Placement>,
     /// What its shared area has done.
     pub store: emberfs_rocks::Counters,

@@ -3,14 +3,28 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::SyncSender;
+use std::time::Duration;
 
 use emberfs_net::Lane;
-use emberfs_types::{Instant, Journal, NodeId, Placement, VolumeId};
+use emberfs_types::{
+    Event, Instant, Journal, MapEvent, MapRequest, Name, NodeId, Placement, VolumeId,
+};
 use tracing::warn;
 
 use super::{Core, Wire, now};
 use crate::admin::{FAULTS_FILE, Fault, Outcome, PeerStatus, Request, Response, Status};
 use crate::{Config, Error};
+
+/// How long a question of where a volume is waits for the map, before the cache answers it.
+const MAP_PATIENCE: Duration = Duration::from_millis(500);
+
+/// A question about a volume of which this node holds no copy, and so hears no claims.
+pub struct Inquiry {
+    volume: VolumeId,
+    until: Instant,
+    reply: SyncSender<Outcome>,
+}
 
 /// What the daemon was started with, and when.
 pub struct About {
@@ -20,11 +34,44 @@ pub struct About {
 }
 
 impl Core {
-    pub(super) fn administer(&mut self, request: Request) -> Outcome {
+    pub(super) fn attend(&mut self, request: Request, reply: SyncSender<Outcome>, now: Instant) {
+        match self.administer(request) {
+            Ok(Response::Located(Placement { volume, copies, .. }))
+                if !copies.contains(&self.about.config.node) =>
+            {
+                self.map.submit(MapRequest::Read(volume));
+                self.inquiries.push(Inquiry { volume, until: now + MAP_PATIENCE, reply });
+            }
+            outcome => _ = reply.send(outcome),
+        }
+    }
+
+    pub(super) fn hear_map(&mut self, event: MapEvent) {
+        if let MapEvent::Read(read) = &event {
+            for inquiry in self.inquiries.iter_mut().filter(|it| it.volume == read.volume) {
+                inquiry.until = Instant::default();
+            }
+        }
+        self.engine.handle_event(Event::Map(event));
+    }
+
+    pub(super) fn expire_inquiries(&mut self, now: Instant) {
+        for Inquiry { volume, reply, .. } in self.inquiries.extract_if(.., |it| it.until <= now) {
+            let placement = self.engine.placement(volume).expect("no entry is ever deleted");
+            _ = reply.send(Ok(Response::Located(placement.clone())));
+        }
+    }
+
+    fn administer(&mut self, request: Request) -> Outcome {
         match request {
             Request::Status => return Ok(Response::Status(self.status().into())),
             Request::Locate(path) => return self.locate(&path).map(Response::Located),
-            Request::Move { volume, to } => self.move_volume(volume, to)?,
+            Request::Step { volume, primary, step } if primary == self.about.config.node => {
+                self.take_step(volume, step)?;
+            }
+            Request::Step { volume, primary, step } => {
+                self.net.send(primary, Lane::Data, &Wire::Step(volume, step));
+            }
             Request::GiveUp(node) => self.give_up_on(node)?,
             Request::Fault(fault) if self.about.config.faults => self.inject(fault),
             Request::Fault(_) => return Err("this node's configuration has `faults` off".into()),
@@ -55,6 +102,10 @@ impl Core {
             received_bytes: traffic.received_bytes,
             dropped_messages: traffic.dropped_messages,
         });
+        let engine = self.engine.status();
+        let held = engine.replication.volumes.iter().map(|copy| copy.volume);
+        let used = engine.routes.iter().map(|route| route.volume);
+        let volumes: BTreeSet<_> = held.chain(used).chain([VolumeId::ROOT]).collect();
         Status {
             cluster: self.about.config.cluster.clone(),
             node: self.about.config.node,
@@ -63,30 +114,22 @@ impl Core {
             uptime: now() - self.about.started,
             journal_fill: self.engine.journal_mut().fill(),
             peers: peers.collect(),
-            placements: self.engine.placements().cloned().collect(),
+            placements: volumes
+                .into_iter()
+                .filter_map(|it| self.engine.placement(it))
+                .cloned()
+                .collect(),
             store: self.store.counters(),
             library: self.library.status(),
-            engine: serde_json::to_value(self.engine.status()).expect("a status is valid JSON"),
+            engine: serde_json::to_value(engine).expect("a status is valid JSON"),
         }
     }
 
     fn locate(&self, path: &Path) -> Result<Placement, String> {
-        let holders = self.engine.placements().filter(|found| path.starts_with(&found.path));
-        let nearest = holders.max_by_key(|found| found.path.len());
-        nearest.cloned().ok_or_else(|| "the node has not heard from the map yet".into())
-    }
-
-    fn move_volume(&mut self, volume: VolumeId, to: NodeId) -> Result<(), String> {
-        let placement = self.engine.placements().find(|found| found.volume == volume);
-        let placement = placement.ok_or_else(|| format!("there is no volume {volume}"))?;
-        if !placement.copies.contains(&to) {
-            return Err(format!("node {to} holds no copy of {}", placement.path));
-        }
-        if placement.primary == self.about.config.node {
-            return self.engine.move_volume(volume, to).map_err(|refusal| refusal.to_string());
-        }
-        self.net.send(placement.primary, Lane::Data, &Wire::Move(volume, to));
-        Ok(())
+        let names: Vec<_> =
+            path.iter().flat_map(|name| Name::new(name.as_encoded_bytes())).collect();
+        let found = self.engine.locate(&names).cloned();
+        found.ok_or_else(|| "the node has not heard from the map yet".into())
     }
 
     fn give_up_on(&mut self, lost: NodeId) -> Result<(), String> {

@@ -12,6 +12,7 @@
 
 mod admin;
 mod errands;
+mod fleet;
 mod polling;
 mod stopping;
 mod wire;
@@ -33,7 +34,7 @@ use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
-use tracing::{info, warn};
+use tracing::info;
 
 use crate::moves::Herald;
 use crate::process::StopSignals;
@@ -106,6 +107,8 @@ pub struct Core {
     bell: Bell,
     signals: StopSignals,
     about: admin::About,
+    inquiries: Vec<admin::Inquiry>,
+    peers: fleet::Peers,
     flushed: JournalMark,
     jobs: Vec<StoreJob>,
     /// When the engine or the network next wants a turn.
@@ -157,6 +160,8 @@ impl Core {
             bell,
             signals,
             about: admin::About { config: config.clone(), file, started },
+            inquiries: Vec::new(),
+            peers: fleet::Peers::new(config),
             flushed: JournalMark::default(),
             jobs: Vec::new(),
             deadline: started,
@@ -252,11 +257,7 @@ impl Core {
             match wire {
                 Wire::Engine(message) => self.engine.handle_message(from, message),
                 Wire::GiveUp(node) => self.engine.give_up_on(node),
-                Wire::Move(volume, to) => {
-                    if let Err(refusal) = self.engine.move_volume(volume, to) {
-                        warn!(%volume, %to, "cannot move a volume: {refusal}");
-                    }
-                }
+                Wire::Step(volume, step) => _ = self.take_step(volume, step),
             }
         }
         for request in inputs.requests.drain(..) {
@@ -274,8 +275,10 @@ impl Core {
             self.engine.handle_exit(process);
         }
         if std::mem::take(&mut inputs.rung) {
-            self.hear_other_threads();
+            self.hear_other_threads(now);
         }
+        self.expire_inquiries(now);
+        self.plan(now);
         if std::mem::take(&mut inputs.signalled) {
             self.begin_stopping()?;
         }
@@ -309,18 +312,20 @@ impl Core {
         }
     }
 
-    fn hear_other_threads(&mut self) {
+    fn hear_other_threads(&mut self, now: Instant) {
         for _ in 0..EVENTS_PER_TURN {
             if let Some(event) = self.store.try_recv() {
                 self.engine.handle_event(Event::Store(event));
             } else if let Some(errand) = self.errands.try_recv() {
                 match errand {
                     Errand::Resolved(peer, addresses) => self.net.set_addresses(peer, addresses),
-                    Errand::Admin(request, reply) => _ = reply.send(self.administer(request)),
+                    Errand::Admin(request, reply) => self.attend(request, reply, now),
                 }
+            } else if let Some(members) = self.map.try_recv_members() {
+                self.learn_members(members);
             } else if let Some(event) = self.map.try_recv() {
                 self.herald.note(&event);
-                self.engine.handle_event(Event::Map(event));
+                self.hear_map(event);
             } else {
                 return;
             }

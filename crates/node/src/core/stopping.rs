@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Instant, VolumeId};
+use emberfs_types::{Instant, Placement, VolumeId};
 use rustix::event::epoll;
 
 use super::{Core, now};
@@ -37,9 +37,8 @@ impl Core {
 
     pub(super) fn has_stopped(&mut self, now: Instant) -> bool {
         let Some(stopping) = &mut self.stopping else { return false };
-        for moved in self.engine.placements().filter(|it| it.primary != self.about.config.node) {
-            stopping.leaving.retain(|&volume| volume != moved.volume);
-        }
+        let is_ours = |found: &Placement| found.primary == self.about.config.node;
+        stopping.leaving.retain(|&volume| self.engine.placement(volume).is_some_and(is_ours));
         let is_settled = self.engine.is_settled() && self.library.is_settled();
         if !is_settled || self.session.owes_answers() || !stopping.leaving.is_empty() {
             stopping.last_busy = now;

@@ -1,6 +1,7 @@
 //! What nodes say to each other.
 
 use emberfs_engine::Message;
+use emberfs_fleet::Step;
 use emberfs_types::{NodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub enum Wire {
     Engine(Message),
     /// An operator's request, passed on to the volume's primary.
-    Move(VolumeId, NodeId),
+    Step(VolumeId, Step),
     /// An operator's request, passed on to a node that it concerns.
     GiveUp(NodeId),
 }

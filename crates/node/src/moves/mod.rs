@@ -16,6 +16,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 use std::time::Duration;
 use std::{fs, thread};
 
+use emberfs_map::Curiosity;
 use emberfs_types::{Epoch, MapEvent, NodeId, Placement, VolumeId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
@@ -64,8 +65,8 @@ impl Herald {
 }
 
 /// The end of those who ask.
-#[derive(Clone, Default)]
-pub(crate) struct Moves(Arc<(Mutex<Known>, Condvar)>);
+#[derive(Clone)]
+pub(crate) struct Moves(Arc<(Mutex<Known>, Condvar)>, Curiosity);
 
 #[derive(Default)]
 struct Known {
@@ -77,8 +78,8 @@ struct Known {
 
 impl Moves {
     /// Starts the threads, which last as long as the daemon.
-    pub fn start(config: &Config) -> Result<(Self, Herald), Error> {
-        let moves = Self::default();
+    pub fn start(config: &Config, curiosity: Curiosity) -> Result<(Self, Herald), Error> {
+        let moves = Self(Arc::default(), curiosity);
         let (herald, news) = mpsc::channel();
         let keeper = moves.clone();
         let keep = move || news.into_iter().for_each(|placement| keeper.record(placement));
@@ -105,6 +106,7 @@ impl Moves {
 
     /// Writes a line for each volume, and then for each move, until the reader has gone.
     pub fn stream(&self, mut reader: impl Write + AsFd) -> io::Result<()> {
+        self.1.arouse();
         let mut version = 0;
         while poll(&mut [PollFd::new(&reader, PollFlags::RDHUP)], Some(&Timespec::default()))? == 0
         {

@@ -157,6 +157,7 @@ impl World {
             volume,
             path: format!("/{volume}"),
             junction: None,
+            way: Vec::new(),
             epoch: Epoch(0),
             primary: FOUNDERS[volume.0 as usize % 3],
             copies: FOUNDERS.to_vec(),

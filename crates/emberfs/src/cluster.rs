@@ -1,0 +1,166 @@
+//! A running cluster as an operator's command reaches it: through one node, and that node's map.
+
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use emberfs_fleet::{Fleet, Step, Target};
+use emberfs_map::Map;
+use emberfs_node::admin::{self, Request};
+use emberfs_node::{Config, mounts};
+use emberfs_types::{NodeId, Placement, VolumeId};
+
+use crate::{list, print, status};
+
+/// A request can be lost, or given up by a primary whose replica lags.
+const REPEAT: Duration = Duration::from_millis(500);
+const POLL: Duration = Duration::from_millis(20);
+/// Long enough for a takeover to end first, and for the new primary to catch up.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
+/// Nothing tells a slow copy from a stuck one, so the operator is only reminded.
+const REMIND_EVERY: Duration = Duration::from_secs(30);
+const UNDER_WAY_MAX: usize = 256;
+
+pub struct Cluster {
+    pub config: Config,
+    pub map: Arc<dyn Map>,
+}
+
+/// A volume on its way to a target.
+struct Journey {
+    target: Target,
+    /// The nodes whose disks it keeps busy.
+    copying: Vec<NodeId>,
+    step: Option<Step>,
+    since: Instant,
+    ask_at: Instant,
+    remind_at: Instant,
+}
+
+impl Cluster {
+    /// The cluster whose mount holds `path`.
+    pub fn behind(path: &Path) -> Result<Self> {
+        let config = Config::load(&status::ask(path)?.config)?;
+        Ok(Self { map: config.map.open()?, config })
+    }
+
+    pub fn fleet(&self) -> Result<Fleet> {
+        Ok(Fleet::new(&self.map.members()?))
+    }
+
+    pub fn volumes(&self) -> Result<Vec<Placement>> {
+        Ok(self.map.list()?.into_iter().filter(|found| !found.is_removed()).collect())
+    }
+
+    pub fn placement(&self, volume: VolumeId) -> Result<Placement> {
+        self.map.read(volume)?.with_context(|| format!("the map has no volume {volume}"))
+    }
+
+    /// A path on this machine as the cluster names it.
+    pub fn inside(&self, path: &Path) -> Result<String> {
+        let ours = self.config.runtime_dir();
+        let found = mounts::containing(path)?.filter(|(mount, _)| mount.runtime_dir == ours);
+        let problem = |what| format!("{} is not {what}", path.display());
+        let (_, inside) = found.with_context(|| problem("in the same mount as the first path"))?;
+        inside.into_os_string().into_string().ok().with_context(|| problem("UTF-8"))
+    }
+
+    /// The inverse of [`Self::inside`].
+    pub fn path(&self, inside: impl AsRef<Path>) -> PathBuf {
+        self.config.mount.components().chain(inside.as_ref().components().skip(1)).collect()
+    }
+
+    /// Takes each volume to its target, and says so as they arrive. No node is given or gives more
+    /// than one copy at a time. It can be interrupted at any point, and run again.
+    pub fn carry_out(&self, targets: Vec<(Placement, Target)>, is_dry_run: bool) -> Result<()> {
+        let total = targets.len();
+        if is_dry_run {
+            for (from, to) in &targets {
+                let copies = to.copies.iter().filter(|node| !from.copies.contains(node)).count();
+                print(&format!("Would move {}: {} ({copies} to copy).", from.path, describe(to)));
+            }
+            return Ok(());
+        }
+        let mut waiting: VecDeque<_> = targets.into_iter().map(Journey::new).collect();
+        let (mut under_way, mut arrived) = (Vec::<Journey>::new(), 0);
+        while arrived < total {
+            for _ in 0..waiting.len() {
+                let next = waiting.pop_front().expect("it has been counted");
+                let is_busy = |node| under_way.iter().any(|other| other.copying.contains(node));
+                if under_way.len() < UNDER_WAY_MAX && !next.copying.iter().any(is_busy) {
+                    under_way.push(next);
+                } else {
+                    waiting.push_back(next);
+                }
+            }
+            for mut journey in std::mem::take(&mut under_way) {
+                let placement = self.placement(journey.target.volume)?;
+                let path = &placement.path;
+                if self
+                    .advance(&mut journey, &placement)
+                    .with_context(|| format!("cannot move {path}"))?
+                {
+                    arrived += 1;
+                    print(&format!("[{arrived}/{total}] {path}: {}.", describe(&journey.target)));
+                } else {
+                    under_way.push(journey);
+                }
+            }
+            thread::sleep(if under_way.is_empty() { Duration::ZERO } else { POLL });
+        }
+        Ok(())
+    }
+
+    /// Asks for the next step if it is time to. Returns whether the volume has arrived.
+    fn advance(&self, journey: &mut Journey, placement: &Placement) -> Result<bool> {
+        ensure!(!placement.is_removed(), "it has been removed");
+        let Some(step) = journey.target.next_step(placement) else { return Ok(true) };
+        let now = Instant::now();
+        if journey.step.replace(step) != Some(step) {
+            (journey.since, journey.ask_at, journey.remind_at) = (now, now, now + REMIND_EVERY);
+        }
+        match step {
+            Step::HandOver(to) => ensure!(
+                now - journey.since < HANDOVER_PATIENCE,
+                "is node {to} up and in sync? See `emberfs status`"
+            ),
+            Step::Replace { joining, .. } if now >= journey.remind_at => {
+                journey.remind_at = now + REMIND_EVERY;
+                let Placement { path, primary, .. } = placement;
+                eprintln!(
+                    "{path} is not yet on node {joining}; `emberfs status` on node {primary} says why."
+                );
+            }
+            Step::Replace { .. } => {}
+        }
+        if now >= journey.ask_at {
+            journey.ask_at = now + REPEAT;
+            let request =
+                Request::Step { volume: placement.volume, primary: placement.primary, step };
+            match admin::ask_at(&self.config.runtime_dir(), &request) {
+                Ok(_) | Err(admin::Error::Refused(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Journey {
+    fn new((from, target): (Placement, Target)) -> Self {
+        let new = target.copies.iter().copied().filter(|node| !from.copies.contains(node));
+        let mut copying: Vec<_> = new.collect();
+        if !copying.is_empty() {
+            copying.push(from.primary);
+        }
+        let now = Instant::now();
+        Self { target, copying, step: None, since: now, ask_at: now, remind_at: now }
+    }
+}
+
+fn describe(target: &Target) -> String {
+    format!("led by node {} with replicas on {}", target.copies[0], list(&target.copies[1..]))
+}

@@ -1,0 +1,127 @@
+//! `emberfs locate` and `emberfs volume`.
+
+mod create;
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::fs::File;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use emberfs_fleet::Target;
+use emberfs_harness::wait_for;
+use emberfs_node::admin;
+use emberfs_types::{Epoch, NodeId, Placement, VolumeId};
+use serde::Serialize;
+
+use crate::cluster::Cluster;
+use crate::{list, node_id, print};
+
+#[derive(Args)]
+pub struct Locate {
+    /// A path inside a mount. It need not exist
+    path: PathBuf,
+    /// Prints JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Makes each PATH a volume of its own, placed, ordered and taken over apart from the rest
+    ///
+    /// The directories above a volume keep their names, owners, modes and times from then on.
+    Create(create::Create),
+    /// Lists the volumes, and where they are
+    List {
+        /// A mount, or any path inside one
+        mount: PathBuf,
+        /// Prints JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Hands volumes over to a node, first copying those that it does not hold
+    Move {
+        /// Any path inside each volume, on any node's mount
+        #[arg(value_name = "PATH", required = true)]
+        paths: Vec<PathBuf>,
+        /// The new primary
+        #[arg(long, value_name = "NODE", value_parser = node_id)]
+        to: NodeId,
+        /// Says what would be moved
+        #[arg(long)]
+        dry_run: bool,
+    },
+    /// Removes empty volumes
+    Remove(create::Remove),
+}
+
+/// A placement as people and scripts see it.
+#[derive(Serialize)]
+struct Shown<'a> {
+    volume: VolumeId,
+    path: &'a str,
+    primary: NodeId,
+    replicas: Vec<NodeId>,
+    epoch: Epoch,
+}
+
+impl<'a> From<&'a Placement> for Shown<'a> {
+    fn from(placement: &'a Placement) -> Self {
+        let &Placement { volume, primary, epoch, .. } = placement;
+        let replicas = placement.copies.iter().copied().filter(|&node| node != primary).collect();
+        Self { volume, path: &placement.path, primary, replicas, epoch }
+    }
+}
+
+fn table(rows: &[Shown]) -> String {
+    let mut text = String::from("volume  primary  replicas  epoch  path\n");
+    for Shown { volume, path, primary, replicas, epoch } in rows {
+        let replicas = list(replicas);
+        let _ = writeln!(text, "{volume:<6}  {primary:<7}  {replicas:<8}  {epoch:<5}  {path}");
+    }
+    text
+}
+
+pub fn locate(Locate { path, json }: &Locate) -> Result<()> {
+    let placement = admin::locate(path)?;
+    let shown = Shown::from(&placement);
+    print(&if *json { serde_json::to_string(&shown)? } else { table(&[shown]) });
+    Ok(())
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Create(create) => create.run()?,
+        Command::Remove(remove) => remove.run()?,
+        Command::List { mount, json } => {
+            let placements = Cluster::behind(&mount)?.volumes()?;
+            let rows: Vec<_> = placements.iter().map(Shown::from).collect();
+            print(&if json { serde_json::to_string(&rows)? } else { table(&rows) });
+        }
+        Command::Move { paths, to, dry_run } => hand_over(&paths, to, dry_run)?,
+    }
+    Ok(())
+}
+
+/// Returns once `to` is the primary of the volumes that hold `paths`, and answers.
+pub fn hand_over(paths: &[PathBuf], to: NodeId, is_dry_run: bool) -> Result<()> {
+    let cluster = Cluster::behind(&paths[0])?;
+    let fleet = cluster.fleet()?;
+    ensure!(fleet.is_active(to), "there is no active node {to}: see `emberfs node list`");
+    let mut moves = BTreeMap::new();
+    for path in paths {
+        let placement = cluster.placement(admin::locate(path)?.volume)?;
+        ensure!(!placement.is_removed(), "{} has been removed", placement.path);
+        let target = Target::led_by(&fleet, &placement, to);
+        moves.insert(placement.path.clone(), (placement, target));
+    }
+    cluster.carry_out(moves.values().cloned().collect(), is_dry_run)?;
+    // The map shows a claim. An answer shows that it has been made good.
+    for path in moves.keys().filter(|_| !is_dry_run) {
+        wait_for("the new primary to answer", || File::open(cluster.path(path)).ok())
+            .with_context(|| format!("{path} has moved, but see `emberfs status`"))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,201 @@
+//! Real nodes in racks: placement, moves, drains and repair, and a map that fails.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
+
+use emberfs_harness::{Builder, Cluster, EtcdCluster, wait_for};
+use serde::Deserialize;
+
+const RACKS: u32 = 3;
+
+fn racked(nodes: u32) -> Builder {
+    let options = ["--journal-mb=16", "--cache-mb=16", "--racks", &RACKS.to_string()];
+    Cluster::builder(env!("CARGO_BIN_EXE_emberfs")).nodes(nodes).options(options)
+}
+
+/// Runs a command line in which `@K` stands for node K's mount.
+fn run(cluster: &Cluster, line: &str) -> Result<String, String> {
+    let mounts = format!("{}/mnt/", cluster.dir().display());
+    let words: Vec<_> = line.split(' ').map(|word| word.replace('@', &mounts)).collect();
+    let arguments: Vec<_> = words.iter().map(|word| word as _).collect();
+    cluster.emberfs(&arguments).map_err(|error| error.to_string())
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+struct Volume {
+    path: String,
+    primary: u32,
+    replicas: Vec<u32>,
+}
+
+impl Volume {
+    fn copies(&self) -> impl Iterator<Item = u32> {
+        self.replicas.iter().copied().chain([self.primary])
+    }
+
+    fn is_in_every_rack(&self) -> bool {
+        self.copies().map(|node| node % RACKS).collect::<BTreeSet<_>>().len() == 3
+    }
+}
+
+fn volumes(cluster: &Cluster, node: u32) -> Option<Vec<Volume>> {
+    serde_json::from_str(&run(cluster, &format!("volume list --json @{node}")).ok()?).ok()
+}
+
+fn deliver(path: &Path, mail: &[u8]) -> io::Result<()> {
+    let mut file = File::options().append(true).create(true).open(path)?;
+    file.write_all(mail)?;
+    file.sync_all()
+}
+
+/// Makes the volumes `/0`, `/1` and so on, each with a file that holds its name.
+fn populate(cluster: &Cluster, count: u32, options: &str) {
+    let paths: Vec<_> = (0..count).map(|name| format!("@1/{name}")).collect();
+    run(cluster, &format!("volume create {options} {}", paths.join(" "))).unwrap();
+    for name in (0..count).map(|name| name.to_string()) {
+        deliver(&cluster.mount(1).join(&name).join("mail"), name.as_bytes()).unwrap();
+    }
+    cluster.wait_until_healthy().unwrap();
+}
+
+#[track_caller]
+fn assert_populated(cluster: &Cluster, count: u32, node: u32) {
+    for name in (0..count).map(|name| name.to_string()) {
+        let path = cluster.mount(node).join(&name).join("mail");
+        assert_eq!(wait_for("the mail", || fs::read_to_string(&path).ok()).unwrap(), name);
+    }
+}
+
+#[test]
+fn volumes_are_moved_drained_and_rebalanced_under_load_and_no_call_fails() {
+    const VOLUMES: u32 = 11;
+    let cluster = racked(6).start().unwrap();
+    populate(&cluster, VOLUMES, "--primary=1");
+    let listed = || volumes(&cluster, 1).unwrap();
+    let stop = AtomicBool::new(false);
+    let write = |node: u32| {
+        let paths = (0..VOLUMES).map(|name| cluster.mount(node).join(format!("{name}/{node}")));
+        let (paths, mut expected): (Vec<_>, _) = (paths.collect(), Vec::new());
+        for round in (0u32..).take_while(|_| !stop.load(SeqCst)) {
+            paths.iter().try_for_each(|path| deliver(path, &round.to_le_bytes())).unwrap();
+            expected.extend(round.to_le_bytes());
+        }
+        assert!(paths.iter().all(|path| fs::read(path).unwrap() == expected));
+    };
+    let operate = || {
+        let before = listed();
+        assert!(before.iter().all(Volume::is_in_every_rack));
+        for line in ["volume move @1/0 --to=4", "rebalance @1", "node drain 1 @2"] {
+            assert!(run(&cluster, &format!("{line} --dry-run")).unwrap().contains("Would move"));
+        }
+        assert_eq!(listed(), before);
+
+        // Node 4 shares the primary's rack, so it is the primary's own copy that must go.
+        run(&cluster, "volume move @1/0 --to=4").unwrap();
+        assert_eq!(listed()[1].primary, 4);
+        assert!(listed()[1].is_in_every_rack());
+
+        assert!(run(&cluster, "node forget 1 @2").unwrap_err().contains("--abandon-copies"));
+        run(&cluster, "node drain 1 @2").unwrap();
+        assert!(listed().iter().all(|it| it.is_in_every_rack() && it.copies().all(|k| k != 1)));
+
+        run(&cluster, "node drain --undo 1 @2").unwrap();
+        run(&cluster, "rebalance @3").unwrap();
+        let after = listed();
+        assert!(after.iter().all(Volume::is_in_every_rack));
+        assert!(cluster.nodes().all(|k| after.iter().filter(|it| it.primary == k).count() == 2));
+        assert!(run(&cluster, "rebalance @3").unwrap().contains("evenly"));
+    };
+    thread::scope(|scope| {
+        for node in [1, 5] {
+            scope.spawn(move || write(node));
+        }
+        let operated = scope.spawn(operate).join();
+        stop.store(true, SeqCst);
+        operated.unwrap();
+    });
+    assert_populated(&cluster, VOLUMES, 6);
+}
+
+#[test]
+fn a_dead_nodes_copies_are_rebuilt_so_that_a_second_may_die() {
+    const VOLUMES: u32 = 12;
+    let cluster = racked(6).options(["--repair-after=1"]).start().unwrap();
+    populate(&cluster, VOLUMES, "--spread");
+    cluster.kill(1).unwrap();
+    let is_whole = |it: &Volume| it.is_in_every_rack() && it.copies().all(|node| node != 1);
+    wait_for("repairs", || volumes(&cluster, 3).filter(|all| all.iter().all(is_whole))).unwrap();
+    cluster.kill(2).unwrap();
+    assert_populated(&cluster, VOLUMES, 3);
+}
+
+#[test]
+fn a_volume_is_reached_while_the_one_above_it_is_down_and_the_way_to_it_is_fixed() {
+    let cluster = racked(5).start().unwrap();
+    let (spool, users) = (cluster.mount(4).join("spool"), cluster.mount(4).join("spool/users"));
+    fs::create_dir_all(&users).unwrap();
+    fs::set_permissions(&spool, Permissions::from_mode(0o751)).unwrap();
+    run(&cluster, "volume create @4/spool/users/a --primary=4 --replicas=3,5").unwrap();
+    deliver(&users.join("plain"), b"in the root volume").unwrap();
+    let closed = Permissions::from_mode(0o700);
+    for refused in
+        [fs::rename(&spool, spool.with_extension("old")), fs::set_permissions(&users, closed)]
+    {
+        assert_eq!(refused.unwrap_err().kind(), ErrorKind::ResourceBusy);
+    }
+
+    cluster.kill_together(&[1, 2]).unwrap();
+    deliver(&users.join("a/mail"), b"hello").unwrap();
+    assert_eq!(fs::read(cluster.mount(5).join("spool/users/a/mail")).unwrap(), b"hello");
+    assert_eq!(spool.metadata().unwrap().mode() & 0o7777, 0o751);
+    assert!(fs::read(users.join("plain")).is_err(), "the root volume is down");
+}
+
+#[test]
+fn a_volume_with_files_is_removed_only_on_demand() {
+    let cluster = racked(3).start().unwrap();
+    let dir = cluster.mount(1).join("spool");
+    fs::create_dir(&dir).unwrap();
+    run(&cluster, "volume create @1/spool/a @1/spool/a/b").unwrap();
+    deliver(&dir.join("a/b/mail"), b"hello").unwrap();
+    assert!(
+        run(&cluster, "volume remove --destroy-files @1/spool/a").unwrap_err().contains("inside")
+    );
+    assert!(run(&cluster, "volume remove @1/spool/a/b").unwrap_err().contains("--destroy-files"));
+    run(&cluster, "volume remove --destroy-files --dry-run @1/spool/a/b").unwrap();
+    assert_eq!(fs::read(dir.join("a/b/mail")).unwrap(), b"hello");
+
+    run(&cluster, "volume remove --destroy-files @1/spool/a/b").unwrap();
+    wait_for("the covered directory", || fs::remove_dir(dir.join("a/b")).ok()).unwrap();
+    run(&cluster, "volume remove @1/spool/a").unwrap();
+    wait_for("the way to be free", || fs::rename(&dir, cluster.mount(1).join("old")).ok()).unwrap();
+    run(&cluster, "volume create @1/old/a").unwrap();
+    assert_eq!(cluster.locate(&cluster.mount(1).join("old/a")).unwrap().volume.0, 3);
+    cluster.wait_until_healthy().unwrap();
+}
+
+#[test]
+fn a_map_that_is_down_or_restored_from_an_old_backup_costs_no_data() {
+    const VOLUMES: u32 = 2;
+    let mut etcd = EtcdCluster::start(&[]).unwrap();
+    let cluster = racked(5).options(["--etcd", &etcd.endpoints().join(",")]).start().unwrap();
+    let backup = etcd.back_up().unwrap();
+    populate(&cluster, VOLUMES, "--primary=1 --replicas=2,3");
+    run(&cluster, "volume move @1/0 @1 --to=2").unwrap();
+
+    // Node 4 holds no copy of `/0` and has never used it, so nobody has told it of the move.
+    (0..EtcdCluster::MEMBERS).for_each(|member| etcd.kill(member).unwrap());
+    deliver(&cluster.mount(4).join("0/more"), b"no map needed").unwrap();
+
+    etcd.restore(&backup).unwrap();
+    let is_right = |all: &Vec<Volume>| all.iter().map(|it| it.primary).eq([2, 2, 1]);
+    wait_for("the map to be put right", || volumes(&cluster, 5).filter(is_right)).unwrap();
+    cluster.kill(2).unwrap();
+    assert_populated(&cluster, VOLUMES, 5);
+    assert_eq!(fs::read(cluster.mount(5).join("0/more")).unwrap(), b"no map needed");
+}

@@ -1,0 +1,23 @@
+//! Where copies should be, and the steps that get them there. It has no I/O and no clock.
+//!
+//! | | decides | runs |
+//! | --- | --- | --- |
+//! | [`Fleet`] | which node suits a copy | everywhere, from the map's members alone |
+//! | [`Planner`] | what to repair or evacuate next | on each node, for the volumes that it leads |
+//! | [`rebalance`] | an even spread of everything | in the operator's command |
+//!
+//! Nothing here is needed for safety. Each decision is an order to a volume's primary, which
+//! replaces a copy only once the newcomer has caught up, and may refuse.
+
+#![forbid(unsafe_code)]
+
+mod balance;
+mod fleet;
+mod planner;
+
+pub use balance::{Step, Target, rebalance};
+pub use fleet::Fleet;
+pub use planner::{Order, Planner, heir};
+
+/// How many copies a volume has, and so the fewest nodes in a cluster.
+pub const COPIES: usize = 3;

@@ -1,0 +1,116 @@
+//! Repair and evacuation. Each node plans for the volumes that it leads.
+//!
+//! A primary already knows which of its replicas are silent, and it alone may replace them. So no
+//! planner is elected, none needs the whole map, and a dead node is rebuilt by all its peers at
+//! once. Each builds one copy at a time, which is the pacing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus, WaitingFor};
+use emberfs_types::{Instant, MemberState, NodeId, VolumeId};
+
+use crate::fleet::shuffle;
+use crate::{Fleet, Step};
+
+/// How long a node that failed to take a copy is passed over.
+const SHUN: Duration = Duration::from_secs(30);
+
+/// Something for the node to do. It is asked again for as long as it is needed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// Take a step with a volume that it leads.
+    Step(VolumeId, Step),
+    /// Stop waiting for a node that has been forgotten (R13).
+    GiveUp(NodeId),
+}
+
+/// One node's planner.
+pub struct Planner {
+    node: NodeId,
+    grace: Duration,
+    /// The replicas that are silent, and since when.
+    silent: BTreeMap<NodeId, Instant>,
+    /// The newcomers that came to nothing, and until when that is held against them.
+    shunned: BTreeMap<NodeId, Instant>,
+    /// The copy that was last ordered.
+    building: Option<(VolumeId, NodeId)>,
+}
+
+impl Planner {
+    /// A replica that has been silent for `grace` is replaced.
+    pub fn new(node: NodeId, grace: Duration) -> Self {
+        Self { node, grace, silent: BTreeMap::new(), shunned: BTreeMap::new(), building: None }
+    }
+
+    /// What to do now, given how this node's copies are. To be called a few times a second.
+    pub fn decide(&mut self, now: Instant, fleet: &Fleet, copies: &[VolumeStatus]) -> Vec<Order> {
+        let led: Vec<_> = copies.iter().filter(|copy| copy.role == RoleName::Primary).collect();
+        self.observe(now, &led);
+        let awaited = copies.iter().flat_map(|copy| match &copy.waiting_for {
+            Some(WaitingFor::Copies(nodes)) => nodes.as_slice(),
+            _ => &[],
+        });
+        let forgotten = awaited.filter(|&&node| fleet.state(node) == Some(MemberState::Forgotten));
+        let mut orders: Vec<_> = forgotten.copied().map(Order::GiveUp).collect();
+
+        let mut staying = Vec::new();
+        for copy in led.iter().filter(|copy| copy.handing_to.or(copy.joining).is_none()) {
+            let is_leaving = is_unwanted(fleet, self.node);
+            match heir(copy, |node| is_leaving && fleet.is_active(node)) {
+                Some(heir) => orders.push(Order::Step(copy.volume, Step::HandOver(heir))),
+                None => staying.push(*copy),
+            }
+        }
+        if led.iter().all(|copy| copy.joining.is_none()) {
+            staying.sort_by_key(|copy| copy.replicas.iter().filter(|it| is_sound(it)).count());
+            orders.extend(staying.into_iter().find_map(|copy| self.rebuild(now, fleet, copy)));
+        }
+        orders
+    }
+
+    fn observe(&mut self, now: Instant, led: &[&VolumeStatus]) {
+        let silent = led.iter().flat_map(|copy| &copy.replicas).filter(|replica| !replica.live);
+        let since = |node| (node, self.silent.get(&node).copied().unwrap_or(now));
+        self.silent = silent.map(|replica| since(replica.node)).collect();
+        self.shunned.retain(|_, until| now < *until);
+
+        let Some((volume, newcomer)) = self.building else { return };
+        let copy = led.iter().find(|copy| copy.volume == volume);
+        if copy.is_none_or(|copy| copy.joining.is_none()) {
+            self.building = None;
+            if copy.is_some_and(|copy| copy.replicas.iter().all(|it| it.node != newcomer)) {
+                self.shunned.insert(newcomer, now + SHUN);
+            }
+        }
+    }
+
+    /// Replaces the replica that most needs it, if any does and there is a node to take its place.
+    fn rebuild(&mut self, now: Instant, fleet: &Fleet, copy: &VolumeStatus) -> Option<Order> {
+        let is_lost = |node| self.silent.get(&node).is_some_and(|&since| now - since >= self.grace);
+        let due = copy.replicas.iter().filter(|it| is_lost(it.node) || is_unwanted(fleet, it.node));
+        let leaving = due.min_by_key(|replica| replica.live)?.node;
+        let others = copy.replicas.iter().map(|it| it.node).filter(|&node| node != leaving);
+        let kept: Vec<_> = [self.node].into_iter().chain(others).collect();
+        let is_fit = |node| !self.silent.contains_key(&node) && !self.shunned.contains_key(&node);
+        let joining = fleet.choose(copy.volume, &kept, |node| is_fit(node).then_some(0))?;
+        self.building = Some((copy.volume, joining));
+        Some(Order::Step(copy.volume, Step::Replace { leaving, joining }))
+    }
+}
+
+/// A willing replica that could lead a volume at once. A node's volumes spread over all such.
+pub fn heir(copy: &VolumeStatus, is_willing: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+    let sound = copy.replicas.iter().filter(|replica| is_sound(replica)).map(|it| it.node);
+    let able = sound.filter(|&node| is_willing(node));
+    able.min_by_key(|&node| shuffle((copy.volume, node)))
+}
+
+fn is_sound(replica: &ReplicaStatus) -> bool {
+    replica.live && replica.trusted && !replica.degraded
+}
+
+/// A node that the map does not list is left alone: the map may just be old.
+fn is_unwanted(fleet: &Fleet, node: NodeId) -> bool {
+    fleet.state(node).is_some_and(|state| state != MemberState::Active)
+}
