@@ -167,8 +167,8 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
                 descriptors::opened(fd.as_fd(), file, binding);
                 Some(Ok(fd))
             }
-            // A fence is told once, and a second try would wait as long again.
-            Some(Err(Errno::EIO)) => Some(Err(Errno::EIO)),
+            // These are about the file and not the ticket, and a second try could hide them.
+            Some(Err(errno @ Errno(libc::EIO | libc::ETXTBSY | libc::EINTR))) => Some(Err(errno)),
             _ if created => open_created(at, flags),
             _ => None,
         }

@@ -1,9 +1,11 @@
 //! Calls on names.
 
 use std::ffi::{c_char, c_int, c_uint};
+use std::io;
+use std::mem::MaybeUninit;
 
 use emberfs_client::{Served, calls};
-use libc::{AT_EACCESS, AT_SYMLINK_FOLLOW, AT_SYMLINK_NOFOLLOW, mode_t};
+use libc::{AT_EACCESS, AT_FDCWD, AT_SYMLINK_FOLLOW, AT_SYMLINK_NOFOLLOW, mode_t};
 
 use crate::hook::{at, buffer, count, here, hook, status, string};
 
@@ -29,7 +31,7 @@ unsafe fn readlink_at(dir: c_int, path: Path, into: *mut c_char, len: usize) -> 
 }
 
 hook!(readlink(path: Path, into: *mut c_char, len: usize) -> isize,
-    |next| count(|| readlink_at(libc::AT_FDCWD, path, into, len), next));
+    |next| count(|| readlink_at(AT_FDCWD, path, into, len), next));
 hook!(readlinkat(dir: c_int, path: Path, into: *mut c_char, len: usize) -> isize,
     |next| count(|| readlink_at(dir, path, into, len), next));
 
@@ -53,14 +55,31 @@ hook!(linkat(from_dir: c_int, from: Path, to_dir: c_int, to: Path, flags: c_int)
     status(|| calls::link(from?, at(to_dir, to)?, flags != 0), next)
 });
 
-hook!(rename(from: Path, to: Path) -> c_int,
-    |next| status(|| calls::rename(here(from)?, here(to)?, true), next));
+/// The kernel refuses to rename a directory that it remembers in another place, until a `stat` has
+/// shown it the new one. The program's own no longer reach it.
+unsafe fn rename_at(names: [(c_int, Path); 2], flags: c_uint, next: impl Fn() -> c_int) -> c_int {
+    let [from, to] = names.map(|(dir, path)| unsafe { at(dir, path) });
+    let served =
+        || calls::rename(from.filter(|_| flags & !libc::RENAME_NOREPLACE == 0)?, to?, flags == 0);
+    status(served, || {
+        let result = next();
+        if result == 0 || io::Error::last_os_error().raw_os_error() != Some(libc::ESTALE) {
+            return result;
+        }
+        for (dir, path) in names {
+            let mut stat = MaybeUninit::<libc::stat>::uninit();
+            let [dir, flags] = [dir, AT_SYMLINK_NOFOLLOW].map(i64::from);
+            unsafe { libc::syscall(libc::SYS_newfstatat, dir, path, stat.as_mut_ptr(), flags) };
+        }
+        next()
+    })
+}
+
+hook!(rename(from: Path, to: Path) -> c_int, |next| rename_at([(AT_FDCWD, from), (AT_FDCWD, to)], 0, next));
 hook!(renameat(from_dir: c_int, from: Path, to_dir: c_int, to: Path) -> c_int,
-    |next| status(|| calls::rename(at(from_dir, from)?, at(to_dir, to)?, true), next));
-hook!(renameat2(from_dir: c_int, from: Path, to_dir: c_int, to: Path, flags: c_uint) -> c_int, |next| {
-    let from = at(from_dir, from).filter(|_| flags & !libc::RENAME_NOREPLACE == 0);
-    status(|| calls::rename(from?, at(to_dir, to)?, flags == 0), next)
-});
+    |next| rename_at([(from_dir, from), (to_dir, to)], 0, next));
+hook!(renameat2(from_dir: c_int, from: Path, to_dir: c_int, to: Path, flags: c_uint) -> c_int,
+    |next| rename_at([(from_dir, from), (to_dir, to)], flags, next));
 
 // These change one thread alone.
 hook!(setfsuid | setfsgid(id: c_uint) -> c_int, |next| {
