@@ -52,6 +52,10 @@ mod mount {
     scenarios!(Mount);
 }
 
+mod preload {
+    scenarios!(Preload);
+}
+
 fn errno<T: std::fmt::Debug>(result: std::io::Result<T>) -> i32 {
     result.unwrap_err().raw_os_error().unwrap()
 }

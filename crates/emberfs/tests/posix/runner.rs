@@ -30,12 +30,14 @@ static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| {
 #[derive(Clone, Copy)]
 pub enum Way {
     Mount,
+    Preload,
 }
 
 impl Way {
     fn environment(self) -> Vec<(&'static str, OsString)> {
         match self {
             Self::Mount => Vec::new(),
+            Self::Preload => vec![("LD_PRELOAD", CLUSTER.preload().unwrap().into())],
         }
     }
 }
@@ -64,6 +66,9 @@ fn run_this_test_again(way: Way) {
     let mounts = [1, 2, 3].map(|node| CLUSTER.mount(node).join(&name));
     fs::create_dir(&mounts[0]).unwrap();
 
+    let served = || (1..=3).map(|node| CLUSTER.served_by_library(node).unwrap()).sum::<u64>();
+    let served_before = served();
+
     let log = CLUSTER.dir().join(format!("scenario-{name}"));
     let output = File::create(&log).unwrap();
     let mut child = Command::new(env::current_exe().unwrap())
@@ -84,4 +89,7 @@ fn run_this_test_again(way: Way) {
 
     let output = String::from_utf8_lossy(&fs::read(log).unwrap()).into_owned();
     assert!(output.contains("test result: ok. 1 passed"), "{output}\n{}", CLUSTER.logs());
+    if let Way::Preload = way {
+        assert!(served() > served_before, "the library served no call");
+    }
 }
