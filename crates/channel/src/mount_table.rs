@@ -2,6 +2,7 @@
 //!
 //! A process uses it to find its nodes, and a node to see the mounts as a process sees them.
 
+use std::ops::ControlFlow;
 use std::os::fd::BorrowedFd;
 
 /// Longer lines are cut short. An overlay has kilobytes of options, but those come last.
@@ -49,7 +50,10 @@ impl Escaped<'_> {
 }
 
 /// Visits the rest of an open table, oldest mount first.
-pub fn read(table: BorrowedFd, mut visit: impl FnMut(Line)) -> rustix::io::Result<()> {
+pub fn read(
+    table: BorrowedFd,
+    mut visit: impl FnMut(Line) -> ControlFlow<()>,
+) -> rustix::io::Result<()> {
     let (mut buffer, mut held, mut skipping) = ([0; LINE_MAX], 0, false);
     loop {
         let filled = match rustix::io::read(table, &mut buffer[held..])? {
@@ -61,8 +65,10 @@ pub fn read(table: BorrowedFd, mut visit: impl FnMut(Line)) -> rustix::io::Resul
             let whole = text.ends_with(b"\n");
             if !whole && text.len() < LINE_MAX {
                 held = text.len();
-            } else if !std::mem::replace(&mut skipping, !whole) {
-                parse(text).map(&mut visit);
+            } else if !std::mem::replace(&mut skipping, !whole)
+                && parse(text).is_some_and(|line| visit(line).is_break())
+            {
+                return Ok(());
             }
         }
         buffer.copy_within(filled - held..filled, 0);
@@ -113,6 +119,7 @@ mod tests {
             ours.extend(
                 line.node.map(|node| (text(line.point), text(node), line.whole && line.plain)),
             );
+            ControlFlow::Continue(())
         };
         read(table.as_fd(), visit).unwrap();
         assert_eq!(ids, (0..303).collect::<Vec<_>>());

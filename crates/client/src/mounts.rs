@@ -1,22 +1,29 @@
 //! The emberfs mounts that this process can see.
 //!
+//! A mount gets a place in the table when it is first used. Of the others only a hash is kept, so
+//! that a process can tell at no cost that a path or a descriptor has nothing to do with any.
+//!
 //! The table may be out of date. A mount that is missing from it is only slower, and the node
 //! refuses a path from a process whose mounts have changed until it has looked again.
 
+use std::hash::BuildHasher;
+use std::ops::ControlFlow;
 use std::os::fd::AsFd;
 use std::sync::RwLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use emberfs_channel::{SOCKET, mount_table};
+use rustc_hash::FxBuildHasher;
 use rustix::fs::{Mode, OFlags, open};
 use rustix::time::{ClockId, clock_gettime};
 
-/// Further mounts are used through the kernel. A server has one, but a machine that runs development
-/// clusters has one for each of their nodes.
-pub const MOUNTS_MAX: usize = 32;
+/// A process that uses more mounts than this uses the rest through the kernel.
+pub const MOUNTS_MAX: usize = 8;
+/// Two for each mount that is not in use.
+const HASHES_MAX: usize = 512;
 /// How long after one look at the kernel's table a miss leads to another, in seconds.
-const FRESH_FOR: u64 = 3;
+const FRESH_FOR: u64 = 2;
 
 /// A path that needs no allocation.
 #[derive(Clone, Copy)]
@@ -56,9 +63,79 @@ struct Mount {
     point: Option<ShortPath<255>>,
 }
 
+/// What a mount is looked for by.
+#[derive(Clone, Copy)]
+enum Clue<'a> {
+    Device(u64),
+    Path(&'a [u8]),
+    None,
+}
+
+impl Clue<'_> {
+    fn fits(self, mount: &Mount) -> bool {
+        match self {
+            Self::Device(device) => device == mount.device,
+            Self::Path(path) => (mount.point.as_ref())
+                .and_then(|point| path.strip_prefix(point.as_bytes()))
+                .is_some_and(|rest| rest.is_empty() || rest.starts_with(b"/")),
+            Self::None => false,
+        }
+    }
+
+    fn may_fit_one_of(self, hashes: &[u32]) -> bool {
+        match self {
+            Self::Device(device) => hashes.contains(&hash(&device.to_le_bytes())),
+            Self::Path(path) => (1..=path.len())
+                .filter(|&end| path.get(end).is_none_or(|&byte| byte == b'/'))
+                .any(|end| hashes.contains(&hash(&path[..end]))),
+            Self::None => false,
+        }
+    }
+}
+
+fn hash(bytes: &[u8]) -> u32 {
+    FxBuildHasher.hash_one(bytes) as u32
+}
+
+struct Table {
+    used: [Option<Mount>; MOUNTS_MAX],
+    /// Of the devices and paths of the rest.
+    hashes: [u32; HASHES_MAX],
+    hashed: usize,
+}
+
+impl Default for Table {
+    fn default() -> Self {
+        Self { used: Default::default(), hashes: [0; _], hashed: 0 }
+    }
+}
+
+impl Table {
+    fn place(&self, test: impl Fn(Option<&Mount>) -> bool) -> Option<usize> {
+        self.used.iter().position(|mount| test(mount.as_ref()))
+    }
+
+    fn vacancy(&self) -> Option<usize> {
+        self.place(|mount| mount.is_none())
+    }
+
+    fn add(&mut self, mut new: Mount, wanted: Clue) {
+        let known = self.place(|mount| mount.is_some_and(|mount| mount.device == new.device));
+        if let Some(index) = known.or_else(|| self.vacancy().filter(|_| wanted.fits(&new))) {
+            new.point = self.used[index].as_ref().and_then(|old| old.point).or(new.point);
+            self.used[index] = Some(new);
+        } else if self.hashed < HASHES_MAX {
+            let device = hash(&new.device.to_le_bytes());
+            let point = new.point.map_or(device, |point| hash(point.as_bytes()));
+            self.hashes[self.hashed..][..2].copy_from_slice(&[device, point]);
+            self.hashed += 2;
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Mounts {
-    table: RwLock<[Option<Mount>; MOUNTS_MAX]>,
+    table: RwLock<Table>,
     /// In seconds of a monotonic clock.
     fresh_until: AtomicU64,
 }
@@ -66,20 +143,19 @@ pub struct Mounts {
 impl Mounts {
     /// The mount whose files have this `st_dev`.
     pub fn by_device(&self, device: u64) -> Option<MountId> {
-        self.find(|mount| (mount.device == device).then_some(())).map(|(id, ())| id)
+        self.find(Clue::Device(device)).map(|(id, _)| id)
     }
 
     /// The mount that an absolute path leads into by its spelling, and the rest of the path.
     pub fn by_path<'a>(&self, path: &'a [u8]) -> Option<(MountId, &'a [u8])> {
-        self.find(|mount| {
-            let rest = path.strip_prefix(mount.point.as_ref()?.as_bytes())?;
-            (rest.is_empty() || rest.starts_with(b"/")).then_some(rest)
-        })
+        self.find(Clue::Path(path)).map(|(id, len)| (id, &path[len..]))
     }
 
     /// Whether there is any mount at all.
     pub fn any(&self) -> bool {
-        self.find(|_| Some(())).is_some()
+        let any = |table: &Table| table.hashed > 0 || table.used.iter().any(Option::is_some);
+        let any = || self.table.try_read().is_ok_and(|table| any(&table));
+        any() || (self.is_stale() && self.scan() && any())
     }
 
     pub fn socket(&self, id: MountId) -> Option<ShortPath<107>> {
@@ -95,50 +171,64 @@ impl Mounts {
     }
 
     fn read<T>(&self, id: MountId, read: impl FnOnce(&Mount) -> Option<T>) -> Option<T> {
-        read(self.table.try_read().ok()?[id.index].as_ref().filter(|it| it.device == id.device)?)
+        let table = self.table.try_read().ok()?;
+        read(table.used[id.index].as_ref().filter(|mount| mount.device == id.device)?)
     }
 
-    fn find<T>(&self, test: impl Fn(&Mount) -> Option<T>) -> Option<(MountId, T)> {
-        let search = || {
-            self.table.try_read().ok()?.iter().enumerate().find_map(|(index, mount)| {
-                let mount = mount.as_ref()?;
-                Some((MountId { index, device: mount.device }, test(mount)?))
-            })
+    /// The mount, and the length of its path.
+    fn find(&self, clue: Clue) -> Option<(MountId, usize)> {
+        let search = |table: &Table| {
+            let index = table.place(|mount| mount.is_some_and(|mount| clue.fits(mount)))?;
+            let mount = table.used[index].as_ref()?;
+            Some((
+                MountId { index, device: mount.device },
+                mount.point.as_ref().map_or(0, |it| it.len),
+            ))
         };
-        search().or_else(|| {
-            (seconds() >= self.fresh_until.load(Relaxed) && self.scan()).then(search)?
-        })
+        let table = self.table.try_read().ok()?;
+        if let found @ Some(_) = search(&table) {
+            return found;
+        }
+        let is_likely = table.hashed > 0 && clue.may_fit_one_of(&table.hashes[..table.hashed]);
+        drop(table);
+        ((is_likely || self.is_stale()) && self.scan_for(clue)).then_some(())?;
+        search(&*self.table.try_read().ok()?)
+    }
+
+    fn is_stale(&self) -> bool {
+        seconds() >= self.fresh_until.load(Relaxed)
     }
 
     /// Reads the kernel's table again, unless another call is using this one. Mounts keep their
     /// places.
+    pub fn scan(&self) -> bool {
+        self.scan_for(Clue::None)
+    }
+
     #[cold]
     #[inline(never)]
-    pub fn scan(&self) -> bool {
+    fn scan_for(&self, wanted: Clue) -> bool {
         let Ok(mut table) = self.table.try_write() else { return false };
+        let file = open(c"/proc/self/mountinfo", OFlags::CLOEXEC, Mode::empty());
         self.fresh_until.store(seconds() + FRESH_FOR, Relaxed);
-        for mount in table.iter_mut().flatten() {
+        table.hashed = 0;
+        for mount in table.used.iter_mut().flatten() {
             (mount.socket, mount.point) = (None, None);
         }
-        let Ok(file) = open(c"/proc/self/mountinfo", OFlags::CLOEXEC, Mode::empty()) else {
-            return true;
-        };
+        let Ok(file) = file else { return true };
         let _ = mount_table::read(file.as_fd(), |line| {
-            let Some(node) = line.node else { return };
-            let device = line.device;
-            let place = |test: &dyn Fn(Option<&Mount>) -> bool| {
-                table.iter().position(|it| test(it.as_ref()))
-            };
-            let index = place(&|mount| mount.is_some_and(|mount| mount.device == device))
-                .or_else(|| place(&|mount| mount.is_none()))
-                .or_else(|| place(&|mount| mount.is_some_and(|mount| mount.socket.is_none())));
-            let Some(entry) = index.map(|index| &mut table[index]) else { return };
-            let here =
-                || ShortPath::collect(line.point.bytes()).filter(|_| line.whole && line.plain);
-            let point = entry.as_ref().and_then(|mount| mount.point).or_else(here);
+            let Some(node) = line.node else { return ControlFlow::Continue(()) };
             let socket = ShortPath::collect(node.bytes().chain(*b"/").chain(SOCKET.bytes()));
-            *entry = Some(Mount { device, socket, point });
+            let point = ShortPath::collect(line.point.bytes()).filter(|_| line.whole && line.plain);
+            table.add(Mount { device: line.device, socket, point }, wanted);
+            ControlFlow::Continue(())
         });
+        if table.vacancy().is_none() {
+            match table.place(|mount| mount.is_some_and(|mount| mount.socket.is_none())) {
+                Some(gone) => table.used[gone] = None,
+                None => table.hashed = 0,
+            }
+        }
         true
     }
 }

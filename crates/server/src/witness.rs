@@ -9,6 +9,7 @@
 //! a process's groups. So it is read only for those whose groups both matter and can change.
 
 use std::io;
+use std::ops::ControlFlow;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::rc::Rc;
@@ -21,6 +22,9 @@ use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use rustix::thread::{CapabilitySet, capabilities};
 
 use crate::sys::{self, Ids};
+
+/// A process that sees this many mounts is declined: reading its table would hold up the core.
+const MOUNTS_MAX: usize = 512;
 
 const FS_UID: usize = 3;
 const FS_GID: usize = 7;
@@ -76,15 +80,16 @@ struct Identity {
 }
 
 /// The mount, as the process sees it.
+#[derive(PartialEq, Eq)]
 struct View {
     root: Spot,
-    /// Reports any change of the mount table.
-    table: OwnedFd,
     /// The places where the whole mount appears. Empty if one of them is restricted or has another
     /// mount on it, as a knock does not say through which it came.
     mounts: Vec<u64>,
     /// The path of the only one.
     point: Option<Rc<[u8]>>,
+    /// The mounts on the way to them.
+    above: Vec<u64>,
 }
 
 /// What a call on a path may assume.
@@ -104,7 +109,8 @@ pub struct Witness {
     pidfd: OwnedFd,
     dir: OwnedFd,
     status: OwnedFd,
-    view: Option<View>,
+    /// The view, and a mount table that reports any change since.
+    view: Option<(View, OwnedFd)>,
     /// Who knocked, and whether its ids mean here what they mean to it.
     standing: Option<(Identity, bool)>,
 }
@@ -123,9 +129,7 @@ impl Witness {
 
     /// Gives standing to a process that has reached the top of the mount as `caller`.
     pub fn admit(&mut self, caller: &Caller, around: &Surroundings) {
-        if !self.view_holds() {
-            self.view = self.look(around);
-        }
+        self.update_view(around);
         self.standing = self.read_status().and_then(|(identity, _)| {
             let native = Spot::of(&self.dir, "ns/user").ok() == around.user_namespace;
             let usual = identity.ids[FS_UID] != 0 || identity.effective.contains(ROOT_POWERS);
@@ -141,8 +145,9 @@ impl Witness {
         umask: bool,
         around: &Surroundings,
     ) -> Result<Vouched, Outcome> {
-        let known_umask = self.view_holds().then(|| self.is_unchanged(umask, around)).flatten();
-        let (Some(umask), Some(view), Some((identity, usable))) =
+        let known_umask =
+            self.update_view(around).then(|| self.is_unchanged(umask, around)).flatten();
+        let (Some(umask), Some((view, _)), Some((identity, usable))) =
             (known_umask, &self.view, &self.standing)
         else {
             self.standing = None;
@@ -168,7 +173,8 @@ impl Witness {
             Start::WorkingDirectory(file) => (Spot::of(&self.dir, c"cwd").ok()?, file),
             Start::Descriptor(fd, file) => (Spot::of(&self.dir, format!("fd/{fd}")).ok()?, file),
         };
-        let ours = spot.device == around.device && self.view.as_ref()?.mounts.contains(&spot.mount);
+        let ours =
+            spot.device == around.device && self.view.as_ref()?.0.mounts.contains(&spot.mount);
         (ours && FileId::from_number(spot.inode) == claimed).then_some(claimed)
     }
 
@@ -194,34 +200,49 @@ impl Witness {
         (identity == *known).then_some(umask)
     }
 
-    /// Forgets the view if the root directory or the mount table has changed.
-    fn view_holds(&mut self) -> bool {
-        self.view.take_if(|view| {
-            let table = &mut [PollFd::new(&view.table, PollFlags::PRI)];
-            poll(table, Some(&Timespec::default())) != Ok(0)
-                || Spot::of(&self.dir, c"root") != Ok(view.root)
-        });
-        self.view.is_some()
+    /// Returns whether the view is as it was. Mounts that come and go elsewhere do not change it.
+    fn update_view(&mut self, around: &Surroundings) -> bool {
+        let is_current = |(view, table): &(View, OwnedFd)| {
+            poll(&mut [PollFd::new(table, PollFlags::PRI)], Some(&Timespec::default())) == Ok(0)
+                && Spot::of(&self.dir, c"root") == Ok(view.root)
+        };
+        if self.view.as_ref().is_some_and(is_current) {
+            return true;
+        }
+        let old = self.view.take();
+        self.view = self.look(around);
+        matches!((&old, &self.view), (Some((old, _)), Some((new, _))) if old == new)
     }
 
     /// The kernel lists only the mounts that are beneath the process's root directory.
-    fn look(&self, around: &Surroundings) -> Option<View> {
+    fn look(&self, around: &Surroundings) -> Option<(View, OwnedFd)> {
         let root = Spot::of(&self.dir, "root").ok()?;
         let table = openat(&self.dir, "mountinfo", OFlags::CLOEXEC, Mode::empty()).ok()?;
-        let (mut mounts, mut points, mut parents, mut plain) = (vec![], vec![], vec![], true);
-        mount_table::read(table.as_fd(), |line| {
-            parents.push(line.parent);
+        let (mut ours, mut all, mut plain) = (Vec::new(), Vec::new(), true);
+        let mut allowance = MOUNTS_MAX;
+        let visit = |line: mount_table::Line| {
+            let point: Rc<[u8]> = line.point.bytes().collect();
             if line.device == around.device && line.whole {
-                mounts.push(line.id);
-                points.push(line.point.bytes().collect::<Rc<[u8]>>());
+                ours.push((line.id, point.clone()));
                 plain &= line.plain;
             }
-        })
-        .ok()?;
-        if !plain || parents.iter().any(|parent| mounts.contains(parent)) {
-            mounts.clear();
+            all.push((line.id, line.parent, point));
+            allowance -= 1;
+            if allowance == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        mount_table::read(table.as_fd(), visit).ok()?;
+        let is_covered = all.iter().any(|(_, parent, _)| ours.iter().any(|(id, _)| id == parent));
+        if !plain || is_covered || allowance == 0 {
+            ours.clear();
         }
-        Some(View { root, table, mounts, point: points.pop().filter(|_| points.is_empty()) })
+        all.retain(|(.., path)| ours.iter().any(|(_, point)| point.starts_with(path)));
+        let view = View {
+            root,
+            mounts: ours.iter().map(|&(id, _)| id).collect(),
+            point: ours.pop().filter(|_| ours.is_empty()).map(|(_, point)| point),
+            above: all.iter().map(|&(id, ..)| id).collect(),
+        };
+        Some((view, table))
     }
 
     fn read_status(&self) -> Option<(Identity, u16)> {
