@@ -30,7 +30,7 @@ pub use greeting::{Greeting, SOCKET};
 pub use knock::Knock;
 pub use layout::{Generation, LOG_BYTES, READ_MAX, SLOTS, Slot, WRITE_MAX};
 pub use protocol::*;
-pub use receiver::{Corrupt, Received, Receiver};
+pub use receiver::{Corrupt, Received, Receiver, Wakeup};
 pub use sender::{Published, Refusal, Sender, Waiter};
 
 use emberfs_types::Instant;

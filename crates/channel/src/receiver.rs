@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::BorrowedFd;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
 
 use bytes::Bytes;
@@ -42,11 +43,22 @@ pub struct Received {
     pub payload: Bytes,
 }
 
+/// Wakes a process that fell asleep before its answer came. Any thread can do that.
+#[derive(Debug)]
+pub struct Wakeup(Arc<Memory>, Slot);
+
+impl Wakeup {
+    /// Wakes it. Only the kernel touches the log for this, so it needs no guard.
+    pub fn deliver(self) {
+        let _ = futex::wake(self.0.u32(self.1.state()), futex::Flags::empty(), 1);
+    }
+}
+
 /// Takes records from a process log.
 #[derive(Debug)]
 pub struct Receiver {
     _guard: Guard,
-    memory: Memory,
+    memory: Arc<Memory>,
     taken: u64,
     /// Set once the log is closed.
     end: Option<u64>,
@@ -65,7 +77,7 @@ impl Receiver {
         Ok(Self {
             _guard: Guard::new(&memory)?,
             taken: Tail(memory.u64(FREED).load(Acquire)).place() & !(RECORD_ALIGN as u64 - 1),
-            memory,
+            memory: memory.into(),
             end: None,
             last_stamp: Instant(0),
             unsettled: VecDeque::new(),
@@ -147,17 +159,16 @@ impl Receiver {
     }
 
     /// Answers the request that waits in `slot`, with at most [`READ_MAX`] bytes of data.
-    pub fn answer(&mut self, slot: Slot, outcome: &Outcome, data: &[u8]) {
+    #[must_use = "the process sleeps on unless it is woken"]
+    pub fn answer(&mut self, slot: Slot, outcome: &Outcome, data: &[u8]) -> Option<Wakeup> {
         assert!(std::mem::take(&mut self.waiting[slot.index()]), "a request is answered once");
         assert!(data.len() <= READ_MAX);
         let mut encoded = [0; OUTCOME_MAX];
         let encoded = postcard::to_slice(outcome, &mut encoded).expect("every outcome fits");
         self.memory.write(slot.data(), data);
         self.memory.write(slot.outcome(), encoded);
-        let state = self.memory.u32(slot.state());
-        if state.swap(Slot::ANSWERED, AcqRel) == Slot::ASLEEP {
-            let _ = futex::wake(state, futex::Flags::empty(), 1);
-        }
+        let asleep = self.memory.u32(slot.state()).swap(Slot::ANSWERED, AcqRel) == Slot::ASLEEP;
+        asleep.then(|| Wakeup(self.memory.clone(), slot))
     }
 
     /// Makes the next write to each of the process's files wait for its answer.

@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 
 use emberfs_types::{Errno, IO_MAX};
 use rustix::fs::{Mode, OFlags};
@@ -23,8 +24,24 @@ pub enum DeviceError {
 }
 
 /// A descriptor of a mount's connection.
+#[derive(Clone, Debug)]
+pub struct Device(Arc<OwnedFd>);
+
+/// A reply that has yet to be given to the kernel, which wakes the caller. Any thread can do that.
 #[derive(Debug)]
-pub struct Device(OwnedFd);
+#[must_use = "the caller waits for ever unless it is delivered"]
+pub struct Parcel {
+    device: Device,
+    unique: u64,
+    body: Result<Vec<u8>, Errno>,
+}
+
+impl Parcel {
+    /// Ends the request.
+    pub fn deliver(self) {
+        self.device.reply(self.unique, self.body.as_deref().map_err(|&errno| errno));
+    }
+}
 
 impl Device {
     /// Opens the device, not yet attached to a mount.
@@ -36,7 +53,7 @@ impl Device {
     /// Makes the descriptor, and all its copies, non-blocking.
     pub fn new(fd: OwnedFd) -> io::Result<Self> {
         rustix::fs::fcntl_setfl(&fd, OFlags::NONBLOCK)?;
-        Ok(Self(fd))
+        Ok(Self(fd.into()))
     }
 
     /// Room for the longest request, without which the kernel gives none.
@@ -69,6 +86,11 @@ impl Device {
             Ok(()) | Err(Os::NOENT | Os::NODEV) => {}
             Err(error) => tracing::error!(unique, %error, "the kernel refused a reply"),
         }
+    }
+
+    /// What [`Self::reply`] would do, for later.
+    pub fn wrap(&self, unique: u64, body: Result<&[u8], Errno>) -> Parcel {
+        Parcel { device: self.clone(), unique, body: body.map(<[u8]>::to_vec) }
     }
 
     /// Has the kernel queue again whatever was read and not answered. False if it is too old to.

@@ -23,7 +23,7 @@ mod processes;
 mod session;
 mod sys;
 
-pub use device::DeviceError;
+pub use device::{DeviceError, Parcel};
 pub use handles::Handles;
 pub use mount::{MountError, Options, mount, unmount};
 pub use outage::Outage;

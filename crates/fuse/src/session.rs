@@ -15,13 +15,16 @@ use zerocopy::IntoBytes;
 use crate::abi::{self, opcode};
 use crate::couriers::Couriers;
 use crate::decode::{Arguments, Decoded, decode};
-use crate::device::{Device, DeviceError};
+use crate::device::{Device, DeviceError, Parcel};
 use crate::encode::{Shape, encode};
 use crate::opening::Opening;
 use crate::{Handles, Processes, sys};
 
 /// How many requests [`Session::receive`] settles by itself before it lets the core go on.
 const SETTLED_MAX: usize = 64;
+
+/// A longer reply is sent at once, since copying it would cost more than waking its caller.
+const PARCEL_MAX: usize = 16 << 10;
 
 /// What the kernel wants. The top bit of a [`CallId`] from here is always clear.
 #[derive(Debug)]
@@ -51,6 +54,8 @@ pub struct Session {
     request: Box<[u8]>,
     reply: Vec<u8>,
     unanswered: Table,
+    /// `None` unless replies are being held.
+    parcels: Option<Vec<Parcel>>,
 }
 
 /// Bounded by the kernel: one for each waiting thread, and its limit on background requests.
@@ -92,23 +97,13 @@ impl Session {
 
     fn reading(device: Device) -> Self {
         let unanswered = FxHashMap::default();
-        Self {
-            device,
-            couriers: Couriers::default(),
-            request: Device::buffer(),
-            reply: Vec::new(),
-            unanswered,
-        }
+        Self { device, request: Device::buffer(), reply: Vec::new(), unanswered, parcels: None }
     }
 
-    /// Starts threads that deliver replies while calls are queueing. Each then needs a core.
-    pub fn hire_couriers(&mut self, count: usize) -> io::Result<()> {
-        (0..count).try_for_each(|_| self.couriers.hire(&self.device))
-    }
-
-    /// Says whether calls are queueing and cores are spare, so that couriers are worth waking.
-    pub const fn want_couriers(&mut self, wanted: bool) {
-        self.couriers.are_wanted = wanted;
+    /// The replies that have been held since the last call. From the first call on, whoever uses
+    /// [`Self::answer`] must deliver them.
+    pub fn parcels(&mut self) -> impl Iterator<Item = Parcel> {
+        self.parcels.get_or_insert_default().drain(..)
     }
 
     /// The next request, without waiting. After `None` the descriptor may still be readable, so it
@@ -143,7 +138,13 @@ impl Session {
             Awaits::Space => panic!("request {id} is a statfs, not a call"),
         };
         let body = answer.as_ref().map(|reply| encode(shape, reply, &mut self.reply));
-        self.couriers.reply(&self.device, unique, body.map_err(|&errno| errno));
+        let body = body.map_err(|&errno| errno);
+        match &mut self.parcels {
+            Some(parcels) if body.map_or(0, <[u8]>::len) <= PARCEL_MAX => {
+                parcels.push(self.device.wrap(unique, body));
+            }
+            _ => self.device.reply(unique, body),
+        }
         None
     }
 

@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::os::fd::OwnedFd;
 
-use emberfs_channel::{Binding, Outcome, Received, SLOTS, Slot};
+use emberfs_channel::{Binding, Outcome, Received, SLOTS, Slot, Wakeup};
 use emberfs_types::{FileId, Handle, Inode, Instant, LockOwner, ProcessId};
 use rustix::rand::{GetRandomFlags, getrandom};
 use tracing::warn;
@@ -116,19 +116,19 @@ impl Channel {
     }
 
     /// Answers a call on a path.
-    pub fn conclude(&mut self, slot: Slot, conclusion: Conclusion) {
+    pub fn conclude(&mut self, slot: Slot, conclusion: Conclusion) -> Option<Wakeup> {
         let receiver = &mut self.log.receiver;
         match conclusion {
             Conclusion::Outcome(outcome) => receiver.answer(slot, &outcome, &[]),
             Conclusion::Data(data) => {
-                receiver.answer(slot, &Outcome::Data(data.len() as u32), &data);
+                receiver.answer(slot, &Outcome::Data(data.len() as u32), &data)
             }
             Conclusion::Ticket { ticket, created } => {
                 if self.tickets.len() == TICKETS_MAX {
                     self.tickets.pop_front();
                 }
                 self.tickets.push_back(ticket);
-                receiver.answer(slot, &Outcome::Ticket { file: ticket.file, created }, &[]);
+                receiver.answer(slot, &Outcome::Ticket { file: ticket.file, created }, &[])
             }
         }
     }

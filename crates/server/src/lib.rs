@@ -29,7 +29,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 use std::time::Duration;
 
-use emberfs_channel::{Binding, Board, Outcome, Received, Request, Slot};
+use emberfs_channel::{Binding, Board, Outcome, Received, Request, Slot, Wakeup};
 use emberfs_types::{Answer, Call, CallId, Epoch, FileId, Handle, Instant, ProcessId, VolumeId};
 use rustc_hash::FxHashMap;
 use tracing::warn;
@@ -81,6 +81,7 @@ pub struct Server {
     calls: VecDeque<(CallId, Call)>,
     awaited: FxHashMap<CallId, Awaited>,
     last_call: CallId,
+    wakeups: Vec<Wakeup>,
 
     now: Instant,
     tidy_at: Instant,
@@ -108,6 +109,7 @@ impl Server {
             calls: VecDeque::new(),
             awaited: FxHashMap::default(),
             last_call: CallId(OURS),
+            wakeups: Vec::new(),
             now: emberfs_channel::now(),
             tidy_at: Instant::default(),
             asleep: false,
@@ -197,7 +199,9 @@ impl Server {
                         let call_id = self.register(Awaited::File(id, slot, file));
                         self.calls.push_back((call_id, call));
                     }
-                    Err(outcome) => channel.log.receiver.answer(slot, &outcome, &[]),
+                    Err(outcome) => {
+                        self.wakeups.extend(channel.log.receiver.answer(slot, &outcome, &[]));
+                    }
                 }
             }
             (Request::Path { start, call, uid }, Some(slot)) => {
@@ -206,7 +210,9 @@ impl Server {
                         let call = self.advance(id, slot, job, None);
                         self.calls.extend(call);
                     }
-                    Err(outcome) => channel.log.receiver.answer(slot, &outcome, &[]),
+                    Err(outcome) => {
+                        self.wakeups.extend(channel.log.receiver.answer(slot, &outcome, &[]));
+                    }
                 }
             }
             (_, None) => unreachable!("the receiver has checked the slot"),
@@ -244,7 +250,7 @@ impl Server {
                     Outcome::Failed(_) => channel.log.receiver.revoke(),
                     _ => {}
                 }
-                channel.log.receiver.answer(slot, &outcome, data);
+                self.wakeups.extend(channel.log.receiver.answer(slot, &outcome, data));
             }
             Awaited::Path(id, slot, job) => {
                 if let Some(call) = self.advance(id, slot, job, Some(answer)) {
@@ -261,16 +267,23 @@ impl Server {
         mut job: Job,
         answer: Option<Answer>,
     ) -> Option<(CallId, Call)> {
-        let channel = self.channel(id);
+        let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
         match job.advance(answer) {
             // The engine has forgotten the process, and would never forget it a second time.
-            _ if channel.exited => channel.log.receiver.answer(slot, &Outcome::Declined, &[]),
+            _ if channel.exited => {
+                self.wakeups.extend(channel.log.receiver.answer(slot, &Outcome::Declined, &[]));
+            }
             Progress::Ask(call) => {
                 return Some((self.register(Awaited::Path(id, slot, job)), call));
             }
-            Progress::Done(conclusion) => channel.conclude(slot, conclusion),
+            Progress::Done(conclusion) => self.wakeups.extend(channel.conclude(slot, conclusion)),
         }
         None
+    }
+
+    /// The processes that have been answered in their sleep, and must be woken.
+    pub fn wakeups(&mut self) -> impl Iterator<Item = Wakeup> {
+        self.wakeups.drain(..)
     }
 
     /// Ends a turn: shows processes the engine's permits, and looks over the logs.

@@ -11,6 +11,7 @@
 //! simply comes in the next turn, after the others have had theirs.
 
 mod admin;
+mod couriers;
 mod errands;
 mod fleet;
 mod polling;
@@ -39,6 +40,7 @@ use tracing::info;
 use crate::moves::Herald;
 use crate::process::StopSignals;
 use crate::{Config, ConfigError, Error};
+use couriers::{Couriers, Delivery};
 pub use errands::Bell;
 use errands::{Errand, Errands};
 use polling::Poller;
@@ -97,6 +99,8 @@ pub struct Core {
     poller: Poller,
     session: Session,
     library: Server,
+    couriers: Couriers,
+    deliveries: Vec<Delivery>,
     processes: Processes,
     handles: Handles,
     net: Net<Wire>,
@@ -150,6 +154,8 @@ impl Core {
             poller: Poller::new(config.polling),
             session,
             library,
+            couriers: Couriers::start(polling::couriers(config.polling))?,
+            deliveries: Vec::new(),
             processes,
             handles: Handles::default(),
             net,
@@ -306,10 +312,14 @@ impl Core {
                     called = true;
                 }
             }
-            let Some((id, call)) = self.library.next_call() else { return called };
+            let Some((id, call)) = self.library.next_call() else { break };
             self.engine.handle_call(id, call);
             called = true;
         }
+        self.deliveries.extend(self.session.parcels().map(Delivery::Mount));
+        self.deliveries.extend(self.library.wakeups().map(Delivery::Library));
+        self.couriers.deliver(&mut self.deliveries);
+        called
     }
 
     fn hear_other_threads(&mut self, now: Instant) {
