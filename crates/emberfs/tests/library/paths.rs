@@ -1,0 +1,138 @@
+//! The node walks a path as the kernel would.
+
+use std::ffi::CString;
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::Path;
+use std::{env, mem};
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rustix::fs::Mode;
+use rustix::mount::{
+    MountFlags, MountPropagationFlags, mount, mount_bind, mount_change, mount_remount,
+};
+
+use crate::{check, counts, create, errno, in_child, is_root, served};
+
+#[test]
+fn calls_on_names_ask_the_kernel_nothing() {
+    check(|dir, other| {
+        drop(create(&dir.join("draft")));
+        env::set_current_dir(dir).unwrap();
+        served(dir, || {
+            fs::create_dir("new").unwrap();
+            fs::hard_link("draft", dir.join("new/mail")).unwrap();
+            fs::rename("new/mail", "new/../new/./seen").unwrap();
+            fs::remove_file(dir.join("draft")).unwrap();
+            symlink(dir.join("new"), "link").unwrap();
+            assert_eq!(fs::read_link("link").unwrap(), dir.join("new"));
+            assert_eq!(fs::metadata("link/seen").unwrap().nlink(), 1);
+            assert_eq!(errno(File::open("draft")), libc::ENOENT);
+            assert_eq!(errno(File::create_new("new/seen")), libc::EEXIST);
+        });
+        assert!(rustix::fs::stat(other.join("new/seen")).is_ok());
+    });
+}
+
+#[test]
+fn a_new_file_obeys_a_umask_that_was_set_behind_the_library() {
+    check(|dir, _| {
+        for umask in [0o022, 0o077, 0o777] {
+            rustix::process::umask(Mode::from_bits_retain(umask));
+            let file = create(&dir.join(umask.to_string()));
+            assert_eq!(file.metadata().unwrap().mode() & 0o777, 0o666 & !umask);
+        }
+    });
+}
+
+/// The bytes of a `struct stat`, or the error.
+fn stat(call: impl FnOnce(*mut libc::stat) -> i64) -> Result<[u8; size_of::<libc::stat>()], i32> {
+    let mut stat: libc::stat = unsafe { mem::zeroed() };
+    if call(&raw mut stat) == 0 {
+        Ok(unsafe { mem::transmute_copy(&stat) })
+    } else {
+        Err(nix::Error::last_raw())
+    }
+}
+
+#[test]
+fn stat_of_any_path_is_byte_for_byte_the_kernel_s() {
+    check(|dir, _| {
+        env::set_current_dir(dir).unwrap();
+        fs::create_dir_all("d/d").unwrap();
+        for at in [".", "d", "d/d"].map(Path::new) {
+            fs::write(at.join("f"), "contents").unwrap();
+            let targets =
+                [("up", ".."), ("down", "d/"), ("file", "f"), ("slash", "f/"), ("loop", "loop")];
+            let targets = targets.into_iter().chain([("gone", "x"), ("out", "/dev/null")]);
+            for (name, target) in targets.chain([("in", dir.join("d").to_str().unwrap())]) {
+                symlink(target, at.join(name)).unwrap();
+            }
+        }
+        let long = "n".repeat(256);
+        let names = [
+            "d", "d", "d", "f", "down", "in", "up", "file", "slash", "loop", "gone", "out", ".",
+            "", &long,
+        ];
+        let (start, mut rng) = (File::open("d").unwrap(), SmallRng::seed_from_u64(1));
+        for _ in 0..3000 {
+            let components = (0..rng.random_range(1..4)).map(|_| *names.choose(&mut rng).unwrap());
+            let path = components.collect::<Vec<_>>().join("/");
+            let prefix = [format!("{}/", dir.display()), "./".into(), "d/../".into()];
+            let path = CString::new(prefix.choose(&mut rng).unwrap().clone() + &path).unwrap();
+            let at = *[libc::AT_FDCWD, start.as_raw_fd()].choose(&mut rng).unwrap();
+            let flags = *[0, libc::AT_SYMLINK_NOFOLLOW].choose(&mut rng).unwrap();
+            let ours = stat(|out| unsafe { libc::fstatat(at, path.as_ptr(), out, flags) }.into());
+            let raw = stat(|out| unsafe {
+                libc::syscall(libc::SYS_newfstatat, at, path.as_ptr(), out, flags)
+            });
+            // Other tests change the top directory.
+            let is_top =
+                |stat: &[u8; _]| unsafe { mem::transmute_copy::<_, libc::stat>(stat) }.st_ino == 1;
+            assert!(
+                ours == raw || [ours, raw].iter().all(|it| it.as_ref().is_ok_and(is_top)),
+                "{path:?} from {at}"
+            );
+        }
+        assert!(counts(dir, std::process::id()).served > 1500);
+    });
+}
+
+#[test]
+fn mounts_that_are_made_later_are_obeyed() {
+    check(|dir, _| {
+        if !is_root() {
+            return;
+        }
+        fs::create_dir(dir.join("covered")).unwrap();
+        fs::write(dir.join("covered/file"), "").unwrap();
+        let in_own_namespace = |test: &dyn Fn()| {
+            in_child(|| {
+                assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNS) }, 0);
+                mount_change("/", MountPropagationFlags::REC | MountPropagationFlags::PRIVATE)
+                    .unwrap();
+                fs::metadata(dir).unwrap();
+                served(dir, || fs::metadata(dir.join("covered/file")).unwrap());
+                test();
+            });
+        };
+        in_own_namespace(&|| {
+            mount("tmpfs", dir.join("covered"), "tmpfs", MountFlags::empty(), None).unwrap();
+            assert_eq!(errno(fs::metadata(dir.join("covered/file"))), libc::ENOENT);
+        });
+        in_own_namespace(&|| {
+            mount_remount(dir.parent().unwrap(), MountFlags::BIND | MountFlags::RDONLY, "")
+                .unwrap();
+            assert_eq!(errno(fs::remove_file(dir.join("covered/file"))), libc::EROFS);
+        });
+        in_own_namespace(&|| {
+            mount_bind(dir.join("covered"), "/mnt").unwrap();
+            mount_remount("/mnt", MountFlags::BIND | MountFlags::RDONLY, "").unwrap();
+            env::set_current_dir("/mnt").unwrap();
+            assert_eq!(errno(fs::remove_file("file")), libc::EROFS);
+        });
+    });
+}
