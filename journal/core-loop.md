@@ -88,6 +88,18 @@ reason is that they are only woken while the core polls, which it stops doing on
 machine; we did not record that. A node with 16 cores or more has three. That number wants
 measuring on a quiet machine.
 
+The client library then showed the same profile, with futex wake-ups at 39% of the core thread. So
+couriers moved from the mount into the core, where they take both kinds in batches, whenever one
+pass has more than two, polling or not. Through the library, alternately, at a load of 43 to 53:
+
+| couriers | held | append |
+| --- | --- | --- |
+| 0 | 28,879; 41,373; 42,322 | 7,084; 6,636; 8,164 |
+| 3 | 23,677; 59,929; 49,929 | 6,319; 15,916; 14,879 |
+| 3, waiters polling 1.5 ms and not 0.3 | 45,160; 56,808; 39,839 | 11,794; 15,660; 14,715 |
+
+Longer polling was no clear gain on that machine, and costs CPU, so it stays at 0.3 ms.
+
 ## The order within a turn
 
 Inputs are read, then the clock, and only then are they handed in, so a lease is always checked

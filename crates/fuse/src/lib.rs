@@ -11,7 +11,6 @@
 //!   [`emberfs_types::Handle`]. No table stands behind either, so a new daemon inherits nothing.
 
 mod abi;
-mod couriers;
 mod decode;
 mod device;
 mod encode;

@@ -13,7 +13,6 @@ use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
 
 use crate::abi::{self, opcode};
-use crate::couriers::Couriers;
 use crate::decode::{Arguments, Decoded, decode};
 use crate::device::{Device, DeviceError, Parcel};
 use crate::encode::{Shape, encode};
@@ -50,7 +49,6 @@ pub struct Space {
 #[derive(Debug)]
 pub struct Session {
     device: Device,
-    couriers: Couriers,
     request: Box<[u8]>,
     reply: Vec<u8>,
     unanswered: Table,

@@ -5,7 +5,7 @@
 //!   └─ daemon
 //!        core thread ── the engine, the mount, the peers, the journal: the whole commit path
 //!        other threads ── whatever waits: flushes, the shared area, the map, DNS, admin, logging;
-//!                         and couriers, which wake the mount's callers when those queue up
+//!                         and couriers, which wake the callers when those queue up
 //! ```
 //!
 //! The core thread never waits for another thread, and no decision is made here that the simulator

@@ -61,8 +61,6 @@ mod token {
 
 const SOURCES_PER_TURN: usize = 64;
 const REQUESTS_PER_TURN: usize = 16;
-/// So many requests in one turn show that calls on the mount are waiting for the core.
-const QUEUEING: usize = 3;
 const EVENTS_PER_TURN: usize = 256;
 /// The kernel's timeouts stand still while the machine is suspended, and our deadlines do not.
 const SLEEP_MAX: Duration = Duration::from_secs(1);
@@ -122,13 +120,11 @@ pub struct Core {
 
 impl Core {
     pub fn new(config: &Config, file: PathBuf, parts: Parts) -> Result<Self, Error> {
-        let Parts { mut engine, mut session, store, map, herald, tls, bell, signals, started } =
-            parts;
+        let Parts { mut engine, session, store, map, herald, tls, bell, signals, started } = parts;
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?);
         let processes = Processes::new()?;
         let spin = polling::waiters_poll_for(config.polling);
         let library = Server::start(&config.runtime_dir(), &config.mount, spin)?;
-        session.hire_couriers(polling::couriers(config.polling))?;
         for (source, token) in [
             (library.as_fd(), token::LIBRARY),
             (session.as_fd(), token::MOUNT),
@@ -256,7 +252,6 @@ impl Core {
         if has_records || !inputs.requests.is_empty() || inputs.messages.iter().any(is_traffic) {
             self.poller.note_traffic(now);
         }
-        self.session.want_couriers(inputs.requests.len() >= QUEUEING && self.poller.polls(now));
         self.report_flush()?;
         self.exchange_calls();
         for (from, wire) in inputs.messages.drain(..) {

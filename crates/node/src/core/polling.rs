@@ -25,7 +25,6 @@ const CONTENDED: u32 = 10;
 const RETREAT: Duration = Duration::from_secs(2);
 /// With fewer cores than this, one cannot be spared.
 const CORES_FOR_CORE: usize = 6;
-const CORES_FOR_COURIER: usize = 8;
 const CORES_FOR_FLUSHER: usize = 16;
 const COURIERS: usize = 3;
 
@@ -42,7 +41,7 @@ pub fn waiters_poll_for(polling: Polling) -> Duration {
 
 /// How many threads may help the core to wake processes.
 pub fn couriers(polling: Polling) -> usize {
-    if polling == Polling::Never { 0 } else { (cores() / CORES_FOR_COURIER).min(3) }
+    if flusher_may_poll(polling) { COURIERS } else { 0 }
 }
 
 fn cores() -> usize {
