@@ -3,7 +3,8 @@
 
 use emberfs_lease::{Holder, Occasion};
 use emberfs_types::{
-    Change, Edit, Errno, Inode, InodeId, Journal, Kind, Lock, LockMode, Op, Reply, SharedArea,
+    Change, Edit, Errno, FileId, Inode, InodeId, Journal, Kind, Lock, LockMode, Op, Reply,
+    SharedArea,
 };
 
 use super::execute::Outcome;
@@ -124,7 +125,10 @@ impl Primary {
             matches!(job.ask.op, Op::Lock { lock, .. } if lock.mode == LockMode::Exclusive);
         // A backlog's files are known by the writer that they name, so that must not change yet.
         let has_backlog = self.sessions.values().any(Session::may_have_backlog);
-        if !exclusive || has_backlog || !self.may_lease_writes(job, env) {
+        // A lock does not wait for a logged write, but what is written under it must (R2).
+        let is_behind =
+            env.shared.logged.contains_key(&FileId { volume: self.volume, inode: job.ask.inode });
+        if !exclusive || has_backlog || is_behind || !self.may_lease_writes(job, env) {
             return None;
         }
         let file = self.fs.inode(env.area, job.ask.inode).ok()??;

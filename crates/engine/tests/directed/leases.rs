@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use emberfs_types::{Op, Reply};
 
-use crate::rig::{A, B, D, Rig, write};
+use crate::locks::lock;
+use crate::rig::{A, B, D, Open, Rig, write};
 
 const READ: Op = Op::Read { offset: 0, len: 100 };
 
@@ -28,11 +29,31 @@ fn a_holder_that_is_heard_but_cannot_hear_loses_its_lease() {
 fn a_session_outlasts_a_primary_that_has_lost_its_lease_for_a_while() {
     let mut rig = Rig::new();
     let holder = rig.create(D);
-    rig.call(holder, crate::locks::lock(1)).unwrap();
+    rig.call(holder, lock(1)).unwrap();
     // No two copies can talk, so nobody takes over either.
     rig.lose(|from, to, _| ![(A, D), (D, A)].contains(&(from, to)));
     rig.run(Duration::from_secs(12));
     rig.lose(|from, to, _| from != A && to != A);
     rig.run(Duration::from_secs(1));
     rig.call(holder, write("still locked")).expect("the holder is not fenced");
+}
+
+#[test]
+fn a_lease_that_comes_with_a_lock_does_not_overtake_a_logged_write() {
+    let mut rig = Rig::new();
+    let blocked = rig.create(A);
+    let behind = Open { pid: blocked.pid, ..rig.create(A) };
+    // A holder that has died keeps the first write waiting, and that the second.
+    rig.open(D, blocked.file);
+    rig.lose(|from, to, _| from == D || to == D);
+    let later = rig.open(B, behind.file);
+    rig.log(blocked, write("any"));
+    rig.log(behind, write("old"));
+
+    // The first lock only has the permit withdrawn.
+    for _ in 0..2 {
+        rig.call(later, lock(1)).unwrap();
+    }
+    rig.call(later, write("new")).unwrap();
+    assert_eq!(rig.call(later, READ), Ok(Reply::Data("new".into())));
 }

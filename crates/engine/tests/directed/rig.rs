@@ -33,10 +33,11 @@ struct Node {
     events: Vec<Event>,
 }
 
-/// An open file. Each has a process of its own.
+/// An open file. Each has a process of its own, unless a test says otherwise.
 #[derive(Clone, Copy)]
 pub struct Open {
     pub node: NodeId,
+    pub pid: u32,
     pub file: FileId,
     pub handle: Handle,
 }
@@ -106,7 +107,8 @@ impl Rig {
         let name = Name::new(self.serial.to_string().as_bytes()).unwrap();
         let create =
             Create { name, kind: Kind::File, mode: 0o666, device: 0, target: Bytes::new() };
-        let root = Open { node, file: FileId::ROOT, handle: Handle(self.serial) };
+        let root =
+            Open { node, pid: self.serial as u32, file: FileId::ROOT, handle: Handle(self.serial) };
         let Ok(Reply::Found(file, _)) = self.call(root, Op::Create(create)) else {
             panic!("the file could not be made");
         };
@@ -115,17 +117,27 @@ impl Rig {
 
     pub fn open(&mut self, node: NodeId, file: FileId) -> Open {
         self.serial += 1;
-        let open = Open { node, file, handle: Handle(self.serial) };
+        let open = Open { node, pid: self.serial as u32, file, handle: Handle(self.serial) };
         self.call(open, Op::Open { access: 6 }).unwrap();
         open
     }
 
     /// Begins a call, and lets no time pass.
-    pub fn begin(&mut self, Open { node, file, handle }: Open, op: Op) -> CallId {
+    pub fn begin(&mut self, open: Open, op: Op) -> CallId {
+        self.hand_in(open, op, Arrival::Waiting)
+    }
+
+    /// Makes a write that returns at once, as the library does on the primary's machine.
+    pub fn log(&mut self, open: Open, op: Op) {
+        let permit = self.nodes[&open.node].engine.permit(VolumeId::ROOT);
+        self.hand_in(open, op, Arrival::Logged(permit.expect("writes may be logged").0));
+    }
+
+    fn hand_in(&mut self, open: Open, op: Op, arrival: Arrival) -> CallId {
         self.serial += 1;
-        let process = ProcessId { pid: handle.0 as u32, started: 0 };
-        let caller = Caller { process, ..Caller::default() };
-        let call = Call { caller, file, handle: Some(handle), op, arrival: Arrival::Waiting };
+        let Open { node, pid, file, handle } = open;
+        let caller = Caller { process: ProcessId { pid, started: 0 }, ..Caller::default() };
+        let call = Call { caller, file, handle: Some(handle), op, arrival };
         let engine = &mut self.nodes.get_mut(&node).unwrap().engine;
         engine.handle_call(CallId(self.serial), call);
         self.answers.extend(std::iter::from_fn(|| engine.pop_answer()));
