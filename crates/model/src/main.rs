@@ -8,7 +8,8 @@ use emberfs_model::volume::Volume;
 const USAGE: &str = "\
 usage: emberfs-model commit EPOCHS WRITES FAULTS     the volume, without its lease
        emberfs-model volume EPOCHS WRITES FAULTS     the volume, with it
-       emberfs-model leases CALLS CALLS LOCAL_WRITES GRANTS TAKEOVERS";
+       emberfs-model leases CALLS CALLS LOCAL_WRITES GRANTS TAKEOVERS
+       emberfs-model locks  CALLS CALLS LOCAL_WRITES GRANTS TAKEOVERS";
 
 fn main() -> ExitCode {
     let mut arguments = std::env::args().skip(1);
@@ -20,9 +21,10 @@ fn main() -> ExitCode {
         ("commit" | "volume", &[epochs, writes, faults]) => {
             Volume { epochs, writes, faults, leases: name == "volume", flaw: None }.check(threads)
         }
-        ("leases", &[first, second, local_writes, grants, takeovers]) => {
+        ("leases" | "locks", &[first, second, local_writes, grants, takeovers]) => {
             let calls = [first, second];
-            Leases { calls, local_writes, grants, takeovers, flaw: None }.check(threads)
+            Leases { calls, local_writes, grants, takeovers, locks: name == "locks", flaw: None }
+                .check(threads)
         }
         _ => {
             eprintln!("{USAGE}");

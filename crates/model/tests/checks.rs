@@ -12,8 +12,9 @@ const COMMIT: Volume = Volume { epochs: 3, writes: 1, faults: 1, leases: false, 
 const RESTARTS: Volume = Volume { epochs: 2, faults: Volume::UNLIMITED, ..COMMIT };
 const LEASE: Volume = Volume { epochs: 2, writes: 1, faults: 1, leases: true, flaw: None };
 const ONE_HOLDER: Leases =
-    Leases { calls: [3, 0], local_writes: 1, grants: 2, takeovers: 1, flaw: None };
+    Leases { calls: [3, 0], local_writes: 1, grants: 2, takeovers: 1, locks: false, flaw: None };
 const TWO_HOLDERS: Leases = Leases { calls: [2, 1], ..ONE_HOLDER };
+const LOCKS: Leases = Leases { local_writes: 0, locks: true, ..TWO_HOLDERS };
 const TWO_TAKEOVERS: Leases = Leases { calls: [2, 0], takeovers: 2, ..ONE_HOLDER };
 
 #[track_caller]
@@ -56,6 +57,11 @@ fn file_leases_are_safe_between_two_holders() {
 #[test]
 fn file_leases_are_safe_through_two_takeovers() {
     assert_sound(&TWO_TAKEOVERS.check(THREADS));
+}
+
+#[test]
+fn a_lease_that_comes_with_a_lock_is_safe() {
+    assert_sound(&LOCKS.check(THREADS));
 }
 
 /// One test for each row: the model, its flaw, and the property that must then fail.

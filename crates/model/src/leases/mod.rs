@@ -63,6 +63,8 @@ pub struct Leases {
     pub grants: u8,
     /// How many takeovers there may be.
     pub takeovers: u8,
+    /// Whether the calls may be locks.
+    pub locks: bool,
     /// What is wrong with the protocol, if anything.
     pub flaw: Option<Flaw>,
 }
@@ -103,6 +105,7 @@ impl Leases {
         }
         if route.calls.len() < self.calls[me].into() {
             steps.extend([Kind::Read, Kind::Write, Kind::Leased].map(|it| Step::Call(me, it)));
+            steps.extend(self.locks.then_some(Step::Call(me, Kind::Lock)));
         }
         if route.has_unconfirmed_writes() {
             steps.push(Step::End(me));
@@ -200,8 +203,7 @@ impl Model for Leases {
             Property::sometimes(
                 "a cache shows another machine's write",
                 |model: &Self, state: &State| {
-                    state.stream.first() == Some(&Record::LocalWrite)
-                        && model.cache_hits(state).any(|(_, known)| known == 1)
+                    model.cache_hits(state).any(|(me, known)| known > 0 && !state.wrote_last(me))
                 },
             ),
             Property::sometimes("a recall waits for a leased write", |_, state: &State| {

@@ -13,6 +13,8 @@ pub(super) type Version = u8;
 pub(super) enum Record {
     /// A route's write, with its receipt.
     Write(usize, Ticket),
+    /// A route's lock, which names it as the file's writer.
+    Lock(usize, Ticket),
     /// A write by a process on the primary's machine.
     LocalWrite,
     /// The end of a route's session.
@@ -34,6 +36,8 @@ pub enum Kind {
     Write,
     /// A write that was answered at once, under a lease.
     Leased,
+    /// An exclusive lock, which brings the write lease.
+    Lock,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -147,7 +151,8 @@ impl State {
     /// The contents after this much of the stream.
     pub(super) fn version(&self, through: u8) -> Version {
         let records = self.stream[..through.into()].iter();
-        records.filter(|record| !matches!(record, Record::Ended(_))).count() as Version
+        records.filter(|record| matches!(record, Record::Write(..) | Record::LocalWrite)).count()
+            as Version
     }
 
     /// How much of the stream must be committed before the contents may be shown.
@@ -156,9 +161,10 @@ impl State {
         last.map_or(0, |at| at as u8 + 1)
     }
 
-    /// The index of a route's write.
+    /// The index of a route's write or lock.
     pub(super) fn find(&self, route: usize, ticket: Ticket) -> Option<u8> {
-        let at = self.stream.iter().position(|&record| record == Record::Write(route, ticket))?;
+        let sought = [Record::Write(route, ticket), Record::Lock(route, ticket)];
+        let at = self.stream.iter().position(|record| sought.contains(record))?;
         Some(at as u8 + 1)
     }
 
@@ -175,7 +181,9 @@ impl State {
     /// The first route made the file, so its first write earns it a lease.
     pub(super) fn wrote_last(&self, route: usize) -> bool {
         match self.last_change().checked_sub(1).map(|at| self.stream[usize::from(at)]) {
-            Some(record) => matches!(record, Record::Write(author, _) if author == route),
+            Some(record) => {
+                matches!(record, Record::Write(by, _) | Record::Lock(by, _) if by == route)
+            }
             None => route == 0,
         }
     }

@@ -94,7 +94,7 @@ impl Leases {
     /// `route/calls.rs`, `dispatch`; and `route/leases.rs`, `write_under_lease`.
     fn call(self, route: &mut Route, kind: Kind) -> Option<()> {
         match kind {
-            Kind::Read => {}
+            Kind::Read | Kind::Lock => {}
             Kind::Write => self.surrender(route, 0),
             Kind::Leased => {
                 self.may_use_lease(route).then_some(())?;
@@ -126,7 +126,7 @@ impl Leases {
         self.is_clear(state, by, access).then_some(())?;
         self.pass_backlogs(state, by)?;
         state.stream.extend(record);
-        // Every record is a write to this file or the end of a session, and an answer shows both.
+        // Every record is a change to this file or the end of a session, and an answer shows both.
         let shows = if self.has(Flaw::HideEndings) { state.last_change() } else { state.last() };
         overtake(state, by, shows);
         Some(if record.is_none() && self.has_bug(Bug::ShowUncommitted) { 0 } else { shows })
@@ -173,6 +173,7 @@ impl Leases {
                 Kind::Write => (Access::Change, wrote_last),
                 Kind::Leased if wrote_last => (Access::LeasedWrite, false),
                 Kind::Leased => return None,
+                Kind::Lock => return self.lock(state, route, ticket),
             };
             let record = (access != Access::Read).then_some(Record::Write(route, ticket));
             answer.shows = self.admit(state, Some(route), access, record)?;
@@ -181,6 +182,24 @@ impl Leases {
                 answer.grant = Some((lease, state.version(state.last())));
             }
         }
+        state.routes[route].answers.insert(answer);
+        Some(())
+    }
+
+    /// `primary/locks.rs`, `lease_with_lock`. A lock that brings no lease leaves no trace here.
+    fn lock(self, state: &mut State, route: usize, ticket: Ticket) -> Option<()> {
+        let has_backlog =
+            (0..2).filter(|&it| state.has_session(it)).any(|it| match state.owed[it] {
+                Owed::Unknown => true,
+                Owed::UpTo(count) => state.applied(it) < count,
+                // The code waits for a refused session to end, which allows less.
+                Owed::PassedOver | Owed::Refused => false,
+            });
+        let is_free = state.leases[1 - route].is_none();
+        (is_free && !has_backlog).then_some(())?;
+        let grant = Some((self.grant(state, route, true)?, state.version(state.last())));
+        state.stream.push(Record::Lock(route, ticket));
+        let answer = Answer { ticket, shows: state.last(), grant };
         state.routes[route].answers.insert(answer);
         Some(())
     }
@@ -218,7 +237,7 @@ impl Leases {
             Some(cached) => {
                 cached.lease.number = cached.lease.number.max(lease.number);
                 if is_usable && !cached.wanted_back {
-                    cached.known = Some(version);
+                    (cached.known, cached.lease.write) = (Some(version), lease.write);
                 }
             }
             None => route.floor = route.floor.max(lease.number),
