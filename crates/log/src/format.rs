@@ -49,7 +49,7 @@ pub(crate) fn read<T: FromBytes + IntoBytes>(medium: &impl Medium, offset: u64) 
     value
 }
 
-/// Written once. Every version begins with the same two fields.
+/// Written once. Every version keeps the magic and both copies of its number where they are.
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Label {
@@ -57,6 +57,8 @@ pub(crate) struct Label {
     pub version: U32,
     pub size: U64,
     pub salt: U64,
+    /// The version with every bit inverted, which tells another release's from a damaged one.
+    pub version_inverted: U32,
 }
 
 /// Says where recovery begins. The two are written in turn, so that a torn one leaves the other.

@@ -133,7 +133,13 @@ impl<M: Medium> Log<M> {
         }
         if let Some(start) = blank {
             let (magic, version) = (format::MAGIC, format::VERSION.into());
-            let label = Label { magic, version, size: size.into(), salt: salt.into() };
+            let label = Label {
+                magic,
+                version,
+                size: size.into(),
+                salt: salt.into(),
+                version_inverted: !version,
+            };
             ring.medium.write(0, label.as_bytes());
             ring.medium.flush(0..PAGE)?;
             recovery.damage = matches!(start, Start::Unreadable).then_some(Damaged::Whole);

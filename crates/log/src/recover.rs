@@ -64,7 +64,11 @@ pub(crate) fn find_start(medium: &impl Medium) -> Result<Start, OpenError> {
         return Ok(Start::Unreadable);
     }
     if label.version != VERSION {
-        return Err(OpenError::UnknownVersion(label.version.get()));
+        return if label.version == !label.version_inverted {
+            Err(OpenError::UnknownVersion(label.version.get()))
+        } else {
+            Ok(Start::Unreadable)
+        };
     }
     let salt = label.salt.get();
     let newest = (0..2)

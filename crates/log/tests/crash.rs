@@ -333,6 +333,8 @@ fn damage_to_confirmed_entries_shortens_the_log_and_is_reported_once() {
 fn an_unknown_version_is_refused() {
     let mut disk = open(SimMedium::new(SIZE), 1).0.medium().clone();
     disk.write(16, &[2]);
+    assert_eq!(open(disk.clone(), 2).2, Some(Damaged::Whole), "one byte alone is damage");
+    disk.write(36, &[!2]);
     assert!(matches!(Log::open(disk, 2), Err(OpenError::UnknownVersion(2))));
 }
 
@@ -346,5 +348,5 @@ fn the_format_does_not_change_without_its_version() {
     }
     let mut bytes = vec![0; 4 * PAGE as usize];
     log.medium().read(0, &mut bytes);
-    assert_eq!(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &bytes), 3_938_828_920);
+    assert_eq!(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &bytes), 3_369_487_111);
 }
