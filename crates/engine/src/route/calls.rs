@@ -251,8 +251,9 @@ impl Route {
         }
         let mut pending = self.retire(sent, writers);
         if let Some(id) = pending.id.take_if(|_| !pause.is_zero()) {
-            self.paused.insert((shared.now + pause, id), answer.clone());
-            shared.wake_at(shared.now + pause);
+            let until = pending.deadline.min(shared.now + pause);
+            self.paused.insert((until, id), answer.clone());
+            shared.wake_at(until);
         }
         self.finish(pending, answer, writers, shared);
         self.report_orphans(writers, shared);
