@@ -30,7 +30,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use emberfs_channel::{Binding, Board, Outcome, Received, Request, Slot, Wakeup};
-use emberfs_types::{Answer, Call, CallId, Epoch, FileId, Handle, Instant, ProcessId, VolumeId};
+use emberfs_types::{
+    Answer, Call, CallId, Epoch, FileId, Handle, Instant, Op, ProcessId, VolumeId, Write,
+};
 use rustc_hash::FxHashMap;
 use tracing::warn;
 
@@ -196,6 +198,9 @@ impl Server {
             (Request::File { file, binding, call }, Some(slot)) => {
                 match channel.file_call(file, binding, call, payload) {
                     Ok(call) => {
+                        if let Op::Write(Write { offset: Some(_), sync: false, .. }) = call.op {
+                            self.permits.want(file.volume, self.now);
+                        }
                         let call_id = self.register(Awaited::File(id, slot, file));
                         self.calls.push_back((call_id, call));
                     }
@@ -245,10 +250,8 @@ impl Server {
                 let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
                 let process = channel.process;
                 let (outcome, data) = files::outcome(&answer, || self.logs.seal(process, file));
-                match outcome {
-                    Outcome::Written { .. } => self.permits.want(file.volume, self.now),
-                    Outcome::Failed(_) => channel.log.receiver.revoke(),
-                    _ => {}
+                if let Outcome::Failed(_) = outcome {
+                    channel.log.receiver.revoke();
                 }
                 self.wakeups.extend(channel.log.receiver.answer(slot, &outcome, data));
             }

@@ -1,4 +1,7 @@
 //! Keeps the board's permits in step with the engine's, for the volumes that are being written.
+//!
+//! That is done in every turn: the engine counts on a permit that it takes back in one turn being
+//! out of use by the next.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,10 +9,7 @@ use std::time::Duration;
 use emberfs_channel::Board;
 use emberfs_types::{Epoch, Instant, LEASE_TERM, VolumeId};
 
-/// The board may lag the engine by this much. A write that is logged meanwhile is still judged by
-/// the engine, which allows far longer after a planned handover.
-const REFRESH_EVERY: Duration = Duration::from_micros(500);
-/// A volume keeps its place for this long after a write to it that waited.
+/// A volume keeps its place for this long after a write to it that waited and need not have.
 const KEPT_FOR: Duration = LEASE_TERM.saturating_mul(4);
 
 struct Shown {
@@ -22,15 +22,15 @@ struct Shown {
 pub struct Permits {
     /// By [`Board::place`].
     shown: BTreeMap<usize, Shown>,
-    refresh_at: Instant,
 }
 
 impl Permits {
     /// Notes a write that had to wait, so that the next may not have to.
     pub fn want(&mut self, volume: VolumeId, now: Instant) {
-        let shown = self.shown.entry(Board::place(volume)).or_insert_with(|| {
-            self.refresh_at = now;
-            Shown { volume, permit: None, wanted: now }
+        let shown = self.shown.entry(Board::place(volume)).or_insert(Shown {
+            volume,
+            permit: None,
+            wanted: now,
         });
         if shown.volume == volume {
             shown.wanted = now;
@@ -45,10 +45,6 @@ impl Permits {
         now: Instant,
         permit: impl Fn(VolumeId) -> Option<(Epoch, Instant)>,
     ) -> bool {
-        if now < self.refresh_at {
-            return false;
-        }
-        self.refresh_at = now + REFRESH_EVERY;
         let mut revoked = false;
         self.shown.retain(|_, shown| {
             let kept = now - shown.wanted < KEPT_FOR;

@@ -2,23 +2,38 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
+use emberfs_channel::{BoardView, Greeting, SOCKET};
 use emberfs_harness::{Cluster, Signal, wait_for};
+use emberfs_types::VolumeId;
 use rustix::io::Errno;
 use rustix::process::{Pid, kill_process};
 
 use crate::{check, check_alone, create, errno, in_child, raw_contents, served, wait_until_served};
 
-/// A file whose next write is logged without waiting.
+/// A file whose next write is logged without waiting, if the node has a permit out.
 fn primed(path: &Path) -> File {
     let mut file = create(path);
     file.write_all(b"synced").and_then(|()| file.sync_all()).unwrap();
     file
+}
+
+/// A node gives no permit for a while after others have written, as they do when a cluster starts.
+fn wait_for_permit(cluster: &Cluster) {
+    let config = emberfs_node::Config::load(&cluster.node_dir(1).join("config.toml")).unwrap();
+    let socket = UnixStream::connect(config.runtime_dir().join(SOCKET)).unwrap();
+    let (.., board) = wait_for("a greeting", || Greeting::receive(socket.as_fd())).unwrap();
+    let (board, mut file) =
+        (BoardView::map(board.as_fd()).unwrap(), create(&cluster.mount(1).join("probe")));
+    file.write_all(b"probe").unwrap();
+    wait_for("a permit", || board.permit(VolumeId::ROOT, emberfs_channel::now())).unwrap();
 }
 
 /// Starts no process, whose `exec` would close files on the mount and wait for the daemon.
@@ -39,6 +54,7 @@ fn restart(cluster: &Cluster) {
 #[test]
 fn a_write_under_a_permit_needs_no_daemon_and_outlives_its_process() {
     check_alone(|cluster| {
+        wait_for_permit(cluster);
         let (path, daemon) = (cluster.mount(1).join("file"), cluster.pid(1).unwrap());
         let (mut hear, mut tell) = std::io::pipe().unwrap();
         let child = crate::Child::fork(|| {
@@ -60,6 +76,7 @@ fn a_write_under_a_permit_needs_no_daemon_and_outlives_its_process() {
 #[test]
 fn a_logged_write_that_dies_with_the_daemon_fences_its_process_on_both_ways() {
     check_alone(|cluster| {
+        wait_for_permit(cluster);
         let dir = cluster.mount(1);
         let (mut file, other) = (primed(&dir.join("file")), create(&dir.join("other")));
         other.sync_all().unwrap();
@@ -110,6 +127,7 @@ fn a_frozen_daemon_answers_nothing_and_calls_fail_in_the_end() {
 #[test]
 fn planned_handovers_fence_no_writer_and_lose_no_write() {
     check_alone(|cluster| {
+        wait_for_permit(cluster);
         let (path, stop) = (cluster.mount(1).join("file"), AtomicBool::new(false));
         let mut file = create(&path);
         let written = thread::scope(|scope| {
