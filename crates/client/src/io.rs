@@ -9,6 +9,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use emberfs_channel::{FileCall, Outcome, READ_MAX, Request, WRITE_MAX, now};
 use emberfs_types::{Errno, Lock, LockMode};
 use rustix::fs::{OFlags, SeekFrom, fcntl_getfl, seek, tell};
+use rustix::io::ReadWriteFlags;
 use rustix::process::{Resource, getrlimit};
 
 use crate::descriptors::{Descriptor, leave_to_kernel, look};
@@ -92,7 +93,8 @@ impl Open<'_> {
         let end = seek(fd, SeekFrom::Current(len.try_into().ok()?)).ok()?;
         let offset = end - len as u64;
         // Others may have taken the ranges after it, so it is too late to leave this to the caller.
-        let kernel = || rustix::io::pwritev(fd, data, offset).map_err(errno);
+        let flags = if sync { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() };
+        let kernel = || rustix::io::pwritev2(fd, data, offset, flags).map_err(errno);
         let written = self.write_at(data, len, offset, sync).unwrap_or_else(kernel);
         give_back(fd, offset + written.unwrap_or(0) as u64, end);
         Some(written)
@@ -162,8 +164,19 @@ pub(crate) const fn errno(error: rustix::io::Errno) -> Errno {
 
 /// `writev`, or with an offset `pwritev`.
 pub fn write(fd: BorrowedFd, data: &[IoSlice], offset: Option<u64>) -> Served<usize> {
+    write_as(fd, data, offset, 0)
+}
+
+/// As [`write()`], as if the file had also been opened with `O_APPEND` or `O_DSYNC`: `pwritev2`.
+pub fn write_as(
+    fd: BorrowedFd,
+    data: &[IoSlice],
+    offset: Option<u64>,
+    extra: i32,
+) -> Served<usize> {
+    let extra = OFlags::from_bits_retain(extra.cast_unsigned());
     serve(fd, |open| {
-        let flags = open.flags_for(OFlags::WRONLY)?;
+        let flags = open.flags_for(OFlags::WRONLY)? | extra;
         let len = data.iter().try_fold(0_usize, |len, piece| len.checked_add(piece.len()))?;
         let fits = offset.is_none_or(|offset| offset <= Lock::END - WRITE_MAX as u64);
         let can = (1..=WRITE_MAX).contains(&len) && fits && open.is_plain();

@@ -38,7 +38,7 @@ pub use file::{File, Metadata, hard_link, metadata, remove_file, rename};
 pub mod calls {
     pub use crate::descriptors::{duplicated, forget, leave_to_kernel, untag};
     pub use crate::io::{
-        flock, fstat, lock, offset, read, refresh, sync, test_lock, truncate, write,
+        flock, fstat, lock, offset, read, refresh, sync, test_lock, truncate, write, write_as,
     };
     pub use crate::names::{
         At, access, is_mount, leave_paths_to_kernel, link, mkdir, open, readlink, rename, stat,

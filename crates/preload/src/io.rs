@@ -29,7 +29,7 @@ unsafe fn write_from(
     offset: Option<off_t>,
 ) -> Served<usize> {
     let piece = iovec { iov_base: from.cast_mut(), iov_len: len };
-    unsafe { write_pieces(fd, &raw const piece, 1, offset) }
+    unsafe { write_pieces(fd, &raw const piece, 1, offset, 0) }
 }
 
 unsafe fn pieces<'a>(vector: *const iovec, len: c_int) -> Option<&'a [iovec]> {
@@ -54,12 +54,17 @@ unsafe fn write_pieces(
     vector: *const iovec,
     len: c_int,
     offset: Option<off_t>,
+    flags: c_int,
 ) -> Served<usize> {
+    let (appends, syncs) = (libc::RWF_APPEND, libc::RWF_DSYNC | libc::RWF_SYNC);
+    let flag = |asked, meant| if flags & asked == 0 { 0 } else { meant };
+    let extra = (flags & !(appends | syncs) == 0)
+        .then(|| flag(appends, libc::O_APPEND) | flag(syncs, libc::O_DSYNC))?;
     let offset = offset.map(u64::try_from).transpose().ok()?;
     let pieces = unsafe { pieces(vector, len) }?;
     // An `IoSlice` is guaranteed to be laid out as an `iovec`.
     let data = unsafe { slice::from_raw_parts(pieces.as_ptr().cast::<IoSlice>(), pieces.len()) };
-    calls::write(descriptor(fd)?, data, offset)
+    calls::write_as(descriptor(fd)?, data, offset, extra)
 }
 
 /// In the calls that end in 2, an offset of -1 is none.
@@ -87,11 +92,11 @@ hook!(write(fd: c_int, from: *const c_void, len: usize) -> isize,
 hook!(pwrite | pwrite64(fd: c_int, from: *const c_void, len: usize, offset: off_t) -> isize,
     |next| count(|| write_from(fd, from, len, Some(offset)), next));
 hook!(writev(fd: c_int, vector: *const iovec, len: c_int) -> isize,
-    |next| count(|| write_pieces(fd, vector, len, HERE), next));
+    |next| count(|| write_pieces(fd, vector, len, HERE, 0), next));
 hook!(pwritev | pwritev64(fd: c_int, vector: *const iovec, len: c_int, offset: off_t) -> isize,
-    |next| count(|| write_pieces(fd, vector, len, Some(offset)), next));
+    |next| count(|| write_pieces(fd, vector, len, Some(offset), 0), next));
 hook!(pwritev2 | pwritev64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize,
-    |next| count(|| (flags == 0).then(|| write_pieces(fd, vector, len, optional(offset)))?, next));
+    |next| count(|| write_pieces(fd, vector, len, optional(offset), flags), next));
 
 hook!(fsync | fdatasync(fd: c_int) -> c_int, |next| status(|| calls::sync(descriptor(fd)?), next));
 hook!(ftruncate | ftruncate64(fd: c_int, size: off_t) -> c_int,

@@ -206,6 +206,20 @@ fn appending_can_be_turned_on_later_and_leaves_the_offset_at_the_true_end() {
 }
 
 #[test]
+fn a_single_write_can_ask_to_append() {
+    check(|dir, other| {
+        let file = create(&dir.join("file"));
+        put(&File::options().append(true).open(other.join("file")).unwrap(), "far");
+        let data = IoSlice::new(b"near");
+        let written = unsafe {
+            libc::pwritev2(file.as_raw_fd(), (&raw const data).cast(), 1, 0, libc::RWF_APPEND)
+        };
+        assert_eq!((written, tell(&file)), (4, Ok(0)));
+        assert_eq!(raw_contents(&dir.join("file")), b"farnear");
+    });
+}
+
+#[test]
 fn a_number_that_is_reused_behind_the_library_means_its_new_file() {
     check(|dir, _| {
         let (path, local) = (dir.join("file"), tempfile::NamedTempFile::new().unwrap());
