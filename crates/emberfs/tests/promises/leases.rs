@@ -2,22 +2,12 @@
 
 use std::fs;
 use std::io::Write;
-use std::time::{Duration, Instant};
 
 use emberfs_harness::{Direction, wait_for};
 
-use crate::{assert_eio, assert_everywhere, cluster, counter, inbox, read, save, until_leased};
-
-/// The fifth promise.
-const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
-
-#[track_caller]
-fn in_time<T>(call: impl FnOnce() -> T) -> T {
-    let start = Instant::now();
-    let answer = call();
-    assert!(start.elapsed() <= LEASE_TIMEOUT, "the call took {:?}", start.elapsed());
-    answer
-}
+use crate::{
+    assert_eio, assert_everywhere, cluster, counter, in_time, inbox, read, save, until_leased,
+};
 
 #[test]
 fn a_reader_with_a_lease_asks_the_primary_nothing_until_the_file_changes() {

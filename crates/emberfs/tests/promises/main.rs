@@ -10,10 +10,14 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use emberfs_harness::{Cluster, wait_for};
 
 const EMBERFS: &str = env!("CARGO_BIN_EXE_emberfs");
+
+/// The fifth promise.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[test]
 fn every_promise_holds_through_every_kind_of_fault() {
@@ -59,6 +63,14 @@ fn until_leased(cluster: &Cluster, node: u32, name: &str, mut act: impl FnMut())
         (counter(cluster, node, name) > before).then_some(())
     };
     wait_for("a file lease", is_leased).unwrap();
+}
+
+#[track_caller]
+fn in_time<T>(call: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let answer = call();
+    assert!(start.elapsed() <= LEASE_TIMEOUT, "the call took {:?}", start.elapsed());
+    answer
 }
 
 #[track_caller]

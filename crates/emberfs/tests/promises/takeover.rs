@@ -2,13 +2,13 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
-use std::thread;
+use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
 
-use emberfs_harness::{Cluster, Direction};
+use emberfs_harness::{Cluster, Direction, wait_for};
 use nix::fcntl::{FcntlArg, fcntl};
 
-use crate::{assert_eio, assert_everywhere, cluster, inbox, read, save, until_leased};
+use crate::{assert_eio, assert_everywhere, cluster, in_time, inbox, read, save, until_leased};
 
 /// Gives calls that have been started the time to reach a frozen daemon's queue.
 const QUEUEING: Duration = Duration::from_millis(200);
@@ -103,4 +103,28 @@ fn descriptors_and_locks_on_other_machines_carry_on_through_a_takeover() {
     rival.lock().unwrap();
     fcntl(&rival, FcntlArg::F_OFD_SETLKW(&all)).unwrap();
     save(&rival, " after").unwrap();
+}
+
+#[test]
+fn a_volume_that_has_lost_two_copies_fails_its_callers_within_one_wait_and_others_go_on() {
+    let cluster = cluster(5);
+    let dir = |node| cluster.mount(node).join("apart");
+    cluster.emberfs(&[&"volume", &"create", &dir(4), &"--replicas=5,1"]).unwrap();
+    let is_known = || cluster.locate(&dir(2)).ok().filter(|found| found.volume.0 != 0);
+    wait_for("node 2 to hear of the volume", is_known).unwrap();
+    save(&File::create(dir(2).join("mail")).unwrap(), "saved").unwrap();
+    cluster.wait_until_healthy().unwrap();
+    cluster.kill_together(&[4, 5]).unwrap();
+
+    // The kernel lets one of these into the directory at a time, and their waits must not add up.
+    let create = |name: u32| assert_eio(in_time(|| File::create(dir(2).join(name.to_string()))));
+    thread::scope(|scope| {
+        let callers: Vec<_> = (0..4).map(|name| scope.spawn(move || create(name))).collect();
+        thread::sleep(QUEUEING);
+        save(&inbox(&cluster, 2).unwrap(), " meanwhile").unwrap();
+        assert!(!callers.iter().all(ScopedJoinHandle::is_finished), "it waited for them");
+    });
+
+    cluster.start(4).and(cluster.start(5)).unwrap();
+    assert_eq!(wait_for("the volume", || fs::read(dir(2).join("mail")).ok()).unwrap(), b"saved");
 }
