@@ -1,5 +1,8 @@
 //! The client processes of one machine: starts them, and now and then kills, freezes or replaces one.
 //!
+//! Within milliseconds of a fault most of them are stuck in a call, just when there are wrong answers
+//! to be had. So short-lived *visitors* keep arriving as well, as deliveries would.
+//!
 //! No step waits for a process, except when all are dismissed: one whose daemon is frozen cannot
 //! even die.
 
@@ -28,6 +31,10 @@ use crate::tape::{Line, Tape};
 pub const WRITERS_PER_NODE: u32 = 10_000_000;
 
 const TICK: Duration = Duration::from_millis(50);
+
+/// How long a visitor stays, unless it is stuck, and how many may be there at once.
+const VISIT: Duration = Duration::from_millis(300);
+const VISITORS_MAX: usize = 64;
 
 /// What the clients do. All recorders of a run must agree on it.
 #[derive(Args)]
@@ -140,6 +147,7 @@ impl Machine {
             machine: self,
             rng: SmallRng::seed_from_u64(seed),
             seated: Vec::new(),
+            visitors: Vec::new(),
             leaving: Vec::new(),
             faults: Tape::open(&self.out, &format!("crew-{}-{}", self.node, self.boot))?,
             tally: Tally::default(),
@@ -150,6 +158,7 @@ impl Machine {
         }
         while goes_on() {
             thread::sleep(TICK);
+            crew.receive_visitors()?;
             crew.tend()?;
         }
         crew.dismiss()
@@ -200,6 +209,8 @@ struct Crew<'a> {
     machine: &'a Machine,
     rng: SmallRng,
     seated: Vec<Member>,
+    /// Each with when it is to go.
+    visitors: Vec<(Nanos, Member)>,
     /// Those that were replaced and have yet to end, each with when that was.
     leaving: Vec<(Nanos, Member)>,
     faults: Tape,
@@ -212,6 +223,24 @@ impl Crew<'_> {
         let only = self.rng.random_bool(0.6).then(|| self.rng.random_range(0..plan.volumes));
         let seat = (node - 1) * clients + chair;
         self.machine.start(Role::Worker { seat, only })
+    }
+
+    fn receive_visitors(&mut self) -> Result<()> {
+        let now = self.machine.clock.now();
+        for (until, mut visitor) in mem::take(&mut self.visitors) {
+            if until <= now {
+                visitor.dismiss();
+            }
+            if visitor.ending()?.is_none() {
+                self.visitors.push((until, visitor));
+            }
+        }
+        if self.visitors.len() < VISITORS_MAX && self.rng.random() {
+            let chair = self.rng.random_range(0..self.machine.clients);
+            let visitor = self.hire(chair)?;
+            self.visitors.push((now + nanos(VISIT), visitor));
+        }
+        Ok(())
     }
 
     fn tend(&mut self) -> Result<()> {
@@ -276,7 +305,10 @@ impl Crew<'_> {
             self.thaw(chair)?;
             self.seated[chair].dismiss();
         }
-        for (at, mut member) in mem::take(&mut self.leaving) {
+        self.visitors.iter_mut().for_each(|(_, visitor)| visitor.dismiss());
+        for (at, mut member) in
+            mem::take(&mut self.leaving).into_iter().chain(mem::take(&mut self.visitors))
+        {
             member.join()?;
             self.bury(at, &member)?;
         }
