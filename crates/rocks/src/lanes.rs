@@ -5,17 +5,23 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use emberfs_store::{Exports, Fault, INLINE_MAX, Medium};
-use emberfs_types::{Damage, ExportId, StoreEvent, StoreJob, VolumeId, Wanted};
+use emberfs_types::{Damage, ExportId, Record, StoreEvent, StoreJob, VolumeId, Wanted};
 
 use crate::disk::Snapshot;
 use crate::service::Shared;
-use crate::{Reader, lock};
+use crate::surveys::Awaited;
+use crate::{Reader, SurveyOrder, lock};
 
 /// How often a job that waits for room is tried again.
 const RETRY: Duration = Duration::from_millis(100);
 
 /// How soon a change to the limit on digestion is noticed.
 const LIMIT_STEP: Duration = Duration::from_millis(20);
+
+pub enum DigestJob {
+    Store(StoreJob),
+    Survey(SurveyOrder),
+}
 
 pub enum ExportJob {
     Begin(ExportId, Snapshot, VolumeId, Wanted),
@@ -29,18 +35,26 @@ struct Stopped;
 /// Digests and imports, and hands the other jobs on in their turn.
 pub fn digest(
     shared: &Shared,
-    jobs: &Receiver<StoreJob>,
+    jobs: &Receiver<DigestJob>,
     once_durable: &Sender<StoreEvent>,
     exports: &Sender<ExportJob>,
+    mut survey: Awaited,
 ) {
-    let run = |job| -> Result<(), Stopped> {
+    let run = |job, survey: &mut Awaited| -> Result<(), Stopped> {
         match job {
             StoreJob::Digest(volume, records) => {
                 let sizes = || records.iter().map(|record| record.body.len() as u64);
                 let blobs = sizes().filter(|&size| size > INLINE_MAX as u64).sum();
                 hold_to_limit(shared, sizes().sum())?;
-                let event =
-                    with_room(shared, blobs, || lock(&shared.writer).digest(volume, &records))?;
+                let digest = |records: &[Record]| {
+                    with_room(shared, blobs, || lock(&shared.writer).digest(volume, records))
+                };
+                // The whole batch skips this part, and reports any damage that was met in it.
+                if let Some(prefix) = survey.prefix(volume, &records) {
+                    drop(digest(prefix)?);
+                    survey.look(shared);
+                }
+                let event = digest(&records)?;
                 let mut counters = lock(&shared.counters);
                 counters.digested_records += records.len() as u64;
                 counters.digested_bytes += sizes().sum::<u64>();
@@ -69,7 +83,14 @@ pub fn digest(
         }
         Ok(())
     };
-    let (Ok(()) | Err(Stopped)) = jobs.iter().try_for_each(run);
+    let (Ok(()) | Err(Stopped)) = jobs.iter().try_for_each(|job| {
+        match job {
+            DigestJob::Store(job) => run(job, &mut survey)?,
+            DigestJob::Survey(order) => survey.replace(shared, order),
+        }
+        survey.look(shared);
+        Ok(())
+    });
 }
 
 /// Passes on events once everything before them is durable. Those that wait share one flush.

@@ -16,6 +16,7 @@ mod lanes;
 mod segments;
 mod service;
 mod space;
+mod surveys;
 mod sys;
 mod writeback;
 
@@ -25,8 +26,10 @@ use std::{fs, io};
 
 pub use config::Config;
 pub use disk::Disk;
+pub use emberfs_store::{Difference, Survey};
 pub use service::{Counters, Service};
 pub use space::Space;
+pub use surveys::{Finding, SurveyOrder};
 
 /// Reads the shared area. It keeps the store open for as long as it lives.
 pub type Reader = emberfs_store::Reader<Disk>;

@@ -3,6 +3,7 @@
 //! ```text
 //!              ┌─▶ checkpoint   waits for the disk
 //! jobs ─┬─▶ digest
+//!       │      ├─▶ survey       reads a snapshot, for fsck
 //!       │      └─▶ export       reads snapshots
 //!       └─▶ warm                          on their own: writeback, janitor, scrub
 //! ```
@@ -24,7 +25,9 @@ use emberfs_store::Writer;
 use emberfs_types::{StoreEvent, StoreJob, StoredCopy, VolumeId};
 use serde::{Deserialize, Serialize};
 
+use crate::lanes::DigestJob;
 use crate::space::Gauge;
+use crate::surveys::{self, Awaited, Finding, SurveyOrder};
 use crate::{Config, Disk, OpenError, Reader, Space, janitor, lanes, lock};
 
 /// How many [`StoreJob::Warm`]s may wait. More are dropped, as they are only hints.
@@ -64,8 +67,9 @@ pub struct Counters {
 /// A running shared area. Dropping it stops its threads, and loses what is not durable.
 pub struct Service {
     shared: Arc<Shared>,
-    queues: Option<(Sender<StoreJob>, SyncSender<StoreJob>)>,
+    queues: Option<(Sender<DigestJob>, SyncSender<StoreJob>)>,
     events: Receiver<StoreEvent>,
+    findings: Receiver<(u64, Finding)>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -80,6 +84,7 @@ pub struct Shared {
     /// The gauge's last reading. It has a lock of its own, which is never held across a system call.
     space: Mutex<Space>,
     events: Sender<StoreEvent>,
+    findings: Sender<(u64, Finding)>,
     wake: Box<dyn Fn() + Send + Sync>,
     stopping: (Mutex<bool>, Condvar),
     panicked: AtomicBool,
@@ -104,6 +109,7 @@ impl Service {
         let (reader, stored) = (writer.reader(), writer.stored());
 
         let (events, received) = mpsc::channel();
+        let (found, findings) = mpsc::channel();
         let shared = Arc::new(Shared {
             disk,
             writer: Mutex::new(writer),
@@ -112,6 +118,7 @@ impl Service {
             digestion_limit: AtomicU64::new(0),
             space: Mutex::new(space),
             events,
+            findings: found,
             wake: Box::new(wake),
             stopping: Default::default(),
             panicked: AtomicBool::new(false),
@@ -119,7 +126,8 @@ impl Service {
         if space.low {
             shared.report(StoreEvent::Space { low: true });
         }
-        let mut service = Self { shared, queues: None, events: received, threads: Vec::new() };
+        let mut service =
+            Self { shared, queues: None, events: received, findings, threads: Vec::new() };
         service.spawn_all(config, reader.clone())?;
         Ok((reader, service, stored))
     }
@@ -129,11 +137,15 @@ impl Service {
         let (hints, warms) = mpsc::sync_channel(WARM_QUEUE);
         let (to_checkpoint, checkpoints) = mpsc::channel();
         let (to_export, exports) = mpsc::channel();
+        let (to_survey, snapshots) = mpsc::channel();
         self.queues = Some((jobs, hints));
-        self.spawn("digest", 5, move |it| lanes::digest(it, &digests, &to_checkpoint, &to_export))?;
+        self.spawn("digest", 5, move |it| {
+            lanes::digest(it, &digests, &to_checkpoint, &to_export, Awaited::new(to_survey));
+        })?;
         self.spawn("checkpoint", 0, move |it| lanes::checkpoint(it, &checkpoints))?;
         self.spawn("writeback", 0, |it| it.disk.segments().writeback.run())?;
         self.spawn("export", 5, move |it| lanes::export(it, &exports))?;
+        self.spawn("survey", 10, move |it| surveys::read(it, &snapshots))?;
         self.spawn("warm", 10, move |it| lanes::warm(it, &reader, &warms))?;
         self.spawn("janitor", 10, janitor::clean)?;
         self.spawn("scrub", 10, move |it| janitor::scrub(it, &config))
@@ -160,8 +172,19 @@ impl Service {
         // A queue is closed only if its thread has panicked, which `try_recv` passes on.
         match job {
             StoreJob::Warm(..) => drop(hints.try_send(job)),
-            _ => drop(jobs.send(job)),
+            _ => drop(jobs.send(DigestJob::Store(job))),
         }
+    }
+
+    /// Queues a survey, behind the jobs that have been. It ends any that is under way.
+    pub fn survey(&self, order: SurveyOrder) {
+        let (jobs, _) = self.queues.as_ref().expect("the service is running");
+        drop(jobs.send(DigestJob::Survey(order)));
+    }
+
+    /// The next news of a survey, with its id.
+    pub fn try_recv_finding(&self) -> Option<(u64, Finding)> {
+        self.findings.try_recv().ok()
     }
 
     /// The next event, if there is one. Panics if one of the threads has.
@@ -212,6 +235,12 @@ impl Shared {
             lock(&self.counters).damage_found += 1;
         }
         if self.events.send(event).is_ok() {
+            (self.wake)();
+        }
+    }
+
+    pub fn report_finding(&self, id: u64, finding: Finding) {
+        if self.findings.send((id, finding)).is_ok() {
             (self.wake)();
         }
     }

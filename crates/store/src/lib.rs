@@ -7,6 +7,7 @@
 //! - The [`Writer`] digests and imports. There is one, and only it changes the medium.
 //! - [`Exports`] describe snapshots to copies that are behind.
 //! - A [`Sweep`] walks everything a step at a time, to scrub it or to empty a segment.
+//! - A [`Survey`] sums up a copy, to compare it with another.
 //!
 //! A [`Worker`] runs them one job after another; a node gives them threads of their own.
 
@@ -22,6 +23,7 @@ mod key;
 mod medium;
 mod memory;
 mod reader;
+mod survey;
 mod sweep;
 mod worker;
 mod writer;
@@ -32,6 +34,7 @@ pub use key::{GROUP_PREFIX, MEDIUM_KEYS};
 pub use medium::{Address, Batch, Fault, Medium, Rows, View};
 pub use memory::Memory;
 pub use reader::Reader;
+pub use survey::{Difference, Survey};
 pub use sweep::{Move, Step, Sweep};
 pub use worker::Worker;
 pub use writer::{FORMAT, OpenError, Writer};

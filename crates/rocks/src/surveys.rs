@@ -1,0 +1,133 @@
+//! Surveys a copy at exactly the position that was asked for, while digestion goes on.
+//!
+//! The digest thread cuts a batch in two if it has to, and takes a snapshot in between. Another
+//! thread reads that at its leisure. There is one survey at a time, and a new one ends the last, so
+//! that one which nobody waits for any more is never in the way.
+
+use std::sync::mpsc::{Receiver, Sender, TryRecvError};
+use std::time::{Duration, Instant};
+
+use emberfs_store::{Medium, Survey};
+use emberfs_types::{Damage, Index, Record, StoreEvent, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::Snapshot;
+use crate::lock;
+use crate::service::Shared;
+
+const PROGRESS_EVERY: Duration = Duration::from_millis(500);
+/// How much is read between looks at the clock, and what a row counts for beyond its bytes.
+const STRIDE: u64 = 64 << 10;
+const ROW_COST: u64 = 256;
+
+/// A survey to take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SurveyOrder {
+    /// Comes back with each [`Finding`].
+    pub id: u64,
+    /// The volume.
+    pub volume: VolumeId,
+    /// The last record to take in.
+    pub at: Index,
+    /// How many MiB may be read a second.
+    pub mb_per_second: u32,
+}
+
+/// What has come of a survey.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Finding {
+    /// So many bytes have been read, and there is more.
+    Reading(u64),
+    /// It is done.
+    Done(Survey),
+    /// The copy was half imported, or never stood at that position.
+    Missed,
+    /// Another survey has taken its place.
+    Superseded,
+    /// The shared area's own structure is damaged.
+    Ruined,
+}
+
+/// The digest thread's part: the order whose position has not been reached yet.
+pub struct Awaited {
+    order: Option<SurveyOrder>,
+    snapshots: Sender<(SurveyOrder, Snapshot)>,
+}
+
+impl Awaited {
+    pub fn new(snapshots: Sender<(SurveyOrder, Snapshot)>) -> Self {
+        Self { order: None, snapshots }
+    }
+
+    pub fn replace(&mut self, shared: &Shared, order: SurveyOrder) {
+        if let Some(last) = self.order.replace(order) {
+            shared.report_finding(last.id, Finding::Superseded);
+        }
+    }
+
+    /// The first of these records, if the awaited position is among them and is not the last.
+    pub fn prefix<'a>(&self, volume: VolumeId, records: &'a [Record]) -> Option<&'a [Record]> {
+        let order = self.order.filter(|order| order.volume == volume)?;
+        let last = records.iter().position(|record| record.position.index == order.at)?;
+        (last + 1 < records.len()).then(|| &records[..=last])
+    }
+
+    /// Takes the snapshot, if it is time.
+    pub fn look(&mut self, shared: &Shared) {
+        let Some(order) = self.order else { return };
+        let copy = lock(&shared.writer).stored().remove(&order.volume).unwrap_or_default();
+        if copy.digested.index > order.at || copy.incomplete.is_some() {
+            shared.report_finding(order.id, Finding::Missed);
+        } else if copy.digested.index == order.at {
+            // The queue is closed only if its thread has panicked.
+            drop(self.snapshots.send((order, shared.disk.snapshot())));
+        } else {
+            return;
+        }
+        self.order = None;
+    }
+}
+
+pub fn read(shared: &Shared, snapshots: &Receiver<(SurveyOrder, Snapshot)>) {
+    let mut next = None;
+    while let Some((order, snapshot)) = next.take().or_else(|| snapshots.recv().ok()) {
+        let rate = f64::from(order.mb_per_second.max(1)) * f64::from(1 << 20);
+        let (started, mut reported) = (Instant::now(), Instant::now());
+        let (mut bytes_read, mut cost, mut paid) = (0, 0, 0);
+        let go_on = |bytes: usize| {
+            bytes_read += bytes as u64;
+            cost += bytes as u64 + ROW_COST;
+            if cost < paid + STRIDE {
+                return true;
+            }
+            paid = cost;
+            if reported.elapsed() >= PROGRESS_EVERY {
+                reported = Instant::now();
+                shared.report_finding(order.id, Finding::Reading(bytes_read));
+            }
+            let due = Duration::from_secs_f64(cost as f64 / rate);
+            match snapshots.try_recv() {
+                Err(TryRecvError::Empty) => shared.rest(due.saturating_sub(started.elapsed())),
+                other => {
+                    next = other.ok();
+                    false
+                }
+            }
+        };
+        let finding = match Survey::take(&snapshot, order.volume, go_on) {
+            Ok(Some(survey)) => {
+                for &inode in &survey.damaged {
+                    shared.report(StoreEvent::Damaged(Damage::File(order.volume, inode)));
+                }
+                Finding::Done(survey)
+            }
+            Ok(None) => Finding::Superseded,
+            Err(damage) => {
+                shared.report(StoreEvent::Damaged(damage));
+                Finding::Ruined
+            }
+        };
+        shared.report_finding(order.id, finding);
+    }
+}
