@@ -37,7 +37,7 @@ pub fn run(Arguments { command }: &Arguments) -> Result<ExitCode> {
     Ok(ExitCode::from(if error.kind() == ErrorKind::NotFound { 127 } else { 126 }))
 }
 
-fn library() -> Result<PathBuf> {
+pub fn library() -> Result<PathBuf> {
     let command = env::current_exe()?;
     let found = PLACES
         .iter()

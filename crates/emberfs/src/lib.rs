@@ -6,12 +6,17 @@
 mod blueprint;
 mod cluster;
 mod dev;
+mod doctor;
 mod events;
 mod exec;
 mod files;
 mod fleet;
+mod fsck;
+mod manual;
 mod setup;
+mod show;
 mod status;
+mod top;
 mod volume;
 
 use std::path::PathBuf;
@@ -36,6 +41,12 @@ enum Command {
     Dev(dev::Arguments),
     /// Says whether the mail is safe, and what needs attention
     Status(status::Arguments),
+    /// Shows fsync latency, lag, and the busiest processes and files, as they change
+    Top(top::Arguments),
+    /// Checks that this host is fit to run a node
+    Doctor(doctor::Arguments),
+    /// Reads every copy of a volume at one position, and compares them
+    Fsck(fsck::Arguments),
     /// Says which volume holds a path, and where its copies are
     Locate(volume::Locate),
     /// Prints where each volume is, and then each move, as lines of JSON
@@ -73,6 +84,14 @@ enum Command {
         /// The mount of a node that is waiting for it
         mount: PathBuf,
     },
+    /// Prints a script that lets a shell complete this command's arguments
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+    /// Writes the manual pages
+    #[command(hide = true)]
+    Manual { dir: PathBuf },
 }
 
 /// Runs the command that the process's arguments give.
@@ -88,6 +107,11 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Status(arguments) => return status::run(&arguments),
         Command::Exec(arguments) => return exec::run(&arguments),
         Command::Check(arguments) => return emberfs_check::run(arguments),
+        Command::Doctor(arguments) => return Ok(doctor::run(arguments)),
+        Command::Fsck(arguments) => return Ok(fsck::run(&arguments)),
+        Command::Top(arguments) => top::run(&arguments)?,
+        Command::Completions { shell } => manual::print_completions(shell),
+        Command::Manual { dir } => manual::write_pages(&dir)?,
         Command::Dev(arguments) => dev::run(arguments)?,
         Command::Locate(arguments) => volume::locate(&arguments)?,
         Command::Events { mount } => events::run(&mount)?,

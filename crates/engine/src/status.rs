@@ -4,7 +4,7 @@ use emberfs_types::{Epoch, NodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 /// A node's state at one moment.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     /// The node.
     pub node: NodeId,
@@ -19,7 +19,7 @@ pub struct Status {
 }
 
 /// How a node's processes stand with one volume.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeUse {
     /// The volume.
     pub volume: VolumeId,
@@ -36,7 +36,7 @@ pub struct VolumeUse {
 }
 
 /// Totals since the daemon started.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     /// Calls by local processes.
     pub calls: u64,

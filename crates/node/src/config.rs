@@ -65,6 +65,9 @@ pub struct Config {
     /// When the core thread polls instead of sleeping.
     #[serde(default)]
     pub polling: Polling,
+    /// How the log is written.
+    #[serde(default)]
+    pub log_format: LogFormat,
     /// Whether a daemon that dies is started again without being asked.
     #[serde(default = "yes")]
     pub restart: bool,
@@ -98,6 +101,17 @@ pub enum Polling {
     Always,
     /// Never.
     Never,
+}
+
+/// How the log is written, to standard error.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    /// A line for each event, with its fields as `name=value`.
+    #[default]
+    Text,
+    /// A JSON object on each line.
+    Json,
 }
 
 /// PEM files for mutual TLS.
@@ -215,6 +229,7 @@ impl Config {
             dirsync: false,
             shared_mappings: false,
             polling: Polling::Auto,
+            log_format: LogFormat::Text,
             restart: true,
             on_move: Vec::new(),
             faults: false,

@@ -56,8 +56,9 @@ pub fn main(path: &Path, supervisor: Pid) -> ! {
     {
         exit(Exit::Failed as i32);
     }
-    let log = start_logging();
-    let outcome = live(path);
+    let config = Config::load(path);
+    let log = start_logging(config.as_ref().map(|config| config.log_format).unwrap_or_default());
+    let outcome = live(config, path);
     if let Err((_, error)) = &outcome {
         error!("{error}");
     }
@@ -66,9 +67,9 @@ pub fn main(path: &Path, supervisor: Pid) -> ! {
     exit(outcome.map_or_else(|(code, _)| code, |()| Exit::Stopped) as i32)
 }
 
-fn live(path: &Path) -> Result<(), (Exit, Error)> {
+fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, Error)> {
     let cannot_start = |error| (Exit::CannotStart, error);
-    let config = Config::load(path).map_err(|error| cannot_start(error.into()))?;
+    let config = config.map_err(|error| cannot_start(error.into()))?;
     let _span = tracing::info_span!("daemon", node = config.node.0).entered();
     let claim = dirs::claim_data(&config).map_err(cannot_start)?;
     // The next daemon counts its predecessor as gone once it has the lock, so only death frees it.

@@ -16,7 +16,7 @@ use tracing::warn;
 
 use crate::admin::{self, Request, Response};
 use crate::moves::{Moves, Whereabouts};
-use crate::{Config, visitors};
+use crate::{Config, metrics, visitors};
 
 const REQUEST_MAX: usize = 16 << 10;
 const HEADERS_MAX: usize = 64;
@@ -51,12 +51,42 @@ impl Site {
             return refuse(client, "405 Method Not Allowed", "only GET is served");
         }
         match target.split_once('?').map_or(&*target, |(path, _)| path) {
+            path @ ("/metrics" | "/healthz" | "/readyz") => self.report(client, path),
             "/events" => {
                 respond(client, "200 OK", "application/x-ndjson", None)?;
                 self.moves.stream(client)
             }
             path if path.starts_with("/locate/") => self.locate(client, &path["/locate".len()..]),
-            _ => refuse(client, "404 Not Found", "try /locate/PATH or /events"),
+            _ => refuse(
+                client,
+                "404 Not Found",
+                "try /metrics, /healthz, /readyz, /locate/PATH or /events",
+            ),
+        }
+    }
+
+    /// Each of these asks the core, so a core that is stuck fails them all.
+    fn report(&self, client: &TcpStream, path: &str) -> io::Result<()> {
+        let Ok(Response::Status(status)) = admin::ask_at(&self.runtime_dir, &Request::Status)
+        else {
+            return refuse(
+                client,
+                "503 Service Unavailable",
+                "the node is starting or stuck: see its log",
+            );
+        };
+        match path {
+            "/metrics" => respond(
+                client,
+                "200 OK",
+                metrics::CONTENT_TYPE,
+                Some(metrics::render(&status).trim_end()),
+            ),
+            "/readyz" if !status.is_ready() => {
+                let problems: Vec<_> = status.problems().into_iter().map(|it| it.what).collect();
+                refuse(client, "503 Service Unavailable", &problems.join("\n"))
+            }
+            _ => respond(client, "200 OK", "text/plain", Some("ok")),
         }
     }
 

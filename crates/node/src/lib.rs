@@ -13,13 +13,16 @@
 
 #![forbid(unsafe_code)]
 
+pub mod activity;
 pub mod admin;
 mod config;
 mod core;
 mod daemon;
 mod dirs;
 mod error;
+pub mod health;
 mod http;
+mod metrics;
 pub mod mounts;
 pub mod moves;
 mod process;
@@ -28,7 +31,8 @@ mod visitors;
 
 use std::path::Path;
 
-pub use config::{Config, ConfigError, Polling, TlsFiles};
+pub use config::{Config, ConfigError, LogFormat, Polling, TlsFiles};
+pub use daemon::load_tls;
 pub use error::Error;
 
 /// Runs a node until SIGINT or SIGTERM.

@@ -10,13 +10,15 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+use crate::LogFormat;
+
 /// Chooses what is logged, as in `debug` or `info,emberfs_net=debug`.
 const LOG_VARIABLE: &str = "EMBERFS_LOG";
 /// Further lines are dropped: a stuck reader of the log must not stop the node.
 const LOG_BACKLOG: usize = 4096;
 
 /// Logs to standard error, from a thread of its own. Dropping the guard writes what is left.
-pub fn start_logging() -> WorkerGuard {
+pub fn start_logging(format: LogFormat) -> WorkerGuard {
     let chosen = std::env::var(LOG_VARIABLE).ok().and_then(|filter| filter.parse().ok());
     let filter = chosen.unwrap_or_else(|| Targets::new().with_default(Level::INFO));
     let (writer, guard) = NonBlockingBuilder::default()
@@ -24,6 +26,10 @@ pub fn start_logging() -> WorkerGuard {
         .thread_name("logger")
         .finish(io::stderr());
     let lines = tracing_subscriber::fmt::layer().with_writer(writer);
+    let lines = match format {
+        LogFormat::Text => lines.boxed(),
+        LogFormat::Json => lines.json().flatten_event(true).with_span_list(false).boxed(),
+    };
     // A program that has set up its own logging keeps it.
     _ = tracing_subscriber::registry().with(filter).with(lines).try_init();
     guard

@@ -33,7 +33,7 @@ const BACKOFF: [Duration; 3] = [Duration::ZERO, Duration::from_millis(500), Dura
 const STEADY: Duration = Duration::from_secs(10);
 
 pub fn main(config: &Config) -> Result<(), Error> {
-    let _log = start_logging();
+    let _log = start_logging(config.log_format);
     let _span = tracing::info_span!("supervisor", node = config.node.0).entered();
     let signals = StopSignals::catch()?;
     let _runtime = dirs::claim_runtime(config)?;

@@ -6,6 +6,7 @@
 
 mod server;
 
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -15,7 +16,9 @@ use emberfs_fleet::Step;
 use emberfs_types::{NodeId, Placement, VolumeId};
 use serde::{Deserialize, Serialize};
 
+use crate::activity::{Busiest, Histogram};
 use crate::mounts;
+pub use emberfs_rocks::{Difference, Finding, Survey};
 pub(crate) use server::Server;
 
 /// The daemon's socket, in the runtime directory.
@@ -47,6 +50,21 @@ pub enum Request {
         /// What that is to do.
         step: Step,
     },
+    /// Gives [`Response::Activity`], and has the node keep count for a few seconds more.
+    Activity,
+    /// Begins to have each copy of a volume surveyed, at one position.
+    Survey {
+        /// Chosen at random, to ask for the findings by.
+        id: u64,
+        /// The volume.
+        volume: VolumeId,
+        /// Its primary.
+        primary: NodeId,
+        /// How many MiB each copy may read a second.
+        mb_per_second: u32,
+    },
+    /// Gives [`Response::Findings`].
+    Findings(u64),
     /// Says that a node will never return (R13). It is passed on to those who shared its volumes.
     GiveUp(NodeId),
     /// Starts the daemon if it is down. The supervisor answers once the new pid is on file.
@@ -81,6 +99,10 @@ pub enum Response {
     Status(Box<Status>),
     /// Where a path is kept.
     Located(Placement),
+    /// Who was busiest in the last second.
+    Activity(Busiest),
+    /// The latest that each copy has said of a survey.
+    Findings(BTreeMap<NodeId, Finding>),
 }
 
 /// A response, or the reason why the node will not give one.
@@ -103,12 +125,22 @@ pub struct Status {
     pub node: NodeId,
     /// The file that it was started with.
     pub config: PathBuf,
+    /// Where the file system appears.
+    pub mount: PathBuf,
+    /// The version of emberfs that the daemon runs.
+    pub version: String,
     /// The daemon's pid.
     pub pid: u32,
     /// How long the daemon has run.
     pub uptime: Duration,
     /// The share of the journal that is in use, from 0 to 1.
     pub journal_fill: f64,
+    /// The disk under the shared area.
+    pub space: emberfs_rocks::Space,
+    /// How long this machine's fsyncs have waited in the node.
+    pub fsyncs: Histogram,
+    /// How many of them gave an error.
+    pub failed_fsyncs: u64,
     /// The peers that the node has had reason to talk to.
     pub peers: Vec<PeerStatus>,
     /// The node's view of the map, for the root and the volumes that it holds or uses.
@@ -118,7 +150,7 @@ pub struct Status {
     /// Which processes use the client library.
     pub library: emberfs_server::Status,
     /// What the engine says of its volumes and sessions.
-    pub engine: serde_json::Value,
+    pub engine: emberfs_engine::Status,
 }
 
 /// How the links with one peer are.

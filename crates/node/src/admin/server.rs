@@ -90,7 +90,9 @@ impl Client {
         let is_trusted = socket_peercred(&self.stream)
             .is_ok_and(|peer| peer.uid.is_root() || peer.uid == rustix::process::geteuid());
         Verdict::Heard(match serde_json::from_slice(&self.request) {
-            Ok(request @ (Request::Status | Request::Locate(_))) => handle(request),
+            Ok(request @ (Request::Status | Request::Activity | Request::Locate(_))) => {
+                handle(request)
+            }
             Ok(request) if is_trusted => handle(request),
             Ok(_) => return Verdict::Forbidden,
             Err(error) => Err(format!("the node does not know this request: {error}")),

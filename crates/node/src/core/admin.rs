@@ -72,6 +72,11 @@ impl Core {
             Request::Step { volume, primary, step } => {
                 self.net.send(primary, Lane::Data, &Wire::Step(volume, step));
             }
+            Request::Activity => return Ok(Response::Activity(self.activity.look())),
+            Request::Survey { id, volume, primary, mb_per_second } => {
+                self.begin_survey(id, volume, primary, mb_per_second);
+            }
+            Request::Findings(id) => return Ok(Response::Findings(self.surveys.findings(id))),
             Request::GiveUp(node) => self.give_up_on(node)?,
             Request::Fault(fault) if self.about.config.faults => self.inject(fault),
             Request::Fault(_) => return Err("this node's configuration has `faults` off".into()),
@@ -110,9 +115,14 @@ impl Core {
             cluster: self.about.config.cluster.clone(),
             node: self.about.config.node,
             config: self.about.file.clone(),
+            mount: self.about.config.mount.clone(),
+            version: env!("CARGO_PKG_VERSION").into(),
             pid: std::process::id(),
             uptime: now() - self.about.started,
             journal_fill: self.engine.journal_mut().fill(),
+            space: self.store.space(),
+            fsyncs: self.activity.fsyncs.clone(),
+            failed_fsyncs: self.activity.failed_fsyncs,
             peers: peers.collect(),
             placements: volumes
                 .into_iter()
@@ -121,7 +131,7 @@ impl Core {
                 .collect(),
             store: self.store.counters(),
             library: self.library.status(),
-            engine: serde_json::to_value(engine).expect("a status is valid JSON"),
+            engine,
         }
     }
 

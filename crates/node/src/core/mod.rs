@@ -16,6 +16,7 @@ mod errands;
 mod fleet;
 mod polling;
 mod stopping;
+mod surveys;
 mod wire;
 
 use std::os::fd::{AsFd, OwnedFd};
@@ -37,6 +38,7 @@ use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 use tracing::info;
 
+use crate::activity::Activity;
 use crate::moves::Herald;
 use crate::process::StopSignals;
 use crate::{Config, ConfigError, Error};
@@ -109,6 +111,8 @@ pub struct Core {
     bell: Bell,
     signals: StopSignals,
     about: admin::About,
+    activity: Activity,
+    surveys: surveys::Surveys,
     inquiries: Vec<admin::Inquiry>,
     peers: fleet::Peers,
     flushed: JournalMark,
@@ -164,6 +168,8 @@ impl Core {
             about: admin::About { config: config.clone(), file, started },
             inquiries: Vec::new(),
             peers: fleet::Peers::new(config),
+            activity: Activity::default(),
+            surveys: surveys::Surveys::default(),
             flushed: JournalMark::default(),
             jobs: Vec::new(),
             deadline: started,
@@ -201,6 +207,7 @@ impl Core {
             is_due |= now >= self.deadline || self.library.has_records();
             if self.advance_journal()? || is_due {
                 self.engine.set_time(now, wall_clock());
+                self.activity.set_time(now);
                 self.hand_in(&mut inputs, now)?;
                 self.carry_out(now)?;
             }
@@ -257,6 +264,7 @@ impl Core {
         for (from, wire) in inputs.messages.drain(..) {
             match wire {
                 Wire::Engine(message) => self.engine.handle_message(from, message),
+                Wire::Survey(word) => self.hear_of_survey(from, word),
                 Wire::GiveUp(node) => self.engine.give_up_on(node),
                 Wire::Step(volume, step) => _ = self.take_step(volume, step),
             }
@@ -289,6 +297,7 @@ impl Core {
     /// The library's knocks are answered here, and never reach the engine.
     fn hand_in_from_mount(&mut self, id: CallId, call: Call) {
         let Some(answer) = self.library.intercept(&call) else {
+            self.activity.begin(id, &call);
             return self.engine.handle_call(id, call);
         };
         assert!(self.session.answer(id, answer).is_none(), "a knock is a single call");
@@ -300,6 +309,7 @@ impl Core {
         let mut called = false;
         loop {
             while let Some((id, answer)) = self.engine.pop_answer() {
+                self.activity.end(id, answer.is_err(), now);
                 if Server::owns(id) {
                     self.library.handle_answer(id, answer);
                 } else if let Some(call) = self.session.answer(id, answer) {
@@ -308,6 +318,7 @@ impl Core {
                 }
             }
             let Some((id, call)) = self.library.next_call() else { break };
+            self.activity.begin(id, &call);
             self.engine.handle_call(id, call);
             called = true;
         }
@@ -321,6 +332,8 @@ impl Core {
         for _ in 0..EVENTS_PER_TURN {
             if let Some(event) = self.store.try_recv() {
                 self.engine.handle_event(Event::Store(event));
+            } else if let Some((id, finding)) = self.store.try_recv_finding() {
+                self.pass_on_finding(id, finding);
             } else if let Some(errand) = self.errands.try_recv() {
                 match errand {
                     Errand::Resolved(peer, addresses) => self.net.set_addresses(peer, addresses),

@@ -6,13 +6,13 @@ use emberfs_types::{NodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly every message is of the large kind")]
 pub enum Wire {
     Engine(Message),
     /// An operator's request, passed on to the volume's primary.
     Step(VolumeId, Step),
     /// An operator's request, passed on to a node that it concerns.
     GiveUp(NodeId),
+    Survey(super::surveys::Word),
 }
 
 #[cfg(test)]

@@ -1,0 +1,38 @@
+//! How figures and processes appear on an operator's screen.
+
+use std::fs;
+use std::time::Duration;
+
+/// `350 us`, `1.5 ms`, `2.0 s`.
+pub fn duration(span: Duration) -> String {
+    match span.as_micros() {
+        _ if span == Duration::MAX => "longer".into(),
+        micros @ ..1000 => format!("{micros} us"),
+        1000..1_000_000 => format!("{:.1} ms", span.as_secs_f64() * 1e3),
+        _ => format!("{:.1} s", span.as_secs_f64()),
+    }
+}
+
+/// `0:05:07`, or `3d 4:05:07`.
+pub fn uptime(span: Duration) -> String {
+    let (seconds, minutes, hours) = (span.as_secs(), span.as_secs() / 60, span.as_secs() / 3600);
+    let days = if hours < 24 { String::new() } else { format!("{}d ", hours / 24) };
+    format!("{days}{}:{:02}:{:02}", hours % 24, minutes % 60, seconds % 60)
+}
+
+/// `512 B`, `1.5 MiB`.
+pub fn size(bytes: u64) -> String {
+    match (bytes.max(1).ilog2() / 10).min(4) {
+        0 => format!("{bytes} B"),
+        power => {
+            let unit = ["KiB", "MiB", "GiB", "TiB"][power as usize - 1];
+            format!("{:.1} {unit}", bytes as f64 / (1u64 << (10 * power)) as f64)
+        }
+    }
+}
+
+/// A process's name. Any user can choose one, so it is made safe for a terminal.
+pub fn command(pid: u32) -> String {
+    let name = fs::read(format!("/proc/{pid}/comm"));
+    name.map_or_else(|_| "(gone)".into(), |name| name.trim_ascii_end().escape_ascii().to_string())
+}

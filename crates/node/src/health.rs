@@ -1,0 +1,169 @@
+//! What a node's status means: what is wrong, how badly, and what to do about it.
+//!
+//! `emberfs status`, the readiness endpoint and the metrics all judge by this, and so cannot
+//! disagree. It speaks for the volumes that the node holds or uses, as that node sees them.
+
+use std::collections::BTreeMap;
+
+use emberfs_replication::{VolumeStatus, WaitingFor};
+use emberfs_types::VolumeId;
+use serde::Serialize;
+
+use crate::admin::Status;
+
+/// Above this, writers are being paced noticeably.
+const JOURNAL_HIGH: f64 = 0.8;
+
+/// From best to worst. The values are exit codes, and those that monitoring systems expect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// Nothing needs anybody.
+    Healthy = 0,
+    /// Everything is served, but with less to spare than there should be.
+    Degraded = 1,
+    /// Some volume cannot be reached from this node.
+    Unavailable = 2,
+}
+
+/// Something that is wrong.
+#[derive(Clone, Debug, Serialize)]
+pub struct Problem {
+    /// How badly.
+    pub health: Health,
+    /// What it is, and what to do about it.
+    pub what: String,
+    /// The volumes that have it. Empty if it concerns the node as a whole.
+    pub volumes: Vec<VolumeId>,
+}
+
+impl Status {
+    /// Everything that is wrong, worst first.
+    pub fn problems(&self) -> Vec<Problem> {
+        // One lost node troubles dozens of volumes in the same way, and should be named once.
+        let mut found = BTreeMap::<(Health, String), Vec<VolumeId>>::new();
+        found.extend(self.own_problems().map(|problem| (problem, Vec::new())));
+        for copy in &self.engine.replication.volumes {
+            let outage = copy.waiting_for.iter().map(|cause| self.outage(cause));
+            let outage = outage.map(|what| (Health::Unavailable, what));
+            let risks = self.risks(copy).into_iter().map(|what| (Health::Degraded, what));
+            for problem in outage.chain(risks) {
+                found.entry(problem).or_default().push(copy.volume);
+            }
+        }
+        for volume in self.unreachable() {
+            let what = "The primary does not answer. Ask a node that has a copy: see `emberfs volume list`.";
+            found.entry((Health::Unavailable, what.into())).or_default().push(volume);
+        }
+        let problem = |((health, what), volumes)| Problem { health, what, volumes };
+        found.into_iter().rev().map(problem).collect()
+    }
+
+    /// How bad the worst problem is.
+    pub fn health(&self) -> Health {
+        self.problems().first().map_or(Health::Healthy, |worst| worst.health)
+    }
+
+    /// Whether this node is worth sending clients to: it reaches at least one of its volumes. A
+    /// volume that is down for everybody must not take every node that uses it out of service.
+    pub fn is_ready(&self) -> bool {
+        let (copies, routes) = (&self.engine.replication.volumes, &self.engine.routes);
+        let reaches_one = match copies.as_slice() {
+            [] => routes.is_empty() || routes.iter().any(|route| !route.unreachable),
+            _ => copies.iter().any(|copy| copy.waiting_for.is_none()),
+        };
+        reaches_one && !self.placements.is_empty()
+    }
+
+    /// A volume's top directory within the cluster's namespace.
+    pub fn path_of(&self, volume: VolumeId) -> &str {
+        self.placements.iter().find(|found| found.volume == volume).map_or("?", |found| &found.path)
+    }
+
+    /// The volumes that the node uses without holding a copy, and cannot reach.
+    pub(crate) fn unreachable(&self) -> impl Iterator<Item = VolumeId> {
+        let copies = &self.engine.replication.volumes;
+        let lost = self.engine.routes.iter().filter(|route| route.unreachable);
+        lost.map(|route| route.volume).filter(|&it| copies.iter().all(|copy| copy.volume != it))
+    }
+
+    fn own_problems(&self) -> impl Iterator<Item = (Health, String)> {
+        [
+            (
+                self.placements.is_empty(),
+                Health::Unavailable,
+                "This node has not heard from the map. Check etcd, and `map` in the configuration.",
+            ),
+            (
+                self.engine.replication.stalled,
+                Health::Degraded,
+                "This node's disk hangs, so it is giving up what it leads. Check the disk.",
+            ),
+            (
+                self.engine.replication.space_low,
+                Health::Degraded,
+                "This node's disk is full, so writes to its volumes fail. Delete files, or enlarge it.",
+            ),
+            (
+                self.journal_fill > JOURNAL_HIGH,
+                Health::Degraded,
+                "The journal is nearly full, so heavy writers are slowed. If this lasts, check the disk.",
+            ),
+        ]
+        .into_iter()
+        .filter(|&(is_so, ..)| is_so)
+        .map(|(_, health, what)| (health, what.into()))
+    }
+
+    fn outage(&self, cause: &WaitingFor) -> String {
+        match cause {
+            WaitingFor::Map => {
+                "No primary until the map answers. If this lasts, check etcd.".into()
+            }
+            WaitingFor::Promise(_) => "No primary until the old lease runs out, in seconds.".into(),
+            WaitingFor::Quorum => {
+                "No second copy answers. Bring back a node, or the network to it.".into()
+            }
+            WaitingFor::Copies(nodes) => match nodes.as_slice() {
+                [] => "The copies are choosing a primary.".into(),
+                [node] => format!(
+                    "Recovery waits for node {node}. Start it, or if it will never return, \
+                     run: emberfs give-up {node} {}",
+                    self.mount.display()
+                ),
+                _ => format!(
+                    "Recovery waits for nodes {}. Start them, or check the network.",
+                    nodes.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+                ),
+            },
+        }
+    }
+
+    fn risks(&self, copy: &VolumeStatus) -> Vec<String> {
+        let mut risks = Vec::new();
+        let is_behind = !copy.trusted || copy.incomplete || copy.importing_from.is_some();
+        if is_behind && copy.waiting_for.is_none() {
+            risks.push("This node's copy is catching up by itself.".into());
+        }
+        if copy.damaged_files > 0 {
+            risks.push(
+                "Damaged files are being repaired from a peer. Check this node's disk.".into(),
+            );
+        }
+        for replica in &copy.replicas {
+            let node = replica.node;
+            if !replica.live {
+                risks.push(format!(
+                    "Node {node} is silent, so there is no copy to spare. Bring it back, or move \
+                     its copies: emberfs node drain {node} {}",
+                    self.mount.display()
+                ));
+            } else if replica.degraded || !replica.trusted {
+                risks.push(format!(
+                    "Node {node} is catching up. Until it has, there is no copy to spare."
+                ));
+            }
+        }
+        risks
+    }
+}

@@ -1,0 +1,142 @@
+//! A node's status in the text format of Prometheus.
+//!
+//! Every family is named even when it has no samples, so that a rule or a dashboard can be checked
+//! against any node. Labels are bounded by the node's copies and peers, never by files or processes.
+
+use std::fmt::{Display, Write};
+
+use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
+
+use crate::activity::Histogram;
+use crate::admin::{PeerStatus, Status};
+
+pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4";
+
+/// A family's name and help, and how to read its value from each `T`.
+type Family<T> = (&'static str, &'static str, fn(&T) -> f64);
+
+#[rustfmt::skip]
+const NODE: &[Family<Status>] = &[
+    ("health", "0 if all is well, 1 if degraded, 2 if some volume cannot be reached.", |it| f64::from(it.health() as u8)),
+    ("ready", "Whether the node reaches any of its volumes.", |it| it.is_ready().into()),
+    ("uptime_seconds", "How long the daemon has run.", |it| it.uptime.as_secs_f64()),
+    ("unreachable_volumes", "Volumes in use, with no copy here, whose primary is silent.", |it| it.unreachable().count() as f64),
+    ("journal_fill_ratio", "The share of the journal in use.", |it| it.journal_fill),
+    ("disk_size_bytes", "The size of the shared area's disk.", |it| it.space.total as f64),
+    ("disk_available_bytes", "What may be written before only deleting is allowed.", |it| it.space.available as f64),
+    ("disk_full", "Whether only deleting is allowed.", |it| it.space.low.into()),
+    ("disk_stalled", "Whether a disk hangs.", |it| it.engine.replication.stalled.into()),
+    ("content_bytes", "File contents in the shared area.", |it| it.store.content_bytes as f64),
+    ("garbage_bytes", "Space in the shared area that awaits cleaning.", |it| it.store.garbage_bytes as f64),
+    ("index_bytes", "The shared area's index, on the disk.", |it| it.store.index_bytes as f64),
+    ("fenced_processes", "Live processes that have lost a write or a lock.", |it| it.engine.fenced_processes as f64),
+    ("library_processes", "Processes that use the client library.", |it| it.library.processes.len() as f64),
+    ("calls_total", "Calls by local processes.", |it| it.engine.counters.calls as f64),
+    ("library_calls_total", "Calls that the client library served.", |it| it.library.total.served as f64),
+    ("call_timeouts_total", "Calls that failed because no answer came in time.", |it| it.engine.counters.timeouts as f64),
+    ("fsync_failures_total", "Local fsyncs that gave an error.", |it| it.failed_fsyncs as f64),
+    ("fences_total", "Times that a process was fenced.", |it| it.engine.counters.fences as f64),
+    ("paced_writes_total", "Writes that were slowed because a journal was filling.", |it| it.engine.counters.paced as f64),
+    ("lease_hits_total", "Calls answered from the cache, under a file lease.", |it| it.engine.counters.lease_hits as f64),
+    ("lease_recalls_total", "File leases recalled from other nodes.", |it| it.engine.counters.recalls as f64),
+    ("digested_bytes_total", "Records folded into the shared area.", |it| it.store.digested_bytes as f64),
+    ("imported_bytes_total", "Snapshots taken in, to catch up or repair.", |it| it.store.imported_bytes as f64),
+    ("exported_bytes_total", "Snapshots sent to copies that were behind.", |it| it.store.exported_bytes as f64),
+    ("scrubbed_bytes_total", "Read by the scrub.", |it| it.store.scrubbed_bytes as f64),
+    ("damage_found_total", "Times that a checksum failed.", |it| it.store.damage_found as f64),
+];
+
+#[rustfmt::skip]
+const COPY: &[Family<VolumeStatus>] = &[
+    ("volume_available", "Whether this copy knows of a working primary.", |it| it.waiting_for.is_none().into()),
+    ("volume_primary", "Whether this copy is the primary.", |it| (it.role == RoleName::Primary).into()),
+    ("volume_epoch", "The volume's epoch, which grows with each takeover or move.", |it| it.epoch.0 as f64),
+    ("volume_undigested_records", "Records not yet in the shared area.", |it| it.last.index.0.saturating_sub(it.digested.0) as f64),
+    ("volume_damaged_files", "Files that await repair from a peer.", |it| it.damaged_files as f64),
+];
+
+#[rustfmt::skip]
+const REPLICA: &[Family<ReplicaStatus>] = &[
+    ("replica_in_sync", "Whether a replica could take over at once, as its primary sees it.", |it| (it.trusted && !it.degraded).into()),
+    ("replica_lag_records", "Records that a replica has not flushed.", |it| it.lag_records as f64),
+    ("replica_lag_seconds", "The age of the oldest of those.", |it| it.lag.as_secs_f64()),
+];
+
+#[rustfmt::skip]
+const PEER: &[Family<PeerStatus>] = &[
+    ("peer_connected", "Whether a connection to a peer stands.", |it| it.connected.into()),
+    ("peer_sent_bytes_total", "Messages sent to a peer.", |it| it.sent_bytes as f64),
+    ("peer_received_bytes_total", "Messages received from a peer.", |it| it.received_bytes as f64),
+    ("peer_dropped_messages_total", "Messages dropped for want of a connection or of room.", |it| it.dropped_messages as f64),
+];
+
+pub fn render(status: &Status) -> String {
+    let (cluster, node, version) = (&status.cluster, status.node, &status.version);
+    let mut page = Page::default();
+    page.open("node_info", "gauge", "Which node this is, and what it runs.");
+    page.sample(
+        "node_info",
+        &format!(r#"cluster="{cluster}",node="{node}",version="{version}""#),
+        1,
+    );
+    page.histogram(
+        "fsync_duration_seconds",
+        "How long the node held each local fsync.",
+        &status.fsyncs,
+    );
+    page.families(NODE, &[(String::new(), status)]);
+
+    let (mut copies, mut replicas) = (Vec::new(), Vec::new());
+    for copy in &status.engine.replication.volumes {
+        let path = status.path_of(copy.volume);
+        let path = path.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
+        let labels = format!(r#"volume="{}",path="{path}""#, copy.volume);
+        replicas.extend(
+            copy.replicas.iter().map(|it| (format!(r#"{labels},replica="{}""#, it.node), it)),
+        );
+        copies.push((labels, copy));
+    }
+    page.families(COPY, &copies);
+    page.families(REPLICA, &replicas);
+    let peers: Vec<_> =
+        status.peers.iter().map(|it| (format!(r#"peer="{}""#, it.node), it)).collect();
+    page.families(PEER, &peers);
+    page.0
+}
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    fn open(&mut self, name: &str, kind: &str, help: &str) {
+        _ = writeln!(self.0, "# HELP emberfs_{name} {help}\n# TYPE emberfs_{name} {kind}");
+    }
+
+    fn sample(&mut self, name: &str, labels: &str, value: impl Display) {
+        _ = match labels {
+            "" => writeln!(self.0, "emberfs_{name} {value}"),
+            _ => writeln!(self.0, "emberfs_{name}{{{labels}}} {value}"),
+        };
+    }
+
+    fn families<T>(&mut self, families: &[Family<T>], rows: &[(String, &T)]) {
+        for (name, help, read) in families {
+            self.open(name, if name.ends_with("_total") { "counter" } else { "gauge" }, help);
+            for (labels, row) in rows {
+                self.sample(name, labels, read(row));
+            }
+        }
+    }
+
+    fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) {
+        self.open(name, "histogram", help);
+        let bounds = Histogram::BOUNDS.iter().map(|&micros| (f64::from(micros) / 1e6).to_string());
+        let mut seen = 0;
+        for (bound, count) in bounds.chain(["+Inf".into()]).zip(&histogram.counts) {
+            seen += count;
+            self.sample(&format!("{name}_bucket"), &format!(r#"le="{bound}""#), seen);
+        }
+        self.sample(&format!("{name}_sum"), "", histogram.sum.as_secs_f64());
+        self.sample(&format!("{name}_count"), "", seen);
+    }
+}
