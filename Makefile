@@ -1,5 +1,6 @@
 # make run       build, and start a cluster of three nodes in $(DIR)
 # make test      formatting, lints and every test
+# make deb       a Debian package, in target/debian
 # make planted   target/planted/emberfs, in which EMBERFS_PLANT=BUG switches a bug on
 #
 # RocksDB takes half an hour of one core to compile, and cargo compiles it again for each profile
@@ -15,7 +16,7 @@ PURE := $(notdir $(wildcard $(addprefix crates/,types fs lease replication fleet
 RELEASE := --release --locked --workspace
 
 .NOTPARALLEL:
-.PHONY: run build test lint test-pure test-shell planted tools
+.PHONY: run build test lint test-pure test-shell planted tools deb
 
 run: build
 	target/release/emberfs dev --dir $(DIR)
@@ -32,6 +33,7 @@ tools:
 	@scripts/install test
 
 lint: tools
+	scripts/licences
 	cargo fmt --all --check
 	cargo clippy $(RELEASE) --all-targets -- -D warnings
 	RUSTDOCFLAGS="-D warnings" cargo doc $(RELEASE) --no-deps --document-private-items
@@ -41,6 +43,9 @@ test-pure: tools
 
 test-shell: tools build
 	cargo test $(RELEASE) --no-fail-fast $(PURE:%=--exclude emberfs-%)
+
+deb: build
+	@packaging/build-deb target/release target/debian
 
 planted: build
 	cargo build $(RELEASE) --example planted \

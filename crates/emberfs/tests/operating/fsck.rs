@@ -1,0 +1,71 @@
+//! `emberfs fsck` finds nothing where nothing is wrong, and says which copy and file where it is.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::process::Command;
+
+use emberfs_harness::{Cluster, wait_for};
+
+use crate::{deliver, expect, healthy_cluster, outcome, while_repeating};
+
+fn fsck(cluster: &Cluster, node: u32) -> Command {
+    let mut command = cluster.command();
+    command.arg("fsck").arg(cluster.mount(node));
+    command
+}
+
+#[test]
+fn copies_in_use_agree_whichever_node_is_asked_and_a_silent_one_is_not_vouched_for() {
+    let cluster = healthy_cluster();
+    let mount = cluster.mount(1);
+    let churn = |n: u64| {
+        let path = mount.join((n % 17).to_string());
+        deliver(&path, &vec![n as u8; (n * 397 % 5000) as usize]);
+        let file = File::options().write(true).open(&path).unwrap();
+        file.write_all_at(&n.to_le_bytes(), n * 7919 % 40_000).unwrap();
+        match n % 23 {
+            0 => fs::remove_file(&path).unwrap(),
+            1 => file.set_len(n % 3000).unwrap(),
+            2 => fs::rename(&path, mount.join("moved")).unwrap(),
+            _ => {}
+        }
+    };
+    let mut reports = BTreeSet::new();
+    while_repeating(churn, || {
+        for node in cluster.nodes().cycle() {
+            reports.insert(expect(&mut fsck(&cluster, node), 0, &["all 3 copies agree"]));
+            if reports.len() == 12 {
+                break;
+            }
+        }
+    });
+
+    cluster.kill(3).unwrap();
+    expect(&mut fsck(&cluster, 2), 2, &["NOT ALL COPIES", "Node 3 does not answer"]);
+    cluster.wipe_disk(3).and_then(|()| cluster.start(3)).unwrap();
+    cluster.wait_until_healthy().unwrap();
+    expect(fsck(&cluster, 3).arg("--all"), 0, &["all 3 copies agree"]);
+}
+
+#[test]
+fn a_damaged_file_is_named_and_repaired() {
+    let cluster = healthy_cluster();
+    let (inbox, mail) = (cluster.mount(1).join("inbox"), b"a letter ".repeat(300));
+    deliver(&inbox, &mail);
+    expect(&mut fsck(&cluster, 1), 0, &["agree"]);
+    // The scrub may get there first.
+    let spoil_and_check = || {
+        for segment in fs::read_dir(cluster.node_dir(3).join("data/store/segments")).unwrap() {
+            let path = segment.unwrap().path();
+            if let Some(at) = fs::read(&path).ok()?.windows(mail.len()).position(|it| it == mail) {
+                File::options().write(true).open(path).ok()?.write_all_at(b"A", at as u64).unwrap();
+            }
+        }
+        Some(outcome(&mut fsck(&cluster, 2))).filter(|(code, _)| *code == 1)
+    };
+    let (_, report) = wait_for("fsck to find the damage", spoil_and_check).unwrap();
+    let named = format!("Node 3 has damaged files: 1 (inode {})", inbox.metadata().unwrap().ino());
+    assert!(report.contains(&named) && !report.contains("differ in"), "{report}");
+    wait_for("the repair", || (outcome(&mut fsck(&cluster, 2)).0 == 0).then_some(())).unwrap();
+}

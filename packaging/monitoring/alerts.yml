@@ -1,0 +1,83 @@
+# Alert rules for Prometheus, which is to scrape each node's /metrics as the job "emberfs".
+# "critical" is worth waking somebody for. The runbook is in /usr/share/doc/emberfs.
+groups:
+  - name: emberfs
+    rules:
+      - alert: EmberfsVolumeUnavailable
+        # A takeover ends within seconds, and one node that is cut off does not speak for the rest.
+        expr: max by (volume, path) (emberfs_volume_available) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Volume {{ $labels.path }} has no primary, so its mail cannot be reached."
+          action: "Run `emberfs status` on a node with a copy. Runbook: A lost quorum."
+      - alert: EmberfsNodeCutOff
+        expr: emberfs_ready == 0 or emberfs_unreachable_volumes > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach volumes that it needs."
+          action: "Run `emberfs status` and `emberfs doctor` there. Send its users elsewhere."
+      - alert: EmberfsDiskFull
+        expr: emberfs_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full, so writes to its volumes fail."
+          action: "Runbook: A full disk."
+      - alert: EmberfsNoCopyToSpare
+        # By then the copy should have been rebuilt on another node.
+        expr: min by (volume, path) (emberfs_replica_in_sync) == 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "Volume {{ $labels.path }} has been short of a copy for half an hour."
+          action: "Run `emberfs status` on its primary. Runbook: A dead server."
+      - alert: EmberfsNodeDown
+        expr: up{job="emberfs"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: "Runbook: A dead server."
+      - alert: EmberfsNodeRestarting
+        expr: resets(emberfs_uptime_seconds[30m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "The daemon on {{ $labels.instance }} keeps restarting."
+          action: "Run `journalctl -u emberfs` there."
+      - alert: EmberfsDiskFilling
+        expr: >-
+          emberfs_disk_available_bytes / emberfs_disk_size_bytes < 0.1
+          or predict_linear(emberfs_disk_available_bytes[6h], 86400) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day."
+          action: "Runbook: A full disk."
+      - alert: EmberfsDiskFailing
+        expr: increase(emberfs_damage_found_total[1h]) > 0 or max_over_time(emberfs_disk_stalled[1h]) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has hung, or has given back damaged data."
+          action: "Damage is repaired from a peer. Check the disk, and drain the node if it is failing."
+      - alert: EmberfsJournalFull
+        expr: emberfs_journal_fill_ratio > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} digests less than is written, so writers are slowed."
+          action: "Run `emberfs top` there to see who writes, and check the disk."
+      - alert: EmberfsSlowFsync
+        expr: histogram_quantile(0.99, rate(emberfs_fsync_duration_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One fsync in a hundred on {{ $labels.instance }} takes {{ $value | humanizeDuration }} or more."
+          action: "Run `emberfs top` there, and `emberfs doctor` on the nodes with its copies."
+      - alert: EmberfsCallsFailing
+        expr: rate(emberfs_fsync_failures_total[5m]) > 0 or rate(emberfs_call_timeouts_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Programs on {{ $labels.instance }} keep getting errors."
+          action: "Run `emberfs status` there. Restart any program that stays fenced."
