@@ -88,22 +88,6 @@ pub fn opened(fd: BorrowedFd, file: FileId, binding: Binding) {
     }
 }
 
-const PLACEHOLDER: u8 = 200;
-static PLACEHOLDER_DEVICE: AtomicU64 = AtomicU64::new(0);
-
-/// Notes a descriptor that only stands for a file. Every write to it appends.
-pub fn stand_in(fd: BorrowedFd, file: FileId, binding: Binding, device: u64) {
-    PLACEHOLDER_DEVICE.store(device, Relaxed);
-    if let Some(entry) = entry(fd.as_raw_fd()) {
-        entry.set(file.number(), Entry::state(binding, PLACEHOLDER));
-    }
-}
-
-pub fn is_placeholder(fd: BorrowedFd) -> bool {
-    entry(fd.as_raw_fd())
-        .is_some_and(|entry| entry.state.load(Relaxed) >> 32 == u64::from(PLACEHOLDER))
-}
-
 /// Says that a number has been closed, or opened by the kernel. This is only ever a hint.
 pub fn forget(fd: RawFd) {
     if let Some(entry) = entry(fd).filter(|entry| entry.state.load(Relaxed) != UNKNOWN) {
@@ -144,12 +128,7 @@ pub fn look(fd: BorrowedFd) -> Option<(&'static Process, MountId, Statx)> {
         return None;
     }
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let mut cached = statx(fd, c"", flags, StatxFlags::TYPE | StatxFlags::INO).ok()?;
-    if is_placeholder(fd) {
-        (cached.stx_mode, cached.stx_ino) = (libc::S_IFREG as u16, entry?.file.load(Relaxed));
-        (cached.stx_dev_major, cached.stx_dev_minor) =
-            (0, rustix::fs::minor(PLACEHOLDER_DEVICE.load(Relaxed)));
-    }
+    let cached = statx(fd, c"", flags, StatxFlags::TYPE | StatxFlags::INO).ok()?;
     let kind = u32::from(cached.stx_mode) & libc::S_IFMT;
     if cached.stx_dev_major == 0 && matches!(kind, libc::S_IFREG | libc::S_IFDIR) {
         let process = Process::get()?;
@@ -175,10 +154,7 @@ impl<'a> Descriptor<'a> {
     /// Checks the entry of a descriptor that [`look`] has found, and starts it afresh if need be.
     pub fn check(fd: BorrowedFd<'a>, cached: &'a Statx) -> Option<Self> {
         (u32::from(cached.stx_mode) & libc::S_IFMT == libc::S_IFREG).then_some(())?;
-        let (entry, signal) = (
-            entry(fd.as_raw_fd())?,
-            if is_placeholder(fd) { PLACEHOLDER } else { sys::signal(fd)? },
-        );
+        let (entry, signal) = (entry(fd.as_raw_fd())?, sys::signal(fd)?);
         let state = entry.state.load(Acquire);
         let mut binding = Binding(state as u32);
         if signal == 0

@@ -51,9 +51,6 @@ impl Open<'_> {
 
     /// The descriptor's flags, if it was opened for `access` or for both.
     fn flags_for(&self, access: OFlags) -> Option<OFlags> {
-        if crate::descriptors::is_placeholder(self.descriptor.fd) {
-            return Some(OFlags::APPEND);
-        }
         let flags = fcntl_getfl(self.descriptor.fd).ok()?;
         [access, OFlags::RDWR].contains(&(flags & OFlags::ACCMODE)).then_some(flags)
     }

@@ -145,13 +145,6 @@ pub fn readlink(at: At, buffer: &mut [u8]) -> Served<usize> {
 /// `openat`. The node walks the path, and the kernel then opens the file by a ticket: a name in the
 /// top directory that works once. That takes the same few requests however long the path is.
 pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
-    static WAY: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("EMBERFS_OPEN").unwrap_or_default());
-    let flags = match WAY.as_str() {
-        "kernel" => return None,
-        "placeholder" => flags | libc::O_NOCTTY,
-        _ => flags & !libc::O_NOCTTY,
-    };
     let exclusive = flags & libc::O_EXCL != 0;
     let usual = flags & !USUAL_FLAGS == 0 && flags & libc::O_ACCMODE != libc::O_ACCMODE;
     let place = at.place().filter(|_| usual && (!exclusive || flags & libc::O_CREAT != 0))?;
@@ -159,12 +152,6 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     let ticket =
         |link: &Link| place.process.mounts.path_of(place.mount, &link.knock(binding).name());
     place.serve(PathCall::Open { flags, mode: mode as u16, binding }, b"", |link, heard| {
-        if let Outcome::Found(file, _) = heard.outcome {
-            let fd = rustix::fs::open(c"/dev/null", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
-                .ok()?;
-            descriptors::stand_in(fd.as_fd(), file, binding, link.mount.device);
-            return Some(Ok(fd));
-        }
         let Outcome::Ticket { file, created } = heard.outcome else {
             return conclude(heard.outcome, |_| None);
         };

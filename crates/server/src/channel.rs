@@ -63,7 +63,6 @@ pub struct Channel {
 
     /// The process chooses the keys, hence the standard hasher.
     pub bound: HashMap<Binding, Bound>,
-    pub placeholder: Option<(Binding, Bound)>,
     pub tickets: VecDeque<Ticket>,
     /// Bindings made from a ticket, and not used since.
     pub fresh: VecDeque<Binding>,
@@ -85,7 +84,6 @@ impl Channel {
             used: now,
             dozing: false,
             bound: HashMap::new(),
-            placeholder: None,
             tickets: VecDeque::new(),
             fresh: VecDeque::new(),
             lock_owner: None,
@@ -124,11 +122,6 @@ impl Channel {
             Conclusion::Outcome(outcome) => receiver.answer(slot, &outcome, &[]),
             Conclusion::Data(data) => {
                 receiver.answer(slot, &Outcome::Data(data.len() as u32), &data)
-            }
-            Conclusion::Placeholder(binding, file, inode) => {
-                self.placeholder =
-                    Some((binding, Bound { file, handle: Handle(u64::MAX), access: 6 }));
-                receiver.answer(slot, &Outcome::Found(file, inode), &[])
             }
             Conclusion::Ticket { ticket, created } => {
                 if self.tickets.len() == TICKETS_MAX {

@@ -13,12 +13,7 @@ impl Channel {
     /// The handle behind a binding, if it is on this file and was opened for this access.
     fn handle(&mut self, file: FileId, binding: Binding, access: u8) -> Option<Handle> {
         self.fresh.retain(|&fresh| fresh != binding);
-        let bound = self
-            .placeholder
-            .as_ref()
-            .filter(|it| it.0 == binding)
-            .map(|it| &it.1)
-            .or(self.bound.get(&binding))?;
+        let bound = self.bound.get(&binding)?;
         (bound.file == file && bound.access & access == access).then_some(bound.handle)
     }
 

@@ -137,11 +137,6 @@ impl Walker {
         } else {
             self.find_or_create(place, flags, mode & 0o7777 & !self.vouched.umask).await?
         };
-        let writes = flags & libc::O_ACCMODE != libc::O_RDONLY;
-        if flags & libc::O_NOCTTY != 0 && (writes || inode.kind == Kind::Directory) {
-            self.ask(file, Op::Open { access: if writes { 2 } else { 4 } }).await?;
-            return Ok(Conclusion::Placeholder(binding, file, inode));
-        }
         decline_unless(inode.kind == Kind::File)?;
         let user = (self.vouched.caller.uid, self.vouched.caller.gid);
         Ok(Conclusion::Ticket {

@@ -26,7 +26,6 @@ pub const STICKY: u16 = 0o1000;
 pub enum Conclusion {
     Outcome(Outcome),
     Data(Bytes),
-    Placeholder(emberfs_channel::Binding, FileId, Inode),
     Ticket { ticket: Ticket, created: bool },
 }
 
