@@ -180,6 +180,27 @@ fn a_volume_with_files_is_removed_only_on_demand() {
 }
 
 #[test]
+fn a_copy_that_has_moved_or_been_removed_frees_its_space() {
+    const MAIL: u64 = 8 << 20;
+    let cluster = racked(4).start().unwrap();
+    run(&cluster, "volume create @1/big --replicas=2,3").unwrap();
+    deliver(&cluster.mount(1).join("big/mail"), &vec![7; MAIL as usize]).unwrap();
+    let wait_until_held_by = |holders: &[u32]| {
+        let used = |node| cluster.status(node).unwrap()["store"]["content_bytes"].as_u64().unwrap();
+        // The smallest pieces of a file are kept in the index, and not counted.
+        let is_right =
+            |k| if holders.contains(&k) { used(k) > MAIL * 9 / 10 } else { used(k) == 0 };
+        let is_so = || cluster.nodes().all(is_right).then_some(());
+        wait_for(&format!("nodes {holders:?} to hold it"), is_so).unwrap();
+    };
+    wait_until_held_by(&[1, 2, 3]);
+    run(&cluster, "volume move @1/big --to=4").unwrap();
+    wait_until_held_by(&[2, 3, 4]);
+    run(&cluster, "volume remove --destroy-files @1/big").unwrap();
+    wait_until_held_by(&[]);
+}
+
+#[test]
 fn a_map_that_is_down_or_restored_from_an_old_backup_costs_no_data() {
     const VOLUMES: u32 = 2;
     let mut etcd = EtcdCluster::start(&[]).unwrap();

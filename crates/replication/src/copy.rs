@@ -18,6 +18,7 @@ use crate::Notice;
 use crate::claim::Claim;
 use crate::context::Cx;
 use crate::digest::Area;
+use crate::erase::Erasure;
 use crate::export::Exports;
 use crate::follow::Following;
 use crate::heartbeat::Promise;
@@ -66,6 +67,7 @@ pub(crate) struct VolumeCopy {
     pub takeover: Takeover,
     pub imports: Imports,
     pub exports: Exports,
+    pub erasure: Erasure,
     /// Whether it is listed to be advanced in the next turn.
     pub is_stirred: bool,
     /// When it must be advanced even if nothing happens.
@@ -101,6 +103,7 @@ impl VolumeCopy {
             takeover: Takeover::default(),
             imports: Imports::default(),
             exports: Exports::default(),
+            erasure: Erasure::None,
             is_stirred: false,
             deadline: now,
         }
@@ -129,7 +132,8 @@ impl VolumeCopy {
         match &self.role {
             Role::Leading(leading) => leading.peer(node).is_some(),
             Role::Following(following) if following.primary == node => true,
-            _ => !self.has_left(cx) && self.copies.contains(&node),
+            _ if self.has_left(cx) => self.is_asking(node),
+            _ => self.copies.contains(&node),
         }
     }
 
@@ -157,6 +161,7 @@ impl VolumeCopy {
         if self.has_read_map {
             deadline = self.take_over(cx).min(self.claim(cx));
         }
+        deadline = deadline.min(self.erase(cx));
         // A checkpoint may be reported ahead of the import that it covers.
         self.log.release(cx, self.area.durable.min(self.area.digested));
         if self.log.write(cx).is_err() {
@@ -186,6 +191,8 @@ impl VolumeCopy {
             Topic::Fetch(fetch) => self.handle_fetch(cx, from, *fetch),
             Topic::Piece(piece) => self.handle_piece(cx, from, piece),
             Topic::NoExport(transfer) => self.imports.handle_refusal(cx.now, transfer),
+            Topic::Farewell(farewell) => self.handle_farewell(cx, from, farewell),
+            Topic::Verdict(serial, verdict) => self.handle_verdict(serial, verdict),
             Topic::Warm(ranges) if self.area.incomplete.is_none() => {
                 cx.store(StoreJob::Warm(self.volume, ranges));
             }

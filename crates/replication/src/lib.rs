@@ -12,6 +12,7 @@
 //! | `takeover`, `claim` | choosing a primary, also after a restart | R12, R13 |
 //! | `handover` | giving the lease up on purpose | R8 |
 //! | `membership` | replacing one copy with another | R8 |
+//! | `erase` | freeing the space of a copy that has left | R14 |
 //! | `digest` | folding records into the shared area, and freeing the journal | R4 |
 //! | `import`, `export` | catching up beyond the log's reach, and repair | R14 |
 //! | `pacing` | how hard writers should be held back | |
@@ -26,6 +27,7 @@ mod claim;
 mod context;
 mod copy;
 mod digest;
+mod erase;
 mod export;
 mod follow;
 mod handover;

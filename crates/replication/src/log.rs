@@ -213,6 +213,14 @@ impl Log {
         self.flushed = self.flushed.max(snapshot.index);
     }
 
+    /// Forgets every record, as on an empty disk. The seal stays.
+    pub fn clear(&mut self) {
+        self.records.clear();
+        self.base = Position::default();
+        (self.written, self.flushed) = (Index(0), Index(0));
+        self.owe_truncation(Index(0));
+    }
+
     fn owe_truncation(&mut self, index: Index) {
         self.owed_truncation = Some(self.owed_truncation.map_or(index, |owed| owed.min(index)));
         self.truncations += 1;

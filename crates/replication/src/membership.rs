@@ -11,8 +11,6 @@
 //! 3. *Switching.* The primary swaps the map, and tries until it sees the new copies there. There
 //!    is no going back, because a swap that seems to have failed may yet arrive.
 //!
-//! A node that has left keeps its part of the shared area, unused unless it is asked back.
-//!
 //! This trusts the map not to forget a change of copies. A primary puts that right as soon as it
 //! sees it, but former copies that cannot reach the primary could take over in the meantime.
 

@@ -48,6 +48,9 @@ pub(crate) enum Topic {
     Piece(Piece),
     /// The sender cannot serve this transfer.
     NoExport(TransferId),
+    Farewell(Farewell),
+    /// The primary's answer to the farewell with this serial number.
+    Verdict(u64, Verdict),
     /// These ranges (inode, offset, length) are being read on the primary.
     Warm(Vec<(InodeId, u64, u32)>),
 }
@@ -177,6 +180,20 @@ pub(crate) struct Release {
     pub heir: NodeId,
     /// False if that primary never served, and only passed on what an unplanned takeover left.
     pub planned: bool,
+}
+
+/// A node that has left asks the primary whether it may erase its copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Farewell {
+    pub serial: u64,
+    /// The copy has nothing committed beyond this.
+    pub holds: Index,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    Erase,
+    Keep,
 }
 
 /// Names one attempt at an import. Later attempts of one incarnation have greater ids.

@@ -187,6 +187,11 @@ impl<J: Journal> Replicator<J> {
                     copy.imports.handle_failure(cx.now);
                 }
             }
+            StoreEvent::Erased(volume, next) => {
+                if let Some(copy) = copies.stir(volume) {
+                    copy.handle_erased(cx, next);
+                }
+            }
             StoreEvent::Damaged(damage) => self.handle_damage(self.cx.now, damage),
             StoreEvent::Space { low } => cx.space_low = low,
         }
@@ -197,8 +202,9 @@ impl<J: Journal> Replicator<J> {
             MapEvent::Seen(entry) | MapEvent::Read(entry) | MapEvent::Swapped(entry) => {
                 let is_wanted = entry.copies.contains(&self.cx.config.node)
                     || self.invited.remove(&entry.volume)
-                    // A node that has left must still release what its journal holds.
-                    || self.journaled.contains_key(&entry.volume);
+                    // A node that has left must still free what its disks hold.
+                    || self.journaled.contains_key(&entry.volume)
+                    || self.stored.contains_key(&entry.volume);
                 if is_wanted && !self.copies.all.contains_key(&entry.volume) {
                     self.add_copy(entry.clone());
                 }

@@ -71,6 +71,10 @@ pub fn digest(
                     event => shared.report(event),
                 }
             }
+            StoreJob::Erase(volume, held, first) => {
+                let erase = || lock(&shared.writer).erase(volume, held, first);
+                shared.report(with_room(shared, 0, erase)?.unwrap_or_else(StoreEvent::Damaged));
+            }
             StoreJob::Checkpoint => {
                 hand(once_durable, StoreEvent::Checkpointed(lock(&shared.writer).digested()))?;
             }

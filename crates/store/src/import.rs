@@ -55,6 +55,29 @@ pub fn notes(
     replace(view, batch, key::notes(volume, page.after), &rows.collect(), page.ends)
 }
 
+/// Removes up to `limit` files from `first` on, and after the last the notes. Returns the next file.
+pub fn erase(
+    view: &impl View,
+    batch: &mut impl Batch,
+    volume: VolumeId,
+    first: InodeId,
+    limit: usize,
+) -> Result<Option<InodeId>, Damage> {
+    let end = InodeId(u64::MAX);
+    let keys = key::inode(volume, first)..key::inode(volume, end);
+    let mut rows = view.scan(key::borrow(&keys));
+    let mut next = None;
+    for _ in 0..=limit {
+        next = rows.next()?.map(|(key, _)| key::inode_of(key)).transpose()?;
+        if next.is_none() {
+            replace(view, batch, key::notes(volume, None), &BTreeMap::new(), true)?;
+            break;
+        }
+    }
+    remove(view, batch, volume, &(first..next.unwrap_or(end)))?;
+    Ok(next)
+}
+
 fn remove(
     view: &impl View,
     batch: &mut impl Batch,

@@ -78,6 +78,7 @@ impl<M: Medium> Worker<M> {
                 }
                 vec![event]
             }
+            StoreJob::Erase(volume, held, first) => vec![self.writer.erase(volume, held, first)?],
             StoreJob::Warm(volume, ranges) => {
                 self.reader().warm(volume, &ranges)?;
                 Vec::new()

@@ -8,7 +8,9 @@
 
 use std::collections::BTreeMap;
 
-use emberfs_types::{Chunk, Damage, Index, Position, Record, StoreEvent, StoredCopy, VolumeId};
+use emberfs_types::{
+    Chunk, Damage, Index, InodeId, Position, Record, StoreEvent, StoredCopy, VolumeId,
+};
 
 use crate::chunk::Body;
 use crate::digest::Digest;
@@ -135,6 +137,27 @@ impl<M: Medium> Writer<M> {
                 this.imports.insert(volume, checksum);
             }
             Ok(StoreEvent::Imported(volume, copy))
+        })
+    }
+
+    /// Does a [`StoreJob::Erase`](emberfs_types::StoreJob::Erase).
+    pub fn erase(
+        &mut self,
+        volume: VolumeId,
+        held: Index,
+        first: InodeId,
+    ) -> Result<StoreEvent, Fault> {
+        self.unless_broken(|this| {
+            let medium = this.medium.clone();
+            let mut batch = medium.batch();
+            let next = import::erase(&medium.view(), &mut batch, volume, first, ITEMS_PER_BATCH)?;
+            this.commit(
+                batch,
+                volume,
+                StoredCopy { incomplete: Some(held), ..StoredCopy::default() },
+            )?;
+            this.imports.remove(&volume);
+            Ok(StoreEvent::Erased(volume, next))
         })
     }
 

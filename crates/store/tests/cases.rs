@@ -222,3 +222,30 @@ fn an_unknown_format_is_refused() {
     batch.commit().unwrap();
     assert_eq!(Worker::open(disk.clone()).err(), Some(OpenError::Format(2)));
 }
+
+#[test]
+fn an_erased_copy_takes_no_space_and_can_be_imported_again_from_any_step() {
+    let mut history = History::random(&mut SmallRng::seed_from_u64(1), 300);
+    for _ in 0..600 {
+        let file = history.create(Kind::File);
+        history.append(file, 5000);
+    }
+    let chunks = export(&mut copy_of(&history).1, since(Index(0)));
+    for steps in [1, usize::MAX] {
+        let (disk, mut worker) = copy_of(&history);
+        let erase = |&first: &InodeId| match worker.run(StoreJob::Erase(
+            VOLUME,
+            history.end(),
+            first,
+        ))[..]
+        {
+            [StoreEvent::Erased(VOLUME, next)] => next,
+            ref other => panic!("{other:?}"),
+        };
+        std::iter::successors(Some(InodeId(0)), erase).take(steps).for_each(drop);
+        // The two rows are the format, and the mark that the copy is incomplete.
+        assert_eq!(disk.usage() == (2, 0), steps > 1);
+        assert!(chunks.iter().all(|chunk| takes(&mut worker, chunk)));
+        history.check(&worker.reader(), history.end().0 as usize);
+    }
+}

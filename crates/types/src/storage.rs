@@ -154,6 +154,9 @@ pub enum StoreJob {
     /// sets the digested position and makes it durable. An import may be given up for another of a
     /// snapshot that is no older than [`StoredCopy::incomplete`].
     Import(VolumeId, Chunk),
+    /// Removes some of a copy's files, from this inode on. The copy has then digested nothing, and
+    /// is incomplete up to the index, which must be no less than any that it has held.
+    Erase(VolumeId, Index, InodeId),
     /// Reads these ranges (inode, offset, length) into the caches. Never reported.
     Warm(VolumeId, Vec<(InodeId, u64, u32)>),
 }
@@ -174,6 +177,8 @@ pub enum StoreEvent {
     /// A chunk was malformed, out of order or of too old a snapshot. Its import has ended, and the
     /// copy is as described.
     ImportFailed(VolumeId, StoredCopy),
+    /// Some files have been erased. The next job should start at this inode, if any are left.
+    Erased(VolumeId, Option<InodeId>),
     /// A job or the scrub met damage.
     Damaged(Damage),
     /// Whether the disk is so full that only deleting should be allowed.

@@ -172,6 +172,13 @@ impl FakeStore {
                 Vec::new()
             }
             StoreJob::Import(volume, chunk) => self.import(volume, &chunk),
+            // In two steps, so that a node can be asked back in between.
+            StoreJob::Erase(volume, held, first) => {
+                let stored = StoredCopy { incomplete: Some(held), ..StoredCopy::default() };
+                let old = self.now.insert(volume, Contents { stored, ..Contents::default() });
+                assert!(old.is_none_or(|old| old.stored.digested.index <= held));
+                vec![StoreEvent::Erased(volume, (first.0 == 0).then_some(first.next()))]
+            }
             StoreJob::Warm(..) => Vec::new(),
         }
     }

@@ -214,6 +214,12 @@ impl Storm {
                     && stored.prints == self.world.oracles[&volume].stream;
                 assert!(is_mended, "node {node} has not mended:\n{}", report(&self.world));
             }
+            for node in NODES {
+                let has_left = !self.world.holders(volume).contains(&node);
+                let stored = self.world.node(node).disk.store.now.get(&volume);
+                let is_freed = stored.is_none_or(|stored| stored.prints.is_empty());
+                assert!(is_freed || !has_left, "node {node} keeps a copy of volume {volume}");
+            }
         }
     }
 }

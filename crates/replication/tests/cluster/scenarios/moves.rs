@@ -53,6 +53,24 @@ fn a_dead_replica_is_replaced_without_a_pause() {
 }
 
 #[test]
+fn a_copy_is_erased_on_its_primarys_word_and_never_on_the_maps() {
+    let mut world = running();
+    let backup = world.map[&V].clone();
+    let is_empty = |world: &mut World, node| world.node(node).disk.store.now[&V].prints.is_empty();
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run(ms(10_000));
+    assert!(is_empty(&mut world, C));
+
+    world.crash(A);
+    world.crash(B);
+    world.store_in_map(backup);
+    world.crash(D);
+    world.start(D);
+    world.run(ms(20_000));
+    assert!(!is_empty(&mut world, D));
+}
+
+#[test]
 fn a_volume_moves_to_nodes_that_hold_no_copy_and_back() {
     let mut world = running();
     for (from, to) in [(A, D), (D, E), (E, C), (C, A)] {

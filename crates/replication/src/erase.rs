@@ -1,0 +1,121 @@
+//! Freeing the space of a copy that has left.
+//!
+//! That the map no longer names this node is not enough, since the map may have been restored from
+//! a backup. The node asks the primary, which dismisses it only while it holds the lease and three
+//! sound copies have all that this one has. A primary that is *behind* it is proof that something
+//! has been forgotten, and the copy is then kept. Only the operator's removal of the whole volume
+//! needs nobody's word.
+//!
+//! From the first step the copy is marked incomplete, as if half imported (R14). So it is never
+//! read, and the node can be asked back at any moment.
+
+use std::time::Duration;
+
+use emberfs_types::{Index, InodeId, Instant, NodeId, StoreJob, StoredCopy};
+
+use crate::context::Cx;
+use crate::copy::VolumeCopy;
+use crate::digest::Area;
+use crate::handover::is_fit;
+use crate::import::Imports;
+use crate::lead::Leading;
+use crate::message::{Condition, Farewell, Topic, Trust, Verdict};
+
+const ASK_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Erasure {
+    /// The copy is wanted.
+    #[default]
+    None,
+    /// It has been unwanted ever since it drew this number, so an answer that repeats it is current.
+    Asking {
+        serial: u64,
+        again: Instant,
+    },
+    Dismissed,
+    Erasing,
+    /// Erased, or to be kept.
+    Ended,
+}
+
+impl VolumeCopy {
+    /// Takes the erasure of a copy that has left a step further. Returns when to do so again.
+    pub fn erase(&mut self, cx: &mut Cx<'_>) -> Instant {
+        if !self.has_read_map || !self.has_left(cx) {
+            self.erasure = Erasure::None;
+            return Instant::NEVER;
+        } else if self.area.is_digesting() || self.imports.is_active() {
+            return Instant::NEVER;
+        }
+        let holds = self.committed.max(self.area.incomplete.unwrap_or_default());
+        let is_removed = self.placement.is_removed() && self.placement.epoch >= self.epoch;
+        self.erasure = match self.erasure {
+            Erasure::None if holds == Index(0) => Erasure::Ended,
+            Erasure::None | Erasure::Asking { .. } if is_removed => self.begin_erasing(cx, holds),
+            Erasure::Dismissed => self.begin_erasing(cx, holds),
+            Erasure::None => Erasure::Asking { serial: cx.serial(), again: cx.now + ASK_EVERY },
+            Erasure::Asking { serial, again } if again <= cx.now => {
+                // The map tells only the copies of a new primary.
+                self.map.read_by(cx.now);
+                cx.links.entry(self.placement.primary).or_default();
+                let farewell = Farewell { serial, holds };
+                cx.send(self.placement.primary, self.volume, Topic::Farewell(farewell));
+                Erasure::Asking { serial, again: cx.now + ASK_EVERY }
+            }
+            waiting => waiting,
+        };
+        if let Erasure::Asking { again, .. } = self.erasure { again } else { Instant::NEVER }
+    }
+
+    /// Whether heartbeats must pass, so that this copy can ask that node.
+    pub fn is_asking(&self, node: NodeId) -> bool {
+        matches!(self.erasure, Erasure::Asking { .. }) && node == self.placement.primary
+    }
+
+    pub fn handle_farewell(&self, cx: &mut Cx<'_>, from: NodeId, farewell: Farewell) {
+        let is_sure =
+            |leading: &&Leading| leading.lease(cx.now) > cx.now && leading.peer(from).is_none();
+        let Some(leading) = self.serving().filter(is_sure) else { return };
+        let mut replicas = leading.peers.iter();
+        let verdict = if self.committed < farewell.holds {
+            Verdict::Keep
+        } else if self.condition() == Condition::Sound
+            && replicas.all(|it| is_fit(cx, it, Condition::Sound) && it.flushed >= farewell.holds)
+        {
+            Verdict::Erase
+        } else {
+            return;
+        };
+        cx.send(from, self.volume, Topic::Verdict(farewell.serial, verdict));
+    }
+
+    pub fn handle_verdict(&mut self, asked: u64, verdict: Verdict) {
+        if matches!(self.erasure, Erasure::Asking { serial, .. } if serial == asked) {
+            self.erasure = match verdict {
+                Verdict::Erase => Erasure::Dismissed,
+                Verdict::Keep => Erasure::Ended,
+            };
+        }
+    }
+
+    fn begin_erasing(&mut self, cx: &mut Cx<'_>, holds: Index) -> Erasure {
+        self.log.clear();
+        self.forget_history(cx, Index(0), 0);
+        self.area = Area::new(StoredCopy { incomplete: Some(holds), ..StoredCopy::default() });
+        (self.committed, self.everywhere) = (Index(0), Index(0));
+        (self.trust, self.imports) = (Trust::Unproven, Imports::default());
+        cx.store(StoreJob::Erase(self.volume, holds, InodeId(0)));
+        Erasure::Erasing
+    }
+
+    /// One step at a time, so that other volumes are digested in between.
+    pub fn handle_erased(&mut self, cx: &mut Cx<'_>, next: Option<InodeId>) {
+        if self.erasure == Erasure::Erasing && self.has_left(cx) {
+            match next.zip(self.area.incomplete) {
+                Some((next, holds)) => cx.store(StoreJob::Erase(self.volume, holds, next)),
+                None => self.erasure = Erasure::Ended,
+            }
+        }
+    }
+}
