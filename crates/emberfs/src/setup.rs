@@ -175,6 +175,9 @@ pub fn enroll(arguments: Enroll) -> Result<()> {
     let out = out.unwrap_or_else(|| dir.join(format!("node/{node}")));
     files::make_dir(&out)?;
     if let Location::Etcd(etcd) = &mut map {
+        // A node turns to the first member first, so the nodes share the members out.
+        let first = node.0 as usize % etcd.endpoints.len();
+        etcd.endpoints.rotate_left(first);
         for (file, name) in [
             (&mut etcd.ca, "etcd-ca.pem"),
             (&mut etcd.certificate, "etcd.pem"),
