@@ -62,14 +62,14 @@ impl Route {
         matches!(self.session, Session::Ready(_))
     }
 
-    /// Takes news of who leads in an epoch.
+    /// Takes news of who leads in an epoch. It does not end a silence: a node that is cut off still
+    /// hears of takeovers from the map, and its callers must not start their wait afresh (R11).
     pub fn follow(&mut self, primary: NodeId, epoch: Epoch, shared: &mut Shared) {
         if epoch > self.epoch || self.primary.is_none() {
             let since = self.backlog.map_or(self.epoch, |backlog| backlog.since);
             self.backlog = self.leased.back().map(|_| Backlog { since, upto: self.leased_count });
             self.primary = Some(primary);
             self.epoch = epoch;
-            self.forgive_silence();
             self.lose_primary(shared);
         }
     }
