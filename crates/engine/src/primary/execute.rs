@@ -51,6 +51,8 @@ impl Primary {
     }
 
     pub(super) fn retry_parked<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
+        let is_full = !self.can_append(0, env);
+        self.full_since = is_full.then(|| self.full_since.unwrap_or(env.shared.now));
         let mut jobs = std::mem::take(&mut self.parked);
         // Calls that came out of order wait for leased writes that are now among the parked.
         // All others keep their turn, or a full journal would starve the nodes that have had leases.
@@ -61,7 +63,9 @@ impl Primary {
                 continue;
             }
             let Some(job) = self.execute(job, env) else { continue };
-            if job.ask.once != Once::Leased && env.shared.now - job.arrived >= PARKED_MAX {
+            let full_since = self.full_since.filter(|_| job.ask.op.mutates());
+            let since = full_since.map_or(job.arrived, |since| since.min(job.arrived));
+            if job.ask.once != Once::Leased && env.shared.now - since >= PARKED_MAX {
                 self.conclude(&job, Outcome::plain(Err(Errno::EIO), Index(0)), env);
             } else {
                 self.parked.push(job);

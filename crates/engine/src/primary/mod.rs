@@ -104,6 +104,9 @@ pub(crate) struct Primary {
     /// leased writes could land after others had been told that they are not there.
     last_ending: Index,
     parked: Vec<Job>,
+    /// Since when the journal has taken no record. A change's wait counts from then, since the
+    /// kernel lets a file's appenders in one at a time and their waits must not add up (R11).
+    full_since: Option<Instant>,
     /// Responses, by the index that must be committed first and then by order of arrival.
     held: BTreeMap<(Index, u64), (NodeId, Response)>,
     held_count: u64,
@@ -150,6 +153,7 @@ impl Primary {
             sessions: BTreeMap::new(),
             last_ending: Index(0),
             parked: Vec::new(),
+            full_since: None,
             held: BTreeMap::new(),
             held_count: 0,
             leases: LeaseTable::default(),
@@ -304,6 +308,7 @@ impl Primary {
         edit.data = body.slice(body.len() - edit.data.len()..);
         self.last = env.replicator.append(self.volume, body).index;
         self.fs.apply(self.last, &edit, author);
+        self.full_since = None;
         self.last
     }
 

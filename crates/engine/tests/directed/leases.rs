@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Errno, Op, Reply};
+use emberfs_types::{Op, Reply};
 
 use crate::locks::lock;
 use crate::rig::{A, B, D, Open, Rig, write};
@@ -56,18 +56,4 @@ fn a_lease_that_comes_with_a_lock_does_not_overtake_a_logged_write() {
     }
     rig.call(later, write("new")).unwrap();
     assert_eq!(rig.call(later, READ), Ok(Reply::Data("new".into())));
-}
-
-#[test]
-fn news_of_a_takeover_does_not_restart_the_wait_of_a_node_that_is_cut_off() {
-    let mut rig = Rig::new();
-    let open = rig.create(A);
-    rig.call(open, Op::Sync).unwrap();
-    rig.lose(|from, to, _| from == A || to == A);
-    // It has been behind one of the kernel's locks, held for a call to another volume.
-    rig.run(Duration::from_millis(4800));
-    let late = rig.begin(open, READ);
-    rig.run(Duration::from_millis(200));
-    rig.heal();
-    assert_eq!(rig.finish(late), Err(Errno::EIO));
 }

@@ -9,8 +9,8 @@ use emberfs_log::{Log, MemoryLedger, SimMedium};
 use emberfs_store::{Memory, Reader, Worker};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Create, Epoch, Event, FileId, Handle, Incarnation,
-    Instant, Kind, MapEvent, MapRequest, Name, NodeId, Op, Placement, ProcessId, Reply, Timestamp,
-    VolumeId, Write,
+    Instant, Kind, MapEvent, MapRequest, Name, NodeId, Op, Placement, ProcessId, Reply, StoreJob,
+    Timestamp, VolumeId, Write,
 };
 
 /// The first primary, its replicas, and a node that holds no copy.
@@ -30,6 +30,7 @@ type Loss = Box<dyn Fn(NodeId, NodeId, &str) -> bool>;
 struct Node {
     engine: Engine<Log<SimMedium>, Reader<Memory>, MemoryLedger>,
     worker: Worker,
+    jobs: Vec<StoreJob>,
     events: Vec<Event>,
 }
 
@@ -43,6 +44,8 @@ pub struct Open {
 }
 
 pub struct Rig {
+    /// While this is false, the shared areas do no job.
+    pub digests: bool,
     now: Instant,
     nodes: BTreeMap<NodeId, Node>,
     map: Placement,
@@ -77,11 +80,19 @@ impl Rig {
             let worker = Worker::open(Memory::new()).unwrap();
             let (ledger, recovered) = (MemoryLedger::new(64), Recovered::default());
             let engine = Engine::new(config, log, worker.reader(), ledger, recovered, now);
-            (node, Node { engine, worker, events: vec![Event::Map(MapEvent::Seen(map.clone()))] })
+            (
+                node,
+                Node {
+                    engine,
+                    worker,
+                    jobs: Vec::new(),
+                    events: vec![Event::Map(MapEvent::Seen(map.clone()))],
+                },
+            )
         };
         let nodes = [A, B, C, D].map(start).into();
         let (mail, answers) = Default::default();
-        let mut rig = Self { now, nodes, map, mail, loss: None, answers, serial: 0 };
+        let mut rig = Self { digests: true, now, nodes, map, mail, loss: None, answers, serial: 0 };
         rig.run(Duration::from_millis(500));
         rig
     }
@@ -173,18 +184,19 @@ impl Rig {
             }
         }
         let before = self.map.clone();
-        for (&id, Node { engine, worker, events }) in &mut self.nodes {
+        for (&id, Node { engine, worker, jobs, events }) in &mut self.nodes {
             events.drain(..).for_each(|event| engine.handle_event(event));
             engine.turn();
             while let Some(output) = engine.poll() {
                 match output {
                     Output::Send(to, message) => self.mail.push((id, to, message)),
-                    Output::Store(job) => {
-                        events.extend(worker.run(job).into_iter().map(Event::Store));
-                    }
+                    Output::Store(job) => jobs.push(job),
                     Output::Map(request) => events.push(Event::Map(ask(&mut self.map, request))),
                     Output::StoreDamaged => panic!("nothing damages a store here"),
                 }
+            }
+            for job in jobs.extract_if(.., |_| self.digests) {
+                events.extend(worker.run(job).into_iter().map(Event::Store));
             }
             if let Some(flush) = engine.journal_mut().begin_flush() {
                 engine.journal_mut().complete(&flush).unwrap();
