@@ -41,9 +41,12 @@ inside itself. It would have to be made real before `fork`, `dup`, `mmap`, `setu
 hundred other functions, and that can fail long after the open succeeded.
 
 These noisy rounds do not separate ticket from kernel flat out. The ticket stays for its latency,
-and because its cost does not grow with depth. Directories get none, since the kernel would move
-their one cached name to the top, and break `getcwd`. So a Maildir delivery, which opens `new` to
-sync it, still pays for a whole walk.
+and because its cost does not grow with depth. It is no sure gain for a short path: one process
+opening and closing a file two deep, on a saturated machine, took 60 to 62 µs by ticket and 52 to 54
+without the library.
+
+Directories get no ticket, since the kernel would move their one cached name to the top, and break
+`getcwd`. So a Maildir delivery, which opens `new` to sync it, still pays for a whole walk.
 
 Considered and not built:
 
@@ -60,9 +63,11 @@ Considered and not built:
 ## Appends wait; other writes do not
 
 A write at an offset takes its range with one `lseek`, which is atomic and does not reach the
-daemon, and returns once it is in the log. After an append the offset must be the file's end, which
-only the node knows. Guessing it would be wrong whenever there is a second appender, so an append
-waits for the node to place it, though not for the commit. Guessing was not built.
+daemon, and returns once it is in the log: 1.1 µs for a `pwrite` of 4 KiB, at best.
+
+After an append the offset must be the file's end, which only the node knows. Guessing it would be
+wrong whenever there is a second appender, so an append waits for the node to place it, though not
+for the commit. Guessing was not built.
 
 The first write on a descriptor waits too. Its success shows that the handle is bound and not
 fenced, so no flag in shared memory has to say so.
