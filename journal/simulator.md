@@ -10,7 +10,7 @@ the rules, and knows only POSIX calls, so `emberfs check` uses it on real mounts
 
 A seed is 3 to 5 nodes, 1 to 3 volumes, up to 12 mishaps and about 2,000 calls, and takes about 75 ms
 of one core (on a busy machine). Any change to the code changes every seed's run, so the seed numbers
-below are history. What is kept of each bug is the shape of its scenario, in `tests/found.rs`; each of
+below are history. What is kept of a bug is the shape of its scenario, in `tests/found.rs`; each of
 those tests was seen to fail with its fix taken out.
 
 ## How the answers are judged
@@ -37,10 +37,40 @@ write that is lost, so the check is: *if the write survives*, it was visible onc
 | An `open` is a lookup and then an open. A late message answered the first after 4.7 s, the second got a fresh deadline, and the call took 9.6 s. | seeds 2769, 4963, 8314 | The deadline runs from when the primary fell silent, as R11 says. |
 | The same on a primary that was cut off: it still heard from itself. 5.2 s and 6.0 s. | seeds 685, 4784 | It counts as silent from when its lease stopped growing. |
 | The same once more, by 90 ms: an idle route notices silence only at its next renewal. | the test kept for the first | A late answer dates the silence from when it was asked for. |
+| A write that had waited out a takeover was then paced, and took 5.1 s. | seed 19236 | A pause ends at the call's deadline. The seed passed with the fix; two scenarios aimed at it did not reach it, so it has no test of its own. |
+| One damaged byte in the journal's version number made the node refuse to start. | seed 21553 | The label holds the number twice. |
 
 The second fix has a price. While any other node has a write lease in a volume, and for a second
 after one has wanted one, the primary's own processes wait for the node on each write there. A permit
 for each file would avoid that, but a mail fleet's volumes are written from their own server.
+
+## 100,000 seeds
+
+Seeds 0 to 44,999 ran at e102564, and the rest at d2f58bc, which has the last two fixes above: about
+16 minutes on 8 cores of a busy machine. **None gave a wrong answer, lost data or failed to recover.
+Five failed:** the two above, and three that are not fixed.
+
+Those three (50149, 90347 and 99661) are an `open` that took 5.3, 5.6 and 5.003 s while the network was
+losing and delaying messages around a change of primary. Its lookup was answered late, and its second
+request then waited afresh; each alone was within 5 s. The engine cannot see where a system call ends.
+Letting a call inherit the deadline of the lookup before it would close this, but would leave the first
+calls after every takeover a few hundred milliseconds, so it was not built. In 90347 a handover under
+that noise was followed by a takeover 6.4 s later, which has not been looked into.
+
+| reached | times |
+| --- | --- |
+| calls | 171,618,644 |
+| calls that failed or were cut short | 4,144,504 |
+| epochs claimed after the first | 225,499 |
+| daemons restarted | 308,239 |
+| disks lost, put back old or damaged | 125,267 |
+| nodes destroyed for good | 18,893 |
+| copies moved to another node | 17,330 |
+| snapshots imported | 98,065 |
+| processes fenced | 104,374 |
+| calls answered, and writes made, under a file lease | 41,339,968 and 15,780,263 |
+| file leases recalled | 3,967,155 |
+| writes logged under a permit | 2,090,615 |
 
 ## What it missed
 
