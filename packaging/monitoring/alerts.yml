@@ -32,6 +32,13 @@ groups:
         annotations:
           summary: "Volume {{ $labels.path }} has been short of a copy for half an hour."
           action: "Run `emberfs status` on its primary. Runbook: A dead server."
+      - alert: EmberfsMapDown
+        expr: max(emberfs_map_up) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node can reach etcd, so the next failure of a primary will be an outage."
+          action: "Runbook: The map is down, or lost."
       - alert: EmberfsNodeDown
         expr: up{job="emberfs"} == 0
         for: 2m

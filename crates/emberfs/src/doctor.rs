@@ -10,15 +10,14 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use emberfs_node::Config;
 use emberfs_node::admin::{self, Request, Response};
 use emberfs_types::{Member, MemberState, VolumeId};
 
-use crate::{exec, list, print, show};
+use crate::{PACKAGED_CONFIG, exec, list, print, show};
 
-const PACKAGED_CONFIG: &str = "/etc/emberfs/config.toml";
 const FLUSHES: usize = 200;
 const FLUSHING_MAX: Duration = Duration::from_secs(2);
 /// A disk that takes longer has no cache that survives a power cut, or is shared or failing.
@@ -219,11 +218,11 @@ fn journal(config: &Config) -> Result<Found> {
 }
 
 fn members(config: &Config) -> Result<Vec<Member>> {
-    let advice = "check etcd, and `map` in the configuration";
-    let map = config.map.open().context(advice)?;
-    let root = map.read(VolumeId::ROOT).context(advice)?;
+    let advise = |error| anyhow!("{error}. Check etcd, and `map` in the configuration");
+    let map = config.map.open().map_err(advise)?;
+    let root = map.read(VolumeId::ROOT).map_err(advise)?;
     ensure!(root.is_some(), "it holds no such cluster: run `emberfs init`, or correct `map`");
-    let mut members = map.members().context(advice)?;
+    let mut members = map.members().map_err(advise)?;
     members.retain(|member| member.state != MemberState::Forgotten);
     let (node, is_listed) = (config.node, members.iter().any(|it| it.node == config.node));
     ensure!(is_listed, "it lists no node {node}: enroll this server under a new number");
@@ -258,14 +257,18 @@ fn peers(config: &Config, members: &[Member]) -> Found {
 }
 
 fn node(config: &Config) -> Result<Found> {
-    if let Ok(Response::Status(status)) = admin::ask_at(&config.runtime_dir(), &Request::Status) {
-        let fact = format!("running, version {}", status.version);
-        if status.version != env!("CARGO_PKG_VERSION") {
-            return Ok(Found::Warning(format!(
-                "{fact}: restart it to run the one that is installed"
-            )));
+    match admin::ask_at(&config.runtime_dir(), &Request::Status) {
+        Ok(Response::Status(status)) if status.version == env!("CARGO_PKG_VERSION") => {
+            let fact = format!("running, version {}", status.version);
+            return Ok(fine_unless(!status.problems().is_empty(), fact, "see `emberfs status`"));
         }
-        return Ok(fine_unless(!status.problems().is_empty(), fact, "see `emberfs status`"));
+        // This must not fail, or the unit would refuse the very reload that puts it right.
+        Ok(_) | Err(admin::Error::Garbled(_)) => {
+            let advice =
+                "running another version than this: `systemctl reload emberfs` upgrades it";
+            return Ok(Found::Warning(advice.into()));
+        }
+        Err(_) => {}
     }
     let listen = config.listen;
     TcpListener::bind(listen).with_context(|| {

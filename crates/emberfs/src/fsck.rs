@@ -28,7 +28,7 @@ const NAMED_MAX: usize = 10;
 #[command(after_help = "The volume stays in use. Exits with 0 if all its copies agree, 1 if one \
                         differs or is damaged, and 2 if not all could be compared.")]
 pub struct Arguments {
-    /// A path in the volume [default: the top of this machine's only mount]
+    /// A path in the volume [default: the top of this server's mount]
     path: Option<PathBuf>,
     /// Checks every volume that this node holds a copy of, one after another
     #[arg(long)]

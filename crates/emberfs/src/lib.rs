@@ -27,6 +27,9 @@ use clap::{Parser, Subcommand};
 use emberfs_node::admin::{self, Request};
 use emberfs_types::NodeId;
 
+/// Where the Debian package's unit looks for the node's configuration.
+const PACKAGED_CONFIG: &str = "/etc/emberfs/config.toml";
+
 /// A replicated shared file system for mail fleets.
 #[derive(Parser)]
 #[command(version, after_help = "To try it: emberfs dev --dir /tmp/ember")]

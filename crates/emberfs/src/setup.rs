@@ -200,7 +200,10 @@ pub fn enroll(arguments: Enroll) -> Result<()> {
         "Copy {} to the server at {address}, say as /etc/emberfs, and run there:",
         out.display()
     );
-    println!("  emberfs node --config /etc/emberfs/config.toml");
+    println!("  emberfs doctor");
+    println!(
+        "  systemctl enable --now emberfs    # or: emberfs node --config /etc/emberfs/config.toml"
+    );
     Ok(())
 }
 

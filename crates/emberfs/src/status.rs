@@ -12,11 +12,11 @@ use anyhow::{Result, bail};
 use clap::Args;
 use emberfs_node::admin::{self, Request, Response};
 use emberfs_node::health::{Health, Problem};
-use emberfs_node::mounts;
+use emberfs_node::{Config, mounts};
 use emberfs_replication::{RoleName, VolumeStatus};
 use serde::Serialize;
 
-use crate::{list, print, show};
+use crate::{PACKAGED_CONFIG, list, print, show};
 
 /// So that it fits one screen. The volumes that are worst off come first.
 const ROWS_MAX: usize = 12;
@@ -27,7 +27,7 @@ const NO_ANSWER: u8 = 3;
 #[command(after_help = "Exits with 0 if all is well, 1 if something needs attention, 2 if some \
                         mail cannot be reached, and 3 if the node does not answer.")]
 pub struct Arguments {
-    /// A mount, or any path inside one [default: this machine's only mount]
+    /// A mount, or any path inside one [default: this server's mount]
     mount: Option<PathBuf>,
     /// Prints JSON, with everything that the node reports
     #[arg(long)]
@@ -56,12 +56,15 @@ pub fn run(Arguments { mount, json }: &Arguments) -> Result<ExitCode> {
     }
 }
 
-/// The path that was given, or else the mount of the only node on this machine.
+/// The path that was given, or else the mount of this machine's configured or only node.
 pub fn or_only_mount(given: Option<&Path>) -> Result<PathBuf> {
     if let Some(path) = given {
         return Ok(path.into());
     }
     let mut mounts = mounts::all()?;
+    if let Ok(config) = Config::load(Path::new(PACKAGED_CONFIG)) {
+        mounts.retain(|mount| mount.point == config.mount);
+    }
     mounts.sort_by(|a, b| a.runtime_dir.cmp(&b.runtime_dir));
     mounts.dedup_by(|a, b| a.runtime_dir == b.runtime_dir);
     match mounts.as_slice() {
@@ -116,7 +119,7 @@ impl Report {
             Health::Healthy => {
                 "healthy: nothing here needs you. For volumes led elsewhere, ask their primaries too."
             }
-            Health::Degraded => "DEGRADED: mail is being served, but see below.",
+            Health::Degraded => "DEGRADED: all mail can be read, but see below.",
             Health::Unavailable => "UNAVAILABLE: some mail cannot be reached from this node now.",
         };
         let mut text = format!("{verdict}\n");
@@ -207,6 +210,7 @@ fn others(copy: &VolumeStatus) -> String {
         Some(primary) if copy.role == RoleName::Replica => format!("led by {primary}"),
         _ => list(copy.replicas.iter().map(|replica| match replica {
             _ if !replica.live => format!("{} silent", replica.node),
+            _ if replica.space_low => format!("{} full", replica.node),
             _ if replica.degraded || !replica.trusted => format!("{} behind", replica.node),
             _ => format!("{} in sync", replica.node),
         })),

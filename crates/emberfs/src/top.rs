@@ -36,7 +36,7 @@ const DESCRIPTORS_MAX: usize = 1024;
                         the kernel, and is rounded up to a bucket. Press q to leave."
 )]
 pub struct Arguments {
-    /// A mount, or any path inside one [default: this machine's only mount]
+    /// A mount, or any path inside one [default: this server's mount]
     mount: Option<PathBuf>,
     /// Prints one screen and exits, as it does when the output is not a terminal
     #[arg(long)]

@@ -57,6 +57,7 @@ struct Shared {
     map: Arc<dyn Map>,
     node: NodeId,
     curiosity: Curiosity,
+    is_down: AtomicBool,
     requests: Mutex<Requests>,
     submitted: Condvar,
     first_pending: Condvar,
@@ -101,6 +102,7 @@ impl Service {
             map,
             node,
             curiosity: Curiosity::default(),
+            is_down: AtomicBool::new(false),
             requests: Mutex::default(),
             submitted: Condvar::new(),
             first_pending: Condvar::new(),
@@ -125,6 +127,11 @@ impl Service {
     /// The service's switch, for whoever may come to need every claim.
     pub fn curiosity(&self) -> Curiosity {
         self.shared.curiosity.clone()
+    }
+
+    /// Whether the watch has failed, and no other has been made since.
+    pub fn is_down(&self) -> bool {
+        self.shared.is_down.load(Relaxed)
     }
 
     /// Hands in a request, without waiting.
@@ -244,10 +251,10 @@ impl Shared {
     }
 
     fn follow(&self) {
-        let (mut down, mut own) = (false, Own::default());
+        let mut own = Own::default();
         while !self.lock().stopped {
-            let Err(error) = self.relay_news(&mut down, &mut own) else { continue };
-            if !std::mem::replace(&mut down, true) {
+            let Err(error) = self.relay_news(&mut own) else { continue };
+            if !self.is_down.swap(true, Relaxed) {
                 warn!("{error}; reads and fsyncs go on, but takeovers and moves wait for the map");
             }
             thread::sleep(RETRY_PAUSE);
@@ -255,7 +262,7 @@ impl Shared {
     }
 
     /// Passes on what one watch reports, until it fails or is no longer the one wanted.
-    fn relay_news(&self, down: &mut bool, own: &mut Own) -> Result<(), Error> {
+    fn relay_news(&self, own: &mut Own) -> Result<(), Error> {
         let is_curious = self.curiosity.is_aroused();
         let mut watch = self.map.watch((!is_curious).then_some(self.node))?;
         let everything = watch.next(WATCH_SLICE)?;
@@ -263,7 +270,7 @@ impl Shared {
         self.relay(everything, own);
         self.lock().open = true;
         self.submitted.notify_all();
-        if std::mem::take(down) {
+        if self.is_down.swap(false, Relaxed) {
             info!("the map answers again");
         }
         while !self.lock().stopped && self.curiosity.is_aroused() == is_curious {

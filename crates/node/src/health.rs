@@ -3,10 +3,10 @@
 //! `emberfs status`, the readiness endpoint and the metrics all judge by this, and so cannot
 //! disagree. It speaks for the volumes that the node holds or uses, as that node sees them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_replication::{VolumeStatus, WaitingFor};
-use emberfs_types::VolumeId;
+use emberfs_types::{NodeId, VolumeId};
 use serde::Serialize;
 
 use crate::admin::Status;
@@ -44,7 +44,7 @@ impl Status {
         let mut found = BTreeMap::<(Health, String), Vec<VolumeId>>::new();
         found.extend(self.own_problems().map(|problem| (problem, Vec::new())));
         for copy in &self.engine.replication.volumes {
-            let outage = copy.waiting_for.iter().map(|cause| self.outage(cause));
+            let outage = copy.waiting_for.iter().map(|cause| self.outage(copy, cause));
             let outage = outage.map(|what| (Health::Unavailable, what));
             let risks = self.risks(copy).into_iter().map(|what| (Health::Degraded, what));
             for problem in outage.chain(risks) {
@@ -95,6 +95,11 @@ impl Status {
                 "This node has not heard from the map. Check etcd, and `map` in the configuration.",
             ),
             (
+                self.map_down && !self.placements.is_empty(),
+                Health::Degraded,
+                "The map does not answer, so no primary that fails can be replaced. Check etcd.",
+            ),
+            (
                 self.engine.replication.stalled,
                 Health::Degraded,
                 "This node's disk hangs, so it is giving up what it leads. Check the disk.",
@@ -115,12 +120,16 @@ impl Status {
         .map(|(_, health, what)| (health, what.into()))
     }
 
-    fn outage(&self, cause: &WaitingFor) -> String {
+    fn outage(&self, copy: &VolumeStatus, cause: &WaitingFor) -> String {
         match cause {
             WaitingFor::Map => {
                 "No primary until the map answers. If this lasts, check etcd.".into()
             }
             WaitingFor::Promise(_) => "No primary until the old lease runs out, in seconds.".into(),
+            WaitingFor::Quorum if !copy.replicas.is_empty() => format!(
+                "No second copy answers. Bring back one of nodes {}, or the network to it.",
+                list(copy.replicas.iter().map(|replica| replica.node))
+            ),
             WaitingFor::Quorum => {
                 "No second copy answers. Bring back a node, or the network to it.".into()
             }
@@ -133,7 +142,7 @@ impl Status {
                 ),
                 _ => format!(
                     "Recovery waits for nodes {}. Start them, or check the network.",
-                    nodes.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+                    list(nodes.iter().copied())
                 ),
             },
         }
@@ -150,8 +159,14 @@ impl Status {
                 "Damaged files are being repaired from a peer. Check this node's disk.".into(),
             );
         }
-        for replica in &copy.replicas {
+        // Without a quorum no copy can be moved, and the outage has said what to do.
+        for replica in copy.replicas.iter().filter(|_| copy.waiting_for.is_none()) {
             let node = replica.node;
+            if replica.space_low {
+                risks.push(format!(
+                    "Node {node}'s disk is full, so writes fail. Delete files, or enlarge it."
+                ));
+            }
             if !replica.live {
                 risks.push(format!(
                     "Node {node} is silent, so there is no copy to spare. Bring it back, or move \
@@ -166,4 +181,10 @@ impl Status {
         }
         risks
     }
+}
+
+/// In order, so that volumes with the same trouble have the same words for it.
+fn list(nodes: impl Iterator<Item = NodeId>) -> String {
+    let nodes: BTreeSet<_> = nodes.collect();
+    nodes.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
 }

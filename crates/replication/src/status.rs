@@ -93,6 +93,7 @@ pub struct VolumeStatus {
 
 /// A primary's view of a replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 pub struct ReplicaStatus {
     /// The replica.
     pub node: NodeId,
@@ -102,6 +103,8 @@ pub struct ReplicaStatus {
     pub trusted: bool,
     /// Whether it is silent, or too far behind to take over at once.
     pub degraded: bool,
+    /// Whether its disk is so full that the volume allows only deleting.
+    pub space_low: bool,
     /// How much it has flushed.
     pub flushed: Index,
     /// How many records it lacks.
@@ -157,6 +160,7 @@ impl VolumeCopy {
                 live: cx.is_live(peer.node),
                 trusted: peer.is_trusted,
                 degraded: peer.is_degraded || !cx.is_live(peer.node),
+                space_low: cx.health_of(peer.node).space_low && cx.is_live(peer.node),
                 flushed: peer.flushed,
                 lag_records: last.index.0 - peer.flushed.0,
                 lag: peer.lag(&self.log, cx.now),

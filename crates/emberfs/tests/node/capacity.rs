@@ -93,6 +93,9 @@ fn a_full_disk_gives_enospc_loses_nothing_and_can_be_emptied() {
     let (confirmed, error) = (0..512).find_map(fail).expect("the disk fills");
     assert_eq!(error.kind(), ErrorKind::StorageFull);
     assert!(confirmed > 20, "only {confirmed} MB fitted");
+    let problems = || crate::status(&cluster, 1).problems();
+    let is_told = || problems().iter().any(|it| it.what.starts_with("Node 2's disk is full"));
+    wait_for("the primary to name a replica's full disk", || is_told().then_some(())).unwrap();
 
     cluster.nodes().for_each(|node| cluster.kill(node).unwrap());
     cluster.nodes().for_each(|node| cluster.start(node).unwrap());

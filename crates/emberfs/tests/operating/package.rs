@@ -93,7 +93,7 @@ fn a_cluster_runs_from_the_package_and_is_upgraded_with_its_files_open() {
     expect(root.dpkg().args(["--install", package]), 0, &["deploy.md"]);
     check_what_is_installed(&root);
 
-    let etcd = EtcdCluster::start(&[]).unwrap();
+    let mut etcd = EtcdCluster::start(&[]).unwrap();
     let ports = [(); 3].map(|()| Port::reserve().unwrap());
     let mut init = root.emberfs();
     init.args(["init", "--etcd", &etcd.endpoints().join(","), "--dir"]).arg(root.join("cluster"));
@@ -128,6 +128,11 @@ fn a_cluster_runs_from_the_package_and_is_upgraded_with_its_files_open() {
     assert_eq!(std::io::read_to_string(held).unwrap().len(), 1025);
     all_well();
     expect(root.emberfs().arg("fsck").arg(root.join("mnt2")), 0, &["agree"]);
+
+    (0..EtcdCluster::MEMBERS).for_each(|member| etcd.kill(member).unwrap());
+    let look = || outcome(root.emberfs().arg("status").arg(root.join("mnt1")));
+    let noticed = || Some(look()).filter(|(_, screen)| screen.contains("The map does not answer"));
+    assert_eq!(wait_for("etcd to be missed", noticed).unwrap().0, 1);
 
     drop(servers);
     let log = fs::read_to_string(root.join("log1")).unwrap();

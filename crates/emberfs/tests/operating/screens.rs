@@ -1,8 +1,9 @@
 //! `emberfs top` and `emberfs doctor`.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixListener;
 use std::process::{self, Command};
 use std::thread;
 use std::time::Duration;
@@ -54,6 +55,15 @@ fn doctor_passes_a_working_node_and_says_what_to_do_about_each_mistake() {
     doctor("journal_mb = 32", "journal_mb = 1", 1, &["FAIL  config", "give a size"]);
     doctor("node = 1", "node = 2", 1, &["FAIL  tls", "issue new files"]);
     doctor("", "runtime_dir = \"/run/none\"\n", 1, &["FAIL  node", "correct `listen`"]);
+
+    // A daemon of another release, whose status has other fields, must not stand in an upgrade's way.
+    let other = UnixListener::bind(cluster.dir().join("admin.sock")).unwrap();
+    thread::spawn(move || {
+        let (stream, _) = other.accept().unwrap();
+        BufReader::new(&stream).read_line(&mut String::new()).unwrap();
+        (&stream).write_all(br#"{"heard":{"Ok":{"status":{}}}}"#).unwrap();
+    });
+    doctor("", "runtime_dir = \"../..\"\n", 0, &["running another version"]);
 
     cluster.kill(3).unwrap();
     fs::set_permissions(dir.join("node.key"), PermissionsExt::from_mode(0o644)).unwrap();

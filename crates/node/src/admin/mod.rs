@@ -135,6 +135,8 @@ pub struct Status {
     pub uptime: Duration,
     /// The share of the journal that is in use, from 0 to 1.
     pub journal_fill: f64,
+    /// Whether the map has stopped answering.
+    pub map_down: bool,
     /// The disk under the shared area.
     pub space: emberfs_rocks::Space,
     /// How long this machine's fsyncs have waited in the node.
@@ -183,7 +185,7 @@ pub enum Error {
     #[error("the node does not answer, so it is down, starting or paused ({0})")]
     Unreachable(#[from] io::Error),
     /// The node runs another version.
-    #[error("the node's answer is not understood; is it another version of emberfs? ({0})")]
+    #[error("the node seems to run another version; after an upgrade, `systemctl reload emberfs`")]
     Garbled(#[from] serde_json::Error),
     /// The asker may only look.
     #[error("only root or the node's own user may change it: try sudo")]

@@ -120,6 +120,7 @@ impl Core {
             pid: std::process::id(),
             uptime: now() - self.about.started,
             journal_fill: self.engine.journal_mut().fill(),
+            map_down: self.map.is_down(),
             space: self.store.space(),
             fsyncs: self.activity.fsyncs.clone(),
             failed_fsyncs: self.activity.failed_fsyncs,
