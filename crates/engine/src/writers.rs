@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Arrival, Call, Epoch, Errno, FileId, Handle, Index, InodeId, LEDGER_ENTRY_MAX, Ledger,
-    LockOwner, Op, Position, ProcessId, VolumeId,
+    LockOwner, Name, Op, Position, ProcessId, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +90,8 @@ pub(crate) struct Writers<L> {
     /// In the order written.
     leased: BTreeMap<VolumeId, VecDeque<(Unconfirmed, Slot)>>,
     locks: BTreeMap<(FileId, LockOwner), (Locker, Slot)>,
+    /// By directory and name.
+    lock_files: BTreeMap<(FileId, Name), (Locker, Slot)>,
     fences: BTreeMap<Scope, (Fence, Option<Slot>)>,
 }
 
@@ -106,6 +108,7 @@ impl<L: Ledger> Writers<L> {
             appended: BTreeMap::new(),
             leased: BTreeMap::new(),
             locks: BTreeMap::new(),
+            lock_files: BTreeMap::new(),
             fences: BTreeMap::new(),
         };
         let (mut writes, mut locks, mut fences) = (Vec::new(), Vec::new(), Vec::new());
@@ -173,6 +176,7 @@ impl<L: Ledger> Writers<L> {
         let first = FileId { volume, inode: InodeId(0) };
         self.open.range(first..).next().is_some_and(|(file, _)| file.volume == volume)
             || self.oldest_appended(volume).is_some()
+            || self.lock_files.keys().any(|(dir, _)| dir.volume == volume)
     }
 
     /// Whether every change that a process has been told of is committed.
@@ -279,6 +283,18 @@ impl<L: Ledger> Writers<L> {
         self.free(held.map(|(_, slot)| slot));
     }
 
+    pub fn made_lock_file(&mut self, slot: Slot, call: &Call, name: &Name) {
+        let locker = Locker { process: Some(call.caller.process), handle: None };
+        self.put(&slot, &Fact::Lock(call.file.volume, locker));
+        let older = self.lock_files.insert((call.file, name.clone()), (locker, slot));
+        self.free(older.map(|(_, slot)| slot));
+    }
+
+    pub fn removed_lock_file(&mut self, dir: FileId, name: &Name) {
+        let held = self.lock_files.remove(&(dir, name.clone()));
+        self.free(held.map(|(_, slot)| slot));
+    }
+
     /// Whether the owner may hold any lock on the file.
     pub fn may_hold_lock(&self, file: FileId, owner: LockOwner) -> bool {
         self.locks.contains_key(&(file, owner))
@@ -296,14 +312,15 @@ impl<L: Ledger> Writers<L> {
     /// Fences all who had a lock or a leased write through a volume's session. Returns how many.
     pub fn end_session(&mut self, volume: VolumeId) -> u64 {
         let writes = self.leased.remove(&volume).unwrap_or_default();
-        let locks: Vec<_> =
-            self.locks.extract_if(.., |(file, _), _| file.volume == volume).collect();
+        let locks = self.locks.extract_if(.., |(file, _), _| file.volume == volume);
+        let files = self.lock_files.extract_if(.., |(dir, _), _| dir.volume == volume);
+        let locks: Vec<_> = locks.map(|(_, it)| it).chain(files.map(|(_, it)| it)).collect();
         let lost = writes.len() + locks.len();
         for (change, slot) in writes {
             self.lose(change);
             self.free(Some(slot));
         }
-        for (_, (locker, slot)) in locks {
+        for (locker, slot) in locks {
             self.lose_lock(volume, locker, slot);
         }
         lost as u64
@@ -416,6 +433,9 @@ impl<L: Ledger> Writers<L> {
         for scope in self.fences_of(process).collect::<Vec<_>>() {
             self.lift(scope);
         }
+        let files = self.lock_files.extract_if(.., |_, (it, _)| it.process == Some(process));
+        let slots: Vec<_> = files.map(|(_, (_, slot))| slot).collect();
+        self.free(slots);
         let appended = self.appended.values_mut().flatten().map(|(_, it, _)| &mut it.process);
         let leased = self.leased.values_mut().flatten().map(|(it, _)| &mut it.process);
         let lockers = self.locks.values_mut().map(|(it, _)| &mut it.process);

@@ -11,6 +11,7 @@
 mod backlogs;
 mod execute;
 mod hints;
+pub(crate) mod lock_files;
 mod locks;
 mod orphans;
 mod pacing;

@@ -3,8 +3,8 @@
 use std::hash::Hash;
 
 use emberfs_types::{
-    Answer, Arrival, CALL_DEADLINE, Call, CallId, Errno, FileId, InodeId, Instant, Ledger, Lock,
-    LockMode, LockOwner, Op, Reply,
+    Answer, Arrival, CALL_DEADLINE, Call, CallId, Create, Errno, FileId, InodeId, Instant, Ledger,
+    Lock, LockMode, LockOwner, Op, Reply,
 };
 use rustc_hash::FxHashMap;
 
@@ -12,6 +12,7 @@ use super::session::RENEW;
 use super::{Barriers, Pending, Route, Sent};
 use crate::Shared;
 use crate::message::{Answered, Ask, InSession, Once, Ticket};
+use crate::primary::lock_files::is_lock_file;
 use crate::writers::{Unconfirmed, Writers};
 
 impl Route {
@@ -140,7 +141,7 @@ impl Route {
             return self.finish(pending, answer, writers, shared);
         }
         let mut lock = None;
-        if matches!(call.op, Op::Lock { .. }) && !is_unlock(call) {
+        if (matches!(call.op, Op::Lock { .. }) && !is_unlock(call)) || makes_lock_file(&call.op) {
             lock = writers.reserve();
             if lock.is_none() {
                 return self.finish(pending, Err(Errno::ENOLCK), writers, shared);
@@ -247,6 +248,14 @@ impl Route {
                 answer = Err(Errno::EINTR);
             }
             (Op::Lock { .. }, Err(_)) if is_unlock(call) => self.end_session(writers, shared),
+            (Op::Create(Create { name, .. }) | Op::Link { name, .. }, Ok(_)) => {
+                if let Some(slot) = sent.lock.take() {
+                    writers.made_lock_file(slot, call, name);
+                }
+            }
+            (Op::Remove { name, .. } | Op::Rename { name, .. }, Ok(_)) if is_lock_file(name) => {
+                writers.removed_lock_file(call.file, name);
+            }
             _ => {}
         }
         let mut pending = self.retire(sent, writers);
@@ -447,6 +456,10 @@ fn count_down<K: Eq + Hash>(counts: &mut FxHashMap<K, u32>, key: &K) {
     if *count == 0 {
         counts.remove(key);
     }
+}
+
+fn makes_lock_file(op: &Op) -> bool {
+    matches!(op, Op::Create(Create { name, .. }) | Op::Link { name, .. } if is_lock_file(name))
 }
 
 fn is_unlock(call: &Call) -> bool {

@@ -9,6 +9,7 @@ use emberfs_types::{Answer, Call, InodeId, Ledger, Lock, Op, Reply, Write};
 use super::Route;
 use crate::Shared;
 use crate::message::{Ask, Grant, InSession, Once, Ticket};
+use crate::primary::lock_files::is_lock_file;
 use crate::writers::{Unconfirmed, Writers};
 
 /// The most that may be written under leases and not yet be committed. Beyond it, writers wait.
@@ -33,6 +34,10 @@ impl Route {
         }
         if let Op::Write(write) = &call.op {
             return self.write_under_lease(call, write, writers, shared).map(Ok);
+        }
+        // Only the primary knows whether it has been abandoned.
+        if matches!(&call.op, Op::Lookup(name) if is_lock_file(name)) {
+            return None;
         }
         let answer = self.cache.answer(call, shared.now)?;
         shared.counters.lease_hits += 1;

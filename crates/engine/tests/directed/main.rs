@@ -3,5 +3,6 @@
 
 mod deadlines;
 mod leases;
+mod lock_files;
 mod locks;
 mod rig;

@@ -1,0 +1,49 @@
+//! Lock files end with their holder's session, as other locks do.
+//!
+//! Dovecot guards a Maildir with a file that it creates and removes, whatever `lock_method` says.
+//! One that a lost node leaves behind keeps everybody out for two minutes. To remove it from outside
+//! is unsafe, since the holder may only be paused. But its node fences the holder when the session
+//! ends (R6), so from then on the file guards nothing, and the next to look for it finds it gone.
+
+use emberfs_fs::{Context, Plan};
+use emberfs_lease::Access;
+use emberfs_types::{Caller, Damage, Inode, Journal, Kind, Name, Op, SharedArea};
+
+use super::{Env, Job, Primary};
+
+/// Whether a file of this name is a lock. Only names that can mean nothing else belong here.
+pub(crate) fn is_lock_file(name: &Name) -> bool {
+    let rest = name.as_bytes().strip_prefix(b"dovecot");
+    rest.is_some_and(|rest| rest == b"-uidlist.lock" || rest.ends_with(b".log.newlock"))
+}
+
+impl Primary {
+    /// Whether a file is a lock that was last changed in a session that has ended.
+    pub(super) fn is_abandoned(&self, name: &Name, file: &Inode) -> bool {
+        is_lock_file(name)
+            && file.kind == Kind::File
+            && self.sessions.values().all(|session| session.id != file.writer)
+    }
+
+    /// Removes the name that a job is looking up. Returns false if that must wait.
+    pub(super) fn break_lock_file<J: Journal, S: SharedArea>(
+        &mut self,
+        &Job { session, ref ask, .. }: &Job,
+        name: &Name,
+        env: &mut Env<'_, J, S>,
+    ) -> Result<bool, Damage> {
+        // Root, since the asker may have no right to.
+        let caller = &Caller::default();
+        let context = Context { caller, session, now: env.shared.wall, space_low: false };
+        let remove = Op::Remove { name: name.clone(), directory: false };
+        let Plan { edit, touches, .. } = self.fs.plan(env.area, &context, ask.inode, &remove)?;
+        let now = env.shared.now;
+        let held =
+            touches.iter().filter(|&&it| !self.leases.clear(now, it, session, Access::Change));
+        if held.count() > 0 || !self.can_append(0, env) {
+            return Ok(false);
+        }
+        self.append(edit.expect("root may remove a file that has just been found"), None, env);
+        Ok(true)
+    }
+}

@@ -1,0 +1,66 @@
+//! Lock files, whose holder's node is lost.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use emberfs_types::{Answer, Create, Errno, FileId, Handle, Kind, Name, NodeId, Op};
+
+use crate::rig::{A, B, D, Open, Rig};
+
+const LOCK: &str = "dovecot-uidlist.lock";
+const LONG: Duration = Duration::from_secs(7);
+
+fn name(text: &str) -> Name {
+    Name::new(text.as_bytes()).unwrap()
+}
+
+fn create(text: &str) -> Op {
+    let name = name(text);
+    Op::Create(Create { name, kind: Kind::File, mode: 0o600, device: 0, target: Bytes::new() })
+}
+
+fn remove(text: &str) -> Op {
+    Op::Remove { name: name(text), directory: false }
+}
+
+/// Makes a file and closes it, which leaves its maker with nothing open.
+fn make(rig: &mut Rig, node: NodeId, text: &str, process: u64) -> Open {
+    let maker = Open { node, file: FileId::ROOT, handle: Handle(process) };
+    rig.call(maker, create(text)).unwrap();
+    rig.call(maker, Op::Release).unwrap();
+    maker
+}
+
+fn look_up(rig: &mut Rig, root: Open, text: &str) -> Answer {
+    rig.call(root, Op::Lookup(name(text)))
+}
+
+#[test]
+fn a_lock_file_lasts_while_its_node_does_and_then_goes_and_its_holder_is_fenced() {
+    // A primary, and a node that has no copy.
+    for lost in [A, D] {
+        let mut rig = Rig::new();
+        let rival = Open { node: B, file: FileId::ROOT, handle: Handle(999) };
+        let finished = make(&mut rig, lost, LOCK, 1000);
+        rig.call(finished, remove(LOCK)).unwrap();
+        let holder = make(&mut rig, lost, LOCK, 1001);
+        let bystander = make(&mut rig, lost, "other.lock", 1002);
+        rig.run(LONG);
+        look_up(&mut rig, rival, LOCK).expect("its holder is well");
+
+        rig.lose(move |from, to, _| from == lost || to == lost);
+        // Looking again and again would earn a lease on the answer.
+        for _ in 0..7 {
+            _ = look_up(&mut rig, rival, LOCK);
+            rig.run(Duration::from_secs(1));
+        }
+        assert_eq!(look_up(&mut rig, rival, LOCK), Err(Errno::ENOENT));
+        look_up(&mut rig, rival, "other.lock").expect("it is not known to be a lock");
+
+        rig.heal();
+        rig.run(LONG);
+        assert_eq!(rig.call(holder, create("late")), Err(Errno::EIO));
+        rig.call(finished, create("fine")).expect("it held nothing");
+        rig.call(bystander, remove("other.lock")).expect("it held nothing");
+    }
+}
