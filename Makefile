@@ -1,4 +1,5 @@
 # make run       build, and start a cluster of three nodes in $(DIR)
+# make demo      deliver mail through Dovecot, kill the primary in the middle, and count the mail
 # make test      formatting, lints and every test
 # make deb       a Debian package, in target/debian
 # make planted   target/planted/emberfs, in which EMBERFS_PLANT=BUG switches a bug on
@@ -16,10 +17,14 @@ PURE := $(notdir $(wildcard $(addprefix crates/,types fs lease replication fleet
 RELEASE := --release --locked --workspace
 
 .NOTPARALLEL:
-.PHONY: run build test lint test-pure test-shell planted tools deb
+.PHONY: run demo build test lint test-pure test-shell planted tools deb
 
 run: build
 	target/release/emberfs dev --dir $(DIR)
+
+demo: build
+	@scripts/install demo
+	target/release/emberfs demo
 
 build:
 	@scripts/install build

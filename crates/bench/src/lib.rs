@@ -1,6 +1,6 @@
 //! `emberfs bench`: loads that run on any file system, and the floor to hold them against.
 //!
-//! Only `faults` knows emberfs. The load comes from real processes that make ordinary libc calls, so
+//! Only `faults` and `dovecot` know emberfs. The load comes from real processes that make ordinary libc calls, so
 //! `LD_PRELOAD` applies to them, and every byte that they were told is saved is read back and checked.
 
 mod faults;
@@ -22,6 +22,8 @@ pub enum Command {
     Floor(floor::Options),
     /// Write one file from many processes, and check every record
     Hot(hot::Options),
+    /// Deliver through Dovecot, on a cluster of its own and on the disk beneath it
+    Dovecot(emberfs_mail::speed::Options),
     /// Lose primaries and replicas under load, on a cluster of its own, and time what mail feels
     Takeover(faults::takeover::Options),
     /// Pause a node, overwrite what it has cached, and time its return
@@ -42,6 +44,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Mail(options) => mail::run(&options),
         Command::Floor(options) => floor::run(&options),
         Command::Hot(options) => hot::run(&options),
+        Command::Dovecot(options) => emberfs_mail::speed::run(&options),
         Command::Takeover(options) => faults::takeover::run(&options),
         Command::Rejoin(options) => faults::rejoin::run(&options),
         Command::TakeoverWorker(options) => faults::worker::run(&options),

@@ -42,6 +42,8 @@ struct Arguments {
 enum Command {
     /// Runs a cluster on this machine, or does faults to one that runs
     Dev(dev::Arguments),
+    /// Delivers mail through Dovecot, loses the primary in the middle, and counts the mail
+    Demo(emberfs_mail::demo::Options),
     /// Says whether the mail is safe, and what needs attention
     Status(status::Arguments),
     /// Shows fsync latency, lag, and the busiest processes and files, as they change
@@ -116,6 +118,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Completions { shell } => manual::print_completions(shell),
         Command::Manual { dir } => manual::write_pages(&dir)?,
         Command::Dev(arguments) => dev::run(arguments)?,
+        Command::Demo(options) => emberfs_mail::demo::run(&options)?,
         Command::Locate(arguments) => volume::locate(&arguments)?,
         Command::Events { mount } => events::run(&mount)?,
         Command::Volume(command) => volume::run(command)?,

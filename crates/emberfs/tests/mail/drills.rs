@@ -1,0 +1,38 @@
+//! `make demo`, with each fault. Between them, each format is lost with each way in.
+
+use emberfs_mail::Format::{self, Maildir, Mdbox};
+use emberfs_mail::Way::{self, Library, Mount};
+use emberfs_mail::drill::{self, Fault};
+
+/// For each node, in each phase.
+const LETTERS: usize = 15;
+
+fn check(fault: Fault, format: Format, ways: [Way; 3]) {
+    let site = crate::site(format, ways);
+    let report = drill::run(&site, fault, LETTERS, |_| {}).unwrap();
+    println!("{report:?}");
+    assert_eq!(report.found, report.accepted);
+    for (node, way) in (1..).zip(ways) {
+        site.check_way(node, way, LETTERS).unwrap();
+    }
+}
+
+#[test]
+fn no_mail_in_an_mdbox_is_lost_when_the_primary_is_killed() {
+    check(Fault::Kill, Mdbox, [Library, Library, Mount]);
+}
+
+#[test]
+fn no_mail_in_a_maildir_is_lost_when_the_primary_is_killed() {
+    check(Fault::Kill, Maildir, [Mount, Mount, Library]);
+}
+
+#[test]
+fn no_mail_in_a_maildir_is_lost_when_the_primary_is_paused() {
+    check(Fault::Pause, Maildir, [Library, Library, Mount]);
+}
+
+#[test]
+fn no_mail_in_an_mdbox_is_lost_when_the_primary_is_cut_off() {
+    check(Fault::Partition, Mdbox, [Mount, Mount, Library]);
+}

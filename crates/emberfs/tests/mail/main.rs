@@ -1,0 +1,97 @@
+//! Debian's Dovecot and Postfix on real nodes, configured by the files in `examples/`.
+
+mod drills;
+mod routing;
+
+use std::time::{Duration, Instant};
+
+use emberfs_harness::{Builder, Cluster, wait_for};
+use emberfs_mail::{Dovecot, Format, Imap, Letter, Sender, Site, Way};
+
+const EMBERFS: &str = env!("CARGO_BIN_EXE_emberfs");
+
+fn cluster() -> Builder {
+    Cluster::builder(EMBERFS).options(["--journal-mb=16", "--cache-mb=16"])
+}
+
+fn site(format: Format, ways: [Way; 3]) -> Site {
+    let mut site = Site::on(cluster().start().unwrap()).unwrap();
+    site.start_dovecots(format, ways, false).unwrap();
+    site
+}
+
+fn deliver(site: &Site, node: u32, user: &str, letter: Letter) {
+    Sender::lmtp(site.dovecot(node).lmtp).unwrap().deliver(user, letter).unwrap();
+}
+
+fn inbox(site: &Site, node: u32, user: &str) -> Vec<Letter> {
+    Imap::open(site.dovecot(node).imap, user).unwrap().letters().unwrap()
+}
+
+#[track_caller]
+fn assert_no_complaints(site: &Site) {
+    assert_eq!(site.logged(Dovecot::complaints), [""; 0]);
+}
+
+/// Each node delivers in turn, to clients that idle on all three.
+fn check_idle(format: Format, ways: [Way; 3]) {
+    /// A client that is not told waits 30 s for Dovecot to look.
+    const UNTOLD: Duration = Duration::from_secs(15);
+    let site = site(format, ways);
+    let mut clients = [1, 2, 3].map(|node| Imap::open(site.dovecot(node).imap, "ada").unwrap());
+    clients.iter_mut().for_each(|client| client.idle().unwrap());
+    for node in 1..=3 {
+        deliver(&site, node, "ada", Letter(node.into()));
+        let delivered = Instant::now();
+        clients.iter_mut().for_each(|client| client.hear_of(node as usize).unwrap());
+        println!("{format}: all heard from node {node} in {:?}", delivered.elapsed());
+        assert!(delivered.elapsed() < UNTOLD);
+    }
+    for (node, way) in (1..).zip(ways) {
+        assert_eq!(inbox(&site, node, "ada"), [1, 2, 3].map(Letter));
+        site.check_way(node, way, 1).unwrap();
+    }
+    assert_no_complaints(&site);
+}
+
+#[test]
+fn a_client_in_idle_hears_of_mail_in_a_maildir_whoever_delivered_it() {
+    check_idle(Format::Maildir, [Way::Library, Way::Mount, Way::Library]);
+}
+
+#[test]
+fn a_client_in_idle_hears_of_mail_in_an_mdbox_whoever_delivered_it() {
+    check_idle(Format::Mdbox, [Way::Mount, Way::Library, Way::Mount]);
+}
+
+#[test]
+fn what_postfix_has_delivered_with_dirsync_outlives_its_node() {
+    const EACH: usize = 20;
+    let mut site = Site::on(cluster().options(["--dirsync"]).start().unwrap()).unwrap();
+    site.start_dovecots(Format::Maildir, [Way::Mount; 3], false).unwrap();
+    let letters: Vec<_> = (0..2 * EACH as u64).map(Letter).collect();
+    for (way, letters) in [Way::Mount, Way::Library].into_iter().zip(letters.chunks(EACH)) {
+        let postfix = site.postfix(1, way).unwrap();
+        let mut sender = Sender::smtp(postfix.smtp()).unwrap();
+        letters.iter().for_each(|&letter| sender.deliver("ada", letter).unwrap());
+        let is_done = || (postfix.delivered() == EACH).then_some(());
+        wait_for("Postfix", is_done).unwrap_or_else(|_| panic!("{}", postfix.log()));
+        let served = site.cluster.served_by_library(1).unwrap();
+        assert_eq!(served >= 5 * EACH as u64, way == Way::Library, "{served} calls were served");
+    }
+    site.cluster.kill(1).unwrap();
+    site.cluster.wait_for_takeover(2, 1).unwrap();
+    wait_for("the mail", || std::fs::metadata(site.homes(2)).ok()).unwrap();
+    let mut found = inbox(&site, 2, "ada");
+    found.sort();
+    assert_eq!(found, letters);
+    assert_no_complaints(&site);
+}
+
+#[test]
+fn the_benchmark_reports_both_formats_and_both_ways_beside_the_local_disk() {
+    let brief = ["bench", "dovecot", "--clients=2", "--seconds=0.1", "--rounds=1"];
+    let output = std::process::Command::new(EMBERFS).args(brief).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(String::from_utf8_lossy(&output.stdout).lines().count(), 2 + 2 * 3);
+}

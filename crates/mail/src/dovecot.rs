@@ -1,0 +1,179 @@
+//! One private Dovecot, configured by `examples/dovecot` and a `site.conf` of its own.
+
+use std::fmt::{self, Display};
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use nix::unistd::{Gid, Group, Uid, User};
+
+use crate::protocol::PASSWORD;
+use crate::server::{Server, mail_owner};
+
+const PROGRAM: &str = "/usr/sbin/dovecot";
+/// Where the examples expect to be.
+const HOME: &str = "/etc/dovecot";
+
+macro_rules! examples {
+    ($($name:literal),*) => { [$(($name, include_str!(concat!("../../../examples/dovecot/", $name)))),*] };
+}
+const EXAMPLES: [(&str, &str); 6] =
+    examples!("dovecot.conf", "maildir.conf", "mdbox.conf", "routing.conf", "route.lua", "on-move");
+
+/// How Dovecot stores mail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Format {
+    /// A file for each message
+    Maildir,
+    /// Many messages to a file
+    Mdbox,
+}
+
+impl Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Maildir => "maildir",
+            Self::Mdbox => "mdbox",
+        })
+    }
+}
+
+/// How a program's calls reach its node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Way {
+    /// Through the kernel
+    Mount,
+    /// Through the preloaded client library
+    Library,
+}
+
+impl Display for Way {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Mount => "mount",
+            Self::Library => "library",
+        })
+    }
+}
+
+/// What is particular to one Dovecot.
+pub(crate) struct Settings {
+    /// For its configuration, sockets and log.
+    pub dir: PathBuf,
+    /// Holds each user's home.
+    pub homes: PathBuf,
+    pub format: Format,
+    pub preload: Option<PathBuf>,
+    pub imap: SocketAddr,
+    pub lmtp: SocketAddr,
+    /// The variables that `route.lua` wants, if users are routed.
+    pub routing: Option<String>,
+}
+
+/// A running Dovecot. Any name is a user.
+pub struct Dovecot {
+    server: Server,
+    /// Where it serves IMAP.
+    pub imap: SocketAddr,
+    /// Where it serves LMTP.
+    pub lmtp: SocketAddr,
+}
+
+impl Dovecot {
+    pub(crate) fn start(settings: &Settings) -> Result<Self> {
+        let Settings { dir, imap, lmtp, .. } = settings;
+        ensure!(Path::new(PROGRAM).exists(), "Dovecot is not installed; `make demo` installs it");
+        fs::create_dir_all(dir)?;
+        for (name, text) in EXAMPLES {
+            fs::write(dir.join(name), text.replace(HOME, &dir.to_string_lossy()))?;
+        }
+        fs::write(dir.join("site.conf"), site(settings)? + &accounts()?)?;
+        let mut command = Command::new("env");
+        command.args(settings.preload.iter().map(|path| format!("LD_PRELOAD={}", path.display())));
+        // Dovecot believes the pid in a lock file of its own host, so each is a host of its own.
+        command.env("DOVECOT_HOSTNAME", dir.file_name().context("the directory has no name")?);
+        command.args([PROGRAM, "-F", "-c"]).arg(dir.join("dovecot.conf"));
+        let server = Server::start(&command, &dir.join("log"), *lmtp)?;
+        Ok(Self { server, imap: *imap, lmtp: *lmtp })
+    }
+
+    /// All that it has logged.
+    pub fn log(&self) -> String {
+        self.server.log()
+    }
+
+    /// The lines of its log that tell of anything wrong.
+    pub fn complaints(&self) -> Vec<String> {
+        let is_grave = |line: &&str| !line.contains(": Info: ");
+        self.log().lines().filter(is_grave).map(String::from).collect()
+    }
+}
+
+fn site(settings: &Settings) -> Result<String> {
+    let Settings { format, imap, lmtp, .. } = settings;
+    let (dir, homes, (uid, gid)) = (settings.dir.display(), settings.homes.display(), mail_owner());
+    let (address, imap, lmtp) = (imap.ip(), imap.port(), lmtp.port());
+    let routing = settings.routing.as_ref().map_or_else(String::new, |variables| {
+        format!("!include routing.conf\nimport_environment = $import_environment {variables}")
+    });
+    Ok(format!(
+        "!include {format}.conf
+{routing}
+base_dir = {dir}/run
+state_dir = {dir}/state
+log_path = {dir}/log
+listen = {address}
+ssl = no
+login_trusted_networks = 127.0.0.0/8
+auth_username_format = %n
+mail_home = {homes}/%u
+mail_uid = {uid}
+mail_gid = {gid}
+passdb {{
+  driver = static
+  args = password={PASSWORD}
+}}
+userdb {{
+  driver = static
+}}
+service imap-login {{
+  inet_listener imap {{
+    port = {imap}
+  }}
+}}
+service lmtp {{
+  inet_listener lmtp {{
+    port = {lmtp}
+  }}
+}}
+"
+    ))
+}
+
+/// Unless root starts it, all its processes stay the same user, and none can `chroot`.
+fn accounts() -> Result<String> {
+    if Uid::effective().is_root() {
+        return Ok(String::new());
+    }
+    let user = User::from_uid(Uid::effective())?.context("this user has no name")?.name;
+    let group = Group::from_gid(Gid::effective())?.context("this group has no name")?.name;
+    Ok(format!(
+        "default_login_user = {user}
+default_internal_user = {user}
+default_internal_group = {group}
+first_valid_uid = 1
+service imap-login {{
+  chroot =
+}}
+service anvil {{
+  chroot =
+}}
+service auth-worker {{
+  user = {user}
+}}
+"
+    ))
+}

@@ -1,0 +1,54 @@
+//! Messages of 1 to 8 KB, whose every byte follows from their number.
+
+use std::fmt::Write;
+
+use anyhow::{Context, Result, ensure};
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+/// The first header that is ours. Servers put theirs before it.
+const HEADER: &str = "X-Letter: ";
+
+/// A message, by its number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Letter(pub u64);
+
+impl Letter {
+    /// What is sent. No line starts with a dot.
+    pub fn text(self) -> String {
+        let Self(number) = self;
+        let mut text = format!(
+            "{HEADER}{number}\r\nMessage-ID: <{number}@example.net>\r\nFrom: <post@example.net>\r\n\
+             Date: Mon, 1 Jan 2024 00:00:00 +0000\r\nSubject: Letter {number}\r\n\r\n"
+        );
+        let mut random = SmallRng::seed_from_u64(number);
+        for _ in 0..random.random_range(12..=108) {
+            _ = write!(text, "{}\r\n", Alphanumeric.sample_string(&mut random, 70));
+        }
+        text
+    }
+
+    /// Which letter a stored message is. It is an error unless that is intact.
+    pub fn recognize(stored: &str) -> Result<Self> {
+        let ours = stored.find(HEADER).map(|start| &stored[start..]);
+        let number = ours.and_then(|text| text[HEADER.len()..].lines().next()?.parse().ok());
+        let letter = Self(number.with_context(|| format!("nobody sent this: {stored:?}"))?);
+        ensure!(ours == Some(&letter.text()), "{letter:?} is damaged: {stored:?}");
+        Ok(letter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_whole_letter_is_recognized() {
+        let stored = format!("Received: by a server\r\n{}", Letter(7).text());
+        assert_eq!(Letter::recognize(&stored).unwrap(), Letter(7));
+        assert!(Letter::recognize(&stored[..stored.len() - 1]).is_err());
+        assert!(Letter::recognize(&stored.replace("Letter: 7", "Letter: 8")).is_err());
+        assert!(Letter::recognize("").is_err());
+    }
+}

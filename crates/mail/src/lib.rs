@@ -1,0 +1,24 @@
+//! Real mail software on a real cluster: for `emberfs demo`, `emberfs bench dovecot` and tests.
+//!
+//! Dovecot and Postfix are Debian's, unmodified, and configured by the files in `examples/`. Each
+//! is a private instance on loopback, which ends with the process that started it. They are judged
+//! from outside, as a mail client would: by what they accept, and what they later give back.
+
+#![forbid(unsafe_code)]
+
+pub mod demo;
+mod dovecot;
+pub mod drill;
+mod letter;
+mod logs;
+mod postfix;
+mod protocol;
+mod server;
+mod site;
+pub mod speed;
+
+pub use dovecot::{Dovecot, Format, Way};
+pub use letter::Letter;
+pub use postfix::Postfix;
+pub use protocol::{Imap, Sender};
+pub use site::Site;

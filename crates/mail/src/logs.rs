@@ -1,0 +1,80 @@
+//! Tells damage from the marks of an interruption, in what the Dovecots log during a drill.
+//!
+//! Two things look like damage, and are what Dovecot also does on a local disk:
+//!
+//! - A worker that gets `EIO` from every call may crash. That is allowed on the lost node alone.
+//! - An mdbox delivery marks its map index as dirty until it is done. If its process dies first,
+//!   the next one finds the mark and rebuilds the index from the mail files, in which it may come
+//!   upon a half-written message. That is allowed where the mark was found.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+
+const DAMAGE: [&str; 6] = ["corrupt", "broken file", "duplicate", "fsck", "rebuild", "inconsisten"];
+const CRASH: [&str; 3] = ["Panic: ", "Raw backtrace: ", "killed with signal"];
+const MARK: &str = "Inconsistency in map index";
+const RECOVERY: [&str; 6] = [
+    MARK,
+    "fscking index file",
+    ": rebuilding indexes",
+    "reset, view is now inconsistent",
+    "msg header has bad magic value",
+    "Copy of the broken file saved",
+];
+
+/// Every complaint of a site's Dovecots, each after `node K: `, in a drill that loses node 1.
+pub struct Complaints(pub Vec<String>);
+
+impl Complaints {
+    /// The users in whose mdbox the mark was found.
+    pub fn interrupted(&self) -> BTreeSet<&str> {
+        self.0.iter().filter(|line| line.contains(MARK)).filter_map(|line| user(line)).collect()
+    }
+
+    /// Fails if any tells of damage.
+    pub fn judge(&self) -> Result<()> {
+        let says = |line: &str, words: &[&str]| words.iter().any(|word| line.contains(word));
+        let interrupted = self.interrupted();
+        let is_damage = |line: &&str| {
+            if says(line, &CRASH) {
+                return !line.starts_with("node 1: ");
+            }
+            let is_recovery =
+                says(line, &RECOVERY) && user(line).is_some_and(|it| interrupted.contains(it));
+            says(&line.to_lowercase(), &DAMAGE) && !is_recovery
+        };
+        let damage: Vec<_> = self.0.iter().map(String::as_str).filter(is_damage).collect();
+        ensure!(damage.is_empty(), "Dovecot found damage:\n{}", damage.join("\n"));
+        Ok(())
+    }
+}
+
+/// A worker's lines begin as `lmtp(ada)<pid>`.
+fn user(line: &str) -> Option<&str> {
+    Some(line.split_once('(')?.1.split_once(")<")?.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_marks_of_an_interruption_are_excused() {
+        let mark = "node 2: lmtp(ada)<1>: Warning: Inconsistency in map index (2,48 != 2,49)";
+        for (line, is_excused) in [
+            ("node 3: imap(ada)<2>: Warning: fscking index file dovecot.map.index", true),
+            ("node 3: imap(bob)<2>: Warning: fscking index file dovecot.map.index", false),
+            ("node 2: imap(ada)<2>: Error: Corrupted transaction log file", false),
+            ("node 1: imap(ada)<2>: Error: Broken file dovecot-uidlist line 3", false),
+            ("node 1: lmtp(ada)<2>: Fatal: child 2 killed with signal 11", true),
+            ("node 2: lmtp(ada)<2>: Fatal: child 2 killed with signal 11", false),
+        ] {
+            assert_eq!(
+                Complaints(vec![mark.into(), line.into()]).judge().is_ok(),
+                is_excused,
+                "{line}"
+            );
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! As much of LMTP, SMTP and IMAP as it takes to send letters and to read them back.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+
+use anyhow::{Context, Result, ensure};
+use emberfs_harness::PATIENCE;
+
+use crate::Letter;
+
+/// Everybody's.
+pub(crate) const PASSWORD: &str = "secret";
+
+struct Connection(BufReader<TcpStream>);
+
+impl Connection {
+    fn open(address: SocketAddr) -> Result<Self> {
+        let stream = TcpStream::connect(address)?;
+        stream.set_nodelay(true)?;
+        stream.set_read_timeout(Some(PATIENCE))?;
+        Ok(Self(BufReader::new(stream)))
+    }
+
+    fn send(&mut self, text: &str) -> Result<()> {
+        Ok(self.0.get_mut().write_all(format!("{text}\r\n").as_bytes())?)
+    }
+
+    fn line(&mut self) -> Result<String> {
+        let mut line = String::new();
+        let read = self.0.read_line(&mut line).context("the server does not answer")?;
+        ensure!(read > 0, "the server hung up");
+        line.truncate(line.trim_end().len());
+        Ok(line)
+    }
+}
+
+/// A connection that delivers mail. After an error it is of no more use.
+pub struct Sender(Connection);
+
+impl Sender {
+    /// Connects to a Dovecot.
+    pub fn lmtp(address: SocketAddr) -> Result<Self> {
+        Self::greet(address, "LHLO")
+    }
+
+    /// Connects to a Postfix.
+    pub fn smtp(address: SocketAddr) -> Result<Self> {
+        Self::greet(address, "EHLO")
+    }
+
+    fn greet(address: SocketAddr, verb: &str) -> Result<Self> {
+        let mut sender = Self(Connection::open(address)?);
+        sender.expect("220")?;
+        sender.ask(&format!("{verb} example.net"), "250")?;
+        Ok(sender)
+    }
+
+    /// Succeeds if the server accepts the letter. If not, it may have stored it all the same.
+    pub fn deliver(&mut self, user: &str, letter: Letter) -> Result<()> {
+        self.ask("MAIL FROM:<post@example.net>", "250")?;
+        self.ask(&format!("RCPT TO:<{user}@example.org>"), "250")?;
+        self.ask("DATA", "354")?;
+        self.ask(&(letter.text() + "."), "250")
+    }
+
+    fn ask(&mut self, command: &str, code: &str) -> Result<()> {
+        self.0.send(command)?;
+        self.expect(code)
+    }
+
+    fn expect(&mut self, code: &str) -> Result<()> {
+        loop {
+            let line = self.0.line()?;
+            let rest = line.strip_prefix(code).with_context(|| line.clone())?;
+            if !rest.starts_with('-') {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// A session with a user's inbox selected.
+pub struct Imap {
+    connection: Connection,
+    /// How many messages the server has last said that there are.
+    exists: usize,
+}
+
+impl Imap {
+    /// Logs in.
+    pub fn open(address: SocketAddr, user: &str) -> Result<Self> {
+        let mut imap = Self { connection: Connection::open(address)?, exists: 0 };
+        imap.connection.line()?;
+        imap.ask(&format!("LOGIN {user} {PASSWORD}"))?;
+        imap.ask("SELECT INBOX")?;
+        Ok(imap)
+    }
+
+    /// Every message. It is an error if one is not an intact letter.
+    pub fn letters(&mut self) -> Result<Vec<Letter>> {
+        self.ask("NOOP")?;
+        let bodies = self.ask("UID FETCH 1:* BODY.PEEK[]")?;
+        bodies.iter().map(|body| Letter::recognize(body)).collect()
+    }
+
+    /// Reads the newest message and flags it, which changes the index and in a Maildir renames it.
+    pub fn read_newest(&mut self) -> Result<Vec<String>> {
+        self.ask("NOOP")?;
+        self.ask("UID FETCH * BODY[]")
+    }
+
+    /// Begins to wait for new mail.
+    pub fn idle(&mut self) -> Result<()> {
+        self.connection.send("a IDLE")?;
+        while !self.line()?.starts_with('+') {}
+        Ok(())
+    }
+
+    /// Returns once the server, unasked, has said that there are so many messages.
+    pub fn hear_of(&mut self, messages: usize) -> Result<()> {
+        while self.exists < messages {
+            self.line()?;
+        }
+        Ok(())
+    }
+
+    /// Gives the literals of the response.
+    fn ask(&mut self, command: &str) -> Result<Vec<String>> {
+        self.connection.send(&format!("a {command}"))?;
+        let mut literals = Vec::new();
+        loop {
+            let line = self.line().with_context(|| command.to_owned())?;
+            if let Some(verdict) = line.strip_prefix("a ") {
+                ensure!(verdict.starts_with("OK"), "{command}: {verdict}");
+                return Ok(literals);
+            }
+            if let Some((_, len)) = line.strip_suffix('}').and_then(|line| line.rsplit_once('{')) {
+                let mut literal = vec![0; len.parse()?];
+                self.connection.0.read_exact(&mut literal)?;
+                literals.push(String::from_utf8_lossy(&literal).into_owned());
+            }
+        }
+    }
+
+    fn line(&mut self) -> Result<String> {
+        let line = self.connection.line()?;
+        if let Some(count) = line.strip_prefix("* ").and_then(|it| it.strip_suffix(" EXISTS")) {
+            self.exists = count.parse()?;
+        }
+        Ok(line)
+    }
+}

@@ -1,0 +1,132 @@
+//! A mail site on one machine: a cluster, the volume `/mail`, and a Dovecot beside each node.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::os::unix::fs::chown;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Result, ensure};
+use emberfs_harness::{Cluster, Port};
+
+use crate::dovecot::Settings;
+use crate::server::mail_owner;
+use crate::{Dovecot, Format, Postfix, Way};
+
+/// A running site. At first node 1 leads the mail.
+pub struct Site {
+    // In the order that they must stop.
+    dovecots: Vec<Dovecot>,
+    /// IMAP's and LMTP's, the same on each node's address.
+    ports: [Port; 2],
+    /// Counts the servers that have been started, to give each a directory.
+    started: AtomicU32,
+    /// What it runs on.
+    pub cluster: Cluster,
+}
+
+impl Site {
+    /// Makes the volume. No Dovecot runs yet.
+    pub fn on(cluster: Cluster) -> Result<Self> {
+        let ports = [Port::reserve()?, Port::reserve()?];
+        let site = Self { dovecots: Vec::new(), ports, started: AtomicU32::new(0), cluster };
+        make_homes(&site.homes(1))?;
+        site.cluster.emberfs(&[&"volume", &"create", &site.homes(1)])?;
+        site.cluster.wait_until_healthy()?;
+        Ok(site)
+    }
+
+    /// The directory that holds each user's home, as a node has it.
+    pub fn homes(&self, node: u32) -> PathBuf {
+        self.cluster.mount(node).join("mail")
+    }
+
+    /// Where a node's Dovecot has its configuration.
+    pub fn dovecot_dir(&self, node: u32) -> PathBuf {
+        self.cluster.dir().join(format!("dovecot-{node}"))
+    }
+
+    /// Starts a Dovecot beside each node, with these ways in. Each serves whoever comes to it,
+    /// unless users are `routed` to their primary.
+    pub fn start_dovecots(&mut self, format: Format, ways: [Way; 3], routed: bool) -> Result<()> {
+        let address = |node: u32, port: &Port| {
+            SocketAddr::from(([127, 0, 1, node as u8], port.address().port()))
+        };
+        let hosts = self.cluster.nodes().map(|node| format!("{node}=127.0.1.{node}"));
+        let hosts = hosts.collect::<Vec<_>>().join(",");
+        for (node, way) in self.cluster.nodes().zip(ways) {
+            let url = format!("http://{}/locate/mail/", self.cluster.http(node)?);
+            let routing = format!("EMBERFS_LOCATE={url} EMBERFS_NODE={node} EMBERFS_HOSTS={hosts}");
+            self.dovecots.push(Dovecot::start(&Settings {
+                dir: self.dovecot_dir(node),
+                homes: self.homes(node),
+                format,
+                preload: self.preload(way)?,
+                imap: address(node, &self.ports[0]),
+                lmtp: address(node, &self.ports[1]),
+                routing: routed.then_some(routing),
+            })?);
+        }
+        Ok(())
+    }
+
+    /// A node's Dovecot.
+    pub fn dovecot(&self, node: u32) -> &Dovecot {
+        &self.dovecots[node as usize - 1]
+    }
+
+    /// Starts a further Dovecot, whose `homes` may be on any file system.
+    pub(crate) fn lone_dovecot(&self, homes: &Path, format: Format, way: Way) -> Result<Dovecot> {
+        make_homes(homes)?;
+        let ports = [Port::reserve()?, Port::reserve()?];
+        let [imap, lmtp] = ports.each_ref().map(Port::address);
+        let (dir, homes, preload) = (self.new_dir(), homes.into(), self.preload(way)?);
+        Dovecot::start(&Settings { dir, homes, format, preload, imap, lmtp, routing: None })
+    }
+
+    /// Starts a Postfix that delivers to Maildirs through a node.
+    pub fn postfix(&self, node: u32, way: Way) -> Result<Postfix> {
+        Postfix::start(&self.new_dir(), &self.homes(node), self.preload(way)?.as_deref())
+    }
+
+    /// What the Dovecots have logged that `choose` picks out.
+    pub fn logged(&self, choose: impl Fn(&Dovecot) -> Vec<String>) -> Vec<String> {
+        let lines = |node| {
+            choose(self.dovecot(node)).into_iter().map(move |line| format!("node {node}: {line}"))
+        };
+        self.cluster.nodes().flat_map(lines).collect()
+    }
+
+    /// Fails unless so many deliveries on a node took this way in. Dovecot works just as well if
+    /// the library never reaches its workers, so nothing else would show that.
+    pub fn check_way(&self, node: u32, way: Way, deliveries: usize) -> Result<()> {
+        /// A delivery makes over 60 calls.
+        const CALLS_MIN: u64 = 30;
+        let served = self.cluster.served_by_library(node)?;
+        let is_right = match way {
+            Way::Mount => served == 0,
+            Way::Library => served >= CALLS_MIN * deliveries.max(1) as u64,
+        };
+        ensure!(
+            is_right,
+            "node {node} took {deliveries} deliveries through the {way}, and its library served \
+             {served} calls"
+        );
+        Ok(())
+    }
+
+    fn new_dir(&self) -> PathBuf {
+        self.cluster.dir().join(format!("server-{}", self.started.fetch_add(1, Relaxed)))
+    }
+
+    fn preload(&self, way: Way) -> Result<Option<PathBuf>> {
+        (way == Way::Library).then(|| self.cluster.preload()).transpose()
+    }
+}
+
+fn make_homes(homes: &Path) -> Result<()> {
+    let (uid, gid) = mail_owner();
+    fs::create_dir(homes)?;
+    Ok(chown(homes, Some(uid), Some(gid))?)
+}
