@@ -34,12 +34,10 @@ impl Delivery {
 pub struct Couriers {
     threads: Vec<(SyncSender<Vec<Delivery>>, JoinHandle<()>)>,
     turn: usize,
-    few: usize,
 }
 
 impl Couriers {
     pub fn start(count: usize) -> io::Result<Self> {
-        let few = if super::polling::tries("eager") { 0 } else { FEW };
         let start = |_| {
             let (sender, batches) = sync_channel(BATCHES_MAX);
             Ok((
@@ -47,12 +45,12 @@ impl Couriers {
                 thread::Builder::new().name("courier".into()).spawn(move || run(&batches))?,
             ))
         };
-        Ok(Self { threads: (0..count).map(start).collect::<io::Result<_>>()?, turn: 0, few })
+        Ok(Self { threads: (0..count).map(start).collect::<io::Result<_>>()?, turn: 0 })
     }
 
     /// Empties `deliveries`.
     pub fn deliver(&mut self, deliveries: &mut Vec<Delivery>) {
-        if deliveries.len() <= self.few || self.threads.is_empty() {
+        if deliveries.len() <= FEW || self.threads.is_empty() {
             return deliveries.drain(..).for_each(Delivery::make);
         }
         let share = deliveries.len().div_ceil(self.threads.len()).max(2 * FEW);
@@ -79,10 +77,9 @@ impl Drop for Couriers {
 }
 
 fn run(batches: &Receiver<Vec<Delivery>>) {
-    let patience = if super::polling::tries("eager") { 40 * LINGER } else { LINGER };
     let linger = || {
         let since = Instant::now();
-        while since.elapsed() < patience {
+        while since.elapsed() < LINGER {
             if let Ok(batch) = batches.try_recv() {
                 return Some(batch);
             }

@@ -195,7 +195,6 @@ impl Core {
         let mut inputs = Inputs { exits: self.engine.processes(), ..Inputs::default() };
         inputs.exits.extend(self.library.processes());
         inputs.exits.retain(|&process| !self.processes.watch(process));
-        polling::place(self.about.config.node.0);
         let mut ready = Vec::with_capacity(SOURCES_PER_TURN);
         let mut now = now();
         while !self.has_stopped(now) {

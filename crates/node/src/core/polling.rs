@@ -36,38 +36,12 @@ pub fn flusher_may_poll(polling: Polling) -> bool {
 /// How long a process polls for its answer before it sleeps: long enough for a flush to disk.
 pub fn waiters_poll_for(polling: Polling) -> Duration {
     let may = polling == Polling::Always || (polling == Polling::Auto && cores() >= CORES_FOR_CORE);
-    let micros = if tries("long") {
-        2000
-    } else if tries("short") {
-        60
-    } else {
-        300
-    };
-    if may { Duration::from_micros(micros) } else { Duration::ZERO }
+    if may { Duration::from_micros(300) } else { Duration::ZERO }
 }
 
 /// How many threads may help the core to wake processes.
 pub fn couriers(polling: Polling) -> usize {
     if flusher_may_poll(polling) { COURIERS } else { 0 }
-}
-
-/// Whether `EMBERFS_TRY` names a variant. For one comparison.
-pub fn tries(name: &str) -> bool {
-    std::env::var("EMBERFS_TRY").is_ok_and(|names| names.split(',').any(|it| it == name))
-}
-
-/// Applies the variants that concern the core thread's place and priority.
-pub fn place(node: u32) {
-    if tries("pin") {
-        let allowed = rustix::thread::sched_getaffinity(None).expect("a thread has an affinity");
-        let cpus: Vec<_> = (0..1024).filter(|&cpu| allowed.is_set(cpu)).collect();
-        let mut own = rustix::thread::CpuSet::new();
-        own.set(cpus[cpus.len() - 2 * node as usize]);
-        _ = rustix::thread::sched_setaffinity(None, &own);
-    }
-    if tries("nice") {
-        _ = rustix::process::nice(-15);
-    }
 }
 
 fn cores() -> usize {
@@ -88,7 +62,7 @@ impl Poller {
         Self {
             mode: if is_cramped { Polling::Never } else { mode },
             judge: Judge::default(),
-            schedstat: File::open("/proc/thread-self/schedstat").ok().filter(|_| !tries("stay")),
+            schedstat: File::open("/proc/thread-self/schedstat").ok(),
         }
     }
 
