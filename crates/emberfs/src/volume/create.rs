@@ -8,17 +8,18 @@ use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use emberfs_fleet::{COPIES, Fleet};
 use emberfs_harness::wait_for;
 use emberfs_map::Swap;
+use emberfs_node::moves::Whereabouts;
 use emberfs_types::{
     Epoch, FileId, InodeId, Name, NodeId, Placement, Timestamp, VolumeId, Waypoint,
 };
 
-use super::Shown;
 use crate::cluster::Cluster;
 use crate::{list, node_id, print};
 
@@ -177,27 +178,33 @@ fn waypoint(dir: &Path) -> Result<Waypoint> {
     })
 }
 
-/// Waits for each volume to answer, and gives its root the owner and mode of what it covers.
+/// Finishes a batch side by side, since each volume waits for other nodes.
 fn finish(starting: &mut Vec<(PathBuf, Metadata, Placement)>) -> Result<()> {
-    for (path, covered, placement) in starting.drain(..) {
-        let root = FileId::root_of(placement.volume).number();
-        let answers = || fs::metadata(&path).ok().filter(|found| found.ino() == root);
-        if answers().is_none() {
-            wait_for("the new volume to answer", answers).with_context(|| {
-                let (path, nodes) = (&placement.path, list(&placement.copies));
-                format!("{path} is in the map, but are the nodes {nodes} all up?")
-            })?;
+    thread::scope(|scope| {
+        let begin = |(path, covered, placement): (PathBuf, _, _)| {
+            scope.spawn(move || inherit(&path, &covered, &placement).map(|()| placement))
+        };
+        for finishing in starting.drain(..).map(begin).collect::<Vec<_>>() {
+            let placement = finishing.join().expect("it does not panic")?;
+            let Whereabouts { volume, path, primary, replicas, .. } = (&placement).into();
+            let copies = format!("led by node {primary} with replicas on {}", list(replicas));
+            print(&format!("{path} is volume {volume}, {copies}."));
         }
-        chown(&path, Some(covered.uid()), Some(covered.gid()))?;
-        fs::set_permissions(&path, Permissions::from_mode(covered.mode()))?;
-        File::open(&path)?.sync_all()?;
-        let Shown { volume, path, primary, replicas, .. } = Shown::from(&placement);
-        let replicas = list(replicas);
-        print(&format!(
-            "{path} is volume {volume}, led by node {primary} with replicas on {replicas}."
-        ));
-    }
-    Ok(())
+        Ok(())
+    })
+}
+
+/// Waits for a volume to answer, and gives its root the owner and mode of what it covers.
+fn inherit(path: &Path, covered: &Metadata, placement: &Placement) -> Result<()> {
+    let root = FileId::root_of(placement.volume).number();
+    let answers = || fs::metadata(path).ok().filter(|found| found.ino() == root);
+    wait_for("the new volume to answer", answers).with_context(|| {
+        let (path, nodes) = (&placement.path, list(&placement.copies));
+        format!("{path} is in the map, but are the nodes {nodes} all up?")
+    })?;
+    chown(path, Some(covered.uid()), Some(covered.gid()))?;
+    fs::set_permissions(path, Permissions::from_mode(covered.mode()))?;
+    Ok(File::open(path)?.sync_all()?)
 }
 
 impl Remove {

@@ -12,8 +12,8 @@ use clap::{Args, Subcommand};
 use emberfs_fleet::Target;
 use emberfs_harness::wait_for;
 use emberfs_node::admin;
-use emberfs_types::{Epoch, NodeId, Placement, VolumeId};
-use serde::Serialize;
+use emberfs_node::moves::Whereabouts;
+use emberfs_types::NodeId;
 
 use crate::cluster::Cluster;
 use crate::{list, node_id, print};
@@ -57,27 +57,9 @@ pub enum Command {
     Remove(create::Remove),
 }
 
-/// A placement as people and scripts see it.
-#[derive(Serialize)]
-struct Shown<'a> {
-    volume: VolumeId,
-    path: &'a str,
-    primary: NodeId,
-    replicas: Vec<NodeId>,
-    epoch: Epoch,
-}
-
-impl<'a> From<&'a Placement> for Shown<'a> {
-    fn from(placement: &'a Placement) -> Self {
-        let &Placement { volume, primary, epoch, .. } = placement;
-        let replicas = placement.copies.iter().copied().filter(|&node| node != primary).collect();
-        Self { volume, path: &placement.path, primary, replicas, epoch }
-    }
-}
-
-fn table(rows: &[Shown]) -> String {
+fn table(rows: &[Whereabouts]) -> String {
     let mut text = String::from("volume  primary  replicas  epoch  path\n");
-    for Shown { volume, path, primary, replicas, epoch } in rows {
+    for Whereabouts { volume, path, primary, replicas, epoch } in rows {
         let replicas = list(replicas);
         let _ = writeln!(text, "{volume:<6}  {primary:<7}  {replicas:<8}  {epoch:<5}  {path}");
     }
@@ -86,7 +68,7 @@ fn table(rows: &[Shown]) -> String {
 
 pub fn locate(Locate { path, json }: &Locate) -> Result<()> {
     let placement = admin::locate(path)?;
-    let shown = Shown::from(&placement);
+    let shown = Whereabouts::from(&placement);
     print(&if *json { serde_json::to_string(&shown)? } else { table(&[shown]) });
     Ok(())
 }
@@ -97,7 +79,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Remove(remove) => remove.run()?,
         Command::List { mount, json } => {
             let placements = Cluster::behind(&mount)?.volumes()?;
-            let rows: Vec<_> = placements.iter().map(Shown::from).collect();
+            let rows: Vec<_> = placements.iter().map(Whereabouts::from).collect();
             print(&if json { serde_json::to_string(&rows)? } else { table(&rows) });
         }
         Command::Move { paths, to, dry_run } => hand_over(&paths, to, dry_run)?,
