@@ -71,6 +71,8 @@ pub(crate) struct Route {
     /// When the latest renewal that has been answered was sent.
     heard: Instant,
     renew_at: Instant,
+    /// Since when the primary has owed the present step of opening the session.
+    asking_since: Instant,
     /// When the other copies are next asked who leads, while the primary is silent.
     search_at: Option<Instant>,
     used: Instant,
@@ -114,6 +116,7 @@ impl Route {
             valid_until: Instant::default(),
             heard: Instant::default(),
             renew_at: now,
+            asking_since: now,
             search_at: None,
             used: now,
             asked: now,

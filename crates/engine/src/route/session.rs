@@ -17,8 +17,10 @@ pub(super) const RENEW: Duration = Duration::from_millis(250);
 /// The same while calls are waiting, so that it is known closely when the primary fell silent.
 const RENEW_BUSY: Duration = Duration::from_millis(50);
 
-/// How often a primary that has not answered yet is asked again.
+/// How often a primary that has not answered yet is asked again: at first, and in the end. It
+/// may be silent because a hundred nodes are asking.
 const PROBE: Duration = TICK.saturating_mul(2);
+const PROBE_MAX: Duration = PROBE.saturating_mul(5);
 
 /// A primary's lease that has run down by this much has missed a heartbeat.
 const ISOLATION: Duration = Duration::from_millis(150);
@@ -121,7 +123,7 @@ impl Route {
     }
 
     fn renew_now(&mut self, shared: &mut Shared) {
-        self.renew_at = shared.now;
+        (self.renew_at, self.asking_since) = (shared.now, shared.now);
         shared.wake_at(shared.now);
     }
 
@@ -147,7 +149,7 @@ impl Route {
             || self.renew_at == Instant::NEVER
         {
             self.search_at = None;
-        } else if shared.now >= *self.search_at.get_or_insert(shared.now + PROBE) {
+        } else if shared.now >= *self.search_at.get_or_insert(shared.now + SEARCH) {
             self.search_at = Some(shared.now + SEARCH);
             let copies = namespace.placement(self.volume).into_iter().flat_map(|it| &it.copies);
             for &node in copies.filter(|&&node| Some(node) != self.primary) {
@@ -192,10 +194,10 @@ impl Route {
         }
         self.renew_at = shared.now
             + match (self.unreachable, self.is_ready()) {
-                (true, _) => 5 * PROBE,
+                (true, _) => PROBE_MAX,
                 (false, true) if self.sent.is_empty() => RENEW,
                 (false, true) => RENEW_BUSY,
-                (false, false) => PROBE,
+                (false, false) => ((shared.now - self.asking_since) / 2).clamp(PROBE, PROBE_MAX),
             };
     }
 

@@ -32,6 +32,9 @@ const REDIAL_UNANSWERED: Duration = Duration::from_millis(100);
 const REDIAL_REFUSED: Duration = Duration::from_millis(500);
 /// How long a connection may take to open.
 const OPENING_MAX: Duration = Duration::from_secs(2);
+/// The same once the peer's kernel has taken a dial. The peer is then busy or paused, and to start
+/// again would only give it more to do.
+const GREETING_MAX: Duration = Duration::from_secs(10);
 /// Dials this close together are taken to have crossed.
 const CROSSING: Duration = Duration::from_millis(250);
 /// How long messages wait for a connection. By then they have been sent again or are stale.
@@ -157,11 +160,15 @@ impl<M: Serialize + DeserializeOwned> Net<M> {
     /// Ends the connections that have taken too long to open.
     pub(super) fn sweep(&mut self, now: Instant) {
         self.watch_listener(EventFlags::IN);
+        let patience = |connection: &Connection| match connection.phase {
+            Phase::Greeting(_) if connection.dialed => GREETING_MAX,
+            _ => OPENING_MAX,
+        };
         let opening = self.connections.iter().filter(|(_, c)| !matches!(c.phase, Phase::Open(_)));
-        let opening: Vec<_> = opening.map(|(&token, c)| (token, c.since)).collect();
+        let opening: Vec<_> = opening.map(|(&token, c)| (token, c.since + patience(c))).collect();
         self.next_sweep = if opening.is_empty() { Instant::NEVER } else { now + SWEEP_EVERY };
-        for (token, since) in opening {
-            if now - since > OPENING_MAX {
+        for (token, deadline) in opening {
+            if now > deadline {
                 self.close(token, &Closed::Silent, now);
             }
         }
