@@ -100,7 +100,9 @@ impl World {
         for volume in (0..volumes).map(VolumeId) {
             let primary = NodeId(volume.0 % nodes + 1);
             let copies = world.fleet.place(volume, primary, |node| held[node.0 as usize]).unwrap();
-            copies.iter().for_each(|node| held[node.0 as usize] += 1);
+            for node in &copies {
+                held[node.0 as usize] += 1;
+            }
             let placement = Placement { volume, primary, copies, ..Placement::default() };
             world.announce(&placement, &[]);
             world.map.push(placement);

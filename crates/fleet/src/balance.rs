@@ -46,14 +46,12 @@ impl Target {
         let Placement { primary, copies, .. } = placement;
         let missing = self.copies.iter().find(|node| !copies.contains(node));
         let spare = copies.iter().find(|&node| node != primary && !self.copies.contains(node));
-        match (spare, missing) {
-            (Some(&leaving), Some(&joining)) => Some(Step::Replace { leaving, joining }),
-            // A primary that is to leave must first become a replica.
-            _ => {
-                let heir = self.copies.iter().find(|node| copies.contains(node));
-                heir.filter(|&heir| heir != primary).copied().map(Step::HandOver)
-            }
+        if let (Some(&leaving), Some(&joining)) = (spare, missing) {
+            return Some(Step::Replace { leaving, joining });
         }
+        // A primary that is to leave must first become a replica.
+        let heir = self.copies.iter().find(|node| copies.contains(node));
+        heir.filter(|&heir| heir != primary).copied().map(Step::HandOver)
     }
 }
 
@@ -96,7 +94,9 @@ pub fn rebalance(fleet: &Fleet, placements: &[Placement]) -> Vec<Target> {
 fn spread_primaries(fleet: &Fleet, placements: &[&Placement]) -> Vec<NodeId> {
     let mut primaries: Vec<_> = placements.iter().map(|placement| placement.primary).collect();
     let mut led = Tally::default();
-    primaries.iter().for_each(|&node| led.add(node));
+    for &node in &primaries {
+        led.add(node);
+    }
     let nodes = fleet.active().count();
     let (least, most) = (placements.len() / nodes, placements.len().div_ceil(nodes));
     // Those that lead too many give to those that lead too few, and then to any with room; last,

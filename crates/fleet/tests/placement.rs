@@ -26,7 +26,9 @@ fn populate(fleet: &Fleet, nodes: u32, volumes: u32) -> Vec<Placement> {
     let place = |volume: VolumeId| {
         let primary = NodeId(volume.0 % nodes + 1);
         let copies = fleet.place(volume, primary, |k| held.get(&k).copied().unwrap_or(0)).unwrap();
-        copies.iter().for_each(|&node| *held.entry(node).or_default() += 1);
+        for &node in &copies {
+            *held.entry(node).or_default() += 1;
+        }
         Placement { volume, primary, copies, ..Placement::default() }
     };
     (0..volumes).map(VolumeId).map(place).collect()

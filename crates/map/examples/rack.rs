@@ -120,7 +120,7 @@ fn main() -> Result<()> {
         let news = hear(times.len() * if is_whole { NODES as usize } else { 3 })?;
         let (claims, median, worst) = (times.len(), times[times.len() / 2], times[times.len() - 1]);
         println!(
-            "{claims} claims: median {median:.0?}, worst {worst:.0?}; {news} notices within {:.1?}",
+            "{claims} claims: median {median:.2?}, worst {worst:.2?}; {news} notices within {:.1?}",
             start.elapsed()
         );
     }
