@@ -25,7 +25,7 @@ fn remove(text: &str) -> Op {
 
 /// Makes a file and closes it, which leaves its maker with nothing open.
 fn make(rig: &mut Rig, node: NodeId, text: &str, process: u64) -> Open {
-    let maker = Open { node, file: FileId::ROOT, handle: Handle(process) };
+    let maker = Open { node, pid: process as u32, file: FileId::ROOT, handle: Handle(process) };
     rig.call(maker, create(text)).unwrap();
     rig.call(maker, Op::Release).unwrap();
     maker
@@ -40,7 +40,7 @@ fn a_lock_file_lasts_while_its_node_does_and_then_goes_and_its_holder_is_fenced(
     // A primary, and a node that has no copy.
     for lost in [A, D] {
         let mut rig = Rig::new();
-        let rival = Open { node: B, file: FileId::ROOT, handle: Handle(999) };
+        let rival = Open { node: B, pid: 999, file: FileId::ROOT, handle: Handle(999) };
         let finished = make(&mut rig, lost, LOCK, 1000);
         rig.call(finished, remove(LOCK)).unwrap();
         let holder = make(&mut rig, lost, LOCK, 1001);
