@@ -62,7 +62,7 @@ fn main() -> Result<()> {
     report("etcd", &service);
     // A member that fails with the node has been gone for a lease's term when the claims are made.
     // The worst case is one that fails just as they are.
-    for head_start in [Duration::from_millis(4500), Duration::ZERO] {
+    for head_start in [emberfs_types::LEASE_TERM, Duration::ZERO] {
         for member in 0..EtcdCluster::MEMBERS {
             etcd.pause(member)?;
             thread::sleep(head_start);

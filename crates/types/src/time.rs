@@ -45,10 +45,10 @@ pub struct Timestamp {
 }
 
 /// How long a promise binds the node that gave it.
-pub const LEASE_TERM: Duration = Duration::from_millis(4500);
+pub const LEASE_TERM: Duration = Duration::from_secs(4);
 
 /// How long a call waits for an unreachable node. The rest of the promised five seconds is slack.
-pub const CALL_DEADLINE: Duration = Duration::from_millis(4900);
+pub const CALL_DEADLINE: Duration = Duration::from_millis(4600);
 
 /// What the holder of a lease may count on when the grantor's clock measures `span`: clocks are
 /// assumed to run within 1% of each other.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Errno, Op, Write};
+use emberfs_types::{CALL_DEADLINE, Errno, Op, Write};
 
 use crate::rig::{A, Rig, write};
 
@@ -12,7 +12,7 @@ fn news_of_a_takeover_does_not_restart_the_wait_of_a_node_that_is_cut_off() {
     let open = rig.create(A);
     rig.call(open, Op::Sync).unwrap();
     rig.lose(|from, to, _| from == A || to == A);
-    rig.run(Duration::from_millis(4800));
+    rig.run(CALL_DEADLINE.saturating_sub(Duration::from_millis(100)));
     let late = rig.begin(open, Op::GetAttr);
     rig.run(Duration::from_millis(200));
     rig.heal();

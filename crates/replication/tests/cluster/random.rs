@@ -227,7 +227,7 @@ impl Storm {
 fn weather_a_storm(seed: u64) {
     let mut storm = Storm::new(seed);
     for _ in 0..60 {
-        let lull = storm.pick(&[0, 1, 3, 30, 300, 1000, 4500, 5000]);
+        let lull = storm.pick(&[0, 1, 3, 30, 300, 1000, 4000, 4500]);
         let lull = ms(lull).mul_f64(storm.world.rng.random_range(0.9..1.1));
         // Faults are at their worst in the middle of a takeover.
         let (is_ambush, map) = (storm.world.rng.random_bool(0.5), storm.world.map.clone());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::Epoch;
+use emberfs_types::{Epoch, LEASE_TERM};
 
 use super::{
     V, expect_identical_copies, expect_primary, longest_stall, running, running_with, status,
@@ -80,7 +80,7 @@ fn the_flush_of_a_truncated_record_is_not_taken_for_that_of_its_successor() {
     let mut world = running_with(Setup { log_bytes: 1 << 20, ..Setup::default() });
     world.isolate(A);
     world.node(A).flush_time = ms(500);
-    expect_primary(&mut world, &[B, C], ms(4600));
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(100));
     let replica = if world.primary(V) == Some(B) { C } else { B };
     world.crash(replica);
     world.cuts.clear();

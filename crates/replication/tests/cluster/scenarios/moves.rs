@@ -1,7 +1,7 @@
 //! Handing over, and replacing copies.
 
 use emberfs_replication::{Notice, Refusal};
-use emberfs_types::{Epoch, Journal, Placement};
+use emberfs_types::{Epoch, Journal, LEASE_TERM, Placement};
 
 use super::{V, expect_identical_copies, expect_primary, longest_stall, running};
 use crate::world::{A, B, C, D, E, FOUNDERS, Setup, World, ms};
@@ -46,7 +46,7 @@ fn a_dead_replica_is_replaced_without_a_pause() {
 
     world.crash(A);
     world.start(C);
-    expect_primary(&mut world, &[B, D], ms(4600));
+    expect_primary(&mut world, &[B, D], LEASE_TERM + ms(100));
     world.start(A);
     world.run(ms(1000));
     expect_identical_copies(&mut world);
@@ -109,7 +109,7 @@ fn a_copy_that_has_left_does_not_pin_its_journal() {
     let mut world = running();
     // A, cut off, fills its journal with records that will never commit.
     world.isolate(A);
-    expect_primary(&mut world, &[B, C], ms(4600));
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(100));
     let primary = world.primary(V).unwrap();
     world.act(primary, |core, now| core.replace_copy(now, V, A, D)).unwrap().unwrap();
     world.run(ms(1000));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use emberfs_replication::WaitingFor;
 use emberfs_types::{
-    Epoch, Index, Journal, JournalEntry, NodeId, Position, Record, StoreJob, VolumeId,
+    Epoch, Index, Journal, JournalEntry, LEASE_TERM, NodeId, Position, Record, StoreJob, VolumeId,
 };
 
 use super::{V, expect_identical_copies, expect_primary, running, status};
@@ -49,7 +49,7 @@ fn a_power_cut_costs_one_term_even_with_a_disk_gone() {
             world.replace_disk(node, world.empty_disk());
         }
         world.each(World::start);
-        assert!(expect_primary(&mut world, &FOUNDERS, ms(4600)) >= ms(4500));
+        assert!(expect_primary(&mut world, &FOUNDERS, LEASE_TERM + ms(100)) >= LEASE_TERM);
         world.run(ms(1000));
         expect_identical_copies(&mut world);
     }
@@ -110,7 +110,7 @@ fn journals_too_full_for_an_opening_recover_from_a_power_cut() {
         lay_down(&mut world, node, (1..=64).map(|index| record(1, index, 960)));
         world.start(node);
     }
-    expect_primary(&mut world, &FOUNDERS, ms(4700));
+    expect_primary(&mut world, &FOUNDERS, LEASE_TERM + ms(200));
     expect_identical_copies(&mut world);
 }
 

@@ -1,7 +1,7 @@
 //! The lease, and replacing a primary that has failed.
 
 use emberfs_replication::{Notice, RoleName, WaitingFor};
-use emberfs_types::Epoch;
+use emberfs_types::{Epoch, LEASE_TERM};
 
 use super::{
     V, expect_identical_copies, expect_primary, longest_stall, running, running_with, status,
@@ -14,7 +14,7 @@ fn a_dead_primary_is_replaced_just_after_its_lease_ends() {
     let lease_left = status(&world, A).lease_left;
     world.crash(A);
     let all_are_led = |world: &mut World| world.map.keys().all(|&v| world.primary(v).is_some());
-    let outage = world.run_until(ms(4600), all_are_led).unwrap();
+    let outage = world.run_until(LEASE_TERM + ms(100), all_are_led).unwrap();
     assert!(outage < lease_left + ms(100), "{outage:?} after a lease of {lease_left:?}");
     assert_eq!(world.map[&V].epoch, Epoch(2), "one claim was enough");
     let (.., promotion) = world.notices.last().unwrap();
@@ -27,7 +27,7 @@ fn the_replica_with_more_records_takes_over() {
     world.cuts.insert((A, B));
     world.run(ms(2000));
     world.crash(A);
-    expect_primary(&mut world, &[C], ms(4600));
+    expect_primary(&mut world, &[C], LEASE_TERM + ms(100));
     world.start(A);
     world.cuts.clear();
     world.run(ms(1000));
@@ -38,7 +38,7 @@ fn the_replica_with_more_records_takes_over() {
 fn a_primary_that_cannot_hear_is_replaced() {
     let mut world = running();
     world.cuts.extend([(B, A), (C, A)]);
-    expect_primary(&mut world, &[B, C], ms(4900));
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(400));
 }
 
 #[test]
@@ -65,7 +65,7 @@ fn a_replica_that_is_cut_off_disturbs_nobody() {
 fn a_primary_that_wakes_is_deposed_and_rejoins_trusted() {
     let mut world = running();
     world.pause(A);
-    expect_primary(&mut world, &[B, C], ms(4600));
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(100));
     world.run(ms(100));
     world.resume(A);
     assert_eq!(status(&world, A).role, RoleName::Replica);
@@ -125,12 +125,12 @@ fn a_promise_renewed_while_a_claim_was_on_its_way_is_kept() {
         world.run(ms(100));
         world.map_delay = ms(1500);
         world.isolate(A);
-        world.run(ms(4600));
+        world.run(LEASE_TERM + ms(100));
         // The takeover has been agreed. Now one replica hears the primary again, briefly.
         world.cuts.retain(|&pair| ![(A, renewer), (renewer, A)].contains(&pair));
         expect_primary(&mut world, &[A], ms(1000));
         world.isolate(A);
-        world.run(ms(4500));
+        world.run(LEASE_TERM);
         expect_primary(&mut world, &[B, C], ms(5000));
     }
 }
