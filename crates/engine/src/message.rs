@@ -26,6 +26,11 @@ impl Message {
     pub fn is_heartbeat(&self) -> bool {
         matches!(&self.0, Kind::Replication(message) if message.is_heartbeat())
     }
+
+    /// Whether it acknowledges records, and so should take whichever connection is quicker.
+    pub fn is_ack(&self) -> bool {
+        matches!(&self.0, Kind::Replication(message) if message.is_ack())
+    }
 }
 
 impl From<replication::Message> for Message {

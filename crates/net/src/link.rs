@@ -66,6 +66,8 @@ pub struct Peer {
     pub links: [Link; 2],
     pub traffic: Traffic,
     pub address: Address,
+    /// Until when it counts as sending bulk.
+    pub bulk_until: Instant,
 }
 
 impl Peer {

@@ -21,6 +21,11 @@ impl Message {
     pub fn is_heartbeat(&self) -> bool {
         matches!(self.body, Body::Heartbeat(_) | Body::Promises(_))
     }
+
+    /// Whether it is an acknowledgement, which is small, and which commits wait for.
+    pub fn is_ack(&self) -> bool {
+        matches!(self.body, Body::About(_, Topic::Ack(_)))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

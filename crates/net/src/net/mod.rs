@@ -8,6 +8,7 @@ use std::marker::PhantomData;
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{io, mem};
 
 use emberfs_types::{Instant, NodeId};
@@ -19,10 +20,12 @@ use serde::de::DeserializeOwned;
 use crate::connection::{Closed, Connection, Phase};
 use crate::hello::Identity;
 use crate::link::{Address, Peer};
+use crate::pump::BULK;
 use crate::{Lane, Tls, Traffic};
 
 /// The most that is read from one connection at a time, so that none starves the others.
 const READ_MAX: usize = 256 << 10;
+const BULK_LASTS: Duration = Duration::from_millis(10);
 const LISTEN_BACKLOG: i32 = 1024;
 
 /// Who a node is, and whom it knows.
@@ -155,13 +158,20 @@ impl<M: Serialize + DeserializeOwned> Net<M> {
         let (result, write) = match connection.phase {
             Phase::Dialing => (self.connected(token), true),
             Phase::Greeting(_) => (self.greet(token, now, inbox), true),
-            Phase::Open(_) => (self.read(token, inbox), flags.contains(EventFlags::OUT)),
+            Phase::Open(_) => (self.read(token, now, inbox), flags.contains(EventFlags::OUT)),
         };
         match result {
             Ok(()) if write => self.write(token, now),
             Ok(()) => {}
             Err(why) => self.close(token, &why, now),
         }
+    }
+
+    /// Whether a peer has lately sent bulk. Its pump then has the data connection, and it would
+    /// have to wait for that to read a reply. Otherwise a reply is cheapest on that connection,
+    /// where it carries TCP's own acknowledgement.
+    pub fn is_receiving_bulk(&self, from: NodeId, now: Instant) -> bool {
+        self.peers.get(&from).is_some_and(|peer| now < peer.bulk_until)
     }
 
     /// A `host:port` to look up, off this thread. The result goes to [`Self::set_addresses`].
@@ -219,16 +229,26 @@ impl<M: Serialize + DeserializeOwned> Net<M> {
         }
     }
 
-    fn read(&mut self, token: u64, inbox: &mut Vec<(NodeId, M)>) -> Result<(), Closed> {
+    fn read(
+        &mut self,
+        token: u64,
+        now: Instant,
+        inbox: &mut Vec<(NodeId, M)>,
+    ) -> Result<(), Closed> {
         let Some(Connection { stream, phase: Phase::Open(decoder), link: Some((from, _)), .. }) =
             self.connections.get_mut(&token)
         else {
             unreachable!("an open connection has a link");
         };
-        let traffic = &mut self.peers.get_mut(from).expect("a link has a peer").traffic;
+        let Peer { traffic, bulk_until, .. } = self.peers.get_mut(from).expect("a link has a peer");
+        let before = traffic.received_bytes;
         stream.read(&mut self.scratch, |bytes| {
             Ok(decoder.feed(bytes, deliver(*from, traffic, inbox))?)
-        })
+        })?;
+        if traffic.received_bytes - before >= BULK as u64 {
+            *bulk_until = now + BULK_LASTS;
+        }
+        Ok(())
     }
 
     fn write(&mut self, token: u64, now: Instant) {

@@ -358,8 +358,9 @@ impl Core {
             while let Some(output) = self.engine.poll() {
                 match output {
                     Output::Send(to, message) => {
-                        let lane =
-                            if message.is_heartbeat() { Lane::Heartbeat } else { Lane::Data };
+                        let aside = message.is_heartbeat()
+                            || (message.is_ack() && self.net.is_receiving_bulk(to, now));
+                        let lane = if aside { Lane::Heartbeat } else { Lane::Data };
                         self.net.send(to, lane, &Wire::Engine(message));
                     }
                     Output::Store(job) => self.jobs.push(job),
