@@ -46,8 +46,18 @@ impl Board {
         let memory = Memory::map(file.as_fd(), BYTES, access, MapFlags::POPULATE)?;
         let seals = SealFlags::SHRINK | SealFlags::GROW | SealFlags::FUTURE_WRITE | SealFlags::SEAL;
         fcntl_add_seals(&file, seals)?;
-        memory.u32(SPIN).store(spin.as_nanos().try_into().unwrap_or(u32::MAX), Relaxed);
-        Ok(Self { memory, file })
+        let board = Self { memory, file };
+        board.set_spin(spin);
+        Ok(board)
+    }
+
+    /// Tells waiters how long to poll before they sleep.
+    pub fn set_spin(&self, spin: Duration) {
+        let nanos = spin.as_nanos().try_into().unwrap_or(u32::MAX);
+        // Every caller reads this line, and a store would take it out of their caches.
+        if self.memory.u32(SPIN).load(Relaxed) != nanos {
+            self.memory.u32(SPIN).store(nanos, Relaxed);
+        }
     }
 
     /// Volumes with the same place cannot have permits at the same time.

@@ -185,9 +185,9 @@ impl Link {
     }
 
     fn poll(&self, waiter: &Waiter) -> Option<Outcome> {
-        let (began, limit) = (now(), self.board.spin());
+        let began = now();
         loop {
-            let spent = now() - began;
+            let (spent, limit) = (now() - began, self.board.spin());
             match waiter.outcome() {
                 None if spent < limit.min(TIGHT_SPIN) => std::hint::spin_loop(),
                 None if spent < limit => rustix::thread::sched_yield(),

@@ -52,6 +52,11 @@ const DOZE_AFTER: Duration = Duration::from_secs(2);
 /// How often logs are looked over for dozing and for removal.
 const TIDY_EVERY: Duration = Duration::from_millis(50);
 
+/// While no more calls than this are waiting, their processes poll this many times as long. That
+/// covers a flush to disk, and cannot crowd the node's own threads off their cores.
+const FEW_WAITING: usize = 4;
+const PATIENCE: u32 = 5;
+
 /// What to do with the answer to a call.
 enum Awaited {
     /// Frees the space of a logged write.
@@ -68,6 +73,7 @@ pub struct Server {
     sockets: Sockets,
     logs: Logs,
     board: Board,
+    spin: Duration,
     permits: Permits,
     surroundings: Surroundings,
 
@@ -100,6 +106,7 @@ impl Server {
             logs: Logs::open(runtime_dir)?,
             sockets: Sockets::listen(runtime_dir)?,
             board: Board::new(spin)?,
+            spin,
             permits: Permits::default(),
             surroundings: Surroundings::of(mount)?,
             channels: FxHashMap::default(),
@@ -294,6 +301,8 @@ impl Server {
         if self.permits.refresh(&self.board, self.now, permit) {
             self.channels.values().for_each(|channel| channel.log.receiver.revoke());
         }
+        let patience = if self.awaited.len() <= FEW_WAITING { PATIENCE } else { 1 };
+        self.board.set_spin(self.spin * patience);
         if self.now >= self.tidy_at {
             self.tidy_at = self.now + TIDY_EVERY;
             for id in std::mem::take(&mut self.awake) {

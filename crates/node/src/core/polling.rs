@@ -33,7 +33,7 @@ pub fn flusher_may_poll(polling: Polling) -> bool {
     polling == Polling::Always || (polling == Polling::Auto && cores() >= CORES_FOR_FLUSHER)
 }
 
-/// How long a process polls for its answer before it sleeps: long enough for a flush to disk.
+/// How long a process polls for its answer before it sleeps, when many are waiting.
 pub fn waiters_poll_for(polling: Polling) -> Duration {
     let may = polling == Polling::Always || (polling == Polling::Auto && cores() >= CORES_FOR_CORE);
     if may { Duration::from_micros(300) } else { Duration::ZERO }
