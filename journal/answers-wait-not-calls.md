@@ -46,3 +46,6 @@ exits, and the state is bounded by concurrency rather than by the number of proc
 - *Opening a file that has just lost its last name can fail with `ENOENT`.* It cannot: when one
   rename replaces another file, the name never stops existing. The open now succeeds and spares the
   file from being reclaimed.
+- *A lease term of 4.5 s and a deadline of 4.9 s fit inside the promised 5 s.* On an overloaded
+  machine the checker saw calls of 5.003 and 5.031 s. They are now 4 s and 4.6 s. Figures in this
+  journal that were taken before that include the longer term.

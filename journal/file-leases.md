@@ -39,7 +39,7 @@ its backlog refused (`primary/backlogs.rs`).
 
 A read lease comes with any answer about a file that is not hot. A write lease comes with the second
 change in a row by one node, so a single delivery to a cold mailbox leaves nothing to recall. Leases
-unused for 3 s are given back, because a node that dies holding one costs the next writer 4.5 s.
+unused for 3 s are given back, because a node that dies holding one costs the next writer a term.
 
 Grants ride on answers, and answers can be held or overtaken, so a recall may arrive before its
 grant. Grants are numbered, and a holder never uses one that is no newer than the last it gave back.

@@ -1,0 +1,47 @@
+# A hot file: move the lease, or send the operation?
+
+**Problem.** 300 processes share one index. A lease that moves to each writer costs a recall and a
+commit every time. But without a lease, a writer on another machine waits for a commit on every
+write, and Dovecot makes several for each update.
+
+## Four policies
+
+All are in `de87dc4`, chosen by `EMBERFS_LEASING`.
+
+- **move**: every remote write earns the write lease, and files never count as hot.
+- **travel**: no write leases at all.
+- **cool**: the second write in a row by one node earns it, unless the file is hot.
+- **cool, and with the lock**: an exclusive lock also brings it, hot or not. This is what ships.
+
+`emberfs bench hot` through the library, over three nodes, journals on disk, on an idle 32-core
+machine. Operations a second, in three runs of 2 s:
+
+| | move | travel | cool | cool, and with the lock |
+| --- | --- | --- | --- | --- |
+| 300 append + fsync | 4,123; 4,286; 4,772 | 32,395; 40,352; 41,975 | 33,536; 35,223; 36,150 | 32,855; 37,442; 37,460 |
+| 30 take a lock, 2 writes each | 488; 586; 548 | 448; 687; 582 | 507; 597; 564 | 538; 598; 485 |
+| 30 take a lock, 9 writes each | 406; 458; 459 | 157; 211; 159 | 350; 408; 396 | 451; 489; 621 |
+
+**They cross at about two writes for each visit to the file.** With one, travelling is eight times
+faster, because a hundred callers share each commit. With two, nothing separates them. With nine,
+moving is almost three times faster. A lock says in advance that a visit is beginning and that nobody
+else will write, so the lease goes with it, and that policy is never far from the best.
+
+We expected the lock's lease to win with two writes as well, since it saves one of three commits. It
+did not, beyond the noise.
+
+## Through the mount
+
+The kernel holds the inode's lock through each `O_APPEND` write and each `fsync`, so one mount has
+one call on the file in flight, however many processes there are. Three mounts gave about 2,000
+appends a second, a quarter of ext4's rate, where the target is half.
+
+Each fsync was also waiting for the newest record of *any* node, which is always in flight. It now
+skips writes that have not returned, and a write to a file that other nodes are writing is not
+answered early. We expected that to double the rate. It did nothing that we can measure: 1,680 to
+2,678 before, 1,934 to 2,498 after. The change stays because it never waits longer than it must.
+
+What would help is to show the kernel a different inode for every few openers, so that they do not
+share its lock. We did not build it. The kernel takes the offset after an append from the size in its
+own inode, so processes on one machine would then get wrong offsets, and a wrong answer is worse
+than a slow one. The library has no such limit.
