@@ -10,7 +10,9 @@ use emberfs_types::{Chunk, ExportId, Instant, NodeId, StoreJob};
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
-use crate::message::{Fetch, Piece, Topic, TransferId};
+use crate::handover::is_fit;
+use crate::message::{Condition, Fetch, Piece, Topic, TransferId};
+use crate::ship::Peer;
 
 pub(crate) const PIECES_IN_FLIGHT: u32 = 4;
 
@@ -122,7 +124,16 @@ impl VolumeCopy {
         }
         self.exports.bytes += chunk.body.len() as u64;
         let number = export.applied + export.pieces.len() as u32;
-        let piece = Piece { transfer, export: id, epoch: self.epoch, number, chunk };
+        let is_spare =
+            |peer: &Peer| is_fit(cx, peer, Condition::Damaged) && peer.is_close(&self.log);
+        let has_spare = match &self.role {
+            Role::Leading(leading) => {
+                leading.peers.iter().all(|it| it.node == importer || is_spare(it))
+            }
+            Role::Following(following) => cx.is_live(following.primary),
+            Role::Waiting | Role::Claiming(_) => false,
+        };
+        let piece = Piece { transfer, export: id, epoch: self.epoch, has_spare, number, chunk };
         cx.send(importer, self.volume, Topic::Piece(piece.clone()));
         export.pieces.push_back(piece);
     }

@@ -4,6 +4,10 @@
 //! The importer drives, and any complete copy can be its source, since a shared area holds only
 //! what is committed. The log is left alone until the import has durably ended. So the copy goes
 //! on voting with, and can pass on, every record that it has acknowledged and not digested.
+//!
+//! A copy is no source from its first chunk to its last. So a repair, which can wait, is gathered
+//! in memory and applied only once it is whole. One too large for that goes on only if two other
+//! copies are complete.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -53,9 +57,11 @@ struct Import {
     export: Option<ExportId>,
     wanted: Wanted,
     at_least: Index,
-    /// How many pieces have gone to the shared area, and those that came before their turn.
+    /// How many pieces have come without a gap, and those that came before their turn.
     received: u32,
     early: BTreeMap<u32, Chunk>,
+    /// The pieces of a repair that are kept from the shared area for now.
+    gathered: Vec<Chunk>,
     /// The last piece has gone to the shared area, so the source is no longer needed.
     is_whole: bool,
     /// What the source was last told had been applied.
@@ -117,9 +123,13 @@ impl Imports {
 }
 
 impl VolumeCopy {
+    fn must_import(&self) -> bool {
+        self.area.incomplete.is_some() || self.imports.behind.is_some()
+    }
+
     /// Begins, continues or abandons an import. Returns when there is next something to do.
     pub fn import(&mut self, cx: &mut Cx<'_>) -> Instant {
-        let is_urgent = self.area.incomplete.is_some() || self.imports.behind.is_some();
+        let is_urgent = self.must_import();
         // An import makes the copy unreadable, so a primary hands over before it repairs.
         let can_repair = matches!(self.role, Role::Following(_));
         if self.has_left(cx) || (!is_urgent && (!can_repair || self.imports.damaged.is_empty())) {
@@ -175,6 +185,7 @@ impl VolumeCopy {
             at_least,
             received: 0,
             early: BTreeMap::new(),
+            gathered: Vec::new(),
             is_whole: false,
             reported: 0,
             heard: cx.now,
@@ -186,6 +197,7 @@ impl VolumeCopy {
 
     pub fn handle_piece(&mut self, cx: &mut Cx<'_>, from: NodeId, piece: Piece) {
         self.learn_epoch(cx, piece.epoch);
+        let is_urgent = self.must_import();
         let Some(import) = &mut self.imports.current else { return };
         let is_expected = (from, piece.transfer) == (import.source, import.transfer)
             && piece.chunk.snapshot.index >= import.at_least
@@ -199,9 +211,20 @@ impl VolumeCopy {
             import.is_whole = chunk.last;
             (import.heard, import.ask_wait) = (cx.now, ASK_MIN);
             import.ask_at = cx.now + ASK_MIN;
+            self.imports.bytes += chunk.body.len() as u64;
+            import.gathered.push(chunk);
+        }
+        if !is_urgent && !import.is_whole {
+            let size: usize = import.gathered.iter().map(|chunk| chunk.body.len()).sum();
+            if size <= cx.config.log_bytes / 4 {
+                return;
+            } else if !piece.has_spare {
+                return self.imports.fail_if(cx.now, |_| true);
+            }
+        }
+        for chunk in import.gathered.drain(..) {
             self.area.incomplete = Some(chunk.snapshot.index);
             self.imports.jobs += 1;
-            self.imports.bytes += chunk.body.len() as u64;
             cx.store(StoreJob::Import(self.volume, chunk));
         }
     }

@@ -230,6 +230,8 @@ pub(crate) struct Piece {
     /// The greatest epoch that the source knows. A primary older than that may not have what the
     /// snapshot holds, and must not take the importer's progress for an acknowledgement.
     pub epoch: Epoch,
+    /// Whether, as far as the source knows, a third copy is complete and up to date.
+    pub has_spare: bool,
     pub number: u32,
     pub chunk: Chunk,
 }

@@ -127,6 +127,8 @@ pub struct Contents {
 pub struct FakeStore {
     pub now: BTreeMap<VolumeId, Contents>,
     pub durable: BTreeMap<VolumeId, Contents>,
+    /// Bytes added to each chunk that it exports, as if files were large.
+    pub padding: usize,
     exports: BTreeMap<ExportId, (VolumeId, Contents, Wanted)>,
 }
 
@@ -197,7 +199,9 @@ impl FakeStore {
             return vec![StoreEvent::Damaged(damage), StoreEvent::ExportFailed(id)];
         }
         wanted.since = Index(end as u64);
-        let body = postcard::to_stdvec(&(start, &snapshot.prints[start..end], repairs)).unwrap();
+        let mut body =
+            postcard::to_stdvec(&(start, &snapshot.prints[start..end], repairs)).unwrap();
+        body.resize(body.len() + self.padding, 0);
         let chunk = Chunk { snapshot: snapshot.stored.digested, last, body: body.into() };
         vec![StoreEvent::Exported(id, chunk)]
     }

@@ -56,17 +56,55 @@ fn a_file_damaged_everywhere_does_not_stop_the_rest() {
 #[test]
 fn a_half_imported_copy_passes_on_the_records_that_only_it_has() {
     let mut world = running_with(Setup { log_bytes: 1 << 20, ..Setup::default() });
-    world.isolate(C);
+    // Only a repair that is too large to gather is left half done, and only if C seemed well.
+    world.node(A).disk.store.padding = 1 << 20;
     world.node(B).job_time = ms(300);
     world.run(ms(1000));
     world.damage(B, V, InodeId(1));
     world.run_until(ms(3000), |world| status(world, B).incomplete).unwrap();
+    world.isolate(C);
+    world.run(ms(100));
     world.crash(A);
     world.node(B).job_time = ms(2);
     world.cuts.clear();
+    world.run(ms(3000));
+    assert!(status(&world, B).incomplete);
 
-    expect_primary(&mut world, &[B, C], ms(6000));
+    expect_primary(&mut world, &[B, C], ms(3000));
     world.start(A);
     world.run(ms(3000));
     expect_identical_copies(&mut world);
+}
+
+#[test]
+fn a_repair_leaves_a_source_for_a_copy_that_is_catching_up_when_the_primary_is_lost() {
+    for padding in [0, 1 << 20] {
+        let mut world = running();
+        world.crash(C);
+        world.run(ms(5000));
+        world.node(A).disk.store.padding = padding;
+        world.node(C).job_time = ms(300);
+        world.start(C);
+        let is_incomplete =
+            |world: &World, node| world.status(node, V).is_some_and(|it| it.incomplete);
+        world.run_until(ms(3000), |world| is_incomplete(world, C)).unwrap();
+        // B digests slowly, so that its repair takes many pieces.
+        world.node(B).job_time = ms(400);
+        world.run(ms(800));
+        world.damage(B, V, InodeId(world.oracles[&V].stream.len() as u64 / 2));
+        world.run_until(ms(1500), |world| is_incomplete(world, B));
+        assert!(is_incomplete(&world, C));
+
+        world.crash(A);
+        let empty = world.empty_disk();
+        world.replace_disk(A, empty);
+        // Whether the damaged file survives is not the question.
+        world.node(B).disk.store.now.get_mut(&V).unwrap().damaged.clear();
+        world.node(B).job_time = ms(2);
+        world.node(C).job_time = ms(2);
+        world.start(A);
+        expect_primary(&mut world, &FOUNDERS, ms(10_000));
+        world.run(ms(5000));
+        expect_identical_copies(&mut world);
+    }
 }
