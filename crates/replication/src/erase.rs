@@ -51,7 +51,7 @@ impl VolumeCopy {
         let holds = self.committed.max(self.area.incomplete.unwrap_or_default());
         let is_removed = self.placement.is_removed() && self.placement.epoch >= self.epoch;
         self.erasure = match self.erasure {
-            Erasure::None if holds == Index(0) => Erasure::Ended,
+            Erasure::None if holds.max(self.log.last().index) == Index(0) => Erasure::Ended,
             Erasure::None | Erasure::Asking { .. } if is_removed => self.begin_erasing(cx, holds),
             Erasure::Dismissed => self.begin_erasing(cx, holds),
             Erasure::None => Erasure::Asking { serial: cx.serial(), again: cx.now + ASK_EVERY },

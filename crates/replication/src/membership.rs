@@ -162,13 +162,18 @@ impl VolumeCopy {
 
     /// The map does not name this node, and no primary has wanted it since `unwanted`.
     pub fn retire(&mut self, cx: &mut Cx<'_>, unwanted: Instant) {
-        // It falls behind from now on, without knowing by how much.
-        (self.role, self.trust) = (Role::Waiting, Trust::Unproven);
+        self.role = Role::Waiting;
         self.imports.behind = None;
         if self.map.answered < unwanted {
             return self.map.read_by(cx.now);
         }
+        // Within the epoch in which it followed, a swap that names it may yet land, and count on all
+        // that it acknowledged. Only the primary can say otherwise, by having it erased.
+        if self.placement.epoch <= self.log.sealed() {
+            return;
+        }
         // Nobody will tell it what became of its last records, and they would pin the journal.
+        self.trust = Trust::Unproven;
         self.committed = self.area.offered;
         self.everywhere = self.committed;
         self.log.truncate(self.committed);

@@ -155,3 +155,23 @@ fn a_volume_that_is_removed_from_the_map_falls_silent() {
         assert_eq!(world.act(node, |core, _| core.journal_mut().fill()), Some(0.0));
     }
 }
+
+#[test]
+fn a_newcomer_keeps_its_records_while_a_swap_that_names_it_may_still_land() {
+    let mut world = running();
+    world.isolate(B);
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(1000), |world| world.status(D, V).is_some()).unwrap();
+    // The primary reads the map, and dies with its swap on the way.
+    world.map_delay = ms(8000);
+    world.run(ms(10_000));
+    world.crash(A);
+    world.crash(C);
+    world.map_delay = ms(0);
+    world.run(ms(5500));
+    assert_eq!(world.map[&V].copies, FOUNDERS);
+    world.run_until(ms(3000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+
+    world.cuts.clear();
+    expect_primary(&mut world, &[B, D], ms(3000));
+}
