@@ -305,9 +305,12 @@ impl<J: Journal> Replicator<J> {
             if !self.copies.all.values().any(|copy| copy.is_concerned_with(&self.cx, node)) {
                 continue;
             }
-            // A primary whose disk hangs lets its lease run out, and is replaced (R7).
+            // A primary whose disk hangs, or whose records do not get through, lets its lease run
+            // out, and is replaced (R7).
+            let is_reached =
+                |leading: &Leading| leading.peer(node).is_some_and(|it| it.is_reached(now));
             let leads = self.copies.all.values().filter(|copy| {
-                matches!(&copy.role, Role::Leading(leading) if leading.peer(node).is_some())
+                matches!(&copy.role, Role::Leading(leading) if is_reached(leading))
                     && !health.stalled
             });
             let leads = leads.map(|copy| (copy.volume, copy.epoch)).collect();

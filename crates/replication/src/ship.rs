@@ -28,6 +28,9 @@ const PROBE_MAX: Duration = Duration::from_millis(160);
 /// A replica this far behind is degraded, and writers are no longer slowed for it.
 pub(crate) const LAG_MAX: Duration = Duration::from_millis(500);
 
+/// A replica answers probes even if its disk hangs. If it has not for this long, they do not get there.
+const UNANSWERED_MAX: Duration = Duration::from_secs(1);
+
 /// What a primary has to offer.
 pub(crate) struct Stream<'a> {
     pub volume: VolumeId,
@@ -56,6 +59,8 @@ pub(crate) struct Peer {
     /// When it last answered, and when it last flushed more.
     pub answered: Instant,
     pub progressed: Instant,
+    /// When it was first sent something after it last replied in any way.
+    unanswered: Option<Instant>,
     pub is_degraded: bool,
     /// Whether it must answer once more, even if it has nothing new to say.
     is_questioned: bool,
@@ -77,6 +82,7 @@ impl Peer {
             is_streaming: false,
             answered: Instant(0),
             progressed: Instant(0),
+            unanswered: None,
             is_degraded: true,
             is_questioned: false,
             probe_at: now,
@@ -95,6 +101,11 @@ impl Peer {
         self.probe_at = now;
     }
 
+    /// Whether records reach it and its answers come back. Heartbeats take another connection.
+    pub fn is_reached(&self, now: Instant) -> bool {
+        self.unanswered.is_none_or(|since| now - since < UNANSWERED_MAX)
+    }
+
     /// How long the oldest record that it has not flushed has been waiting.
     pub fn lag(&self, log: &Log, now: Instant) -> Duration {
         let oldest = self.flushed.max(log.base().index).next();
@@ -110,7 +121,7 @@ impl Peer {
         if ack.flushed > log.last().index {
             return;
         }
-        self.answered = now;
+        (self.answered, self.unanswered) = (now, None);
         self.is_questioned = false;
         self.is_trusted |= ack.trusted;
         self.is_streaming |= ack.round == self.round;
@@ -126,6 +137,7 @@ impl Peer {
     }
 
     pub fn handle_mismatch(&mut self, now: Instant, log: &Log, mismatch: Mismatch) {
+        self.unanswered = None;
         if mismatch.round != self.round {
             return;
         }
@@ -188,6 +200,7 @@ impl Peer {
         let previous = stream.log.position_at(self.sent).expect("what was sent is in memory");
         self.sent = records.last().map_or(self.sent, |record| record.position.index);
         self.probe_at = cx.now + self.probe_wait;
+        self.unanswered.get_or_insert(cx.now);
         let append = Append {
             epoch: stream.epoch,
             round: self.round,

@@ -134,3 +134,10 @@ fn a_promise_renewed_while_a_claim_was_on_its_way_is_kept() {
         expect_primary(&mut world, &[B, C], ms(5000));
     }
 }
+
+#[test]
+fn a_primary_whose_heartbeats_get_through_and_whose_records_do_not_is_replaced() {
+    let mut world = running();
+    world.choked.insert(A);
+    expect_primary(&mut world, &[B, C], ms(6000));
+}

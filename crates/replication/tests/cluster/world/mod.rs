@@ -110,6 +110,8 @@ pub struct World {
     pub weather: Weather,
     /// Pairs (from, to) between which nothing passes.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// Nodes from which only heartbeats get out.
+    pub choked: BTreeSet<NodeId>,
     pub map: BTreeMap<VolumeId, Placement>,
     pub is_map_down: bool,
     /// How much longer than a message a request takes to reach the map.
@@ -168,6 +170,7 @@ impl World {
             rng,
             weather: Weather::CALM,
             cuts: BTreeSet::new(),
+            choked: BTreeSet::new(),
             map: volumes.clone().map(|volume| (volume, placement(volume))).collect(),
             is_map_down: false,
             map_delay: Duration::ZERO,

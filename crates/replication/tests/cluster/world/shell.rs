@@ -165,7 +165,11 @@ impl World {
         match output {
             Output::Send(to, message) => {
                 self.messages += usize::from(!message.is_heartbeat());
-                if self.cuts.contains(&(id, to)) || self.rng.random_bool(self.weather.loss) {
+                let is_choked = self.choked.contains(&id) && !message.is_heartbeat();
+                if is_choked
+                    || self.cuts.contains(&(id, to))
+                    || self.rng.random_bool(self.weather.loss)
+                {
                     return;
                 }
                 for _ in 0..=usize::from(self.rng.random_bool(self.weather.repeats)) {
