@@ -196,6 +196,8 @@ impl VolumeCopy {
             // One of the two is wrong about who holds the copies.
             self.map.read_by(cx.now + ANNOUNCE_MIN);
         } else if cx.now >= self.free_at(cx)
+            // What it said before the present primary won is no complaint about that primary.
+            && self.reign.is_none_or(|(epoch, _)| epoch <= standing.epoch)
             && self.takeover.heard.insert(from, (standing, cx.now)).is_none()
         {
             self.takeover.announce_at = cx.now;

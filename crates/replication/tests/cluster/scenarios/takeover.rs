@@ -141,3 +141,25 @@ fn a_primary_whose_heartbeats_get_through_and_whose_records_do_not_is_replaced()
     world.choked.insert(A);
     expect_primary(&mut world, &[B, C], ms(6000));
 }
+
+#[test]
+fn a_late_message_from_the_last_takeover_is_no_agreement_to_another() {
+    let mut world = running();
+    world.crash(A);
+    world.tap = Some(Vec::new());
+    expect_primary(&mut world, &[B, C], ms(6000));
+    let sent = world.tap.take().unwrap();
+    let (primary, replica) = if world.primary(V) == Some(B) { (B, C) } else { (C, B) };
+    world.start(A);
+    world.run(ms(1000));
+    world.cuts.insert((primary, replica));
+    world.run(ms(5000));
+
+    for (from, to, message) in sent.into_iter().filter(|(_, to, _)| *to == replica) {
+        if format!("{message:?}").contains("Seeking") {
+            world.act(to, |core, now| core.handle_message(now, from, message));
+        }
+    }
+    world.run(ms(1000));
+    assert_eq!(world.primary(V), Some(primary));
+}

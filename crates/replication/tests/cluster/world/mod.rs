@@ -110,6 +110,8 @@ pub struct World {
     pub weather: Weather,
     /// Pairs (from, to) between which nothing passes.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// If set, it gets every message that is sent, with its sender and receiver.
+    pub tap: Option<Vec<(NodeId, NodeId, Message)>>,
     /// Nodes from which only heartbeats get out.
     pub choked: BTreeSet<NodeId>,
     pub map: BTreeMap<VolumeId, Placement>,
@@ -170,6 +172,7 @@ impl World {
             rng,
             weather: Weather::CALM,
             cuts: BTreeSet::new(),
+            tap: None,
             choked: BTreeSet::new(),
             map: volumes.clone().map(|volume| (volume, placement(volume))).collect(),
             is_map_down: false,

@@ -165,6 +165,9 @@ impl World {
         match output {
             Output::Send(to, message) => {
                 self.messages += usize::from(!message.is_heartbeat());
+                if let Some(tap) = &mut self.tap {
+                    tap.push((id, to, message.clone()));
+                }
                 let is_choked = self.choked.contains(&id) && !message.is_heartbeat();
                 if is_choked
                     || self.cuts.contains(&(id, to))
