@@ -18,6 +18,7 @@ mod namespace;
 mod primary;
 mod route;
 mod status;
+mod walks;
 mod writers;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -39,6 +40,7 @@ use message::{Body, Mail, Response};
 use namespace::Namespace;
 use primary::Primary;
 use route::Route;
+use walks::Walks;
 use writers::Writers;
 
 /// How often deadlines are looked at while anything waits.
@@ -95,6 +97,7 @@ struct Shared {
     batch: u64,
     /// How many logged writes to each file have returned to their processes, and not been made yet.
     logged: FxHashMap<FileId, u32>,
+    walks: Walks,
     /// When timers are next looked at.
     wake: Instant,
     answers: VecDeque<(CallId, Answer)>,
@@ -155,6 +158,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 wall: Timestamp::default(),
                 batch: 0,
                 logged: FxHashMap::default(),
+                walks: Walks::default(),
                 wake: now,
                 answers: VecDeque::new(),
                 outputs: VecDeque::new(),
@@ -284,6 +288,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     pub fn turn(&mut self) -> Instant {
         if self.shared.now >= self.shared.wake {
             self.shared.wake = Instant::NEVER;
+            self.shared.walks.forget_ended(self.shared.now);
             for route in self.routes.values_mut() {
                 route.tick(&mut self.writers, &mut self.shared);
                 route.search(&self.namespace, &mut self.shared);

@@ -164,10 +164,12 @@ pub(crate) enum Response {
 /// A response within a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToSession {
-    /// File leases hold for `term` from when the request was `sent`.
+    /// File leases hold for `term` from when the request was `sent`. The primary has been unable to
+    /// commit for `stuck`.
     Renewed {
         sent: Instant,
         term: Duration,
+        stuck: Duration,
         history: Option<Vec<(Epoch, Index)>>,
     },
     /// The session is over, and its locks and leases with it.

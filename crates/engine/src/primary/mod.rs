@@ -43,6 +43,9 @@ const CHORES: Duration = Duration::from_millis(200);
 /// call's inodes, names, link target and receipt.
 const RECORD_SLACK: usize = 8 << 10;
 
+/// Commits that have not advanced for this long are stuck, and not merely slow.
+const STUCK: Duration = Duration::from_millis(2500);
+
 /// What a primary works with but does not own.
 pub(crate) struct Env<'a, J, S> {
     pub shared: &'a mut Shared,
@@ -94,6 +97,8 @@ pub(crate) struct Primary {
     fs: Volume,
     last: Index,
     committed: Index,
+    /// Since when the next commit has been awaited, if one is.
+    awaited_since: Instant,
     /// The last record whose author has heard of it. Later ones are of calls that have not returned,
     /// which no fsync has to cover.
     told: Index,
@@ -149,6 +154,7 @@ impl Primary {
             fs,
             last: tail.last().map_or(committed, |record| record.position.index),
             committed,
+            awaited_since: now,
             told: committed,
             history: Vec::new(),
             sessions: BTreeMap::new(),
@@ -240,7 +246,7 @@ impl Primary {
     }
 
     pub fn handle_committed(&mut self, index: Index, shared: &mut Shared) {
-        self.committed = index;
+        (self.committed, self.awaited_since) = (index, shared.now);
         self.fs.committed(index);
         while let Some(first) = self.held.first_entry().filter(|first| first.key().0 <= index) {
             let (node, response) = first.remove();
@@ -293,6 +299,12 @@ impl Primary {
         env.shared.now < env.replicator.lease(self.volume) || is_planted(Bug::SkipLeaseCheck)
     }
 
+    /// For how long nothing could be committed. Replicas whose disks hang still renew the lease.
+    fn stuck_for(&self, now: Instant) -> Duration {
+        let waited = now - self.awaited_since;
+        if self.committed < self.last && waited > STUCK { waited } else { Duration::ZERO }
+    }
+
     fn can_append<J: Journal, S>(&self, len: usize, env: &Env<'_, J, S>) -> bool {
         env.replicator.can_append(self.volume, len + RECORD_SLACK)
     }
@@ -304,6 +316,9 @@ impl Primary {
         author: Option<Author>,
         env: &mut Env<'_, J, S>,
     ) -> Index {
+        if self.last == self.committed {
+            self.awaited_since = env.shared.now;
+        }
         let body = edit.encode();
         // The tail shares the record's memory rather than keep a second copy.
         edit.data = body.slice(body.len() - edit.data.len()..);

@@ -92,7 +92,8 @@ impl Primary {
             }
             self.reaper.round += 1;
             self.reaper.unclaimed = batch.into_iter().collect();
-            self.reaper.unheard = self.sessions.values().map(|session| session.id).collect();
+            let keepers = self.sessions.values().filter(|session| session.keeps_orphans);
+            self.reaper.unheard = keepers.map(|session| session.id).collect();
         }
         for (&node, session) in &self.sessions {
             if self.reaper.unheard.contains(&session.id) {

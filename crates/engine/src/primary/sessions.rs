@@ -34,6 +34,9 @@ pub(super) struct Session {
     expires: Instant,
     /// The latest renewal whose answer the node has said that it got.
     heard: Option<Instant>,
+    /// Whether orphans wait for its word. A node that had no session is not waited for until it
+    /// shows that it can hear, or a deaf one could put off reclaiming for ever by opening more.
+    pub keeps_orphans: bool,
     receipts: BTreeMap<u16, Receipt>,
     /// How many of its leased writes have been applied.
     pub leased: u64,
@@ -60,6 +63,7 @@ impl Session {
             attempt,
             expires,
             heard: None,
+            keeps_orphans: true,
             receipts,
             leased: 0,
             owed,
@@ -146,6 +150,9 @@ impl Primary {
                 }
                 let term = lease.min(session.expires) - now;
                 let is_first = session.owed == Owed::Unknown;
+                if !std::mem::replace(&mut session.keeps_orphans, true) {
+                    self.reaper.start_over();
+                }
                 if !self.accept_backlog(node, backlog) {
                     return self.respond(node, Response::In(id, ToSession::Ended), env.shared);
                 }
@@ -156,7 +163,8 @@ impl Primary {
                     let history = history.map(|from| {
                         self.history.iter().copied().filter(|&(epoch, _)| epoch >= from).collect()
                     });
-                    let renewed = ToSession::Renewed { sent, term, history };
+                    let stuck = self.stuck_for(now);
+                    let renewed = ToSession::Renewed { sent, term, stuck, history };
                     self.respond(node, Response::In(id, renewed), env.shared);
                 }
             }
@@ -213,7 +221,8 @@ impl Primary {
                 let occupied = Response::Occupied { attempt, session: session.id };
                 return self.respond_after(Index(session.id.0), node, occupied, env.shared);
             }
-            _ => {
+            earlier => {
+                let keeps_orphans = earlier.is_some_and(|session| session.keeps_orphans);
                 if !self.end_session(node, env) || !self.can_append(0, env) {
                     return;
                 }
@@ -221,7 +230,7 @@ impl Primary {
                 let changes = [Change::put_note(NoteKey::Session(node), &id)].into_iter().collect();
                 self.append(Edit { changes, ..Edit::default() }, None, env);
                 let session = Session::new(id, Some(attempt), env.shared.now + LEASE_TERM);
-                self.sessions.insert(node, session);
+                self.sessions.insert(node, Session { keeps_orphans, ..session });
                 self.reaper.start_over();
                 id
             }

@@ -39,23 +39,23 @@ impl Route {
     fn release<L: Ledger>(&mut self, call: &Call, writers: &mut Writers<L>, shared: &mut Shared) {
         let Some(handle) = call.handle else { return };
         let mut owners = writers.lock_owners(call.file, handle);
-        if !self.barriers.locks.is_empty() {
-            let pending = self.queued.iter().chain(self.sent.values().map(|sent| &sent.pending));
-            let calls = pending.map(|it| &it.call).filter(|it| it.handle == Some(handle));
-            let locks = calls.filter(|it| !is_unlock(it)).filter_map(lock_barrier);
-            owners.extend(locks.map(|(_, owner)| owner));
+        for pending in self.pending_mut().filter(|it| it.call.handle == Some(handle)) {
+            match pending.call.op {
+                _ if is_unlock(&pending.call) => {}
+                Op::Lock { wait: true, .. } => pending.crossed = true,
+                Op::Lock { lock, .. } => owners.push(lock.owner),
+                _ => {}
+            }
         }
         for owner in owners {
             let lock = Lock { owner, mode: LockMode::Unlocked, start: 0, end: Lock::END, pid: 0 };
-            let op = Op::Lock { lock, wait: false };
-            self.submit(
-                None,
-                Call { op, arrival: Arrival::Waiting, ..call.clone() },
-                writers,
-                shared,
-            );
+            self.submit(None, unlocking(call, lock), writers, shared);
         }
         writers.closed(handle);
+    }
+
+    pub(super) fn pending_mut(&mut self) -> impl Iterator<Item = &mut Pending> {
+        self.queued.iter_mut().chain(self.sent.values_mut().map(|sent| &mut sent.pending))
     }
 
     fn submit<L: Ledger>(
@@ -65,8 +65,10 @@ impl Route {
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
-        let deadline = self.silent_since.unwrap_or(shared.now).min(shared.now) + CALL_DEADLINE;
-        let pending = Pending { id, call, deadline, interrupted: false };
+        let arrived = shared.now;
+        let deadline = self.silent_since.unwrap_or(arrived).min(arrived) + CALL_DEADLINE;
+        let deadline = deadline.min(shared.walks.deadline_of(&call, arrived));
+        let pending = Pending { id, call, arrived, deadline, interrupted: false, crossed: false };
         let call = &pending.call;
         let blocked = self.barriers.block(call);
         self.barriers.raise(call);
@@ -236,10 +238,19 @@ impl Route {
             let slot = sent.unconfirmed.take().expect("only a call with a slot is hurried");
             writers.appended(slot, Unconfirmed::of(call), position);
         }
+        let mut undo = None;
         match (&call.op, &answer) {
-            (Op::Lock { lock, .. }, Ok(_)) => match sent.lock.take() {
-                Some(slot) => writers.locked(slot, call, lock.owner),
-                None if (lock.start, lock.end) == (0, Lock::END) => {
+            (&Op::Lock { lock, wait }, Ok(_)) => match sent.lock.take() {
+                Some(slot) => {
+                    writers.locked(slot, call, lock.owner);
+                    undo = sent.pending.crossed.then(|| unlocking(call, lock));
+                    // An unlock that is still unanswered may have come before this.
+                    let key = Some((call.file.inode, lock.owner));
+                    for other in self.sent.values_mut().filter(|_| wait).map(|it| &mut it.pending) {
+                        other.crossed |= is_unlock(&other.call) && lock_barrier(&other.call) == key;
+                    }
+                }
+                None if (lock.start, lock.end) == (0, Lock::END) && !sent.pending.crossed => {
                     writers.unlocked(call.file, lock.owner);
                 }
                 None => {}
@@ -265,6 +276,9 @@ impl Route {
             shared.wake_at(until);
         }
         self.finish(pending, answer, writers, shared);
+        if let Some(unlock) = undo {
+            self.submit(None, unlock, writers, shared);
+        }
         self.report_orphans(writers, shared);
         self.pump(writers, shared);
     }
@@ -281,12 +295,13 @@ impl Route {
 
     fn finish<L: Ledger>(
         &mut self,
-        Pending { id, call, .. }: Pending,
+        Pending { id, call, arrived, .. }: Pending,
         answer: Answer,
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
         self.barriers.lower(&call);
+        shared.walks.note_answer(&call, arrived, shared.now);
         if let Arrival::Logged(_) = call.arrival {
             count_down(&mut shared.logged, &call.file);
         }
@@ -460,6 +475,12 @@ fn count_down<K: Eq + Hash>(counts: &mut FxHashMap<K, u32>, key: &K) {
 
 fn makes_lock_file(op: &Op) -> bool {
     matches!(op, Op::Create(Create { name, .. }) | Op::Link { name, .. } if is_lock_file(name))
+}
+
+/// A call like `call` that gives up `lock`.
+fn unlocking(call: &Call, lock: Lock) -> Call {
+    let op = Op::Lock { lock: Lock { mode: LockMode::Unlocked, ..lock }, wait: false };
+    Call { op, arrival: Arrival::Waiting, ..call.clone() }
 }
 
 fn is_unlock(call: &Call) -> bool {

@@ -30,9 +30,13 @@ struct Pending {
     /// `None` for an unlock that the route makes itself.
     id: Option<CallId>,
     call: Call,
+    arrived: Instant,
     deadline: Instant,
     /// It was a wait for a lock, and a signal has turned it into a last try.
     interrupted: bool,
+    /// A wait for a lock is in no order with its owner's other calls, and has crossed this one, an
+    /// unlock; or this is such a wait, and has crossed the close of its file.
+    crossed: bool,
 }
 
 /// A call that the primary may have seen.

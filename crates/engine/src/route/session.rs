@@ -90,8 +90,8 @@ impl Route {
     /// The silence was this node's own, so the primary gets another chance.
     pub fn handle_pause(&mut self, now: Instant) {
         self.forgive_silence();
-        let sent = self.sent.values_mut().map(|sent| &mut sent.pending);
-        for pending in self.queued.iter_mut().chain(sent) {
+        for pending in self.pending_mut() {
+            pending.arrived = now;
             pending.deadline = pending.deadline.max(now + WAKING_GRACE);
         }
     }
@@ -101,9 +101,9 @@ impl Route {
     }
 
     /// The primary has answered a renewal, with `term` left of its own lease. One that has lost touch
-    /// with its replicas can commit nothing, so it counts as silent from then.
-    fn note_sign_of_life(&mut self, sent: Instant, term: Duration) {
-        let isolated = less_drift(LEASE_TERM).saturating_sub(term);
+    /// with its replicas, or is `stuck`, can commit nothing, so it counts as silent from then.
+    fn note_sign_of_life(&mut self, sent: Instant, term: Duration, stuck: Duration) {
+        let isolated = less_drift(LEASE_TERM).saturating_sub(term).max(stuck);
         self.silent_since = if isolated > ISOLATION {
             Some(Instant(sent.0.saturating_sub(isolated.as_nanos() as u64)) + RENEW_BUSY)
         } else {
@@ -245,11 +245,11 @@ impl Route {
         shared: &mut Shared,
     ) {
         match response {
-            ToSession::Renewed { sent, term, history } => {
+            ToSession::Renewed { sent, term, stuck, history } => {
                 self.valid_until = self.valid_until.max(sent + less_drift(term));
                 self.heard = self.heard.max(sent);
                 self.unreachable &= shared.now >= self.valid_until;
-                self.note_sign_of_life(sent, term);
+                self.note_sign_of_life(sent, term, stuck);
                 self.prolong_lock_waits(sent + RENEW_BUSY);
                 if self.is_ready() {
                     self.resend(sent, shared);

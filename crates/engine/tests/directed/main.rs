@@ -5,4 +5,5 @@ mod deadlines;
 mod leases;
 mod lock_files;
 mod locks;
+mod orphans;
 mod rig;

@@ -46,6 +46,8 @@ pub struct Open {
 pub struct Rig {
     /// While this is false, the shared areas do no job.
     pub digests: bool,
+    /// The nodes whose journals flush nothing.
+    pub hung: Vec<NodeId>,
     now: Instant,
     nodes: BTreeMap<NodeId, Node>,
     map: Placement,
@@ -92,7 +94,17 @@ impl Rig {
         };
         let nodes = [A, B, C, D].map(start).into();
         let (mail, answers) = Default::default();
-        let mut rig = Self { digests: true, now, nodes, map, mail, loss: None, answers, serial: 0 };
+        let mut rig = Self {
+            digests: true,
+            hung: Vec::new(),
+            now,
+            nodes,
+            map,
+            mail,
+            loss: None,
+            answers,
+            serial: 0,
+        };
         rig.run(Duration::from_millis(500));
         rig
     }
@@ -115,12 +127,9 @@ impl Rig {
     /// Makes an empty file through `node`, and keeps it open.
     pub fn create(&mut self, node: NodeId) -> Open {
         self.serial += 1;
-        let name = Name::new(self.serial.to_string().as_bytes()).unwrap();
-        let create =
-            Create { name, kind: Kind::File, mode: 0o666, device: 0, target: Bytes::new() };
         let root =
             Open { node, pid: self.serial as u32, file: FileId::ROOT, handle: Handle(self.serial) };
-        let Ok(Reply::Found(file, _)) = self.call(root, Op::Create(create)) else {
+        let Ok(Reply::Found(file, _)) = self.call(root, create(&self.serial.to_string())) else {
             panic!("the file could not be made");
         };
         Open { file, ..root }
@@ -165,6 +174,11 @@ impl Rig {
         self.answers[&id].clone()
     }
 
+    /// A call's answer, if it has come.
+    pub fn answer(&self, id: CallId) -> Option<Answer> {
+        self.answers.get(&id).cloned()
+    }
+
     pub fn call(&mut self, open: Open, op: Op) -> Answer {
         let id = self.begin(open, op);
         self.finish(id)
@@ -198,7 +212,9 @@ impl Rig {
             for job in jobs.extract_if(.., |_| self.digests) {
                 events.extend(worker.run(job).into_iter().map(Event::Store));
             }
-            if let Some(flush) = engine.journal_mut().begin_flush() {
+            if !self.hung.contains(&id)
+                && let Some(flush) = engine.journal_mut().begin_flush()
+            {
                 engine.journal_mut().complete(&flush).unwrap();
                 events.push(Event::Flushed(flush.mark));
             }
@@ -218,6 +234,11 @@ fn ask(map: &mut Placement, request: MapRequest) -> MapEvent {
         }
         _ => MapEvent::Read(map.clone()),
     }
+}
+
+pub fn create(name: &str) -> Op {
+    let name = Name::new(name.as_bytes()).unwrap();
+    Op::Create(Create { name, kind: Kind::File, mode: 0o666, device: 0, target: Bytes::new() })
 }
 
 /// A write at the start of the file.
