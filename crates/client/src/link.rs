@@ -8,12 +8,12 @@ use std::io::IoSlice;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::RwLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU16, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 use std::time::Duration;
 
 use emberfs_channel::{
-    Binding, BoardView, Generation, Greeting, Knock, Outcome, Published, Request, Sender, Waiter,
-    now,
+    Binding, BoardView, FileCall, Generation, Greeting, Knock, Outcome, Published, Request, Sender,
+    Waiter, now,
 };
 use emberfs_types::{CALL_DEADLINE, Errno, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -33,6 +33,8 @@ const SILENCE_MAX: Duration = CALL_DEADLINE;
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// A waiter polls without a system call for this long, and then lets others have its core.
 const TIGHT_SPIN: Duration = Duration::from_micros(5);
+/// A call is slow if it takes this many times as long as a waiter polls.
+const SLOW: u32 = 3;
 const GREETING_MAX: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// How long the kernel is used after a failure to connect.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
@@ -60,6 +62,9 @@ pub struct Link {
     channel: u32,
     pid: Pid,
     socket: Hidden,
+    /// Whether the last fsync, and the last other call, outlasted polling by far. The next is then
+    /// likely to, and hundreds of processes that poll in vain take every core from the rest.
+    was_slow: [AtomicBool; 2],
 }
 
 /// An outcome, and the slot that holds any data that came with it.
@@ -135,6 +140,7 @@ impl Link {
             channel: greeting.channel,
             pid: getpid(),
             socket: Hidden::new(socket)?,
+            was_slow: Default::default(),
         })
     }
 
@@ -153,7 +159,14 @@ impl Link {
         self.can_be_heard().then_some(())?;
         let waiter = self.sender.ask(request, payload).ok()?;
         self.announce(waiter.published);
-        let outcome = self.poll(&waiter).unwrap_or_else(|| self.sleep(&waiter, request));
+        let is_sync = matches!(request, Request::File { call: FileCall::Sync, .. });
+        let (was_slow, began) = (&self.was_slow[usize::from(is_sync)], now());
+        let polled = if was_slow.load(Relaxed) { None } else { self.poll(&waiter, began) };
+        let outcome = polled.unwrap_or_else(|| {
+            let outcome = self.sleep(&waiter, request);
+            was_slow.store(now() - began > SLOW * self.board.spin(), Relaxed);
+            outcome
+        });
         Some(Heard { outcome, waiter })
     }
 
@@ -184,8 +197,7 @@ impl Link {
         !gone
     }
 
-    fn poll(&self, waiter: &Waiter) -> Option<Outcome> {
-        let began = now();
+    fn poll(&self, waiter: &Waiter, began: Instant) -> Option<Outcome> {
         loop {
             let (spent, limit) = (now() - began, self.board.spin());
             match waiter.outcome() {
