@@ -59,11 +59,12 @@ fn a_half_imported_copy_passes_on_the_records_that_only_it_has() {
     // Only a repair that is too large to gather is left half done, and only if C seemed well.
     world.node(A).disk.store.padding = 1 << 20;
     world.node(B).job_time = ms(300);
+    world.write_interval = Some(ms(1));
     world.run(ms(1000));
-    world.damage(B, V, InodeId(1));
-    world.run_until(ms(3000), |world| status(world, B).incomplete).unwrap();
     world.isolate(C);
     world.run(ms(100));
+    world.damage(B, V, InodeId(1));
+    world.run_until(ms(3000), |world| status(world, B).incomplete).unwrap();
     world.crash(A);
     world.node(B).job_time = ms(2);
     world.cuts.clear();
