@@ -33,6 +33,10 @@ const SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_MIN: Duration = Duration::from_millis(25);
 const RETRY_MAX: Duration = Duration::from_secs(4);
 
+/// Bytes a second for a copy that is not yet one of the three. Each piece takes up the source's core
+/// for a moment, and that of this node, and both have mail to serve.
+const JOINING_RATE: f64 = 32e6;
+
 /// More damaged files than this are forgotten, and found again by the next read or scrub.
 const DAMAGED_MAX: usize = 1024;
 
@@ -66,6 +70,8 @@ struct Import {
     is_whole: bool,
     /// What the source was last told had been applied.
     reported: u32,
+    /// It is told of no more until then, which holds it back.
+    rest_until: Instant,
     heard: Instant,
     ask_at: Instant,
     ask_wait: Duration,
@@ -152,7 +158,9 @@ impl VolumeCopy {
         }
 
         let Some(import) = &mut self.imports.current else { return Instant::NEVER };
-        let applied = import.received - self.imports.jobs;
+        let is_resting = now < import.rest_until;
+        let applied =
+            if is_resting { import.reported } else { import.received - self.imports.jobs };
         let again = import.ask_at <= now;
         if again {
             import.ask_at = now + import.ask_wait;
@@ -162,7 +170,7 @@ impl VolumeCopy {
             import.reported = applied;
             cx.send(import.source, self.volume, import.fetch(self.epoch, applied, again));
         }
-        import.ask_at
+        if is_resting { import.ask_at.min(import.rest_until) } else { import.ask_at }
     }
 
     /// False if no other copy can be reached.
@@ -188,6 +196,7 @@ impl VolumeCopy {
             gathered: Vec::new(),
             is_whole: false,
             reported: 0,
+            rest_until: cx.now,
             heard: cx.now,
             ask_at: cx.now,
             ask_wait: ASK_MIN,
@@ -197,7 +206,7 @@ impl VolumeCopy {
 
     pub fn handle_piece(&mut self, cx: &mut Cx<'_>, from: NodeId, piece: Piece) {
         self.learn_epoch(cx, piece.epoch);
-        let is_urgent = self.must_import();
+        let (is_urgent, is_joining) = (self.must_import(), !self.is_member(cx));
         let Some(import) = &mut self.imports.current else { return };
         let is_expected = (from, piece.transfer) == (import.source, import.transfer)
             && piece.chunk.snapshot.index >= import.at_least
@@ -210,7 +219,11 @@ impl VolumeCopy {
             import.received += 1;
             import.is_whole = chunk.last;
             (import.heard, import.ask_wait) = (cx.now, ASK_MIN);
-            import.ask_at = cx.now + ASK_MIN;
+            if is_joining {
+                let rest = Duration::from_secs_f64(chunk.body.len() as f64 / JOINING_RATE);
+                import.rest_until = import.rest_until.max(cx.now) + rest;
+            }
+            import.ask_at = import.rest_until.max(cx.now) + ASK_MIN;
             self.imports.bytes += chunk.body.len() as u64;
             import.gathered.push(chunk);
         }
