@@ -22,6 +22,7 @@ const POLL: Duration = Duration::from_millis(20);
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
 /// Nothing tells a slow copy from a stuck one, so the operator is only reminded.
 const REMIND_EVERY: Duration = Duration::from_secs(30);
+const MAP_PATIENCE: Duration = Duration::from_secs(15);
 const UNDER_WAY_MAX: usize = 256;
 
 pub struct Cluster {
@@ -48,15 +49,16 @@ impl Cluster {
     }
 
     pub fn fleet(&self) -> Result<Fleet> {
-        Ok(Fleet::new(&self.map.members()?))
+        Ok(Fleet::new(&patiently(|| self.map.members())?))
     }
 
     pub fn volumes(&self) -> Result<Vec<Placement>> {
-        Ok(self.map.list()?.into_iter().filter(|found| !found.is_removed()).collect())
+        Ok(patiently(|| self.map.list())?.into_iter().filter(|found| !found.is_removed()).collect())
     }
 
     pub fn placement(&self, volume: VolumeId) -> Result<Placement> {
-        self.map.read(volume)?.with_context(|| format!("the map has no volume {volume}"))
+        patiently(|| self.map.read(volume))?
+            .with_context(|| format!("the map has no volume {volume}"))
     }
 
     /// A path on this machine as the cluster names it.
@@ -158,6 +160,19 @@ impl Journey {
         }
         let now = Instant::now();
         Self { target, copying, step: None, since: now, ask_at: now, remind_at: now }
+    }
+}
+
+/// Repeats a call to the map, so that one election in etcd does not end an hour's work.
+pub fn patiently<T>(call: impl Fn() -> Result<T, emberfs_map::Error>) -> Result<T> {
+    let start = Instant::now();
+    loop {
+        match call() {
+            Err(emberfs_map::Error::Unreachable(_)) if start.elapsed() < MAP_PATIENCE => {
+                thread::sleep(REPEAT);
+            }
+            outcome => return Ok(outcome?),
+        }
     }
 }
 

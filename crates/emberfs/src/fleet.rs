@@ -15,7 +15,7 @@ use emberfs_fleet::{COPIES, Fleet};
 use emberfs_types::{Member, MemberState, NodeId, Placement};
 use serde::Serialize;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, patiently};
 use crate::{node_id, print};
 
 const POLL: Duration = Duration::from_millis(250);
@@ -160,7 +160,7 @@ impl Subject {
             print(&format!("Node {node} would be {word}."));
             return Ok(());
         }
-        cluster.map.set_member(&Member { state, ..member.clone() })?;
+        patiently(|| cluster.map.set_member(&Member { state, ..member.clone() }))?;
         print(&format!("Node {node} is {word}."));
         let total = held.len();
         while !held.is_empty() {

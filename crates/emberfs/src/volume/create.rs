@@ -20,7 +20,7 @@ use emberfs_types::{
     Epoch, FileId, InodeId, Name, NodeId, Placement, Timestamp, VolumeId, Waypoint,
 };
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, patiently};
 use crate::{list, node_id, print};
 
 /// A volume's number fills the bits of an inode number that the inode leaves.
@@ -133,17 +133,18 @@ impl Create {
         // Everyone takes the next number, so of two who race for one path, one sees the other.
         loop {
             let (volume, path) = (census.next, inside.clone());
-            ensure!(!census.paths.contains(&path), "it is one already");
             ensure!(volume.0 < VOLUMES_MAX, "the cluster has had the most volumes that it can");
             let copies = self.copies(cluster, fleet, census)?;
             let (junction, way, primary) = (junction.clone(), way.clone(), copies[0]);
             let placement =
                 Placement { volume, path, junction, way, epoch: Epoch(0), primary, copies };
-            if cluster.map.create(&placement)? {
-                census.count(&placement);
-                return Ok(Some((covered, placement)));
+            // It may lose to an attempt of its own that seemed to fail.
+            let is_new = patiently(|| cluster.map.create(&placement))?;
+            let stored = if is_new { placement } else { cluster.placement(volume)? };
+            census.count(&stored);
+            if stored.path == inside && !stored.is_removed() {
+                return Ok(Some((covered, stored)));
             }
-            census.count(&cluster.placement(volume)?);
         }
     }
 
