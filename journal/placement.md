@@ -1,0 +1,76 @@
+# Placement, repair, and a node that does not notice the fleet
+
+The figures, and the commands for them, are in [docs/scale.md](../docs/scale.md). All times were taken
+on an overloaded machine.
+
+## Groups that nobody stores
+
+Copies on any three nodes would give each about 180 peers, and fixed threes would put a dead node's
+load on two. Those were ruled out on paper, for groups of twelve with at most two from one rack. The
+groups follow from the members in order of number, so there is nothing to assign, and nothing for two
+operators to race over. The price is that a member is never deleted, and that changing a node's rack
+regroups those after it. In the simulated fleet no node had more than 11 peers.
+
+## There is no planner to elect
+
+The design had one node order all repairs. It would have needed an election, the whole map, and a way
+to learn who is dead. A primary knows that already from its heartbeats, and only it may change its
+copies. So each plans for itself, and a drain is one word in the map. What is lost is a view of load:
+a repair picks its node by hash, and `emberfs rebalance` evens things out later. "Most exposed first"
+holds within a primary, not across the fleet.
+
+A node cannot rejoin a volume in the epoch in which it left. The first test that drained a node and
+rebalanced hung on that. The primary now hands over first.
+
+## Who hears a claim
+
+At first every node watched the whole map. A lost rack is then 1.5 million notices, and on real etcd
+they slowed the claims themselves to about 2 s, the whole budget. Now a claim also writes one key for
+each copy, and a node watches its own: 3,840 notices, and 0.2 to 0.4 s. Both ways remain, since a proxy
+wants everything. A node without a copy finds a new primary by asking the copies, which also works
+while etcd is down.
+
+Fetching entries on demand would have saved the 50 MiB that the map takes in each node, but would have
+put etcd on the path of a lookup. It was not built.
+
+## The directories above a volume
+
+Every path began in the root volume. So its primary would have had 1,200 sessions, and its death would
+have stopped all mail for a lease's term. Falling back on the map only when the root is unreachable
+cures neither, and would have `stat` jump back in time. So those directories are always answered from
+the map, and what the map says of them cannot be changed. The price is that their times stand still.
+
+A node refuses such a change once it has heard of the volume, so one made in the moment of creation
+can slip through. `volume remove` has a like gap between finding a volume empty and removing it.
+
+On the way we noticed that a starting node heard of the root before the volumes inside it, so a lookup
+could have found the directory that one covers. The deepest are now reported first.
+
+## Erasing a copy
+
+Erasing when the map no longer names the node is the obvious rule, and loses data: restore an old map,
+and the only good copies are the ones that it does not name. A node erases only on the word of a
+primary that holds the lease and has three sound copies at least as advanced.
+
+A map from before a volume was made is put right by the nodes that hold it, but only by those that have
+run since before the restore. If all three restart first, the volume's data stays on their disks
+without an entry, and nothing yet brings it back or keeps its number from being reused.
+
+## A hundred nodes at one door
+
+The first run of 100 nodes failed calls before any fault. All turned to three primaries in the same
+instant; each asked again every 20 ms, asked the other copies after 20 ms, and gave up its handshake
+after 2 s. With backing off (7dd5cb0), the next run had no such failures, and we thought it cured. The
+run after that, on a machine four times as loaded, had more than the first. It is still open. Its logs
+show 1,400 connections closed by the other end, so the next suspect is the 2 s that the *accepting* side
+still allows a handshake.
+
+Another attempt never reached the check: one slow write to etcd ended `volume create` at the 259th
+volume. The commands now try again.
+
+## Pacing a rebuild
+
+Unpaced, 600 MB were copied in 0.6 to 1.2 s, and in the two runs that began quiet the p99 of fsync went
+from 0.1 ms to 1.7 and to 60 ms. So a newcomer takes 32 MB/s. We expected that pieces of 64 KB, evenly
+spaced, would do better than pieces of 1 MB, and built that too. Over seven alternating runs its p99
+was 0.1 to 46 times that at rest, against 0.5 to 3.7. That is noise, not a result; the simpler stayed.
