@@ -166,6 +166,7 @@ impl Route {
         let sent = Sent { pending, once, after, hurry, at: shared.now, unconfirmed, lock };
         let ticket = self.next_ticket;
         self.next_ticket += 1;
+        self.ship_lingering(shared);
         self.tell(InSession::Ask(sent.ask(ticket)), shared);
         if sent.pending.waits_for_lock() {
             self.renew_soon(shared);

@@ -16,6 +16,11 @@ use crate::writers::{Unconfirmed, Writers};
 const LEASED_BYTES_MAX: usize = 8 << 20;
 const LEASED_WRITES_MAX: usize = 1024;
 
+/// A leased write smaller than this waits this long for the next call. An update to an index is
+/// several of them, and if the first went alone the rest would wait for a second flush.
+const SMALL: usize = 1 << 10;
+const LINGER: Duration = Duration::from_micros(500);
+
 /// An unused lease is given back after this long. If this node then dies, it delays nobody.
 const IDLE: Duration = Duration::from_secs(3);
 
@@ -74,10 +79,22 @@ impl Route {
         self.leased_count += 1;
         self.leased_bytes += write.data.len();
         self.cache.written(ask.inode, end, ask.ticket, shared.now);
-        self.tell(InSession::Ask(ask.clone()), shared);
+        self.lingering.push(ask.clone());
         self.leased.push_back((ask, shared.now));
+        if write.data.len() >= SMALL {
+            self.ship_lingering(shared);
+        } else {
+            shared.wake_at(shared.now + LINGER);
+        }
         shared.counters.leased_writes += 1;
         Some(Reply::Written { end })
+    }
+
+    /// Sends the leased writes that were waiting for company.
+    pub(super) fn ship_lingering(&mut self, shared: &mut Shared) {
+        for ask in std::mem::take(&mut self.lingering) {
+            self.tell(InSession::Ask(ask), shared);
+        }
     }
 
     /// If `ticket` is a leased write's, it and those before it are committed.
@@ -131,6 +148,7 @@ impl Route {
     }
 
     pub(super) fn handle_recall(&mut self, leases: &[(InodeId, GrantNumber)], shared: &mut Shared) {
+        self.ship_lingering(shared);
         let mut returns = Vec::new();
         for &(inode, number) in leases {
             returns.extend(self.surrender(inode, number));

@@ -102,6 +102,8 @@ pub(crate) struct Route {
     /// Leased writes not yet committed, each with when it was last sent, and their total size.
     leased: VecDeque<(Ask, Instant)>,
     leased_bytes: usize,
+    /// The last few of them, which have not been sent at all.
+    lingering: Vec<Ask>,
     /// How many leased writes this session has made.
     leased_count: u64,
     /// Those of them that the present primary did not grant the leases for.
@@ -136,6 +138,7 @@ impl Route {
             cache: Cache::default(),
             leased: VecDeque::new(),
             leased_bytes: 0,
+            lingering: Vec::new(),
             leased_count: 0,
             backlog: None,
             orphans: None,

@@ -115,6 +115,7 @@ impl Route {
     fn lose_primary(&mut self, shared: &mut Shared) {
         self.cache = Cache::default();
         self.orphans = None;
+        self.lingering.clear();
         self.valid_until = Instant::default();
         if let Session::Ready(id) = self.session {
             self.session = Session::Unconfirmed(id);
@@ -133,6 +134,7 @@ impl Route {
     }
 
     pub fn tick<L: Ledger>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
+        self.ship_lingering(shared);
         self.release_paused(shared);
         self.expire_calls(writers, shared);
         if shared.now >= self.renew_at {
