@@ -1,6 +1,7 @@
 //! A running cluster as an operator's command reaches it: through one node, and that node's map.
 
 use std::collections::VecDeque;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
@@ -44,7 +45,13 @@ struct Journey {
 impl Cluster {
     /// The cluster whose mount holds `path`.
     pub fn behind(path: &Path) -> Result<Self> {
-        let config = Config::load(&status::ask(path)?.config)?;
+        let file = status::ask(path)?.config;
+        let owner = std::fs::metadata(&file).map_or(0, |file| file.uid());
+        anyhow::ensure!(
+            [0, owner].contains(&rustix::process::geteuid().as_raw()),
+            "only root or the node's own user may use the map: try sudo"
+        );
+        let config = Config::load(&file)?;
         Ok(Self { map: config.map.open()?, config })
     }
 
