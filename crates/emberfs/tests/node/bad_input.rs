@@ -59,10 +59,13 @@ fn a_node_that_cannot_work_says_why_and_spoils_nothing() {
     }
 
     let (identity, journal) = (right().data_dir.join("identity.toml"), right().journal_dir());
-    for (file, offset, future) in [(identity, 10, b'7'), (journal.join("journal"), 16, 7)] {
-        let present = swap_byte(&file, offset, future);
+    // A journal holds its version twice, the second time inverted.
+    let journal = (journal.join("journal"), vec![(16, 7), (36, !7)]);
+    for (file, future) in [(identity, vec![(10, b'7')]), journal] {
+        let swap = |(offset, byte)| (offset, swap_byte(&file, offset, byte));
+        let present: Vec<_> = future.into_iter().map(swap).collect();
         assert_refused(&cluster, &right(), &["version 7"]);
-        swap_byte(&file, offset, present);
+        present.into_iter().for_each(|byte| _ = swap(byte));
     }
     cluster.run().unwrap();
     assert_everywhere(&cluster, "inbox", b"hello");
