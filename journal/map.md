@@ -29,7 +29,7 @@ sleeper nothing to link. A unit test stops a swap at that point and lets one to 
 etcd-client takes a list of endpoints and balances between them, which is less code. But a frozen
 member keeps its connections open, so the balancer goes on choosing it. The other way is a connection
 to each member: a read goes to the one that answered last, and after 50 ms to the next as well. A
-write is sent once, to the member that has just answered its read. The balancer is in 27f60a0, with
+write was at first sent once, to the member that had just answered its read. The balancer is in 27f60a0, with
 the same timeout of one second and the same retries.
 
 | 32 claims, each member frozen in turn, three runs | balancer | a connection each |
@@ -39,10 +39,25 @@ the same timeout of one second and the same retries.
 
 (One of the balancer's runs hit its limit of 100 s before its last figure.)
 
-The second row is a miss: a member that freezes at the very moment of a takeover can push it past
-the brief's two seconds. Part of that is our own timeout for a write that was sent to it, and if it
-was the leader, etcd's election comes on top (one to two seconds with its default settings). The two
-were not measured apart.
+The second row passes the brief's two seconds. We had two waits of our own in it. A swap sent to a
+member that then froze cost its whole timeout; and during an election the live members fail at once,
+but the read went on waiting for the frozen one. Now a swap goes to the next member after 300 ms,
+which is safe as only one of its copies can find the revision unchanged, and a member that fails is
+asked again every 100 ms.
+
+| each member in turn, three runs side by side, load 86 on 32 cores | before | after |
+| --- | --- | --- |
+| frozen just as the claims begin | 63 ms to 2.4 s, median 1.4 s | 51 ms to 1.9 s, median 0.6 s |
+| frozen 8 ms into them | 1.1 to 3.7 s, median 1.3 s | 111 ms to 3.0 s, median 1.3 s |
+| over two seconds, of 18 | 5 | 2 |
+
+**It is still a miss.** The slow cases are presumably those in which the leader froze, though we did
+not record which member led: an election takes one to two seconds by default, and no client can
+shorten it. With `--election-timeout 500 --heartbeat-interval 50` the worst of 12 was 2.0 s.
+
+A third run with those flags failed at its start, and showed a fault in the hedge: on a slow disk the
+second copy of a write lost to the first and was answered sooner, and the write was reported as in
+doubt. It now waits for the other answer. The figures are from before that change.
 
 ## What is not done
 

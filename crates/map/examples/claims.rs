@@ -1,9 +1,9 @@
 //! Times what a takeover asks of the map: claiming a dead node's 32 volumes together.
 //!
-//! `cargo run --release -p emberfs-map --example claims`
+//! `cargo run --release -p emberfs-map --example claims -- [FLAGS FOR ETCD]`
 
 use std::time::{Duration, Instant};
-use std::{error, thread};
+use std::{env, error, thread};
 
 use emberfs_harness::EtcdCluster;
 use emberfs_map::{EtcdSettings, Location, Service};
@@ -54,7 +54,7 @@ fn main() -> Result<()> {
     let dir = tempfile::tempdir()?;
     report("embedded", &serve(&Location::Embedded(dir.path().into()))?);
 
-    let mut etcd = EtcdCluster::start(&[])?;
+    let mut etcd = EtcdCluster::start(&env::args().skip(1).collect::<Vec<_>>())?;
     let service = serve(&Location::Etcd(EtcdSettings {
         endpoints: etcd.endpoints(),
         ..EtcdSettings::default()
@@ -72,6 +72,19 @@ fn main() -> Result<()> {
             println!("member {member} frozen {head_start:?} before: {frozen:.1?}");
             thread::sleep(Duration::from_secs(3));
         }
+    }
+    for member in 0..EtcdCluster::MEMBERS {
+        let frozen = thread::scope(|scope| {
+            scope.spawn(|| {
+                thread::sleep(Duration::from_millis(8));
+                etcd.pause(member)
+            });
+            claim(&service, VOLUMES)
+        });
+        etcd.kill(member)?;
+        etcd.restart(member)?;
+        println!("member {member} frozen among the claims: {frozen:.1?}");
+        thread::sleep(Duration::from_secs(3));
     }
     Ok(())
 }

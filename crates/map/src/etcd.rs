@@ -12,8 +12,8 @@
 //!
 //! Each member of etcd has a connection of its own, because a balancer would keep sending a share of the
 //! calls to a member that is frozen. A read goes to the member that answered last, and if that one
-//! is slow, to the others as well. A write cannot be repeated so freely, so it is sent once, to the
-//! member that has just answered the read before it.
+//! is slow, to the others as well. So does a swap, since only one of its copies can find the revision
+//! unchanged. Any other write is sent once, to the member that has just answered a read.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -27,13 +27,17 @@ use etcd_client::{
     Identity, KeyValue, TlsOptions, Txn, TxnOp, WatchOptions, WatchStream,
 };
 use tokio::runtime::{self, Runtime};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{Entry, Error, EtcdSettings, Map, Swap, Watch, format};
 
-/// How long a member may take over a read before the next one is asked too.
-const HEDGE_AFTER: Duration = Duration::from_millis(50);
+/// How long a member may take over a read, or a swap, before the next one is asked too.
+const HEDGE_READ: Duration = Duration::from_millis(50);
+const HEDGE_WRITE: Duration = Duration::from_millis(300);
+/// How soon a member that has failed is asked again.
+const ASK_AGAIN: Duration = Duration::from_millis(100);
 /// How long one call may take. A write that meets an election is simply lost, so it must be short.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The interval of pings, which etcd will not have below five seconds, and the wait for each.
@@ -75,7 +79,7 @@ impl Member {
             self.cache(Some(client.clone()));
             call(client).await
         };
-        let problem = match timeout(CALL_TIMEOUT, attempt).await {
+        let problem = match Box::pin(timeout(CALL_TIMEOUT, attempt)).await {
             Ok(Ok(reply)) => return Ok(reply),
             Ok(Err(etcd_client::Error::GRpcStatus(status))) => status.message().to_owned(),
             Ok(Err(error)) => error.to_string(),
@@ -129,71 +133,89 @@ impl Etcd {
         format!("{}/{NEWS}/{EVERYONE}", self.prefix)
     }
 
-    /// A linearizable read, and the member that answered it first.
-    fn get(&self, key: &[u8], options: &GetOptions) -> Result<(GetResponse, &Member), Error> {
+    /// Asks the member that answered last, and one more after each `hedge`, until one answers. One
+    /// that fails is asked again meanwhile, since an election may end while a frozen one is awaited.
+    fn hedged<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send>(
+        &self,
+        hedge: Duration,
+        ask: impl Fn(Arc<Member>) -> F + Clone + Send + 'static,
+    ) -> Result<(T, &Member), Error> {
         self.runtime.block_on(async {
             let first = self.answered_last.load(Relaxed);
+            let (replies, mut inbox) = mpsc::unbounded_channel();
             let mut attempts = JoinSet::new();
             for turn in 0..self.members.len() {
                 let index = (first + turn) % self.members.len();
-                let member = Arc::clone(&self.members[index]);
-                let (key, options) = (key.to_vec(), options.clone());
+                let (member, ask, replies) =
+                    (Arc::clone(&self.members[index]), ask.clone(), replies.clone());
                 attempts.spawn(async move {
                     if turn > 0 {
-                        sleep(HEDGE_AFTER * turn as u32).await;
+                        sleep(hedge * turn as u32).await;
                     }
-                    let get = async move |mut client: Client| client.get(key, Some(options)).await;
-                    (index, Box::pin(member.call(get)).await)
+                    loop {
+                        let reply = ask(Arc::clone(&member)).await;
+                        let _ = replies.send((index, reply));
+                        sleep(ASK_AGAIN).await;
+                    }
                 });
             }
-            let mut problems = Vec::new();
-            while let Some(attempt) = attempts.join_next().await {
-                match attempt.expect("an attempt does not panic") {
-                    (index, Ok(reply)) => {
+            let (deadline, mut problems) =
+                (Instant::now() + CALL_TIMEOUT + HEDGE_READ, BTreeMap::new());
+            while let Ok(Some((index, reply))) = timeout_at(deadline, inbox.recv()).await {
+                match reply {
+                    Ok(reply) => {
                         self.answered_last.store(index, Relaxed);
                         return Ok((reply, &*self.members[index]));
                     }
-                    (_, Err(Error::Unreachable(problem))) => problems.push(problem),
-                    (_, Err(error)) => return Err(error),
+                    Err(Error::Unreachable(problem)) => drop(problems.insert(index, problem)),
+                    Err(error) => return Err(error),
                 }
             }
-            Err(Error::Unreachable(problems.join("; ")))
+            Err(Error::Unreachable(problems.into_values().collect::<Vec<_>>().join("; ")))
+        })
+    }
+
+    /// A linearizable read, and the member that answered it first.
+    fn get(&self, key: &[u8], options: &GetOptions) -> Result<(GetResponse, &Member), Error> {
+        let (key, options) = (key.to_vec(), options.clone());
+        self.hedged(HEDGE_READ, move |member| {
+            let (key, options) = (key.clone(), Some(options.clone()));
+            async move { member.call(async move |mut client| client.get(key, options).await).await }
         })
     }
 
     /// A volume's entry and its revision, which is zero if it has none.
-    fn current(&self, volume: VolumeId) -> Result<(Option<Placement>, i64, &Member), Error> {
-        let (reply, member) =
-            self.get(self.key(VOLUMES, volume.0).as_bytes(), &GetOptions::new())?;
+    fn current(&self, volume: VolumeId) -> Result<(Option<Placement>, i64), Error> {
+        let (reply, _) = self.get(self.key(VOLUMES, volume.0).as_bytes(), &GetOptions::new())?;
         let entry = reply.kvs().first();
         let found = entry.map(|entry| format::decode_as(entry.value(), Entry::placement));
-        Ok((found.transpose()?, entry.map_or(0, KeyValue::mod_revision), member))
+        Ok((found.transpose()?, entry.map_or(0, KeyValue::mod_revision)))
     }
 
     fn put_if_at(
         &self,
-        member: &Member,
         revision: i64,
         new: &Placement,
         audience: Vec<String>,
     ) -> Result<bool, Error> {
         let key = self.key(VOLUMES, new.volume.0);
         let unchanged = Compare::mod_revision(key.clone(), CompareOp::Equal, revision);
-        let keys = [key].into_iter().chain(audience);
-        self.put(member, Txn::new().when([unchanged]), keys, &format::encode(new))
-    }
-
-    fn put(
-        &self,
-        member: &Member,
-        txn: Txn,
-        keys: impl IntoIterator<Item = String>,
-        value: &[u8],
-    ) -> Result<bool, Error> {
-        let puts: Vec<_> = keys.into_iter().map(|key| TxnOp::put(key, value, None)).collect();
-        let txn = txn.and_then(puts);
-        let reply = self.runtime.block_on(member.call(async |mut client| client.txn(txn).await))?;
-        Ok(reply.succeeded())
+        let puts = puts([key].into_iter().chain(audience), &format::encode(new));
+        let txn = Txn::new().when([unchanged]).and_then(puts);
+        let sent = Arc::new(AtomicUsize::new(0));
+        let put = move |member: Arc<Member>| {
+            let (txn, sent) = (txn.clone(), Arc::clone(&sent));
+            async move {
+                sent.fetch_add(1, Relaxed);
+                let reply = member.call(async move |mut client| client.txn(txn).await).await?;
+                // It may have lost to another copy of itself, whose answer is worth waiting for.
+                if !reply.succeeded() && sent.load(Relaxed) > 1 {
+                    return Err(Error::Unreachable(format!("{}: a write is in doubt", member.url)));
+                }
+                Ok(reply.succeeded())
+            }
+        };
+        Ok(self.hedged(HEDGE_WRITE, put)?.0)
     }
 
     /// A table as of a revision, that revision, and a member that is up. Zero asks for the latest.
@@ -226,7 +248,7 @@ impl Map for Etcd {
     fn swap(&self, old: &Placement, new: &Placement) -> Result<Swap, Error> {
         // Each further round means that another swap has won.
         loop {
-            let (found, revision, member) = self.current(old.volume)?;
+            let (found, revision) = self.current(old.volume)?;
             let found = found.ok_or(Error::NoVolume(old.volume))?;
             if found != *old {
                 return Ok(Swap::Lost(found));
@@ -236,15 +258,15 @@ impl Map for Etcd {
             } else {
                 vec![self.news_for_all()]
             };
-            if self.put_if_at(member, revision, new, audience)? {
+            if self.put_if_at(revision, new, audience)? {
                 return Ok(Swap::Won);
             }
         }
     }
 
     fn create(&self, placement: &Placement) -> Result<bool, Error> {
-        let (found, _, member) = self.current(placement.volume)?;
-        Ok(found.is_none() && self.put_if_at(member, 0, placement, vec![self.news_for_all()])?)
+        let (found, _) = self.current(placement.volume)?;
+        Ok(found.is_none() && self.put_if_at(0, placement, vec![self.news_for_all()])?)
     }
 
     fn list(&self) -> Result<Vec<Placement>, Error> {
@@ -254,7 +276,8 @@ impl Map for Etcd {
     fn set_member(&self, node: &emberfs_types::Member) -> Result<(), Error> {
         let key = self.key(NODES, node.node.0);
         let (_, member) = self.get(key.as_bytes(), &GetOptions::new())?;
-        self.put(member, Txn::new(), [key, self.news_for_all()], &format::encode(node)).map(drop)
+        let txn = Txn::new().and_then(puts([key, self.news_for_all()], &format::encode(node)));
+        self.runtime.block_on(member.call(async |mut client| client.txn(txn).await)).map(drop)
     }
 
     fn members(&self) -> Result<Vec<emberfs_types::Member>, Error> {
@@ -324,6 +347,10 @@ impl Watch for Watcher {
             }
         }
     }
+}
+
+fn puts(keys: impl IntoIterator<Item = String>, value: &[u8]) -> Vec<TxnOp> {
+    keys.into_iter().map(|key| TxnOp::put(key, value, None)).collect()
 }
 
 fn connect_options(settings: &EtcdSettings) -> Result<ConnectOptions, Error> {
