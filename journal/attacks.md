@@ -30,21 +30,26 @@ Each has a test in `crates/engine/tests/directed`, which was seen to fail before
   Backlogs ([file-leases.md](file-leases.md)) close it, and the model now checks them.
 - A logged write that waited for room at a handover could be overtaken at the heir.
 
+## Found by reading, then reproduced and fixed
+
+These stood open for a while. Each now has a test that was seen to fail before its fix.
+
+| hole | fix |
+| --- | --- |
+| A repair of one file made a copy unusable until it ended. With the other replica catching up, the loss of the primary's disk lost the volume. | A repair is gathered in memory first ([replication.md](replication.md)). |
+| A newcomer that was cut off dropped its undigested records, and a late swap of the map then left confirmed records on one disk. | It keeps them until the map shows a later epoch, or the primary has it erased. |
+| A lock outlived its owner's close, if a wait for it was granted after the close, or its grant overtook the answer to an earlier unlock. | The route gives back the first, and remembers the second. |
+| With replicas that answered heartbeats and could not flush, each call got its own five seconds. | A primary that has committed nothing for 2.5 s says so, and counts as silent from when that began. |
+| A deaf node that kept opening sessions put off the reclaiming of unlinked files for ever. | A node that had no session is waited for only from its first renewal. |
+
 ## Open
 
-Found by reading, and not reproduced.
+Found by reading, and not reproduced. Each needs one copy's disk lost while *both* others are in the
+middle of an import, and then loses the volume.
 
-- **An import makes a copy unusable until it ends, even a repair of one file.** If one replica is
-  catching up, the other is repairing, and the primary's disk is lost just then, no copy can be a
-  source, and the volume is lost. That is three faults, but only one whole disk need go at the end.
-- **A newcomer drops its undigested records** when it has not heard from the primary for a term and
-  the map does not name it. If the primary's swap then lands late, and the remaining replica has been
-  behind throughout, the last records are on one disk until either catches up.
-- **A lock can outlive its owner's close** if one thread waits for it while another closes the file,
-  and the two answers cross. It is freed with the session.
-- **Waits can add up behind the kernel's locks** if both replicas answer heartbeats and neither can
-  flush: the primary still counts as heard from, so each call gets its own five seconds.
-- **A deaf node that keeps opening sessions** holds up the reclaiming of unlinked files.
+- A repair larger than a quarter of the journal is applied as it comes. It begins only while two other
+  copies are complete, but the second replica may begin an import just afterwards.
+- A node that crashes while it applies a gathered repair is left incomplete until it imports again.
 
 ## Tried, and judged safe
 

@@ -86,6 +86,20 @@ new as the one that it began with. Its source had crashed and lost that part of 
 not digest again without a commit, and could not commit without an importer. But the importer's need
 is itself proof that the stream is committed that far, and a new primary now takes it as such.
 
+### A repair must not cost the last source
+
+A copy is incomplete from an import's first chunk to its last, and a repair is an import. So one
+damaged file could turn the loss of one disk into the loss of the volume, if the third copy happened
+to be catching up. Three ways out were weighed:
+
+- *No repair while another copy is behind.* That leaves the damaged file on one good disk for as long
+  as the catching up takes, and does nothing if the catching up begins second.
+- *Repairs that leave the copy readable.* The file must then be fetched as of the importer's own
+  position, which no source keeps.
+- *Chosen:* gather the pieces in memory, and apply them once the last has come. The source can die at
+  any moment and leave the copy as it was. Memory is bounded by a quarter of the journal; beyond that
+  the first rule applies, on the source's word that a third copy is complete.
+
 ## Replacing a copy
 
 The map is the only record of which nodes hold the copies, and a claim swaps the same entry, so a
@@ -97,7 +111,17 @@ because it survives a map restored from an old backup. But digestion, snapshots 
 would all have to carry it. We took the smaller change, and its limit is listed below.
 
 The random test found that a node that had left kept its last undecided records for ever, and that
-they could fill its journal and stop its other volumes. It now drops them.
+they could fill its journal and stop its other volumes. It now drops them. That fix was too eager
+at first: a newcomer cannot tell being abandoned from a swap that is late, so it waits for a later
+epoch or for the primary's word.
+
+## Heartbeats are not enough
+
+They have a connection of their own, so they can get through while records do not, and the primary
+then kept its lease and committed nothing. Giving the lease up whenever commits stall would be wrong:
+if the replicas' disks are at fault, a takeover mends nothing and stops the reads too. But a replica
+answers a probe whatever its disk is doing. So the primary asks no promise of one that has answered
+nothing for a second, and is replaced about five seconds after its records stopped.
 
 ## Can the tests fail?
 
@@ -125,7 +149,5 @@ The random test steers clear of the first three.
 - **A map restored from before a volume's last change of copies.** The primary puts the map right as
   soon as it sees this, but former copies that cannot reach it could take over first.
 - **Damage on one copy and a lost disk on another** count as two losses.
-- A primary whose heartbeats get through while its records do not keeps its lease. Nothing wrong is
-  confirmed, but nothing is confirmed.
 - A copy further behind than the history in memory catches up by rounds of imports. That ends only
   if importing is faster than the volume is written.

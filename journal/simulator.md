@@ -48,14 +48,22 @@ for each file would avoid that, but a mail fleet's volumes are written from thei
 
 Seeds 0 to 44,999 ran at e102564, and the rest at d2f58bc, which has the last two fixes above: about
 16 minutes on 8 cores of a busy machine. **None gave a wrong answer, lost data or failed to recover.
-Five failed:** the two above, and three that are not fixed.
+Five failed:** the two above, and three that were fixed later.
 
 Those three (50149, 90347 and 99661) are an `open` that took 5.3, 5.6 and 5.003 s while the network was
 losing and delaying messages around a change of primary. Its lookup was answered late, and its second
-request then waited afresh; each alone was within 5 s. The engine cannot see where a system call ends.
-Letting a call inherit the deadline of the lookup before it would close this, but would leave the first
-calls after every takeover a few hundred milliseconds, so it was not built. In 90347 a handover under
-that noise was followed by a takeover 6.4 s later, which has not been looked into.
+request then waited afresh; each alone was within 5 s. The engine cannot see where a system call ends,
+so it guesses: a call by path that comes within 20 ms of a late lookup by the same process inherits its
+deadline, but gets at least 300 ms. We had rejected this, as it leaves the first calls after a takeover
+so little. It leaves them no less than the writes that waited out the same takeover have.
+
+In 90347 the volume then had no primary for 6.4 s. We had taken the start of that for a handover, and
+it was not. A message from the *previous* takeover arrived late, a replica that had no promise yet took
+it for agreement, and its claim deposed a healthy primary, whose lease had then to run out. Such a
+message is now ignored. The last 2 s of the gap went on that replica's claim, which could not win, and
+on late copies of it, for each of which the others made way. That part is as it was.
+
+These two have directed tests, in `engine` and `replication`.
 
 | reached | times |
 | --- | --- |
