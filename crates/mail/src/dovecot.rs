@@ -71,6 +71,9 @@ pub(crate) struct Settings {
     pub lmtp: SocketAddr,
     /// The variables that `route.lua` wants, if users are routed.
     pub routing: Option<String>,
+    /// As by default, LMTP stays root and takes the user's id for each delivery. That is the harder
+    /// case for the library (R16), and the slower.
+    pub switches_user: bool,
 }
 
 /// A running Dovecot. Any name is a user.
@@ -90,7 +93,7 @@ impl Dovecot {
         for (name, text) in EXAMPLES {
             fs::write(dir.join(name), text.replace(HOME, &dir.to_string_lossy()))?;
         }
-        fs::write(dir.join("site.conf"), site(settings)? + &accounts()?)?;
+        fs::write(dir.join("site.conf"), site(settings) + &accounts(settings.switches_user)?)?;
         let mut command = Command::new("env");
         command.args(settings.preload.iter().map(|path| format!("LD_PRELOAD={}", path.display())));
         // Dovecot believes the pid in a lock file of its own host, so each is a host of its own.
@@ -112,14 +115,14 @@ impl Dovecot {
     }
 }
 
-fn site(settings: &Settings) -> Result<String> {
+fn site(settings: &Settings) -> String {
     let Settings { format, imap, lmtp, .. } = settings;
     let (dir, homes, (uid, gid)) = (settings.dir.display(), settings.homes.display(), mail_owner());
     let (address, imap, lmtp) = (imap.ip(), imap.port(), lmtp.port());
     let routing = settings.routing.as_ref().map_or_else(String::new, |variables| {
         format!("!include routing.conf\nimport_environment = $import_environment {variables}")
     });
-    Ok(format!(
+    format!(
         "!include {format}.conf
 {routing}
 base_dir = {dir}/run
@@ -150,13 +153,23 @@ service lmtp {{
   }}
 }}
 "
-    ))
+    )
 }
 
 /// Unless root starts it, all its processes stay the same user, and none can `chroot`.
-fn accounts() -> Result<String> {
+fn accounts(switches_user: bool) -> Result<String> {
+    const UNPRIVILEGED: &str = "service lmtp {
+  user = nobody
+}
+service auth {
+  unix_listener auth-userdb {
+    user = nobody
+    mode = 0600
+  }
+}
+";
     if Uid::effective().is_root() {
-        return Ok(String::new());
+        return Ok(if switches_user { "" } else { UNPRIVILEGED }.into());
     }
     let user = User::from_uid(Uid::effective())?.context("this user has no name")?.name;
     let group = Group::from_gid(Gid::effective())?.context("this group has no name")?.name;

@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use emberfs_harness::Port;
 use nix::unistd::User;
 
-use crate::server::Server;
+use crate::server::{Server, mail_owner};
 
 const MAIN: &str = include_str!("../../../examples/postfix/main.cf");
 const MASTER: &str = include_str!("../../../examples/postfix/master.cf");
@@ -47,29 +47,9 @@ impl Postfix {
         };
         let port = Port::reserve()?;
         write("master.cf", MASTER.replace("\nsmtp ", &format!("\n{} ", port.address())))?;
-        write(
-            "main.cf",
-            MAIN.replace("/srv/ember/mail", &homes.to_string_lossy())
-                + &{
-                    let (dir, programs) = (dir.display(), programs.display());
-                    format!(
-                        "myhostname = mx.example.org
-inet_protocols = ipv4
-smtpd_peername_lookup = no
-mail_owner = {OWNER}
-setgid_group = daemon
-queue_directory = {dir}/queue
-data_directory = {dir}/data
-meta_directory = {dir}
-daemon_directory = {programs}/sbin
-shlib_directory = {programs}
-maillog_file = {dir}/log
-maillog_file_prefixes = {dir}
-import_environment = MAIL_CONFIG LD_LIBRARY_PATH LD_PRELOAD
-"
-                    )
-                },
-        )?;
+        let main = MAIN.replace("/srv/ember/mail", &homes.to_string_lossy());
+        let main = main.replace("static:5000", &format!("static:{}", mail_owner().0));
+        write("main.cf", main + &site(dir, &programs))?;
         let mut command = Command::new(programs.join("sbin/master"));
         command.env("LD_LIBRARY_PATH", &programs).envs(preload.map(|path| ("LD_PRELOAD", path)));
         command.arg("-c").arg(dir);
@@ -90,4 +70,25 @@ import_environment = MAIL_CONFIG LD_LIBRARY_PATH LD_PRELOAD
     pub fn delivered(&self) -> usize {
         self.log().matches("status=sent").count()
     }
+}
+
+/// What keeps it apart from the machine's own mail.
+fn site(dir: &Path, programs: &Path) -> String {
+    let (dir, programs) = (dir.display(), programs.display());
+    format!(
+        "myhostname = mx.example.org
+inet_protocols = ipv4
+smtpd_peername_lookup = no
+mail_owner = {OWNER}
+setgid_group = daemon
+queue_directory = {dir}/queue
+data_directory = {dir}/data
+meta_directory = {dir}
+daemon_directory = {programs}/sbin
+shlib_directory = {programs}
+maillog_file = {dir}/log
+maillog_file_prefixes = {dir}
+import_environment = MAIL_CONFIG LD_LIBRARY_PATH LD_PRELOAD
+"
+    )
 }

@@ -12,13 +12,13 @@ use nix::unistd::{Gid, Uid};
 
 /// Runs its arguments in a process group of their own, and kills that once its input ends.
 const MINDER: &str = r#"setsid "$@" & read -r _; kill -s KILL -- "-$!"; wait"#;
-/// Who owns the mail if root runs the servers, as in the examples.
-const VMAIL: u32 = 5000;
+/// Stands in for the examples' `vmail` if root runs the servers.
+const NOBODY: u32 = 65534;
 
 /// The user and group that own the mail.
 pub fn mail_owner() -> (u32, u32) {
     let me = Uid::effective();
-    if me.is_root() { (VMAIL, VMAIL) } else { (me.as_raw(), Gid::effective().as_raw()) }
+    if me.is_root() { (NOBODY, NOBODY) } else { (me.as_raw(), Gid::effective().as_raw()) }
 }
 
 pub struct Server {

@@ -66,6 +66,7 @@ impl Site {
                 imap: address(node, &self.ports[0]),
                 lmtp: address(node, &self.ports[1]),
                 routing: routed.then_some(routing),
+                switches_user: !routed,
             })?);
         }
         Ok(())
@@ -82,7 +83,16 @@ impl Site {
         let ports = [Port::reserve()?, Port::reserve()?];
         let [imap, lmtp] = ports.each_ref().map(Port::address);
         let (dir, homes, preload) = (self.new_dir(), homes.into(), self.preload(way)?);
-        Dovecot::start(&Settings { dir, homes, format, preload, imap, lmtp, routing: None })
+        Dovecot::start(&Settings {
+            dir,
+            homes,
+            format,
+            preload,
+            imap,
+            lmtp,
+            routing: None,
+            switches_user: false,
+        })
     }
 
     /// Starts a Postfix that delivers to Maildirs through a node.
@@ -101,7 +111,7 @@ impl Site {
     /// Fails unless so many deliveries on a node took this way in. Dovecot works just as well if
     /// the library never reaches its workers, so nothing else would show that.
     pub fn check_way(&self, node: u32, way: Way, deliveries: usize) -> Result<()> {
-        /// A delivery makes over 60 calls.
+        /// A delivery makes about twice as many.
         const CALLS_MIN: u64 = 30;
         let served = self.cluster.served_by_library(node)?;
         let is_right = match way {

@@ -39,11 +39,15 @@ fn check_idle(format: Format, ways: [Way; 3]) {
     const UNTOLD: Duration = Duration::from_secs(15);
     let site = site(format, ways);
     let mut clients = [1, 2, 3].map(|node| Imap::open(site.dovecot(node).imap, "ada").unwrap());
-    clients.iter_mut().for_each(|client| client.idle().unwrap());
+    for client in &mut clients {
+        client.idle().unwrap();
+    }
     for node in 1..=3 {
         deliver(&site, node, "ada", Letter(node.into()));
         let delivered = Instant::now();
-        clients.iter_mut().for_each(|client| client.hear_of(node as usize).unwrap());
+        for client in &mut clients {
+            client.hear_of(node as usize).unwrap();
+        }
         println!("{format}: all heard from node {node} in {:?}", delivered.elapsed());
         assert!(delivered.elapsed() < UNTOLD);
     }
@@ -73,7 +77,9 @@ fn what_postfix_has_delivered_with_dirsync_outlives_its_node() {
     for (way, letters) in [Way::Mount, Way::Library].into_iter().zip(letters.chunks(EACH)) {
         let postfix = site.postfix(1, way).unwrap();
         let mut sender = Sender::smtp(postfix.smtp()).unwrap();
-        letters.iter().for_each(|&letter| sender.deliver("ada", letter).unwrap());
+        for &letter in letters {
+            sender.deliver("ada", letter).unwrap();
+        }
         let is_done = || (postfix.delivered() == EACH).then_some(());
         wait_for("Postfix", is_done).unwrap_or_else(|_| panic!("{}", postfix.log()));
         let served = site.cluster.served_by_library(1).unwrap();

@@ -1,6 +1,7 @@
 //! The example that sends each user to the node that leads their mail.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use emberfs_harness::{Signal, wait_for};
@@ -25,7 +26,7 @@ fn users_are_served_at_their_primary_and_follow_it_when_it_moves() {
     site.start_dovecots(Format::Mdbox, [Way::Library; 3], true).unwrap();
     let (cluster, elsewhere) = (&site.cluster, site.homes(1).join("bob"));
     cluster.emberfs(&[&"volume", &"create", &elsewhere, &"--primary=1"]).unwrap();
-    std::os::unix::fs::chown(&elsewhere, Some(5000), Some(5000)).unwrap();
+    fs::set_permissions(&elsewhere, PermissionsExt::from_mode(0o777)).unwrap();
     (1..=3).for_each(|node| cluster.move_volume(&site.homes(node), 1).unwrap());
 
     let count = |what: &str| [1, 2, 3].map(|node| site.dovecot(node).log().matches(what).count());
