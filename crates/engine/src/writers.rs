@@ -15,6 +15,8 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::primary::lock_files::is_lock_file;
+
 /// An empty slot of the ledger, set aside for one fact.
 #[derive(Debug)]
 pub(crate) struct Slot(u32);
@@ -56,6 +58,9 @@ enum Scope {
     File(FileId),
     /// All use of a handle that lost its lock, also by those who inherited it.
     Handle(Handle),
+    /// Every change by a process that lost a lock file, until it looks for the file. One error is
+    /// not enough: Dovecot logs a failed rename, and goes on as if it still had the lock.
+    Unaware(ProcessId, VolumeId),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -76,6 +81,7 @@ enum Fact {
     Leased(Unconfirmed),
     Lock(VolumeId, Locker),
     Fence(Scope, Fence),
+    LockFile(VolumeId, ProcessId),
 }
 
 /// The ledger, and its contents arranged for use.
@@ -91,7 +97,7 @@ pub(crate) struct Writers<L> {
     leased: BTreeMap<VolumeId, VecDeque<(Unconfirmed, Slot)>>,
     locks: BTreeMap<(FileId, LockOwner), (Locker, Slot)>,
     /// By directory and name.
-    lock_files: BTreeMap<(FileId, Name), (Locker, Slot)>,
+    lock_files: BTreeMap<(FileId, Name), (ProcessId, Slot)>,
     fences: BTreeMap<Scope, (Fence, Option<Slot>)>,
 }
 
@@ -112,6 +118,7 @@ impl<L: Ledger> Writers<L> {
             fences: BTreeMap::new(),
         };
         let (mut writes, mut locks, mut fences) = (Vec::new(), Vec::new(), Vec::new());
+        let mut lock_files = Vec::new();
         for slot in (0..this.ledger.slots()).rev() {
             let Some(entry) = this.ledger.get(slot) else {
                 this.free.push(slot);
@@ -126,6 +133,7 @@ impl<L: Ledger> Writers<L> {
                 }
                 Fact::Leased(change) => writes.push((change, slot)),
                 Fact::Lock(volume, locker) => locks.push((volume, locker, slot)),
+                Fact::LockFile(volume, process) => lock_files.push((volume, process, slot)),
                 Fact::Fence(scope, fence) => fences.push((scope, fence, slot)),
             }
         }
@@ -144,6 +152,9 @@ impl<L: Ledger> Writers<L> {
         }
         for (volume, locker, slot) in locks {
             this.lose_lock(volume, locker, slot);
+        }
+        for (volume, process, slot) in lock_files {
+            this.lose_lock_file(volume, process, slot);
         }
         this
     }
@@ -284,9 +295,9 @@ impl<L: Ledger> Writers<L> {
     }
 
     pub fn made_lock_file(&mut self, slot: Slot, call: &Call, name: &Name) {
-        let locker = Locker { process: Some(call.caller.process), handle: None };
-        self.put(&slot, &Fact::Lock(call.file.volume, locker));
-        let older = self.lock_files.insert((call.file, name.clone()), (locker, slot));
+        let process = call.caller.process;
+        self.put(&slot, &Fact::LockFile(call.file.volume, process));
+        let older = self.lock_files.insert((call.file, name.clone()), (process, slot));
         self.free(older.map(|(_, slot)| slot));
     }
 
@@ -312,16 +323,20 @@ impl<L: Ledger> Writers<L> {
     /// Fences all who had a lock or a leased write through a volume's session. Returns how many.
     pub fn end_session(&mut self, volume: VolumeId) -> u64 {
         let writes = self.leased.remove(&volume).unwrap_or_default();
-        let locks = self.locks.extract_if(.., |(file, _), _| file.volume == volume);
-        let files = self.lock_files.extract_if(.., |(dir, _), _| dir.volume == volume);
-        let locks: Vec<_> = locks.map(|(_, it)| it).chain(files.map(|(_, it)| it)).collect();
-        let lost = writes.len() + locks.len();
+        let locks: Vec<_> =
+            self.locks.extract_if(.., |(file, _), _| file.volume == volume).collect();
+        let files: Vec<_> =
+            self.lock_files.extract_if(.., |(dir, _), _| dir.volume == volume).collect();
+        let lost = writes.len() + locks.len() + files.len();
         for (change, slot) in writes {
             self.lose(change);
             self.free(Some(slot));
         }
-        for (locker, slot) in locks {
+        for (_, (locker, slot)) in locks {
             self.lose_lock(volume, locker, slot);
+        }
+        for (_, (process, slot)) in files {
+            self.lose_lock_file(volume, process, slot);
         }
         lost as u64
     }
@@ -343,6 +358,12 @@ impl<L: Ledger> Writers<L> {
         if let Some(handle) = locker.handle.filter(|handle| self.handles.contains_key(handle)) {
             self.fence(Scope::Handle(handle), true);
         }
+        self.free(Some(slot));
+    }
+
+    fn lose_lock_file(&mut self, volume: VolumeId, process: ProcessId, slot: Slot) {
+        self.fence(Scope::Process(process, volume), false);
+        self.fence(Scope::Unaware(process, volume), false);
         self.free(Some(slot));
     }
 
@@ -379,12 +400,17 @@ impl<L: Ledger> Writers<L> {
         let writes = call.op.mutates() || call.op == Op::Sync;
         let process = Scope::Process(call.caller.process, call.file.volume);
         let file = Scope::File(call.file);
+        let unaware = Scope::Unaware(call.caller.process, call.file.volume);
+        if matches!(&call.op, Op::Lookup(name) if is_lock_file(name)) {
+            self.lift(unaware);
+        }
         let stops = |scope| {
             self.fences.get(&scope).is_some_and(|(fence, _)| {
                 call.handle.is_some_and(|handle| handle <= fence.upto) || (writes && !fence.told)
             })
         };
         let stopped = stops(process)
+            || stops(unaware)
             || (call.op == Op::Sync && stops(file))
             || call.handle.is_some_and(|handle| stops(Scope::Handle(handle)));
         if !stopped {
@@ -432,8 +458,11 @@ impl<L: Ledger> Writers<L> {
     pub fn forget(&mut self, process: ProcessId) {
         for scope in self.fences_of(process).collect::<Vec<_>>() {
             self.lift(scope);
+            if let Scope::Process(_, volume) = scope {
+                self.lift(Scope::Unaware(process, volume));
+            }
         }
-        let files = self.lock_files.extract_if(.., |_, (it, _)| it.process == Some(process));
+        let files = self.lock_files.extract_if(.., |_, (holder, _)| *holder == process);
         let slots: Vec<_> = files.map(|(_, (_, slot))| slot).collect();
         self.free(slots);
         let appended = self.appended.values_mut().flatten().map(|(_, it, _)| &mut it.process);

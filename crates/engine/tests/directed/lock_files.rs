@@ -59,7 +59,13 @@ fn a_lock_file_lasts_while_its_node_does_and_then_goes_and_its_holder_is_fenced(
 
         rig.heal();
         rig.run(LONG);
-        assert_eq!(rig.call(holder, create("late")), Err(Errno::EIO));
+        // After any other fence it could go on at the second try, with a new handle.
+        let holder = Open { handle: Handle(2000), ..holder };
+        for _ in 0..2 {
+            assert_eq!(rig.call(holder, create("late")), Err(Errno::EIO));
+        }
+        assert_eq!(rig.call(holder, Op::Lookup(name(LOCK))), Err(Errno::ENOENT));
+        rig.call(holder, create("late")).expect("it has seen that its lock is gone");
         rig.call(finished, create("fine")).expect("it held nothing");
         rig.call(bystander, remove("other.lock")).expect("it held nothing");
     }
