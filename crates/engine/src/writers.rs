@@ -301,6 +301,11 @@ impl<L: Ledger> Writers<L> {
         self.free(older.map(|(_, slot)| slot));
     }
 
+    /// Fences a process that could not try for a lock file: Dovecot then goes on without it.
+    pub fn missed_lock_file(&mut self, call: &Call) {
+        self.fence(Scope::Process(call.caller.process, call.file.volume), false);
+    }
+
     pub fn removed_lock_file(&mut self, dir: FileId, name: &Name) {
         let held = self.lock_files.remove(&(dir, name.clone()));
         self.free(held.map(|(_, slot)| slot));

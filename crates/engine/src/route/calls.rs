@@ -311,6 +311,9 @@ impl Route {
                 writers.opened(handle, file);
             }
             (Op::Open { .. }, Some(handle), Err(_)) => writers.closed(handle),
+            (Op::Lookup(name), _, Err(Errno::EIO)) if is_lock_file(name) => {
+                writers.missed_lock_file(&call);
+            }
             (_, _, Err(_)) if matches!(call.arrival, Arrival::Logged(_)) => {
                 writers.lose(Unconfirmed::of(&call));
                 shared.counters.fences += 1;
@@ -344,6 +347,9 @@ impl Route {
         shared: &mut Shared,
     ) {
         shared.counters.timeouts += 1;
+        if makes_lock_file(&pending.call.op) {
+            writers.missed_lock_file(&pending.call);
+        }
         if is_unlock(&pending.call) {
             self.end_session(writers, shared);
         }

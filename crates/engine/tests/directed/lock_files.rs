@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use emberfs_types::{Answer, Create, Errno, FileId, Handle, Kind, Name, NodeId, Op};
 
-use crate::rig::{A, B, D, Open, Rig};
+use crate::rig::{A, B, D, Open, Rig, write};
 
 const LOCK: &str = "dovecot-uidlist.lock";
 const LONG: Duration = Duration::from_secs(7);
@@ -68,5 +68,18 @@ fn a_lock_file_lasts_while_its_node_does_and_then_goes_and_its_holder_is_fenced(
         rig.call(holder, create("late")).expect("it has seen that its lock is gone");
         rig.call(finished, create("fine")).expect("it held nothing");
         rig.call(bystander, remove("other.lock")).expect("it held nothing");
+    }
+}
+
+#[test]
+fn a_process_that_cannot_look_for_a_lock_file_loses_its_open_files() {
+    for (text, is_fenced) in [(LOCK, true), ("other.lock", false)] {
+        let mut rig = Rig::new();
+        let index = rig.create(D);
+        rig.lose(|from, to, _| from == D || to == D);
+        assert_eq!(look_up(&mut rig, Open { file: FileId::ROOT, ..index }, text), Err(Errno::EIO));
+        rig.heal();
+        rig.run(LONG);
+        assert_eq!(rig.call(index, write("unlocked")).is_err(), is_fenced);
     }
 }
