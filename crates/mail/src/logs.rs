@@ -3,9 +3,8 @@
 //! Two things look like damage, and are what Dovecot also does on a local disk:
 //!
 //! - A worker that gets `EIO` from every call may crash. That is allowed on the lost node alone.
-//! - An mdbox delivery marks its map index as dirty until it is done. If its process dies first,
-//!   the next one finds the mark and rebuilds the index from the mail files, in which it may come
-//!   upon a half-written message. That is allowed where the mark was found.
+//! - An mdbox delivery that is cut short leaves a mark: a dirty map index, or a message whose header
+//!   is not written yet. The next to find it rebuilds the index. That is allowed in that mdbox.
 
 use std::collections::BTreeSet;
 
@@ -13,13 +12,13 @@ use anyhow::{Result, ensure};
 
 const DAMAGE: [&str; 6] = ["corrupt", "broken file", "duplicate", "fsck", "rebuild", "inconsisten"];
 const CRASH: [&str; 3] = ["Panic: ", "Raw backtrace: ", "killed with signal"];
-const MARK: &str = "Inconsistency in map index";
+const MARKS: [&str; 2] = ["Inconsistency in map index", "msg header has bad magic value"];
 const RECOVERY: [&str; 6] = [
-    MARK,
+    MARKS[0],
+    MARKS[1],
     "fscking index file",
     ": rebuilding indexes",
     "reset, view is now inconsistent",
-    "msg header has bad magic value",
     "Copy of the broken file saved",
 ];
 
@@ -27,9 +26,13 @@ const RECOVERY: [&str; 6] = [
 pub struct Complaints(pub Vec<String>);
 
 impl Complaints {
-    /// The users in whose mdbox the mark was found.
+    /// The users in whose mdbox a mark was found.
     pub fn interrupted(&self) -> BTreeSet<&str> {
-        self.0.iter().filter(|line| line.contains(MARK)).filter_map(|line| user(line)).collect()
+        self.0
+            .iter()
+            .filter(|line| MARKS.iter().any(|mark| line.contains(mark)))
+            .filter_map(|line| user(line))
+            .collect()
     }
 
     /// Fails if any tells of damage.
