@@ -2,9 +2,9 @@
 //!
 //! That the map no longer names this node is not enough, since the map may have been restored from
 //! a backup. The node asks the primary, which dismisses it only while it holds the lease and three
-//! sound copies have all that this one has. A primary that is *behind* it is proof that something
-//! has been forgotten, and the copy is then kept. Only the operator's removal of the whole volume
-//! needs nobody's word.
+//! sound copies have all that this one has. A primary that is *behind* it, or whose epoch began
+//! before the end of what it has committed, is proof that something has been forgotten, and the
+//! copy is then kept. Only the operator's removal of the whole volume needs nobody's word.
 //!
 //! From the first step the copy is marked incomplete, as if half imported (R14). So it is never
 //! read, and the node can be asked back at any moment.
@@ -59,7 +59,7 @@ impl VolumeCopy {
                 // The map tells only the copies of a new primary.
                 self.map.read_by(cx.now);
                 cx.links.entry(self.placement.primary).or_default();
-                let farewell = Farewell { serial, holds };
+                let farewell = Farewell { serial, holds, committed: self.standing(cx).committed };
                 cx.send(self.placement.primary, self.volume, Topic::Farewell(farewell));
                 Erasure::Asking { serial, again: cx.now + ASK_EVERY }
             }
@@ -78,7 +78,9 @@ impl VolumeCopy {
             |leading: &&Leading| leading.lease(cx.now) > cx.now && leading.peer(from).is_none();
         let Some(leading) = self.serving().filter(is_sure) else { return };
         let mut replicas = leading.peers.iter();
-        let verdict = if self.committed < farewell.holds {
+        let is_fork =
+            farewell.committed.epoch < self.epoch && farewell.committed.index >= leading.opening;
+        let verdict = if is_fork || self.committed < farewell.holds {
             Verdict::Keep
         } else if self.condition() == Condition::Sound
             && replicas.all(|it| is_fit(cx, it, Condition::Sound) && it.flushed >= farewell.holds)

@@ -26,7 +26,7 @@ pub(crate) struct Leading {
     pub peers: Vec<Peer>,
     /// How many copies make a majority, this one included.
     majority: usize,
-    opening: Index,
+    pub opening: Index,
     succession: Succession,
     /// Whether [`Notice::Promoted`] has been given.
     pub is_serving: bool,

@@ -172,11 +172,9 @@ impl VolumeCopy {
         if self.placement.epoch <= self.log.sealed() {
             return;
         }
-        // Nobody will tell it what became of its last records, and they would pin the journal.
+        // Even now its last records stay: if the map was restored, they may be the only ones.
         self.trust = Trust::Unproven;
-        self.committed = self.area.offered;
         self.everywhere = self.committed;
-        self.log.truncate(self.committed);
     }
 
     /// Ends a replacement if the map shows it.

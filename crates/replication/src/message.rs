@@ -193,6 +193,8 @@ pub(crate) struct Farewell {
     pub serial: u64,
     /// The copy has nothing committed beyond this.
     pub holds: Index,
+    /// The last record that it knows to be committed.
+    pub committed: Position,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
