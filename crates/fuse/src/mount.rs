@@ -21,7 +21,6 @@ use crate::device::Device;
 
 const FEATURES: u64 = feature::POSIX_LOCKS
     | feature::FLOCK_LOCKS
-    | feature::ATOMIC_O_TRUNC
     | feature::BIG_WRITES
     | feature::MAX_PAGES
     | feature::PARALLEL_DIROPS

@@ -1,6 +1,7 @@
 //! `open`, the one request that can take several calls.
 //!
-//! `O_TRUNC` is a truncation and then an open. `O_CREAT` is harder. The kernel looks the name up,
+//! `O_TRUNC` is left to the kernel, which truncates by a request of its own once it has made all
+//! its checks: some come after the open. `O_CREAT` is harder. The kernel looks the name up,
 //! and asks to create it if it is missing; its lock on the directory keeps out this machine's
 //! processes but not another's. If one of those gets in between, the file must be opened instead.
 //!
@@ -44,9 +45,8 @@ enum Step {
 impl Opening {
     /// Opens a file that the kernel has found, and checked the caller's right to.
     pub fn existing(file: FileId, request: abi::OpenIn, handle: Handle) -> Self {
-        let abi::OpenIn { flags, open_flags } = request;
-        let drop_setid = open_flags & abi::OPEN_KILL_SUIDGID != 0;
-        Self { handle, flags, drop_setid, new: None, attempts: 0, step: found(file, flags) }
+        let abi::OpenIn { flags, .. } = request;
+        Self { handle, flags, drop_setid: false, new: None, attempts: 0, step: Step::Open(file) }
     }
 
     /// Opens a name that the kernel found missing.
@@ -111,6 +111,7 @@ impl Opening {
 
     fn access(&self) -> u8 {
         match self.flags & libc::O_ACCMODE {
+            _ if self.flags & abi::OPEN_TO_EXECUTE != 0 => libc::X_OK as u8,
             libc::O_RDONLY => libc::R_OK as u8,
             libc::O_WRONLY => libc::W_OK as u8,
             _ => (libc::R_OK | libc::W_OK) as u8,

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::read_to_string;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::process::Command;
 
 use memmap2::MmapOptions;
@@ -97,6 +97,19 @@ pub fn a_sparse_file_holds_data_beyond_four_gibibytes(mounts: &Mounts) {
         places.map(|place| read(2, place)),
         [places[0], places[1], places[2] & 0xffff_ffff, 0]
     );
+}
+
+pub fn a_running_program_cannot_be_truncated(mounts: &Mounts) {
+    let path = mounts[0].join("sleep");
+    let len = fs::copy("/bin/sleep", &path).unwrap();
+    let mut program = Command::new(&path).arg("60").spawn().unwrap();
+    // A file that is opened only for reading is not refused until after its file system is asked.
+    let errors = [true, false].map(|write| {
+        File::options().read(true).write(write).custom_flags(libc::O_TRUNC).open(&path).err()
+    });
+    program.kill().and_then(|()| program.wait()).unwrap();
+    assert_eq!(errors.map(|error| error?.raw_os_error()), [Some(libc::ETXTBSY); 2]);
+    assert_eq!(fs::metadata(&path).unwrap().len(), len);
 }
 
 pub fn programs_and_private_mappings_are_as_another_machine_left_them(mounts: &Mounts) {

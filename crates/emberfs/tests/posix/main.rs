@@ -16,6 +16,7 @@ macro_rules! scenarios {
     ($way:ident) => {
         scenarios! { $way:
             files::a_file_has_at_most_65000_names
+            files::a_running_program_cannot_be_truncated
             files::a_file_lives_while_any_machine_has_it_open
             files::a_large_listing_keeps_its_place_while_names_are_removed
             files::a_sparse_file_holds_data_beyond_four_gibibytes
