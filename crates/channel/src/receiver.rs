@@ -85,7 +85,8 @@ impl Receiver {
         })
     }
 
-    fn end(&self) -> u64 {
+    /// The place after the last record that has been published.
+    pub fn end(&self) -> u64 {
         self.end.unwrap_or_else(|| Tail(self.memory.u64(TAIL).load(SeqCst)).place())
     }
 

@@ -37,6 +37,17 @@ pub struct Bound {
     pub handle: Handle,
     /// A mask of `R_OK` and `W_OK`.
     pub access: u8,
+    /// Whether it has been written through, after which the process may log writes to it.
+    pub is_written: bool,
+    /// Where the log ended when the process last closed a descriptor of it. It may have another,
+    /// but must knock to show that. Only the writes that it had logged by then still count.
+    pub closed_at: Option<u64>,
+}
+
+impl Bound {
+    pub const fn new(file: FileId, handle: Handle, access: u8) -> Self {
+        Self { file, handle, access, is_written: false, closed_at: None }
+    }
 }
 
 /// The result of a walk, kept for the `open` that is to follow it through the kernel.
@@ -68,7 +79,7 @@ pub struct Channel {
     pub fresh: VecDeque<Binding>,
     /// The kernel's token for the process as an owner of `fcntl` locks.
     pub lock_owner: Option<LockOwner>,
-    /// Made at the first knock.
+    /// Without one, no call on a path is taken.
     pub witness: Option<Witness>,
     /// The requests that the kernel has sent on the process's behalf.
     pub kernel_requests: u64,

@@ -7,14 +7,14 @@ use emberfs_types::{
     SetAttr, SetTime, Write,
 };
 
-use crate::channel::Channel;
+use crate::channel::{Bound, Channel};
 
 impl Channel {
-    /// The handle behind a binding, if it is on this file and was opened for this access.
-    fn handle(&mut self, file: FileId, binding: Binding, access: u8) -> Option<Handle> {
+    /// What is behind a binding, if it is on this file and was opened for this access.
+    fn bound(&mut self, file: FileId, binding: Binding, access: u8) -> Option<&mut Bound> {
         self.fresh.retain(|&fresh| fresh != binding);
-        let bound = self.bound.get(&binding)?;
-        (bound.file == file && bound.access & access == access).then_some(bound.handle)
+        let bound = self.bound.get_mut(&binding)?;
+        (bound.file == file && bound.access & access == access).then_some(bound)
     }
 
     fn call(&self, file: FileId, handle: Option<Handle>, op: Op, arrival: Arrival) -> Call {
@@ -27,13 +27,16 @@ impl Channel {
     /// refused, which fences the process and the file (R6).
     pub fn logged_write(
         &mut self,
+        place: u64,
         file: FileId,
         binding: Binding,
         offset: u64,
         epoch: Epoch,
         data: Bytes,
     ) -> Call {
-        let handle = self.handle(file, binding, libc::W_OK as u8);
+        let bound = self.bound(file, binding, libc::W_OK as u8);
+        let handle =
+            bound.filter(|it| it.closed_at.is_none_or(|end| place < end)).map(|it| it.handle);
         let epoch = if handle.is_some() { epoch } else { Epoch(0) };
         self.call(file, handle, write(Some(offset), data, false), Arrival::Logged(epoch))
     }
@@ -45,7 +48,10 @@ impl Channel {
         call: FileCall,
         payload: Bytes,
     ) -> Result<Call, Outcome> {
-        let handle = self.handle(file, binding, call.needs()).ok_or(Outcome::Unproven)?;
+        let bound = self.bound(file, binding, call.needs()).filter(|it| it.closed_at.is_none());
+        let bound = bound.ok_or(Outcome::Unproven)?;
+        bound.is_written |= matches!(call, FileCall::Write { .. });
+        let handle = bound.handle;
         let lock = |owner: Option<LockOwner>, mode, start, end| {
             let owner = owner.ok_or(Outcome::Unproven)?;
             let lock = Lock { owner, mode, start, end, pid: self.process.pid };

@@ -2,12 +2,11 @@
 
 use emberfs_channel::{Binding, Knock, SLOTS};
 use emberfs_types::{
-    Answer, Call, Caller, Errno, FileId, Handle, Lock, LockMode, LockOwner, Op, Reply,
+    Answer, Call, Caller, Errno, FileId, Handle, Lock, LockMode, LockOwner, Op, ProcessId, Reply,
 };
 
 use crate::Server;
 use crate::channel::{Bound, ChannelId};
-use crate::witness::Witness;
 
 /// A channel's open files beyond this many are served by the mount.
 const BINDINGS_MAX: usize = 1 << 14;
@@ -31,12 +30,16 @@ impl Server {
                 Op::Lock { lock: lock @ Lock { owner: LockOwner::Range(_), .. }, .. },
                 Some(handle),
             ) => {
+                // This is all that a `close` says.
+                if (lock.mode, lock.start, lock.end) == (LockMode::Unlocked, 0, Lock::END) {
+                    self.closed(call.caller.process, handle);
+                }
                 let knock = Knock::from_range(lock.start, lock.end)?;
                 Some(self.knock_by_lock(knock, call, handle, lock).ok_or(Errno::ENOLCK))
             }
             (&Op::Open { access }, Some(handle)) if newest.is_some() => {
                 for id in self.by_process[&call.caller.process].clone() {
-                    self.opened(id, Bound { file: call.file, handle, access });
+                    self.opened(id, Bound::new(call.file, handle, access), &call.caller);
                 }
                 None
             }
@@ -58,9 +61,6 @@ impl Server {
     fn knock_by_name(&mut self, knock: Knock, caller: &Caller) -> Option<Reply> {
         let channel = self.channels.get_mut(&self.knocked(knock, caller)?)?;
         if knock.binding == Knock::NO_FILE {
-            if channel.witness.is_none() {
-                channel.witness = Witness::new(caller.process);
-            }
             channel.witness.as_mut()?.admit(caller, &self.surroundings);
             return None;
         }
@@ -84,8 +84,7 @@ impl Server {
             LockMode::Unlocked => 0,
         };
         self.channel(id).lock_owner = Some(lock.owner);
-        self.bind(id, knock.binding, Bound { file: call.file, handle, access })
-            .then_some(Reply::Done)
+        self.bind(id, knock.binding, Bound::new(call.file, handle, access)).then_some(Reply::Done)
     }
 
     /// Binds a file that the kernel is opening, if a ticket led to it.
@@ -93,7 +92,7 @@ impl Server {
     /// An open does not say by which name it came, so another thread's open of the same file could
     /// be taken for the ticket's. But then the ticket's own comes too, before the binding is first
     /// used. So an open ends the unused bindings of its file, and their owners knock instead.
-    fn opened(&mut self, id: ChannelId, bound: Bound) {
+    fn opened(&mut self, id: ChannelId, bound: Bound, by: &Caller) {
         let channel = self.channel(id);
         let is_rival =
             |fresh: &&Binding| channel.bound.get(fresh).is_some_and(|it| it.file == bound.file);
@@ -105,7 +104,7 @@ impl Server {
         for rival in rivals {
             self.unbind(id, rival);
         }
-        if let Some(ticket) = ticket.filter(|_| alone)
+        if let Some(ticket) = ticket.filter(|ticket| alone && ticket.user == (by.uid, by.gid))
             && self.bind(id, ticket.binding, bound)
         {
             let fresh = &mut self.channel(id).fresh;
@@ -116,9 +115,26 @@ impl Server {
         }
     }
 
+    /// Takes from a process what it has closed. The release would come too late if another process
+    /// shares the open file, as the parent of one that drops its privileges does.
+    fn closed(&mut self, process: ProcessId, handle: Handle) {
+        for (id, binding) in self.by_handle.get(&handle).into_iter().flatten() {
+            let channel = self.channels.get_mut(id).expect("a binding goes with its channel");
+            let bound = channel.bound.get_mut(binding).expect("what is listed is bound");
+            if channel.process == process && bound.closed_at.is_none() {
+                let receiver = &channel.log.receiver;
+                if bound.is_written {
+                    receiver.revoke();
+                }
+                bound.closed_at = Some(if bound.is_written { receiver.end() } else { 0 });
+            }
+        }
+    }
+
     fn bind(&mut self, id: ChannelId, binding: Binding, mut new: Bound) -> bool {
         if let Some(old) = self.unbind(id, binding).filter(|old| old.handle == new.handle) {
             new.access |= old.access;
+            new.is_written = old.is_written;
         }
         let shared = self.by_handle.get(&new.handle).map_or(0, Vec::len);
         let fits = shared < SHARERS_MAX && self.channel(id).bound.len() < BINDINGS_MAX;

@@ -190,7 +190,7 @@ impl Server {
         match (request, slot) {
             (Request::Logged { file, binding, offset, epoch, seal }, _) => {
                 if seal == self.logs.seal(channel.process, file) {
-                    let call = channel.logged_write(file, binding, offset, epoch, payload);
+                    let call = channel.logged_write(place, file, binding, offset, epoch, payload);
                     let call_id = self.register(Awaited::Logged(id, place));
                     self.calls.push_back((call_id, call));
                 } else {

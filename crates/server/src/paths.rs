@@ -30,7 +30,7 @@ pub fn job(
         PathCall::Open { flags, .. } => flags & libc::O_CREAT != 0,
         call => matches!(call, PathCall::MakeDirectory { .. }),
     };
-    let witness = channel.witness.as_mut().ok_or(Outcome::Unproven)?;
+    let witness = channel.witness.as_mut().ok_or(Outcome::Declined)?;
     let vouched = witness.vouch(uid, creates, around)?;
 
     let first = paths.split_to(paths.iter().position(|&byte| byte == 0).unwrap_or(paths.len()));

@@ -18,6 +18,7 @@ use tracing::debug;
 
 use crate::Server;
 use crate::channel::{Channel, ChannelId};
+use crate::witness::Witness;
 
 /// Processes beyond this many use the mount. Their logs take half a gigabyte between them.
 pub const CHANNELS_MAX: usize = 1024;
@@ -82,7 +83,8 @@ impl Server {
     fn greet(&mut self, processes: &mut Processes) -> io::Result<()> {
         let Some(listener) = &self.sockets.listener else { return Ok(()) };
         let socket = OwnedFd::from(listener.accept()?.0);
-        let process = processes.identify(crate::sys::peer_pid(socket.as_fd())?)?;
+        let peer = crate::sys::peer(socket.as_fd())?;
+        let process = processes.identify(peer.pid.cast_unsigned())?;
         if process == Processes::UNKNOWN {
             return Err(io::Error::other("it is gone, or outside the node's pid namespace"));
         }
@@ -92,11 +94,15 @@ impl Server {
         }
         let id = self.next_channel();
         let (log, file) = self.logs.create(process, id)?;
+        let witness = Witness::new(process, (peer.uid, peer.gid));
         let greeting = Greeting { channel: id.0, now: emberfs_channel::now() };
         let key = EventData::new_u64(id.0.into());
         let greeted = greeting.send(socket.as_fd(), file.as_fd(), self.board.as_fd());
         match greeted.and_then(|()| Ok(epoll::add(&self.sockets, &socket, key, EventFlags::IN)?)) {
-            Ok(()) => self.add(id, Channel::new(process, log, Some(socket), greeting.now)),
+            Ok(()) => {
+                self.add(id, Channel::new(process, log, Some(socket), greeting.now));
+                self.channel(id).witness = witness;
+            }
             Err(error) => {
                 self.logs.discard(log);
                 return Err(error);

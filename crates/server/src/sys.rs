@@ -35,8 +35,9 @@ pub fn ids(pidfd: BorrowedFd) -> io::Result<Ids> {
     Ok([0, 2, 4, 6, 1, 3, 5, 7].map(|at| info.ids[at]))
 }
 
-/// The process that connected a socket, or 0 if it is outside this pid namespace.
-pub fn peer_pid(socket: BorrowedFd) -> io::Result<u32> {
+/// The process that connected a socket, and its effective ids then. The pid is 0 if it is outside
+/// this pid namespace.
+pub fn peer(socket: BorrowedFd) -> io::Result<libc::ucred> {
     let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };
     let mut len = mem::size_of_val(&peer) as libc::socklen_t;
     let (level, option) = (libc::SOL_SOCKET, libc::SO_PEERCRED);
@@ -44,5 +45,5 @@ pub fn peer_pid(socket: BorrowedFd) -> io::Result<u32> {
     let result = unsafe {
         libc::getsockopt(socket.as_raw_fd(), level, option, (&raw mut peer).cast(), &raw mut len)
     };
-    if result == 0 { Ok(peer.pid.cast_unsigned()) } else { Err(io::Error::last_os_error()) }
+    if result == 0 { Ok(peer) } else { Err(io::Error::last_os_error()) }
 }

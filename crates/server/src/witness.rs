@@ -5,6 +5,9 @@
 //! capabilities, root directory and mount table. All are checked for every call on a path, after
 //! the call was published, so a privilege that was dropped before it is never used for it.
 //!
+//! Nor may a channel *gain* a privilege. A process can leave its log to a child and then run a
+//! set-id program, so a channel speaks only for the program that connected, and never for such a one.
+//!
 //! Reading `/proc/PID/status` costs more than the rest of such a call, and is the only way to learn
 //! a process's groups. So it is read only for those whose groups both matter and can change.
 
@@ -26,6 +29,8 @@ use crate::sys::{self, Ids};
 /// A process that sees this many mounts is declined: reading its table would hold up the core.
 const MOUNTS_MAX: usize = 512;
 
+const EFFECTIVE_UID: usize = 1;
+const EFFECTIVE_GID: usize = 5;
 const FS_UID: usize = 3;
 const FS_GID: usize = 7;
 
@@ -64,11 +69,22 @@ struct Spot {
 impl Spot {
     /// Asks no file system anything: this very thread may be the one that would have to answer.
     fn of(dir: impl AsFd, path: impl rustix::path::Arg) -> rustix::io::Result<Self> {
-        let found =
-            statx(dir, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::MNT_ID)?;
-        let device = makedev(found.stx_dev_major, found.stx_dev_minor);
-        Ok(Self { mount: found.stx_mnt_id, device, inode: found.stx_ino })
+        Ok(Self::with_mode(dir, path)?.0)
     }
+
+    fn with_mode(dir: impl AsFd, path: impl rustix::path::Arg) -> rustix::io::Result<(Self, Mode)> {
+        let wanted = StatxFlags::INO | StatxFlags::MNT_ID | StatxFlags::MODE;
+        let found = statx(dir, path, AtFlags::STATX_DONT_SYNC, wanted)?;
+        let device = makedev(found.stx_dev_major, found.stx_dev_minor);
+        let spot = Self { mount: found.stx_mnt_id, device, inode: found.stx_ino };
+        Ok((spot, Mode::from_raw_mode(found.stx_mode.into())))
+    }
+}
+
+/// The program of the process with this directory in `/proc`, unless it is set-id.
+fn plain_program(dir: &OwnedFd) -> Option<Spot> {
+    let (program, mode) = Spot::with_mode(dir, c"exe").ok()?;
+    (!mode.intersects(Mode::SUID | Mode::SGID)).then_some(program)
 }
 
 #[derive(PartialEq, Eq)]
@@ -109,6 +125,7 @@ pub struct Witness {
     pidfd: OwnedFd,
     dir: OwnedFd,
     status: OwnedFd,
+    program: Spot,
     /// The view, and a mount table that reports any change since.
     view: Option<(View, OwnedFd)>,
     /// Who knocked, and whether its ids mean here what they mean to it.
@@ -116,7 +133,8 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new(process: ProcessId) -> Option<Self> {
+    /// `None` unless the process is still the user and group that it connected as.
+    pub fn new(process: ProcessId, connected_as: (u32, u32)) -> Option<Self> {
         let pid = Pid::from_raw(process.pid.cast_signed())?;
         let dir =
             open(format!("/proc/{pid}"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
@@ -124,7 +142,10 @@ impl Witness {
         let pidfd = pidfd_open(pid, PidfdFlags::empty()).ok()?;
         // If the pid still means this process, it did when the directory was opened.
         let same = fstat(&pidfd).ok()?.st_ino == process.started;
-        same.then_some(Self { process, pid, pidfd, dir, status, view: None, standing: None })
+        let program = plain_program(&dir)?;
+        let this = Self { process, pid, pidfd, dir, status, program, view: None, standing: None };
+        let ids = this.read_status()?.0.ids;
+        (same && (ids[EFFECTIVE_UID], ids[EFFECTIVE_GID]) == connected_as).then_some(this)
     }
 
     /// Gives standing to a process that has reached the top of the mount as `caller`.
@@ -154,7 +175,9 @@ impl Witness {
             return Err(Outcome::Unproven);
         };
         let Identity { ids, groups, .. } = identity;
-        if !usable || view.mounts.is_empty() || ids[FS_UID] != uid {
+        // An `exec` changes the program before the ids, so it is looked at after them.
+        let is_same_program = || plain_program(&self.dir) == Some(self.program);
+        if !usable || view.mounts.is_empty() || ids[FS_UID] != uid || !is_same_program() {
             return Err(Outcome::Declined);
         }
         let (gid, groups) = (ids[FS_GID], Some(if uid == 0 { Vec::new() } else { groups.clone() }));

@@ -76,6 +76,8 @@ fn one_offset_is_shared_through_dup_raw_calls_stdio_fork_exec_and_sockets() {
             shell.args(&program[1..]).args(["sh", "-c", "printf $0", text]);
             assert!(shell.stdout(file.try_clone().unwrap()).status().unwrap().success());
         }
+        // Its copies have been closed, so it takes one knock to show that this one is still open.
+        file.metadata().unwrap();
         served(dir, || put(&file, "l"));
         put(&pass(&file), "m");
         put(&file, "n");

@@ -1,12 +1,14 @@
 //! A process that speaks to its node by itself, and lies.
 
 use std::fs::{self, File};
-use std::io::IoSlice;
+use std::io::{self, IoSlice, Read, Write};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 use std::{ffi, thread};
 
@@ -70,6 +72,31 @@ impl Liar {
             waiter.outcome()
         };
         wait_for("an answer", answered).unwrap()
+    }
+
+    fn ticket(&self, path: &str, binding: Binding) -> FileId {
+        let call = PathCall::Open { flags: libc::O_RDONLY, mode: 0, binding };
+        match self.ask(Request::Path { start: Start::Mount, call, uid: NOBODY }, path.as_bytes()) {
+            Outcome::Ticket { file, .. } => file,
+            other => panic!("{other:?} in place of a ticket"),
+        }
+    }
+
+    /// Leaves its log to a child, and becomes `shell`. Once that has run `script`, the child does
+    /// `act` and then writes to `report`.
+    fn exec(self, shell: &Path, script: &str, mut report: impl Write, act: impl FnOnce(&Self)) {
+        let ((mut ran, stdout), (stdin, _open)) = (io::pipe().unwrap(), io::pipe().unwrap());
+        let Self { socket, channel, log, sender } = self;
+        drop(sender);
+        Child::fork(|| {
+            ran.read_exact(&mut [0]).unwrap();
+            act(&Self { socket, channel, sender: Sender::map(log.as_fd()).unwrap(), log });
+            report.write_all(b"refused").unwrap();
+        });
+        // The child's copy of the socket keeps the channel open.
+        let script = format!("{script}; echo; read line || true");
+        let error = Command::new(shell).args(["-pc", &script]).stdin(stdin).stdout(stdout).exec();
+        panic!("{error}");
     }
 }
 
@@ -167,6 +194,106 @@ fn forged_requests_reach_nothing_that_the_kernel_would_deny() {
             wait_for("the log to be closed", || liar.sender.is_closed().then_some(())).unwrap();
         });
         victim.sync_all().expect("a forged write does not count as a lost one");
+        scene.assert_untouched();
+    });
+}
+
+/// Runs `attack` in a child of no privilege, which must report that it was refused.
+fn assert_refused(attack: impl FnOnce(io::PipeWriter)) {
+    let (reports, report) = io::pipe().unwrap();
+    in_child(|| (become_nobody(), attack(report)).1);
+    assert_eq!(io::read_to_string(reports).unwrap(), "refused");
+}
+
+fn copy_shell(path: PathBuf, mode: u32) -> PathBuf {
+    fs::copy("/bin/sh", &path).unwrap();
+    chmod(&path, mode);
+    path
+}
+
+const READ: FileCall = FileCall::Read { offset: 0, len: 6 };
+
+#[test]
+fn running_a_program_by_its_ticket_gives_no_right_to_read_it() {
+    check_alone(|cluster| {
+        if !is_root() {
+            return;
+        }
+        let (scene, binding) = (Scene::set(cluster), Binding(1));
+        copy_shell(scene.mount.join("program"), 0o711);
+        assert_refused(|report| {
+            let liar = Liar::connect(&scene);
+            let (file, name) = (liar.ticket("program", binding), liar.name(&scene.mount, binding));
+            liar.exec(&name, "true", report, |liar| {
+                let read = Request::File { file, binding, call: READ };
+                assert_eq!(liar.ask(read, b""), Outcome::Unproven);
+            });
+        });
+    });
+}
+
+#[test]
+fn a_set_id_program_lends_nothing_to_a_channel_from_before_it_ran() {
+    check_alone(|cluster| {
+        if !is_root() {
+            return;
+        }
+        let (scene, binding) = (Scene::set(cluster), Binding(1));
+        let (shell, closed) =
+            (copy_shell(cluster.dir().join("sh"), 0o4755), scene.mount.join("closed"));
+        fs::write(&closed, "closed").unwrap();
+        chmod(&closed, 0o600);
+        // The program does no more than look at a name that it is given.
+        assert_refused(|report| {
+            let liar = Liar::connect(&scene);
+            let script = format!("test -e {}", liar.name(&scene.mount, Knock::NO_FILE).display());
+            liar.exec(&shell, &script, report, |liar| {
+                let unlink = Request::Path { start: Start::Mount, call: PathCall::Unlink, uid: 0 };
+                assert_eq!(liar.ask(unlink, b"vault/secret"), Outcome::Declined);
+            });
+        });
+        // Or it opens a file of its own, for which a ticket lies in wait.
+        assert_refused(|report| {
+            let liar = Liar::connect(&scene);
+            let file = liar.ticket("closed", binding);
+            rustix::fs::stat(liar.name(&scene.mount, binding)).unwrap();
+            liar.exec(&shell, &format!("command exec 3<{}", closed.display()), report, |liar| {
+                let read = Request::File { file, binding, call: READ };
+                assert_eq!(liar.ask(read, b""), Outcome::Unproven);
+            });
+        });
+        scene.assert_untouched();
+    });
+}
+
+#[test]
+fn a_file_that_was_closed_is_out_of_reach_though_another_process_keeps_it_open() {
+    check_alone(|cluster| {
+        if !is_root() {
+            return;
+        }
+        let (scene, binding) = (Scene::set(cluster), Binding(1));
+        let (file, kept) =
+            (scene.secret, raw_open(&scene.mount.join("vault/secret"), OFlags::RDWR));
+        in_child(|| {
+            let liar = Liar::connect(&scene);
+            assert!(liar.knock(&kept, libc::F_RDLCK, binding));
+            assert!(liar.knock(&kept, libc::F_WRLCK, binding));
+            let on = |call| liar.ask(Request::File { file, binding, call }, b"secret");
+            let Outcome::Written { seal, .. } = on(FileCall::Write { offset: Some(0), sync: true })
+            else {
+                panic!("it may write a file that it has open");
+            };
+            unsafe { libc::close(kept.as_raw_fd()) };
+            become_nobody();
+
+            assert_eq!(on(READ), Outcome::Unproven);
+            let write = Request::Logged { file, binding, offset: 0, epoch: Epoch(1), seal };
+            let log = |it| liar.sender.log(&write, &[IoSlice::new(b"forged")], Generation(it));
+            assert!((0..200).any(|generation| log(generation).is_ok()));
+            // Its answer shows that the node has taken the write.
+            assert_eq!(on(READ), Outcome::Unproven);
+        });
         scene.assert_untouched();
     });
 }
@@ -274,7 +401,7 @@ fn processes_that_wreck_their_logs_harm_only_themselves() {
             let children = [0, 1, 2].map(hostile);
             for number in 0..100_u64 {
                 let message = (round * 100 + number).to_le_bytes();
-                std::io::Write::write_all(&mut victim, &message).unwrap();
+                victim.write_all(&message).unwrap();
                 mail.extend(message);
                 if number % 4 == 0 {
                     victim.sync_all().unwrap();
