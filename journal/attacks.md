@@ -37,7 +37,7 @@ These stood open for a while. Each now has a test that was seen to fail before i
 | hole | fix |
 | --- | --- |
 | A repair of one file made a copy unusable until it ended. With the other replica catching up, the loss of the primary's disk lost the volume. | A repair is gathered in memory first ([replication.md](replication.md)). |
-| A newcomer that was cut off dropped its undigested records, and a late swap of the map then left confirmed records on one disk. | It keeps them until the map shows a later epoch, or the primary has it erased. |
+| A newcomer that was cut off dropped its undigested records, and a late swap of the map then left confirmed records on one disk. | It keeps them until the primary has it erased. |
 | A lock outlived its owner's close, if a wait for it was granted after the close, or its grant overtook the answer to an earlier unlock. | The route gives back the first, and remembers the second. |
 | With replicas that answered heartbeats and could not flush, each call got its own five seconds. | A primary that has committed nothing for 2.5 s says so, and counts as silent from when that began. |
 | A deaf node that kept opening sessions put off the reclaiming of unlinked files for ever. | A node that had no session is waited for only from its first renewal. |
@@ -66,3 +66,72 @@ middle of an import, and then loses the volume.
 | Damage parks a leased write for ever, so that the handover which would mend it never comes | A write reads no extent, and damage to anything else restarts the node. |
 | A notice makes the engine append after the replicator has stepped down | Every append is behind `can_append`, which asks the replicator. |
 | A call makes a record that is too large for the journal | Writes are at most 1 MB, and a file's locks at most 1,024. |
+
+# Attacking the library, and changes of copies
+
+A second reader, who had written none of it, went through `channel`, `server`, `client` and the
+hooks for descriptors, and then membership, erasure, the planner and the commands that remove things.
+
+## Found and fixed
+
+Each has a test that was seen to fail before its fix, but for the second half of 1, which was written
+with the first and only run after.
+
+1. **Any user could become root on the file system.** It leaves its log to a child, and runs a set-id
+   program that looks at a name of the user's choosing: the knock. The node then asked the kernel who
+   the process was, and heard root. The test unlinked a file in a closed directory this way. Likewise
+   a ticket could lie in wait for such a program's own `open`. Now a channel speaks only for the
+   program that connected, never a set-id one, and a ticket binds only its own user's open. That
+   costs one more `statx` for each call on a path, which we have not measured.
+2. **A closed file stayed within reach** for as long as any process shared the open file. So a worker
+   that closed its parent's secret and dropped its privileges could still read and write it. A close
+   now suspends the process's binding. It costs a knock after closing one of two copies of a
+   descriptor, and one waiting write on other files after closing one that was written.
+3. **A program that may only be run could be read**, by running it through a ticket: the open of an
+   `execve` looks like one for reading.
+4. **`O_RDONLY | O_TRUNC` emptied a running program**, and then failed with `ETXTBSY`. The kernel
+   makes that check after the open. It now truncates by a request of its own, which is a round trip
+   more when the file exists. An open for writing was always refused in time.
+5. **A restored map lost confirmed writes.** A copy that the map did not name dropped its undigested
+   records, even if all its peers were doing the same. They now stay until it is dismissed. The price: they take up journal space until the
+   primary has three sound copies, and for good if it says to keep the copy.
+6. **A forked stream erased the true one.** If former copies took over under a restored map, the true
+   copies were kept only until the fork had grown as long. The primary now also refuses whoever has
+   committed a record of an older epoch beyond the start of its own.
+
+## Open
+
+Found by reading, and not reproduced.
+
+- **6 is closed only for the fork's first epoch**, and only if the true copy's epoch is lower and it
+  has digested beyond the fork. The verdict is not stored, so a copy that restarts asks again. Copy
+  the true copies' data directories away before anything else.
+- **A volume's number can be given twice** if the map is restored and a volume is created while all
+  the holders of a forgotten one are down. They would then take the new volume for theirs.
+- **`volume remove` looks for files and then removes.** A file that is made in between, or before the
+  primary hears of it, is destroyed without `--destroy-files`. Stop the mail first.
+- **`node forget --abandon-copies` does not check that the node is dead.** If it is alive, a recovery
+  may go on without its newer records.
+- **A channel survives a return to the same program.** A user whom `sudo` lets run some program as
+  root could connect from that program first, and so be root on the mount while it runs.
+- **A hostile process can slow the core**, though not stop it: by connecting in a loop, or with a
+  mount namespace of very long paths that it keeps changing. One user can take all 1,024 channels.
+- **A log's generation has 16 bits**, and each close of a written file moves it on. A descriptor whose
+  copy was closed, and that is next written exactly 65,536 moves later, is fenced for no reason.
+- **A Dovecot lock file belongs to the session that last changed it.** If something on another machine
+  touches or links it, it can be removed when *that* session ends, under a holder that is not fenced.
+  Nor is a file counted as held if it gets such a name by `rename`. Dovecot does neither.
+
+## Tried, and judged safe
+
+| attack | why it fails |
+| --- | --- |
+| A child that drops its privileges writes into its parent's log | The mapping is not inherited, and the log's descriptor is closed once it is mapped. |
+| A truncated log stops the next daemon from starting | It is mapped whatever its length, under the same guard. |
+| Another process uses a knock, or a ticket's name | Both count only from the channel's own process, and the kernel caches no name. |
+| The main thread exits as root, and another thread drops | A process without its main thread has no root directory in `/proc`, so it has no standing. |
+| A descriptor's number is reused behind the library's back, as by `close_range` | Every call checks the inode and the tag of the open file. |
+| A signal handler makes a call in the middle of another | The library waits for none of its own locks, and gives the call to the kernel. |
+| A late verdict erases a copy that has been asked back | It must repeat a number that is dropped when the copy is wanted again. |
+| A newcomer is erased while the swap that names it is on its way | The primary gives no verdict on one of its own peers, and a claim makes that swap fail. |
+| The planner replaces a good copy with a worse one | It only asks. The old copy counts until the new ones have everything. |

@@ -115,6 +115,7 @@ forked child and its logs are not inherited, which covers `fork` with no handler
 - Permits were copied to the board every half millisecond. Then the engine came to count on a
   withdrawal taking effect by the next turn. Reading its contract found that, and no test did.
 - A ticket that failed was retried by the real path. But FUSE truncates a running program *before*
-  it says `ETXTBSY`, so the program died and the retry succeeded. pjdfstest caught it.
+  it says `ETXTBSY`, so the program died and the retry succeeded. pjdfstest caught it. (The mount
+  no longer truncates first: see [attacks.md](attacks.md).)
 - The kernel needs a `stat` to learn that a directory has moved, and the library was taking them
   all. The random comparison with a local file system caught that.

@@ -21,7 +21,7 @@ What we need of the protocol is 32 opcodes and 23 fixed layouts. They are declar
 | system call | requests that it waits for |
 | --- | --- |
 | `write` of up to 1 MiB less a page; `fsync` | 1 each |
-| `open`, also with `O_TRUNC` | 2 for each component of the path, and 2 |
+| `open` | 2 for each component of the path, and 2; more if `O_TRUNC` meets an existing file |
 | `close` | 1; the release follows in the background |
 
 Half of an `open` is `GETATTR`: with `default_permissions` and no attribute timeout, the kernel

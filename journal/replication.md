@@ -112,8 +112,8 @@ would all have to carry it. We took the smaller change, and its limit is listed 
 
 The random test found that a node that had left kept its last undecided records for ever, and that
 they could fill its journal and stop its other volumes. It now drops them. That fix was too eager
-at first: a newcomer cannot tell being abandoned from a swap that is late, so it waits for a later
-epoch or for the primary's word.
+at first: a newcomer cannot tell being abandoned from a swap that is late, nor any copy from a map
+that was restored ([attacks.md](attacks.md)). So it waits for the primary's word.
 
 ## Heartbeats are not enough
 

@@ -1,0 +1,54 @@
+# Fault tests that were changed, and whether they are as strict
+
+When a fault test fails, the system is fixed. If the test itself is wrong, it is replaced by one as
+strict, and someone who did not write the change checks that. This is the record of those checks.
+Many of these tests were changed before they were first committed. Those were judged as they stand,
+by asking what wrong behaviour would get past them.
+
+## Strictness was lost, and has been restored
+
+| test | what would have got past it | now |
+| --- | --- | --- |
+| The simulator's schedule, and that of `emberfs check` | They aimed faults at the end of the lease by the number 4.5 s. When the term became 4 s, they missed the takeover. | Counted from `LEASE_TERM`. |
+| `a_late_answer_from_a_silent_primary…` | Its answer came after 4.7 s, which is too late to matter under a deadline of 4.6 s. | Counted from `CALL_DEADLINE`. |
+| Five replication scenarios, among them `an_old_disk_cannot_bring_back…` | Their limit stayed at 5 s, so their margin doubled. What that one asserts is sound. | The term and 500 ms. |
+| The checker's `deadline` | Any slow disk, anywhere, gave a call by path 10 s, even if its primary was cut off too. | Only if disks are the only fault. That is still looser than the first version, but promise 5 is about unreachable nodes. |
+| SQLite's "malformed" | It was excused on the struck node long after that was well again, which is just where a stale block would show. | Only for a transaction that overlaps the fault. |
+| The retry of `rename` after `ESTALE` | It was also allowed through the library, which claims to mend it, and within one directory. | Neither. |
+| pjdfstest's 382 of 383 | The skip was also allowed through the library, which knows the limit on links. | 383 there. On the mount it is a test that glibc cannot run, and another does its work. |
+| Pacing by degrees | The top fifth of the pressure was no longer tested, and the bound on a step had gone from 3 to 4 everywhere. | See below. |
+| A bad frame | With node 3 killed, nothing showed that the other link survived. After the bad TLS, nothing was checked at all. | A write must commit in both cases. |
+| The rolling restart | Writers that never wrote would have passed. | Each must go on after every restart. |
+
+Pacing's old tests cannot come back as they were: "a mailbox process never pauses" was the bug, and
+the new curve is steeper near full on purpose. The old bound holds again up to a pressure of 0.6, and
+over the whole range no hundredth more may cost a writer a third of its speed.
+
+## As strict
+
+| test | why |
+| --- | --- |
+| `a_power_cut_leaves_no_row…` | It repeats only to get a still image, and to make RocksDB flush. Every image that it mounts must pass. |
+| `jobs_wait_out_a_disk…` | It waits for the warning before it fills the disk again, and asserts that a job really waited. |
+| The clean stop | The write cannot commit until the cut is healed, and must be on the heir. |
+| The leased reader | It waits for the directory to cool, and then still demands no request in 100 looks, and fresh data after a change. |
+| `check_alone`, and the three tests that wait for a permit | They wait before the fault, for what the test is about. No assertion changed. |
+| `Liar::ask` | It sleeps again after an early wake-up but does not ring again, so a lost request still fails. |
+| The other edits for the 4 s term | Each limit kept its margin. The random test's lulls moved with the term. |
+
+The tests of hostile processes and dropped privileges pass without doing anything unless run as root.
+
+## Looser, for reasons that this check did not reproduce
+
+The mail drill makes its inboxes first, selects each twice, allows a crash of Dovecot on the lost
+node, and allows a rebuilt index and a doubled letter in an mdbox where a delivery was interrupted.
+Its author reproduced three of these on ext4. No excuse covers a letter that was accepted and is
+missing, damaged, misplaced or not on every node. But the second select could hide a listing that was
+stale once, and a bad message header now counts as the mark of an interruption, and so excuses
+itself. Against both, `emberfs check` is the guard.
+
+## Changed during this check, and not yet checked by another
+
+`one_offset_is_shared_through…` now makes one `fstat` before it demands a write without the kernel,
+because closing a copy of a descriptor now costs a knock ([attacks.md](attacks.md)). It injects no
+fault, and what it asserts of contents and offsets is unchanged.
