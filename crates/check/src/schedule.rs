@@ -7,6 +7,7 @@ use std::fmt;
 use std::time::Duration;
 
 use clap::ValueEnum;
+use emberfs_types::LEASE_TERM;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -97,7 +98,7 @@ pub fn deal(seed: u64, kinds: &[Kind], repeats: usize, at_once: usize, nodes: us
                 _ if kind.stops(nodes) == nodes => rng.random_range(0.0..1.0),
                 0 | 1 => rng.random_range(0.0..2.0),
                 // The lease runs out just as the fault is undone.
-                2 | 3 => rng.random_range(4.2..4.8),
+                2 | 3 => LEASE_TERM.as_secs_f64() + rng.random_range(-0.3..0.3),
                 _ => rng.random_range(5.0..6.5),
             };
             let [after, lasts] = [after, lasts].map(Duration::from_secs_f64);

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use emberfs_history::Plan;
+use emberfs_types::LEASE_TERM;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -192,12 +193,13 @@ impl Scenario {
     pub fn of(seed: u64, troubles: &[Trouble]) -> Self {
         let rng = &mut SmallRng::seed_from_u64(seed.rotate_left(17));
         let mut at = Duration::from_millis(1500);
-        let mut mishaps = Vec::new();
+        let (mut mishaps, term) = (Vec::new(), LEASE_TERM.as_millis() as u64);
         while at < Duration::from_secs(16) && mishaps.len() < 12 {
             let victims =
                 [Victim::Primary, Victim::Primary, Victim::Replica, Victim::Any, Victim::Same];
             // Short of a lease's term, about as long, and well beyond it.
-            let lasts = millis(rng, &[(1, 300), (300, 3000), (4300, 5200), (5200, 9000)]);
+            let lasts =
+                millis(rng, &[(1, 300), (300, 3000), (term - 200, term + 700), (term + 700, 9000)]);
             mishaps.push(Mishap {
                 at,
                 lasts,
@@ -208,7 +210,13 @@ impl Scenario {
             let recovery = lasts.as_millis() as u64;
             at += millis(
                 rng,
-                &[(0, 30), (30, 2000), (4400, 4700), (recovery, recovery + 200), (2000, 8000)],
+                &[
+                    (0, 30),
+                    (30, 2000),
+                    (term - 100, term + 200),
+                    (recovery, recovery + 200),
+                    (2000, 8000),
+                ],
             );
         }
         Self { setup: Setup::random(seed), mishaps, loses_a_node: false }

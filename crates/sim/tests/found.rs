@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use emberfs_sim::{Cut, Disk, Mishap, Scenario, Trouble, Victim, sweep};
+use emberfs_types::CALL_DEADLINE;
 
 /// What goes wrong: when and for how long in milliseconds, and to whom.
 type Script<'a> = &'a [(u64, u64, Victim, Trouble)];
@@ -73,8 +74,9 @@ fn a_leased_write_does_not_turn_up_after_another_node_has_fsynced_without_it() {
 
 #[test]
 fn a_late_answer_from_a_silent_primary_does_not_restart_the_deadline() {
+    let just_in_time = CALL_DEADLINE.as_millis() as u64 - 200;
     let script = [
-        (1000, 4700, Victim::Primary, Trouble::Cut(Cut::Outgoing)),
+        (1000, just_in_time, Victim::Primary, Trouble::Cut(Cut::Outgoing)),
         (1000, 10_000, Victim::Same, Trouble::MapDown),
         (1100, 10_000, Victim::Same, Trouble::Cut(Cut::Incoming)),
     ];

@@ -92,7 +92,12 @@ fn assert_closes(cluster: &Cluster, bytes: &[u8], reason: &str) {
 
 #[test]
 fn a_bad_frame_closes_that_connection_and_nothing_else() {
-    assert_closes(&small_cluster().start().unwrap(), &mail(1, 1000), "TLS");
+    let cluster = small_cluster().start().unwrap();
+    let daemon = cluster.pid(1).unwrap();
+    assert_closes(&cluster, &mail(1, 1000), "TLS");
+    deliver(&cluster.mount(1).join("inbox"), b"hello").unwrap();
+    assert_eq!(cluster.pid(1).unwrap(), daemon);
+    drop(cluster);
 
     // Without TLS, the test can speak as a peer.
     let cluster = small_cluster().options(["--no-tls"]).start().unwrap();
@@ -112,8 +117,9 @@ fn a_bad_frame_closes_that_connection_and_nothing_else() {
     assert_closes(&cluster, &greeted(1, &[1, 0, 0, 0, 9, 9, 9, 9, 0]), "fails its checksum");
     assert_closes(&cluster, &greeted(1, &[0; 8]), "does not hold one message");
 
-    cluster.start(3).unwrap();
+    // Only the link to node 2 can commit this.
     deliver(&cluster.mount(1).join("inbox"), b"hello").unwrap();
+    cluster.start(3).unwrap();
     assert_everywhere(&cluster, "inbox", b"hello");
     assert_eq!(cluster.pid(1).unwrap(), daemon);
 }

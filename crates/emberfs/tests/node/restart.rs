@@ -156,7 +156,13 @@ fn stopping_and_starting_every_node_in_turn_hands_over_and_fails_no_call() {
     cluster.wait_until_healthy().unwrap();
     let (stop, confirmed) = (AtomicBool::new(false), [const { AtomicUsize::new(0) }; 3]);
     let writers = || cluster.nodes().zip(&confirmed);
+    let progress = || {
+        let before = confirmed.each_ref().map(|count| count.load(SeqCst));
+        let all_wrote = || confirmed.iter().zip(before).all(|(now, had)| now.load(SeqCst) > had);
+        wait_for("every writer to go on", || all_wrote().then_some(()))
+    };
     let restart = |node| {
+        progress()?;
         let daemon = format!("/proc/{}", cluster.pid(node)?);
         signal(&cluster, node, Signal::TERM);
         wait_for("the daemon to end", || (!Path::new(&daemon).exists()).then_some(()))?;
@@ -170,7 +176,7 @@ fn stopping_and_starting_every_node_in_turn_hands_over_and_fails_no_call() {
             let (path, stop) = (cluster.mount(node).join(node.to_string()), &stop);
             scope.spawn(move || append(&path, node, confirmed, stop).expect("no call fails"));
         }
-        let restarted = cluster.nodes().try_for_each(restart);
+        let restarted = cluster.nodes().try_for_each(restart).and_then(|()| progress());
         stop.store(true, SeqCst);
         restarted.unwrap();
     });

@@ -42,6 +42,11 @@ impl Way {
     }
 }
 
+/// Whether this scenario runs with the library.
+pub fn is_preloaded() -> bool {
+    env::var_os("LD_PRELOAD").is_some()
+}
+
 /// One empty directory, as each of three nodes shows it. The first node is its primary.
 pub type Mounts = [PathBuf; 3];
 

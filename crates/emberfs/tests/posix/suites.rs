@@ -5,7 +5,7 @@ use std::process::Command;
 
 use emberfs_harness::tool;
 
-use crate::runner::Mounts;
+use crate::runner::{Mounts, is_preloaded};
 
 fn configuration(name: &str) -> String {
     format!("{}/tests/posix/{name}", env!("CARGO_MANIFEST_DIR"))
@@ -23,8 +23,9 @@ fn pjdfstest(dir: &Path) {
     let mut command = Command::new(tool("pjdfstest").unwrap());
     let printed = check(command.args(["-c", &configuration("pjdfstest.toml"), "-p"]).arg(dir));
     // ext4 passes 383. One of those runs only if `pathconf` knows the limit on links, which glibc
-    // never does for FUSE; `a_file_has_at_most_65000_names` does its work.
-    let unknown_limit = printed.contains("LINK_MAX: filesystem limit is unknown");
+    // never does for FUSE without the library; `a_file_has_at_most_65000_names` does its work.
+    let unknown_limit =
+        !is_preloaded() && printed.contains("LINK_MAX: filesystem limit is unknown");
     let summary = match (nix::unistd::geteuid().is_root(), unknown_limit) {
         (true, false) => ": 0 failed, 15 skipped, 383 passed",
         (true, true) => ": 0 failed, 16 skipped, 382 passed",

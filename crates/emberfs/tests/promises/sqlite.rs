@@ -21,8 +21,8 @@ const ROWS_PER_NODE: u32 = 1_000_000;
 #[derive(Default)]
 struct Shared {
     committed: Mutex<BTreeSet<u32>>,
-    /// The node that has been killed or frozen, until it has committed rows again.
-    struck: AtomicU32,
+    /// For each node, a count that is odd from when it is killed or frozen until it is well again.
+    struck: [AtomicU32; 3],
     stop: AtomicBool,
 }
 
@@ -43,10 +43,12 @@ fn insert(cluster: &Cluster, node: u32, Shared { committed, struck, stop }: &Sha
             "BEGIN IMMEDIATE; INSERT INTO mail VALUES ({id}, randomblob(6000));
              UPDATE total SET rows = rows + 1; COMMIT;"
         );
+        let struck = || struck[node as usize - 1].load(SeqCst);
+        let before = struck();
         match sql(cluster, node, id % 2 == 0, &transaction) {
             Ok(_) => drop(committed.lock().unwrap().insert(id)),
             // SQLite says "malformed" of a read that fails with `EIO`, as those of a fenced process do.
-            Err(_) if struck.load(SeqCst) == node => {}
+            Err(_) if before % 2 == 1 || struck() != before => {}
             Err(complaint) => assert!(!complaint.contains("malformed"), "node {node}: {complaint}"),
         }
         // SQLite polls for its locks, so a writer that never rests starves the others.
@@ -67,18 +69,22 @@ fn sqlite_written_from_three_machines_through_takeovers_keeps_every_committed_ro
         let all_wrote = || before.iter().all(|&(node, had)| rows(node) >= had + 10).then_some(());
         wait_for("every node to commit rows", all_wrote)
     };
+    let toggle = |node: u32| struck[node as usize - 1].fetch_add(1, SeqCst);
     let faults = || {
         progress()?;
-        struck.store(1, SeqCst);
+        toggle(1);
         cluster.kill(1)?;
         let heir = cluster.wait_for_takeover(2, 1)?.primary.0;
         cluster.start(1)?;
         cluster.wait_until_healthy()?;
+        toggle(1);
         progress()?;
-        struck.store(heir, SeqCst);
+        toggle(heir);
         cluster.pause(heir)?;
         let replaced = cluster.wait_for_takeover(1, heir);
         cluster.resume(heir).and(replaced)?;
+        cluster.wait_until_healthy()?;
+        toggle(heir);
         progress()
     };
     thread::scope(|scope| {

@@ -92,10 +92,15 @@ mod tests {
 
     #[test]
     fn a_heavy_writer_slows_by_degrees() {
-        let written = |tenths| run(f64::from(tenths) / 10.0, 64 << 10, Duration::from_micros(10)).0;
-        for tenths in 1..8 {
-            let (before, after) = (written(tenths), written(tenths + 1));
-            assert!(after < before && after > before / 4, "{before} then {after}");
+        let written = |share| run(f64::from(share) / 100.0, 64 << 10, Duration::from_micros(10)).0;
+        for hundredths in 10..100 {
+            let (before, after) = (written(hundredths), written(hundredths + 1));
+            assert!(after <= before && after > before * 2 / 3, "{before} then {after}");
+        }
+        for tenths in 1..10 {
+            let (before, after) = (written(10 * tenths), written(10 * tenths + 10));
+            let is_gentle = after > before / if tenths < 6 { 3 } else { 4 };
+            assert!(after < before && (is_gentle || tenths >= 8), "{before} then {after}");
         }
     }
 }

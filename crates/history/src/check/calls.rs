@@ -8,15 +8,18 @@ const DEADLINE: Nanos = 5_000_000_000;
 
 impl Checker<'_> {
     /// A call that looks a name up first, or lists in pages, asks twice of the primary. If a disk is
-    /// slow that may answer both slowly, without ever being unreachable.
+    /// slow that may answer both slowly, without ever being unreachable. Any other fault ends the excuse.
     fn deadline(&self, op: Op) -> Nanos {
-        let has_slow_disk = self.history.faults.iter().any(|fault| {
-            fault.kind == FaultKind::Disk
+        let faults = self.history.faults.iter().filter(|fault| {
+            !matches!(fault.kind, FaultKind::Frozen(_))
                 && fault.start <= self.end(op)
                 && fault.end > self.start(op)
         });
+        let only_disks = faults.map(|fault| fault.kind == FaultKind::Disk).reduce(|a, b| a && b);
         match self.ops[op].step.action {
-            Action::Open | Action::Stat | Action::Create | Action::List if has_slow_disk => {
+            Action::Open | Action::Stat | Action::Create | Action::List
+                if only_disks == Some(true) =>
+            {
                 2 * DEADLINE
             }
             _ => DEADLINE,

@@ -191,7 +191,7 @@ fn a_lease_that_rests_on_the_outgoing_copy_outlives_its_replacement() {
         world.run_until(ms(3000), |world| world.map[&V].copies == [A, B, D]).unwrap();
         world.crash(A);
         world.weather.loss = 0.0;
-        expect_primary(&mut world, &[B, D], ms(5000));
+        expect_primary(&mut world, &[B, D], LEASE_TERM + ms(500));
     }
 }
 

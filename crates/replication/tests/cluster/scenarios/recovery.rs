@@ -69,7 +69,7 @@ fn an_empty_disk_does_not_help_a_stale_copy_to_win() {
     assert_eq!(status(&world, C).waiting_for, Some(WaitingFor::Copies(vec![A])));
 
     world.start(A);
-    expect_primary(&mut world, &[A], ms(5000));
+    expect_primary(&mut world, &[A], LEASE_TERM + ms(500));
     world.run(ms(1000));
     expect_identical_copies(&mut world);
 }
@@ -128,7 +128,7 @@ fn an_old_disk_cannot_bring_back_a_rival_to_a_committed_record() {
         world.node(node).disk.store.run(StoreJob::Checkpoint);
     }
     world.each(World::start);
-    expect_primary(&mut world, &[B, C], ms(5000));
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(500));
     expect_identical_copies(&mut world);
 }
 
@@ -148,6 +148,6 @@ fn a_primary_that_forgot_the_snapshot_it_was_exporting_makes_it_again() {
         world.node(node).disk.store.now.entry(V).or_default().stored.incomplete = Some(Index(20));
     }
     world.each(World::start);
-    expect_primary(&mut world, &[A], ms(5000));
+    expect_primary(&mut world, &[A], LEASE_TERM + ms(500));
     expect_identical_copies(&mut world);
 }

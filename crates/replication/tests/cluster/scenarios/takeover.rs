@@ -131,7 +131,7 @@ fn a_promise_renewed_while_a_claim_was_on_its_way_is_kept() {
         expect_primary(&mut world, &[A], ms(1000));
         world.isolate(A);
         world.run(LEASE_TERM);
-        expect_primary(&mut world, &[B, C], ms(5000));
+        expect_primary(&mut world, &[B, C], LEASE_TERM + ms(500));
     }
 }
 
