@@ -101,8 +101,14 @@ with the first and only run after.
 
 ## Open
 
-Found by reading, and not reproduced.
+The first was reproduced. The others were found by reading.
 
+- **A directory that another machine has moved to a new parent can give `ESTALE`** to the first call
+  on its new path. With one local process renaming a file between two other directories, 36 of 180
+  `stat`s failed so, on a busy machine; with none, 0 of 322. We believe that the kernel must move the
+  name that it remembers, only *tries* for the mount's rename lock, and retries once. The comparison
+  with a local file system met this once, while other tests used its mount, and can again. It has not
+  been given an excuse.
 - **6 is closed only for the fork's first epoch**, and only if the true copy's epoch is lower and it
   has digested beyond the fork. The verdict is not stored, so a copy that restarts asks again. Copy
   the true copies' data directories away before anything else.
