@@ -65,7 +65,9 @@ fn a_node_that_cannot_work_says_why_and_spoils_nothing() {
         let swap = |(offset, byte)| (offset, swap_byte(&file, offset, byte));
         let present: Vec<_> = future.into_iter().map(swap).collect();
         assert_refused(&cluster, &right(), &["version 7"]);
-        present.into_iter().for_each(|byte| _ = swap(byte));
+        for byte in present {
+            swap(byte);
+        }
     }
     cluster.run().unwrap();
     assert_everywhere(&cluster, "inbox", b"hello");
