@@ -2,8 +2,8 @@
 //! machines can show.
 //!
 //! Every scenario runs once for each way in. A way in is an environment, so a scenario runs in a
-//! process of its own: this program again, told where the mounts are. All share one cluster, each
-//! in its own directory.
+//! process of its own: this program again, told where the mounts are. Nearly all share one cluster,
+//! each in its own directory.
 
 mod files;
 mod locks;

@@ -1,4 +1,4 @@
-//! Runs a scenario in a process of its own, against the one cluster.
+//! Runs a scenario in a process of its own, against a cluster.
 
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -22,9 +22,17 @@ const MOUNTS: &str = "EMBERFS_TEST_MOUNTS";
 const DEADLINE: Duration = Duration::from_mins(8);
 
 /// It ends with this process. Its path is short, as pjdfstest binds sockets below it.
-static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| {
+static SHARED: LazyLock<Cluster> = LazyLock::new(start);
+
+fn start() -> Cluster {
     Cluster::builder(env!("CARGO_BIN_EXE_emberfs")).under("/var/tmp").start().unwrap()
-});
+}
+
+/// The comparison moves directories from machine to machine. The kernel may then give `ESTALE` while
+/// anyone else on the mount is renaming, as `docs/semantics.md` says, so it has mounts of its own.
+fn needs_own_cluster(test: &str) -> bool {
+    test.contains("random_calls")
+}
 
 /// How a program reaches the file system.
 #[derive(Clone, Copy)]
@@ -34,10 +42,10 @@ pub enum Way {
 }
 
 impl Way {
-    fn environment(self) -> Vec<(&'static str, OsString)> {
+    fn environment(self, cluster: &Cluster) -> Vec<(&'static str, OsString)> {
         match self {
             Self::Mount => Vec::new(),
-            Self::Preload => vec![("LD_PRELOAD", CLUSTER.preload().unwrap().into())],
+            Self::Preload => vec![("LD_PRELOAD", cluster.preload().unwrap().into())],
         }
     }
 }
@@ -67,19 +75,22 @@ pub fn run(way: Way, scenario: fn(&Mounts)) {
 
 fn run_this_test_again(way: Way) {
     static DIRS: AtomicU32 = AtomicU32::new(0);
+    let test = thread::current().name().unwrap().to_owned();
+    let own = needs_own_cluster(&test).then(start);
+    let cluster = own.as_ref().unwrap_or_else(|| &SHARED);
     let name = DIRS.fetch_add(1, Ordering::Relaxed).to_string();
-    let mounts = [1, 2, 3].map(|node| CLUSTER.mount(node).join(&name));
+    let mounts = [1, 2, 3].map(|node| cluster.mount(node).join(&name));
     fs::create_dir(&mounts[0]).unwrap();
 
-    let served = || (1..=3).map(|node| CLUSTER.served_by_library(node).unwrap()).sum::<u64>();
+    let served = || (1..=3).map(|node| cluster.served_by_library(node).unwrap()).sum::<u64>();
     let served_before = served();
 
-    let log = CLUSTER.dir().join(format!("scenario-{name}"));
+    let log = cluster.dir().join(format!("scenario-{name}"));
     let output = File::create(&log).unwrap();
     let mut child = Command::new(env::current_exe().unwrap())
-        .args(["--exact", thread::current().name().unwrap(), "--nocapture"])
+        .args(["--exact", &test, "--nocapture"])
         .env(MOUNTS, env::join_paths(&mounts).unwrap())
-        .envs(way.environment())
+        .envs(way.environment(cluster))
         .stdout(output.try_clone().unwrap())
         .stderr(output)
         .process_group(0)
@@ -93,7 +104,7 @@ fn run_this_test_again(way: Way) {
     let _ = killpg(Pid::from_raw(child.id().cast_signed()), Signal::SIGKILL);
 
     let output = String::from_utf8_lossy(&fs::read(log).unwrap()).into_owned();
-    assert!(output.contains("test result: ok. 1 passed"), "{output}\n{}", CLUSTER.logs());
+    assert!(output.contains("test result: ok. 1 passed"), "{output}\n{}", cluster.logs());
     if let Way::Preload = way {
         assert!(served() > served_before, "the library served no call");
     }
