@@ -25,6 +25,8 @@ use crate::Medium;
 
 /// How many threads read an image in. Most of their time goes on faulting its memory in.
 const READERS: usize = 8;
+/// The most that each asks of the disk at once, so that others' flushes do not queue behind it all.
+const READ_STEP: usize = 256 << 10;
 const HUGE_PAGE: usize = 2 << 20;
 
 /// The part of a mapping that any thread may flush.
@@ -88,8 +90,9 @@ impl Mapping {
         thread::scope(|scope| {
             let file = &file;
             let parts = image.chunks_mut(share).zip((0..).step_by(share));
-            let readers: Vec<_> =
-                parts.map(|(part, at)| scope.spawn(move || file.read_exact_at(part, at))).collect();
+            let readers: Vec<_> = parts
+                .map(|(part, at)| scope.spawn(move || read_in_steps(file, part, at)))
+                .collect();
             readers.into_iter().try_for_each(|reader| reader.join().expect("reading cannot panic"))
         })?;
         Ok(Self(Arc::new(Pages { memory: image.into(), file, volatile: false })))
@@ -98,6 +101,11 @@ impl Mapping {
     pub fn pages(&self) -> Arc<Pages> {
         self.0.clone()
     }
+}
+
+fn read_in_steps(file: &File, into: &mut [u8], start: u64) -> io::Result<()> {
+    let mut steps = into.chunks_mut(READ_STEP).zip((start..).step_by(READ_STEP));
+    steps.try_for_each(|(step, at)| file.read_exact_at(step, at))
 }
 
 impl Medium for Mapping {
