@@ -93,12 +93,10 @@ pub fn run(options: &Options) -> Result<()> {
         "give each process at least one of the --mailboxes"
     );
     let cluster = options.site.start(options.cache_mb)?;
-    let report = measure(&cluster, options).with_context(|| cluster.logs())?;
-    report.print(options.site.json);
-    Ok(())
+    measure(&cluster, options).with_context(|| cluster.logs())
 }
 
-fn measure(cluster: &Cluster, options: &Options) -> Result<Report> {
+fn measure(cluster: &Cluster, options: &Options) -> Result<()> {
     let mail =
         Mail::create(&cluster.mount(1), options.mailboxes, options.processes, options.rate.into())?;
     let window = Duration::from_secs(options.seconds);
@@ -110,12 +108,14 @@ fn measure(cluster: &Cluster, options: &Options) -> Result<Report> {
         bench.lose_replica(fault)?;
         bench.hand_over()?;
     }
+    // At full size the check that follows takes minutes.
+    bench.report.print(options.site.json);
     for node in cluster.nodes() {
         eprintln!("checking every byte of node {node}'s copy");
         cluster.move_volume(&cluster.mount(node), node)?;
         bench.mail.verify(&cluster.mount(node))?;
     }
-    Ok(bench.report)
+    Ok(())
 }
 
 impl Bench<'_> {
