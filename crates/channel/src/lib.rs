@@ -36,7 +36,8 @@ pub use sender::{Published, Refusal, Sender, Waiter};
 use emberfs_types::Instant;
 use rustix::time::{ClockId, clock_gettime};
 
-/// The clock that records are stamped with, and that permits run on.
+/// The one clock of a node and its processes: records are stamped with it, and leases and permits
+/// run on it. It goes on while the machine is suspended.
 pub fn now() -> Instant {
     let now = clock_gettime(ClockId::Boottime);
     Instant(now.tv_sec.cast_unsigned() * 1_000_000_000 + now.tv_nsec.cast_unsigned())

@@ -8,6 +8,7 @@ use std::os::fd::AsFd;
 use std::path::Path;
 use std::{env, fs, io, panic};
 
+use emberfs_channel::now;
 use emberfs_engine::{Engine, Recovered};
 use emberfs_fuse::{DeviceError, Session};
 use emberfs_log::{FileJournal, MappedLedger};
@@ -86,7 +87,7 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
 
 fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     // Promises that an earlier daemon gave run out one term from here (R13), so this comes first.
-    let started = core::now();
+    let started = now();
     let signals = StopSignals::catch()?;
     plant_bug();
     let tls = load_tls(config)?;
@@ -136,13 +137,13 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
         log_bytes: config.journal_bytes(),
     };
     let recovered = Recovered { journal: recovery.copies, stored, started };
-    let engine = Engine::new(settings, journal, area, ledger, recovered, core::now());
+    let engine = Engine::new(settings, journal, area, ledger, recovered, now());
     let session = Session::resume(io::stdin().as_fd().try_clone_to_owned()?)?;
     let (moves, herald) = Moves::start(config, map.curiosity())?;
     http::start(config, moves)?;
     let parts = Parts { engine, session, store, map, herald, tls, bell, signals, started };
     let core = Core::new(config, fs::canonicalize(path)?, parts)?;
-    info!(listen = %config.listen, took = ?(core::now() - started), "running");
+    info!(listen = %config.listen, took = ?(now() - started), "running");
     Ok(core)
 }
 

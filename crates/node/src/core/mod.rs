@@ -24,6 +24,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use emberfs_channel::now;
 use emberfs_engine::Output;
 use emberfs_fuse::{Handles, Processes, Request, Session, Space};
 use emberfs_log::{FileJournal, MappedLedger};
@@ -401,12 +402,6 @@ impl Core {
         }
         Ok(is_news)
     }
-}
-
-/// The clock of leases, which runs on while the machine is suspended.
-pub fn now() -> Instant {
-    let time = clock_gettime(ClockId::Boottime);
-    Instant(time.tv_sec.cast_unsigned() * 1_000_000_000 + time.tv_nsec.cast_unsigned())
 }
 
 fn wall_clock() -> Timestamp {
