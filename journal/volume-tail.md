@@ -46,7 +46,7 @@ and a create waits if it is 2^20 records beyond the commit. 44 bits last for 16 
 
 ## Cost
 
-`cargo run --release -p emberfs-fs --example cost`: 200,000 appends of 4 KB with nothing digested,
+`cargo run --release -p emberfs-fs --example tail`: 200,000 appends of 4 KB with nothing digested,
 then all retired. Three runs of each version, alternately, on a machine shared with other builds.
 
 | files | plan + apply | retiring all | longest step | the same, never shrinking the tables |

@@ -1,4 +1,4 @@
-//! What the volume costs the commit path: `cargo run --release -p emberfs-fs --example cost`.
+//! What the volume costs the commit path: `cargo run --release -p emberfs-fs --example tail`.
 //!
 //! Times planning and applying alone. Encoding and the store are left out.
 
