@@ -39,7 +39,7 @@ the same timeout of one second and the same retries.
 
 (One of the balancer's runs hit its limit of 100 s before its last figure.)
 
-The second row passes the brief's two seconds. We had two waits of our own in it. A swap sent to a
+The second row is over the two seconds allowed. We had two waits of our own in it. A swap sent to a
 member that then froze cost its whole timeout; and during an election the live members fail at once,
 but the read went on waiting for the frozen one. Now a swap goes to the next member after 300 ms,
 which is safe as only one of its copies can find the revision unchanged, and a member that fails is
