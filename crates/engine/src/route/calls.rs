@@ -1,15 +1,13 @@
 //! The life of a call: queued, sent, answered.
 
-use std::hash::Hash;
-
 use emberfs_types::{
-    Answer, Arrival, CALL_DEADLINE, Call, CallId, Create, Errno, FileId, InodeId, Instant, Ledger,
-    Lock, LockMode, LockOwner, Op, Reply,
+    Answer, Arrival, CALL_DEADLINE, Call, CallId, Create, Errno, FileId, Instant, Ledger, Lock,
+    LockMode, Op, Reply,
 };
-use rustc_hash::FxHashMap;
 
+use super::barriers::{Barriers, count_down, is_unlock, lock_barrier};
 use super::session::RENEW;
-use super::{Barriers, Pending, Route, Sent};
+use super::{Pending, Route, Sent};
 use crate::Shared;
 use crate::message::{Answered, Ask, InSession, Once, Ticket};
 use crate::primary::lock_files::is_lock_file;
@@ -77,7 +75,7 @@ impl Route {
         }
         if let Op::Lock { lock, .. } = call.op {
             // Every `close` asks this. A lock taken by a repeated call went with its session.
-            let is_alone = self.barriers.locks.get(&(call.file.inode, lock.owner)) <= Some(&1);
+            let is_alone = self.barriers.lock_calls(call.file.inode, lock.owner) <= 1;
             if is_unlock(call) && is_alone && !writers.may_hold_lock(call.file, lock.owner) {
                 return self.finish(pending, Ok(Reply::Done), writers, shared);
             }
@@ -465,18 +463,10 @@ impl Route {
         };
         inodes.retain(|&inode| {
             writers.is_open(FileId { volume: self.volume, inode })
-                || self.barriers.files.contains_key(&inode)
+                || self.barriers.has_logged(inode)
                 || self.leased.iter().any(|(ask, _)| ask.inode == inode)
         });
         self.tell(InSession::InUse { round, inodes }, shared);
-    }
-}
-
-fn count_down<K: Eq + Hash>(counts: &mut FxHashMap<K, u32>, key: &K) {
-    let count = counts.get_mut(key).expect("every barrier is counted");
-    *count -= 1;
-    if *count == 0 {
-        counts.remove(key);
     }
 }
 
@@ -488,18 +478,6 @@ fn makes_lock_file(op: &Op) -> bool {
 fn unlocking(call: &Call, lock: Lock) -> Call {
     let op = Op::Lock { lock: Lock { mode: LockMode::Unlocked, ..lock }, wait: false };
     Call { op, arrival: Arrival::Waiting, ..call.clone() }
-}
-
-fn is_unlock(call: &Call) -> bool {
-    matches!(call.op, Op::Lock { lock: Lock { mode: LockMode::Unlocked, .. }, .. })
-}
-
-/// The file and the owner whose later calls for locks must wait for this one.
-fn lock_barrier(call: &Call) -> Option<(InodeId, LockOwner)> {
-    match call.op {
-        Op::Lock { lock, wait } if !wait || is_unlock(call) => Some((call.file.inode, lock.owner)),
-        _ => None,
-    }
 }
 
 impl Pending {
@@ -518,31 +496,5 @@ impl Sent {
         let told = matches!(call.arrival, Arrival::Logged(_));
         let (caller, inode) = (call.caller.clone(), call.file.inode);
         Ask { ticket, after: *after, once: *once, caller, inode, op, hurry: *hurry, told }
-    }
-}
-
-impl Barriers {
-    fn block(&self, call: &Call) -> bool {
-        self.processes.contains_key(&call.caller.process)
-            || self.files.contains_key(&call.file.inode)
-            || matches!(call.op, Op::Lock { lock, .. } if self.locks.contains_key(&(call.file.inode, lock.owner)))
-    }
-
-    fn raise(&mut self, call: &Call) {
-        if let Arrival::Logged(_) = call.arrival {
-            *self.processes.entry(call.caller.process).or_default() += 1;
-            *self.files.entry(call.file.inode).or_default() += 1;
-        } else if let Some(key) = lock_barrier(call) {
-            *self.locks.entry(key).or_default() += 1;
-        }
-    }
-
-    fn lower(&mut self, call: &Call) {
-        if let Arrival::Logged(_) = call.arrival {
-            count_down(&mut self.processes, &call.caller.process);
-            count_down(&mut self.files, &call.file.inode);
-        } else if let Some(key) = lock_barrier(call) {
-            count_down(&mut self.locks, &key);
-        }
     }
 }

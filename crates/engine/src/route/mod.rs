@@ -6,6 +6,7 @@
 //! A call that outlasts its deadline fails (R11); if it was a change, nobody knows whether it was
 //! made, so the session is given up, and the next one shuts the old one out.
 
+mod barriers;
 mod cache;
 mod calls;
 mod leases;
@@ -13,14 +14,12 @@ mod session;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use emberfs_types::{
-    Answer, Call, CallId, Epoch, InodeId, Instant, LockOwner, NodeId, ProcessId, VolumeId,
-};
-use rustc_hash::FxHashMap;
+use emberfs_types::{Answer, Call, CallId, Epoch, InodeId, Instant, NodeId, VolumeId};
 
 use crate::message::{Ask, Backlog, Body, InSession, Once, Request, SLOTS, Ticket};
 use crate::writers::Slot;
 use crate::{Shared, VolumeUse};
+use barriers::Barriers;
 use cache::Cache;
 use session::Session;
 
@@ -50,18 +49,6 @@ struct Sent {
     /// Ledger slots for a hurried change, and for the lock that it may take.
     unconfirmed: Option<Slot>,
     lock: Option<Slot>,
-}
-
-/// Logged writes that are still pending. Their processes have moved on, so later calls by those
-/// processes, or about those files, wait behind them (R2, R9).
-///
-/// Also pending calls for locks, other than waits. Nobody may be waiting for one, if its process has
-/// died or the route made it, so only this keeps an owner's locks and unlocks in order.
-#[derive(Default)]
-struct Barriers {
-    processes: FxHashMap<ProcessId, u32>,
-    files: FxHashMap<InodeId, u32>,
-    locks: FxHashMap<(InodeId, LockOwner), u32>,
 }
 
 /// This node's dealings with one volume.

@@ -1,0 +1,77 @@
+//! What keeps the calls of one route in order.
+//!
+//! The process of a pending logged write has moved on, so later calls by that process, or about
+//! that file, wait behind it (R2, R9).
+//!
+//! A pending call for a lock, other than a wait, is a barrier too. Nobody may be waiting for it, if
+//! its process has died or the route made it, so only this keeps an owner's locks and unlocks
+//! in order.
+
+use std::hash::Hash;
+
+use emberfs_types::{Arrival, Call, InodeId, Lock, LockMode, LockOwner, Op, ProcessId};
+use rustc_hash::FxHashMap;
+
+/// Counts the pending calls that others must wait behind.
+#[derive(Default)]
+pub struct Barriers {
+    processes: FxHashMap<ProcessId, u32>,
+    files: FxHashMap<InodeId, u32>,
+    locks: FxHashMap<(InodeId, LockOwner), u32>,
+}
+
+impl Barriers {
+    pub fn block(&self, call: &Call) -> bool {
+        self.processes.contains_key(&call.caller.process)
+            || self.files.contains_key(&call.file.inode)
+            || matches!(call.op, Op::Lock { lock, .. } if self.locks.contains_key(&(call.file.inode, lock.owner)))
+    }
+
+    /// Whether a logged write to the file is pending.
+    pub fn has_logged(&self, inode: InodeId) -> bool {
+        self.files.contains_key(&inode)
+    }
+
+    /// How many of the owner's calls for locks on the file are barriers.
+    pub fn lock_calls(&self, inode: InodeId, owner: LockOwner) -> u32 {
+        self.locks.get(&(inode, owner)).copied().unwrap_or(0)
+    }
+
+    pub fn raise(&mut self, call: &Call) {
+        if let Arrival::Logged(_) = call.arrival {
+            *self.processes.entry(call.caller.process).or_default() += 1;
+            *self.files.entry(call.file.inode).or_default() += 1;
+        } else if let Some(key) = lock_barrier(call) {
+            *self.locks.entry(key).or_default() += 1;
+        }
+    }
+
+    pub fn lower(&mut self, call: &Call) {
+        if let Arrival::Logged(_) = call.arrival {
+            count_down(&mut self.processes, &call.caller.process);
+            count_down(&mut self.files, &call.file.inode);
+        } else if let Some(key) = lock_barrier(call) {
+            count_down(&mut self.locks, &key);
+        }
+    }
+}
+
+pub fn is_unlock(call: &Call) -> bool {
+    matches!(call.op, Op::Lock { lock: Lock { mode: LockMode::Unlocked, .. }, .. })
+}
+
+/// The file and the owner whose later calls for locks must wait for this one.
+pub fn lock_barrier(call: &Call) -> Option<(InodeId, LockOwner)> {
+    match call.op {
+        Op::Lock { lock, wait } if !wait || is_unlock(call) => Some((call.file.inode, lock.owner)),
+        _ => None,
+    }
+}
+
+pub fn count_down<K: Eq + Hash>(counts: &mut FxHashMap<K, u32>, key: &K) {
+    let count = counts.get_mut(key).expect("every barrier is counted");
+    *count -= 1;
+    if *count == 0 {
+        counts.remove(key);
+    }
+}
