@@ -1,4 +1,4 @@
-//! `emberfs demo`: a [drill](crate::drill), told as it happens.
+//! `emberfs demo`: a [drill], told as it happens.
 
 use std::env;
 use std::time::Instant;
