@@ -1,10 +1,108 @@
-# First figures for takeover and rejoin, and what they found
+# Figures for takeover, rejoin and a hot file
 
+Unless said, they are from a quiet virtual machine with 32 AMD EPYC cores. All nodes run on it, and
+their journals and shared areas are on its one disk.
+
+## Takeover, at full size
+
+`emberfs bench takeover --json`, on d30308a with the change of c0c9679: forty processes at 1,667
+deliveries a second, 750,000 mailboxes, five kills and five freezes, a lease of 4 s. The primary's
+journal was 86% to 89% full at each fault.
+
+| | target | best of ten | worst of ten |
+| --- | --- | --- | --- |
+| lease expiry to first fsync and read | 250 ms | 30 | 66 |
+| fault to the same | | 3,956 | 4,058 |
+| longest call on a healthy node | 5,000 ms | 3,863 | 4,025 |
+| read p99, after over before | 2× | 0.30 | 1.28 |
+| snapshot bytes fetched by the new primary | 0 | 0 | 0 |
+| replica lost and back: longest fsync | 50 ms | 7.7 | 35.8 |
+| handover: longest call | 100 ms | 8.0 | 17.2 |
+| failed calls on healthy nodes, in all three | 0 | 0 | 0 |
+
+Every byte of two copies was then read back and was right. The check of the third was cut short by a
+time limit of 700 s, so allow 13 minutes.
+
+The ratio of reads says less than it seems to. The p99 was 4.7 to 8.8 ms before and 2.5 to 6.0 ms
+after, and a new primary has no reason to be faster. Each window includes the start of forty
+processes, and the earlier one has three nodes on the disk where the later has two. So it shows that
+being cold costs no more than this noise, and not that it costs nothing.
+
+### A starting node stalled its neighbours' flushes
+
+An earlier run on the same kind of machine missed one row (946c333, a lease of 4.5 s, `--rounds 2
+--mailboxes 20000 --seconds 5`). Its longest fsyncs with a replica lost and back were 16 and **81** ms.
+Its other worst figures were 38 ms from expiry, 4,431 ms for a call, 1.52× for reads and 16 ms for a
+handover.
+
+Beside it ran a loop that wrote and flushed 4 KiB of a plain file. That too waited 48 ms, about when
+the killed replica was started again, so the disk was the suspect. A node began by reading its journal
+with eight direct reads of 32 MiB at once. We tried just that with eight `dd`, beside the same loop:
+
+| 256 MiB read in pieces of | the read took, ms | longest flush beside it, ms |
+| --- | --- | --- |
+| 32 MiB | 188, 165, 160 | 50, 43, 35 |
+| 256 KiB | 95, 106, 102 | 4.0, 5.1, 4.6 |
+
+The journal is now read in the small pieces (c0c9679). This matters only where a starting node shares
+its disk. The first guesses, catching up and checkpoints, were not tested, and may be what is left.
+
+## Rejoin, at full size
+
+`emberfs bench rejoin`, on 946c333, run once. The returning copy was read back whole.
+
+| 1,000,704 cached blocks overwritten | target | |
+| --- | --- | --- |
+| stale or failed reads | 0 | 0 |
+| waking to the first correct answer | 1 s | 22 ms |
+| waking to caught up | 60 s | 12.0 s |
+| bytes received over bytes changed | 1.2× | 1.01 |
+
+## One hot file
+
+On 946c333, once each, with `NODES=3` and `NODES=8`. Misses are in bold.
+
+    RUN_SECONDS=4 scripts/measure disk library:hot=30 library:hot local:hot mount:hot \
+        library:hot-lock=1 library:hot-lock
+
+| operations a second, 300 processes | target | 3 nodes | 8 nodes |
+| --- | --- | --- | --- |
+| append and fsync on ext4 | | 8,755 | 8,596 |
+| through the library | 3× ext4 | 65,108 (7.4×) | 57,328 (6.7×) |
+| its p99 | 50 ms | 10.9 | 10.1 |
+| the same with 30 processes | no more | 24,396 | 21,457 |
+| through the mount | 0.5× ext4 | **2,367 (0.27×)** | 5,049 (0.59×) |
+| under a lock, one process | | 1,503 | 1,174 |
+| under a lock | 0.5× that | **570 (0.38×)** | **188 (0.16×)** |
+| slowest process over the mean, least of these | 0.5 | 0.73 | 0.69 |
+
+A mount has one call on the file in flight ([hot-files.md](hot-files.md)), so its rate grows with the
+number of mounts. Under a lock nothing shares a commit, and the lone process runs on the primary while
+most of the 300 do not. That does not explain why a turn takes 1.8 ms with three nodes and 5.3 ms with
+eight, and we have not found out. With three nodes on 16 cores at load 65 it did 30 a second.
+
+Other mailboxes miss their target of 2×. These are `bench mail --style write --mailboxes 2000 --rate
+1667 --seconds 3` beside `bench hot` on three mounts, both through the library. The last run of
+each row is on the code of the takeover table, and the others on 946c333.
+
+| write and fsync, µs | p50 | p99 |
+| --- | --- | --- |
+| alone | 465, 501, 458 | 1,127, 7,823, 1,128 |
+| beside a hot file in the same volume | 3,021, 3,052, 2,830 | **7,582, 7,709, 7,393** |
+| beside a hot file in another cluster on the same machine | 1,140 | 7,664 |
+
+The p99 is as bad when the hot file shares only the cores and the disk, so this machine cannot show
+whether emberfs would meet the target. The p50 does show a cost of our own: a delivery waits its turn
+in one core and one stream, among 55,000 appends a second, and nothing puts a light writer first.
+
+## The first, small runs
+
+These had a lease of 4.5 s.
 All were taken on one machine that was busy with builds (load 20 to 70 on 32 cores), with the journals
 on its one disk unless said. Latencies are therefore upper bounds, and the ratios of two p99s are
 mostly noise. Each run read back every byte of every copy, or for `rejoin` of the returning one.
 
-## `emberfs bench takeover --rounds 2`
+### `emberfs bench takeover --rounds 2`
 
 Forty processes at 1,667 deliveries a second, one kill and one freeze. The worse of the two is shown.
 The journal was about 85% full at the fault.
@@ -21,9 +119,9 @@ The journal was about 85% full at the fault.
 
 Reads were timed for 3, 5, 10 and 5 seconds. No call failed in a handover or while a replica was away.
 The longest fsync met its target only with the journals off the shared disk. That points at the disk,
-but it has not been shown.
+which the quiet machine bore out.
 
-## `emberfs bench rejoin`
+### `emberfs bench rejoin`
 
 | blocks overwritten | stale reads | first correct answer | caught up | bytes received over changed |
 | --- | --- | --- | --- | --- |
@@ -32,7 +130,7 @@ but it has not been shown.
 
 A quarter of each file is left unchanged, so fetching whole files would give 1.33.
 
-## What they found
+### What they found
 
 **The winner of a takeover fenced its own writers.** A write made under a lease is accepted in a new
 epoch if its session was the last to change the file. That was only looked at for calls from another
@@ -44,4 +142,4 @@ error is allowed, so it showed only as the count of errors above. It is fixed, w
 sometimes failed with `EIO` after 4.75 s, before any fault. Pacing does not slow a writer below about
 500 KB/s, so forty mailbox processes together still fill the journal, and room then came back in steps
 4 to 8 s apart. The first guess was the order in which waiting calls are retried, which did put some
-nodes last every time. Putting that right did not cure it. It was open when this was written.
+nodes last every time. Putting that right did not cure it. Pacing now slows light writers too near full.
