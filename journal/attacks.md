@@ -98,6 +98,9 @@ with the first and only run after.
 6. **A forked stream erased the true one.** If former copies took over under a restored map, the true
    copies were kept only until the fork had grown as long. The primary now also refuses whoever has
    committed a record of an older epoch beyond the start of its own.
+7. **A change of copies could hang for good**, and with it the repair of a damaged primary. A
+   newcomer is invited by being asked for a promise, and none was asked of a node that had answered
+   nothing for a second. Seed 664 of the random test found this, beyond the 300 that run by default.
 
 ## Open
 

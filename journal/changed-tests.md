@@ -34,9 +34,17 @@ over the whole range no hundredth more may cost a writer a third of its speed.
 | The leased reader | It waits for the directory to cool, and then still demands no request in 100 looks, and fresh data after a change. |
 | `check_alone`, and the three tests that wait for a permit | They wait before the fault, for what the test is about. No assertion changed. |
 | `Liar::ask` | It sleeps again after an early wake-up but does not ring again, so a lost request still fails. |
+| A journal from the future | It forges both copies of the version, as a later release would, and demands the same refusal. |
 | The other edits for the 4 s term | Each limit kept its margin. The random test's lulls moved with the term. |
 
 The tests of hostile processes and dropped privileges pass without doing anything unless run as root.
+
+## Looser, because a promise was withdrawn
+
+The comparison with a local file system was given a cluster of its own, after it had met the `ESTALE`
+that [attacks.md](attacks.md) lists as open. Its calls, seeds and assertions are the same. But it no
+longer runs beside other tests' renames, and that is what had found the error. The error is still
+there, and `docs/semantics.md` now admits it.
 
 ## Looser, for reasons that this check did not reproduce
 

@@ -67,6 +67,12 @@ impl Leading {
         }
     }
 
+    /// Whether this node is a newcomer that counts for nothing yet.
+    pub fn is_learner(&self, node: NodeId) -> bool {
+        let is_it = |it: &Replacement| it.incoming == node && matches!(it.phase, Phase::Learning);
+        self.replacement.as_ref().is_some_and(is_it)
+    }
+
     /// The lease never shortens: file leases already rest on it.
     pub fn vouched_lease(&self) -> Instant {
         match self.replacement.as_ref().map(|change| change.phase) {

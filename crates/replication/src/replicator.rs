@@ -306,9 +306,10 @@ impl<J: Journal> Replicator<J> {
                 continue;
             }
             // A primary whose disk hangs, or whose records do not get through, lets its lease run
-            // out, and is replaced (R7).
-            let is_reached =
-                |leading: &Leading| leading.peer(node).is_some_and(|it| it.is_reached(now));
+            // out, and is replaced (R7). But a newcomer answers nothing until it has been asked.
+            let is_reached = |leading: &Leading| {
+                leading.is_learner(node) || leading.peer(node).is_some_and(|it| it.is_reached(now))
+            };
             let leads = self.copies.all.values().filter(|copy| {
                 matches!(&copy.role, Role::Leading(leading) if is_reached(leading))
                     && !health.stalled

@@ -148,6 +148,16 @@ fn a_replacement_is_abandoned_if_the_newcomer_never_answers() {
 }
 
 #[test]
+fn a_newcomer_that_could_not_read_the_map_at_first_is_asked_again() {
+    let mut world = running();
+    world.is_map_down = true;
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run(ms(2000));
+    world.is_map_down = false;
+    world.run_until(ms(3000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+}
+
+#[test]
 fn a_copy_that_does_not_know_it_was_replaced_cannot_take_over() {
     let mut world = running();
     world.isolate(B);
