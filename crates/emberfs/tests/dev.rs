@@ -8,10 +8,11 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use emberfs_harness::{Builder, Cluster, Direction, EtcdCluster, Port, Signal, wait_for};
+use emberfs_harness::{
+    Builder, Cluster, Direction, EtcdCluster, Port, Signal, send_signal, wait_for,
+};
 use emberfs_node::mounts;
 use emberfs_types::{NodeId, VolumeId};
-use rustix::process::{Pid, kill_process};
 
 const EMBERFS: &str = env!("CARGO_BIN_EXE_emberfs");
 
@@ -41,10 +42,6 @@ fn mounts_under(dir: &Path) -> Vec<PathBuf> {
 
 fn is_running(pid: u32) -> bool {
     fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|text| !text.contains("State:\tZ"))
-}
-
-fn signal(pid: u32, signal: Signal) {
-    kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), signal).unwrap();
 }
 
 fn supervisor_of(daemon: u32) -> u32 {
@@ -119,9 +116,9 @@ fn what_a_killed_run_left_behind_is_cleared_away() {
     deliver(&cluster.mount(1).join("mail"), "kept").unwrap();
     // One node cannot react to the end of the run, and another leaves a dead mount.
     let frozen = cluster.pid(1).unwrap();
-    signal(supervisor_of(frozen), Signal::STOP);
-    signal(frozen, Signal::STOP);
-    signal(supervisor_of(cluster.pid(2).unwrap()), Signal::KILL);
+    send_signal(supervisor_of(frozen), Signal::STOP).unwrap();
+    send_signal(frozen, Signal::STOP).unwrap();
+    send_signal(supervisor_of(cluster.pid(2).unwrap()), Signal::KILL).unwrap();
     cluster.stop(Signal::KILL).unwrap();
 
     cluster.run().unwrap();
@@ -142,7 +139,7 @@ fn a_test_that_is_killed_with_a_file_open_on_a_paused_node_leaves_nothing_behind
         let _open = File::create(cluster.mount(1).join("mail")).unwrap();
         cluster.pause(1).unwrap();
         cluster.status(2).unwrap();
-        signal(std::process::id(), Signal::KILL);
+        send_signal(std::process::id(), Signal::KILL).unwrap();
     }
     let dir = tempfile::tempdir().unwrap();
     let mut doomed = Command::new(std::env::current_exe().unwrap());
@@ -162,7 +159,7 @@ fn a_killed_node_stays_down_until_started_and_may_come_back_with_any_disk() {
     cluster.wait_until_healthy().unwrap();
     deliver(&cluster.mount(1).join("mail"), "newer than the old disk").unwrap();
 
-    signal(cluster.pid(1).unwrap(), Signal::KILL);
+    send_signal(cluster.pid(1).unwrap(), Signal::KILL).unwrap();
     cluster.wait_for_takeover(2, 1).unwrap();
     assert_eq!(status_code(&cluster.mount(1)), 3, "it is still down");
     assert_eq!(status_code(&cluster.mount(2)), 1, "the mail is safe, but short of a copy");
@@ -174,7 +171,7 @@ fn a_killed_node_stays_down_until_started_and_may_come_back_with_any_disk() {
 
     // This time the supervisor goes too, as when a server loses power.
     let daemon = cluster.pid(3).unwrap();
-    signal(supervisor_of(daemon), Signal::KILL);
+    send_signal(supervisor_of(daemon), Signal::KILL).unwrap();
     cluster.kill(3).unwrap();
     wait_for("the daemon to end", || (!is_running(daemon)).then_some(())).unwrap();
     cluster.restore_disk(3, &old).unwrap();
@@ -268,7 +265,7 @@ struct Server(Child);
 
 impl Drop for Server {
     fn drop(&mut self) {
-        signal(self.0.id(), Signal::TERM);
+        send_signal(self.0.id(), Signal::TERM).unwrap();
         let _ = self.0.wait();
     }
 }

@@ -1,14 +1,13 @@
 //! Real nodes in racks: placement, moves, drains and repair, and a map that fails.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, Permissions};
-use std::io::{self, ErrorKind, Write};
+use std::fs::{self, Permissions};
+use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
-use emberfs_harness::{Builder, Cluster, EtcdCluster, wait_for};
+use emberfs_harness::{Builder, Cluster, EtcdCluster, deliver, wait_for};
 use serde::Deserialize;
 
 const RACKS: u32 = 3;
@@ -45,12 +44,6 @@ impl Volume {
 
 fn volumes(cluster: &Cluster, node: u32) -> Option<Vec<Volume>> {
     serde_json::from_str(&run(cluster, &format!("volume list --json @{node}")).ok()?).ok()
-}
-
-fn deliver(path: &Path, mail: &[u8]) -> io::Result<()> {
-    let mut file = File::options().append(true).create(true).open(path)?;
-    file.write_all(mail)?;
-    file.sync_all()
 }
 
 /// Makes the volumes `/0`, `/1` and so on, each with a file that holds its name.

@@ -19,11 +19,14 @@ mod launcher;
 mod port;
 mod slot;
 
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, kill_process};
 
 pub use cluster::{Builder, Cluster, Direction, Located, SavedDisk};
 pub use etcd::EtcdCluster;
@@ -49,6 +52,18 @@ pub fn wait_for<T>(what: &str, mut ask: impl FnMut() -> Option<T>) -> Result<T> 
         }
         thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// Appends to a mailbox, which is made if need be, and waits until that is saved.
+pub fn deliver(path: &Path, mail: &[u8]) -> io::Result<()> {
+    let mut file = File::options().append(true).create(true).open(path)?;
+    file.write_all(mail)?;
+    file.sync_all()
+}
+
+/// Sends a signal to a process, without starting another to do it.
+pub fn send_signal(pid: u32, signal: Signal) -> Result<()> {
+    Ok(kill_process(Pid::from_raw(pid.cast_signed()).context("0 is no process")?, signal)?)
 }
 
 /// Finds a program that `make test` installs: in the source tree's `.tools/bin`, or on the path.

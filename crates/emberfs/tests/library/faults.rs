@@ -11,10 +11,9 @@ use std::thread;
 use std::time::Duration;
 
 use emberfs_channel::{BoardView, Greeting, SOCKET};
-use emberfs_harness::{Cluster, Signal, wait_for};
+use emberfs_harness::{Cluster, Signal, send_signal, wait_for};
 use emberfs_types::VolumeId;
 use rustix::io::Errno;
-use rustix::process::{Pid, kill_process};
 
 use crate::{check, check_alone, create, errno, in_child, raw_contents, served, wait_until_served};
 
@@ -38,7 +37,7 @@ fn wait_for_permit(cluster: &Cluster) {
 
 /// Starts no process, whose `exec` would close files on the mount and wait for the daemon.
 fn signal(daemon: u32, signal: Signal) {
-    kill_process(Pid::from_raw(daemon.cast_signed()).unwrap(), signal).unwrap();
+    send_signal(daemon, signal).unwrap();
     let state = || fs::read_to_string(format!("/proc/{daemon}/stat")).unwrap();
     if signal == Signal::STOP {
         wait_for("the daemon to stop", || state().contains(") T ").then_some(())).unwrap();

@@ -6,11 +6,9 @@ mod damage;
 mod moves;
 mod restart;
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::Path;
+use std::fs;
 
-use emberfs_harness::{Builder, Cluster, wait_for};
+use emberfs_harness::{Builder, Cluster, deliver, wait_for};
 use emberfs_node::Config;
 use emberfs_node::admin::{self, Request, Response, Status};
 use rand::rngs::SmallRng;
@@ -40,12 +38,6 @@ fn mail(seed: u64, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
     SmallRng::seed_from_u64(seed).fill_bytes(&mut bytes);
     bytes
-}
-
-fn deliver(path: &Path, mail: &[u8]) -> io::Result<()> {
-    let mut file = File::options().append(true).create(true).open(path)?;
-    file.write_all(mail)?;
-    file.sync_all()
 }
 
 /// Reads a file on every node. A node may fail for a while, but never give other bytes.

@@ -8,9 +8,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
-use emberfs_harness::{Cluster, Direction, Signal, wait_for};
+use emberfs_harness::{Cluster, Direction, Signal, send_signal, wait_for};
 use emberfs_types::Errno;
-use rustix::process::{Pid, kill_process};
 
 use crate::{assert_everywhere, config, deliver, mail, small_cluster, wait_for_log};
 
@@ -71,7 +70,7 @@ fn check_killing(victims: &[u32]) {
 }
 
 fn signal(cluster: &Cluster, node: u32, signal: Signal) {
-    kill_process(Pid::from_raw(cluster.pid(node).unwrap().cast_signed()).unwrap(), signal).unwrap();
+    send_signal(cluster.pid(node).unwrap(), signal).unwrap();
 }
 
 #[test]

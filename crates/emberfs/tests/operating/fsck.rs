@@ -21,7 +21,7 @@ fn copies_in_use_agree_whichever_node_is_asked_and_a_silent_one_is_not_vouched_f
     let mount = cluster.mount(1);
     let churn = |n: u64| {
         let path = mount.join((n % 17).to_string());
-        deliver(&path, &vec![n as u8; (n * 397 % 5000) as usize]);
+        deliver(&path, &vec![n as u8; (n * 397 % 5000) as usize]).unwrap();
         let file = File::options().write(true).open(&path).unwrap();
         file.write_all_at(&n.to_le_bytes(), n * 7919 % 40_000).unwrap();
         match n % 23 {
@@ -52,7 +52,7 @@ fn copies_in_use_agree_whichever_node_is_asked_and_a_silent_one_is_not_vouched_f
 fn a_damaged_file_is_named_and_repaired() {
     let cluster = healthy_cluster();
     let (inbox, mail) = (cluster.mount(1).join("inbox"), b"a letter ".repeat(300));
-    deliver(&inbox, &mail);
+    deliver(&inbox, &mail).unwrap();
     expect(&mut fsck(&cluster, 1), 0, &["agree"]);
     // The scrub may get there first.
     let spoil_and_check = || {

@@ -5,7 +5,6 @@ mod monitoring;
 mod package;
 mod screens;
 
-use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
@@ -13,7 +12,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
-use emberfs_harness::Cluster;
+use emberfs_harness::{Cluster, deliver};
 
 const EMBERFS: &str = env!("CARGO_BIN_EXE_emberfs");
 const SMALL: [&str; 2] = ["--journal-mb=32", "--cache-mb=32"];
@@ -54,11 +53,6 @@ fn get(address: &str, path: &str) -> io::Result<(u32, String)> {
     stream.read_to_string(&mut response)?;
     let (head, body) = response.split_once("\r\n\r\n").ok_or(io::ErrorKind::UnexpectedEof)?;
     Ok((head.split(' ').nth(1).unwrap().parse().unwrap(), body.into()))
-}
-
-fn deliver(path: &Path, mail: &[u8]) {
-    let mut file = File::options().append(true).create(true).open(path).unwrap();
-    file.write_all(mail).and_then(|()| file.sync_all()).unwrap();
 }
 
 /// Runs `look` while another thread does `work` over and over.

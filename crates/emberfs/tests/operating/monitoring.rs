@@ -61,7 +61,7 @@ fn a_node_reports_what_the_rules_and_the_dashboard_ask_for_and_follows_a_fault()
     // Each fsync is counted once, and as no shorter than the flushes that it waits for.
     let delay = std::time::Duration::from_millis(60);
     cluster.nodes().for_each(|node| cluster.slow_disk(node, delay).unwrap());
-    (0..5).for_each(|_| deliver(&cluster.mount(1).join("inbox"), b"mail"));
+    (0..5).for_each(|_| deliver(&cluster.mount(1).join("inbox"), b"mail").unwrap());
     cluster.nodes().for_each(|node| cluster.heal(node).unwrap());
     let (_, after) = ask(1, "/metrics");
     let added = |series: &str| value(&after, series) - value(&before, series);

@@ -124,7 +124,7 @@ fn a_cluster_runs_from_the_package_and_is_upgraded_with_its_files_open() {
     let after = wait_for("a new daemon", || status(1).filter(|it| it["pid"] != before["pid"]));
     let program = fs::read_link(format!("/proc/{}/exe", after.unwrap()["pid"])).unwrap();
     assert_eq!(program, root.join("usr/bin/emberfs"), "it must not be the deleted one");
-    deliver(&root.join("mnt3/inbox"), b"x");
+    deliver(&root.join("mnt3/inbox"), b"x").unwrap();
     assert_eq!(std::io::read_to_string(held).unwrap().len(), 1025);
     all_well();
     expect(root.emberfs().arg("fsck").arg(root.join("mnt2")), 0, &["agree"]);
