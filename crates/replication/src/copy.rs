@@ -185,7 +185,7 @@ impl VolumeCopy {
             Topic::Ack(ack) => self.handle_ack(cx, from, &ack),
             Topic::Mismatch(mismatch) => self.handle_mismatch(cx, from, mismatch),
             Topic::Outdated(epoch) => self.learn_epoch(cx, epoch),
-            Topic::Seeking(standing) => self.handle_seeking(cx, from, standing),
+            Topic::Seeking(standing, echo) => self.handle_seeking(cx, from, standing, echo),
             Topic::Claim(standing) => self.handle_claim(cx, from, &standing),
             Topic::Vote(standing) => self.handle_vote(cx, from, standing),
             Topic::Fetch(fetch) => self.handle_fetch(cx, from, *fetch),

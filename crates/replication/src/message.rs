@@ -43,8 +43,9 @@ pub(crate) enum Topic {
     Mismatch(Mismatch),
     /// The receiver spoke in an epoch before this one.
     Outdated(Epoch),
-    /// The sender is bound by no promise, and looks for a new primary.
-    Seeking(Standing),
+    /// The sender is bound by no promise, and looks for a new primary. The echo, as in a
+    /// [`Heartbeat`], shows how lately that was so.
+    Seeking(Standing, Option<Instant>),
     /// The sender has claimed `Standing::epoch` in the map, and asks the receiver to seal it.
     Claim(Standing),
     /// The sender has durably sealed `Standing::epoch` for the receiver.

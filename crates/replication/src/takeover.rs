@@ -30,6 +30,9 @@ const RECHECK: Duration = Duration::from_secs(1);
 /// How long another copy's word that it is seeking is good for.
 const STANDING_LIFE: Duration = Duration::from_millis(650);
 
+/// How old that word may be when it arrives.
+const COMPLAINT_AGE_MAX: Duration = Duration::from_secs(1);
+
 /// How long a copy waits for each better candidate, and for one whose claim is under way.
 const PRECEDENCE: Duration = Duration::from_millis(150);
 const PATIENCE: Duration = Duration::from_millis(400);
@@ -190,14 +193,22 @@ impl VolumeCopy {
         self.promise.until.max(self.takeover.quiet_until).max(awake)
     }
 
-    pub fn handle_seeking(&mut self, cx: &mut Cx<'_>, from: NodeId, standing: Standing) {
+    pub fn handle_seeking(
+        &mut self,
+        cx: &mut Cx<'_>,
+        from: NodeId,
+        standing: Standing,
+        echo: Option<Instant>,
+    ) {
         self.learn_standing(cx, &standing);
+        // A claim on the strength of a complaint that has been settled would depose a healthy primary.
+        let is_current = self.reign.is_none_or(|(epoch, _)| epoch <= standing.epoch)
+            && echo.is_some_and(|echo| cx.now - echo < COMPLAINT_AGE_MAX);
         if !self.is_member(cx) || !self.copies.contains(&from) {
             // One of the two is wrong about who holds the copies.
             self.map.read_by(cx.now + ANNOUNCE_MIN);
         } else if cx.now >= self.free_at(cx)
-            // What it said before the present primary won is no complaint about that primary.
-            && self.reign.is_none_or(|(epoch, _)| epoch <= standing.epoch)
+            && is_current
             && self.takeover.heard.insert(from, (standing, cx.now)).is_none()
         {
             self.takeover.announce_at = cx.now;
@@ -230,7 +241,8 @@ impl VolumeCopy {
         if self.takeover.announce_at <= now {
             self.takeover.announce_at = now + ((now - since) / 4).clamp(ANNOUNCE_MIN, ANNOUNCE_MAX);
             for node in self.others(cx.config.node) {
-                cx.send(node, self.volume, Topic::Seeking(standing.clone()));
+                let echo = cx.links.get(&node).and_then(|link| link.echo);
+                cx.send(node, self.volume, Topic::Seeking(standing.clone(), echo));
             }
         }
         self.consider_claiming(cx, &standing).min(self.takeover.announce_at)

@@ -163,3 +163,22 @@ fn a_late_message_from_the_last_takeover_is_no_agreement_to_another() {
     world.run(ms(1000));
     assert_eq!(world.primary(V), Some(primary));
 }
+
+#[test]
+fn a_complaint_that_was_held_up_for_seconds_is_no_agreement_to_a_takeover() {
+    let mut world = running();
+    world.isolate(B);
+    world.tap = Some(Vec::new());
+    world.run(ms(5000));
+    let sent = world.tap.take().unwrap();
+    world.cuts.clear();
+    world.run(ms(1000));
+    world.cuts.insert((A, C));
+    world.run(ms(5000));
+
+    for (from, to, message) in sent.into_iter().filter(|&(from, to, _)| (from, to) == (B, C)) {
+        world.act(to, |core, now| core.handle_message(now, from, message));
+    }
+    world.run(ms(1000));
+    assert_eq!(world.primary(V), Some(A));
+}
