@@ -146,6 +146,12 @@ impl VolumeCopy {
         self.imports.fail_if(now, |import| {
             !cx.is_live(import.source) || now - import.heard > SOURCE_TIMEOUT
         });
+        // Another source was only the first choice while the primary seemed to be out of reach.
+        let primary = self.reign.map(|(_, node)| node);
+        let primary = primary.filter(|node| self.copies.contains(node) && cx.is_live(*node));
+        if primary.is_some() && self.imports.failures == 0 {
+            self.imports.current.take_if(|it| it.received == 0 && Some(it.source) != primary);
+        }
         if !self.imports.is_active() && !self.area.is_digesting() && self.has_read_map {
             let doublings = if is_urgent { 0 } else { self.imports.failures.min(16) };
             let retry_at = self.imports.failed + (RETRY_MIN * (1 << doublings)).min(RETRY_MAX);

@@ -109,3 +109,16 @@ fn a_repair_leaves_a_source_for_a_copy_that_is_catching_up_when_the_primary_is_l
         expect_identical_copies(&mut world);
     }
 }
+
+#[test]
+fn a_copy_that_finds_its_primary_again_does_not_wait_for_a_source_that_has_just_died() {
+    for phase in (0..100).step_by(10) {
+        let mut world = running();
+        world.cuts.extend([(A, C), (C, A)]);
+        world.run(ms(5000 + phase));
+        world.cuts.clear();
+        world.crash(B);
+        let goal = status(&world, A).last.index;
+        world.run_until(ms(550), |world| status(world, A).committed > goal).unwrap();
+    }
+}
