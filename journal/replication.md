@@ -121,7 +121,9 @@ They have a connection of their own, so they can get through while records do no
 then kept its lease and committed nothing. Giving the lease up whenever commits stall would be wrong:
 if the replicas' disks are at fault, a takeover mends nothing and stops the reads too. But a replica
 answers a probe whatever its disk is doing. So the primary asks no promise of one that has answered
-nothing for a second, and is replaced about five seconds after its records stopped.
+nothing for a second, and is replaced about five seconds after its records stopped. Our first version
+also stopped asking a newcomer, for which that request is the invitation. The 300 default seeds of the
+random test missed it, and 3 of the next 2,000 failed.
 
 ## Can the tests fail?
 

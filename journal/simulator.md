@@ -63,7 +63,17 @@ it for agreement, and its claim deposed a healthy primary, whose lease had then 
 message is now ignored. The last 2 s of the gap went on that replica's claim, which could not win, and
 on late copies of it, for each of which the others made way. That part is as it was.
 
-These two have directed tests, in `engine` and `replication`.
+Further sweeps while these were being closed found two more delays, both as a call that failed after the
+cluster had seemed whole again:
+
+- **2 of 30,000 seeds (20748, 23848):** a link that had held messages back was healed, and a complaint
+  from seconds before deposed a healthy primary. We traced that in part for the second, and the first
+  has the same pattern of epochs. A complaint now carries an echo, and counts for one second only.
+- **1 of 2,000 (1371):** a replica that had just found its primary again chose to import from the other
+  replica, which had just died, and lost 0.6 s. It now turns to the primary as soon as that answers.
+  The simulator's test for "whole" is also too easy here: it does not ask how far behind a replica is.
+
+Each fix has a directed test, in `engine` or `replication`, that failed before it.
 
 | reached | times |
 | --- | --- |
