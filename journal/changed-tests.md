@@ -60,3 +60,10 @@ itself. Against both, `emberfs check` is the guard.
 `one_offset_is_shared_through…` now makes one `fstat` before it demands a write without the kernel,
 because closing a copy of a descriptor now costs a knock ([attacks.md](attacks.md)). It injects no
 fault, and what it asserts of contents and offsets is unchanged.
+
+## Checked separately
+
+`one_offset_is_shared_through_dup_raw_calls_stdio_fork_exec_and_sockets` gained an `fstat`, and someone
+else read that change. It is as strict about offsets and contents, which the test is for. It is looser
+about speed: it no longer demands that the first call after a copy of the descriptor was closed is
+served by the library. That is the price of the fix that it came with.
