@@ -98,6 +98,8 @@ pub(crate) struct Writers<L> {
     locks: BTreeMap<(FileId, LockOwner), (Locker, Slot)>,
     /// By directory and name.
     lock_files: BTreeMap<(FileId, Name), (ProcessId, Slot)>,
+    /// Who has ever looked for a lock file, and where.
+    lock_seekers: BTreeSet<(ProcessId, VolumeId)>,
     fences: BTreeMap<Scope, (Fence, Option<Slot>)>,
 }
 
@@ -115,6 +117,7 @@ impl<L: Ledger> Writers<L> {
             leased: BTreeMap::new(),
             locks: BTreeMap::new(),
             lock_files: BTreeMap::new(),
+            lock_seekers: BTreeSet::new(),
             fences: BTreeMap::new(),
         };
         let (mut writes, mut locks, mut fences) = (Vec::new(), Vec::new(), Vec::new());
@@ -306,6 +309,25 @@ impl<L: Ledger> Writers<L> {
         self.fence(Scope::Process(call.caller.process, call.file.volume), false);
     }
 
+    /// Notes how a step of a path has ended. One that fails does not say where the path led, so for
+    /// a process that uses lock files it counts as a [miss](Self::missed_lock_file).
+    pub fn walked(&mut self, call: &Call, failed: bool) {
+        let process = call.caller.process;
+        if matches!(&call.op, Op::Lookup(name) if is_lock_file(name)) {
+            self.lock_seekers.insert((process, call.file.volume));
+        }
+        if failed {
+            for (_, volume) in self.sought_by(process) {
+                self.fence(Scope::Process(process, volume), false);
+            }
+        }
+    }
+
+    fn sought_by(&self, process: ProcessId) -> Vec<(ProcessId, VolumeId)> {
+        let all = (process, VolumeId(0))..=(process, VolumeId(u32::MAX));
+        self.lock_seekers.range(all).copied().collect()
+    }
+
     pub fn removed_lock_file(&mut self, dir: FileId, name: &Name) {
         let held = self.lock_files.remove(&(dir, name.clone()));
         self.free(held.map(|(_, slot)| slot));
@@ -466,6 +488,9 @@ impl<L: Ledger> Writers<L> {
             if let Scope::Process(_, volume) = scope {
                 self.lift(Scope::Unaware(process, volume));
             }
+        }
+        for sought in self.sought_by(process) {
+            self.lock_seekers.remove(&sought);
         }
         let files = self.lock_files.extract_if(.., |_, (holder, _)| *holder == process);
         let slots: Vec<_> = files.map(|(_, (_, slot))| slot).collect();

@@ -309,8 +309,8 @@ impl Route {
                 writers.opened(handle, file);
             }
             (Op::Open { .. }, Some(handle), Err(_)) => writers.closed(handle),
-            (Op::Lookup(name), _, Err(Errno::EIO)) if is_lock_file(name) => {
-                writers.missed_lock_file(&call);
+            (Op::Lookup(_), ..) | (Op::GetAttr, None, _) => {
+                writers.walked(&call, answer == Err(Errno::EIO));
             }
             (_, _, Err(_)) if matches!(call.arrival, Arrival::Logged(_)) => {
                 writers.lose(Unconfirmed::of(&call));

@@ -83,3 +83,19 @@ fn a_process_that_cannot_look_for_a_lock_file_loses_its_open_files() {
         assert_eq!(rig.call(index, write("unlocked")).is_err(), is_fenced);
     }
 }
+
+#[test]
+fn a_process_that_fails_on_the_way_to_a_lock_file_loses_its_open_files() {
+    for (text, is_fenced) in [(LOCK, true), ("other.lock", false)] {
+        let mut rig = Rig::new();
+        let index = rig.create(D);
+        let root = Open { file: FileId::ROOT, ..index };
+        assert_eq!(look_up(&mut rig, root, text), Err(Errno::ENOENT));
+        rig.lose(|from, to, _| from == D || to == D);
+        rig.run(LONG);
+        assert_eq!(look_up(&mut rig, root, "Maildir"), Err(Errno::EIO));
+        rig.heal();
+        rig.run(LONG);
+        assert_eq!(rig.call(index, write("unlocked")).is_err(), is_fenced);
+    }
+}
