@@ -100,6 +100,8 @@ pub(crate) struct Writers<L> {
     lock_files: BTreeMap<(FileId, Name), (ProcessId, Slot)>,
     /// Who has ever looked for a lock file, and where.
     lock_seekers: BTreeSet<(ProcessId, VolumeId)>,
+    /// Who has had `EIO` since it was last fenced, though perhaps not for a change.
+    warned: BTreeSet<(ProcessId, VolumeId)>,
     fences: BTreeMap<Scope, (Fence, Option<Slot>)>,
 }
 
@@ -118,6 +120,7 @@ impl<L: Ledger> Writers<L> {
             locks: BTreeMap::new(),
             lock_files: BTreeMap::new(),
             lock_seekers: BTreeSet::new(),
+            warned: BTreeSet::new(),
             fences: BTreeMap::new(),
         };
         let (mut writes, mut locks, mut fences) = (Vec::new(), Vec::new(), Vec::new());
@@ -305,8 +308,9 @@ impl<L: Ledger> Writers<L> {
     }
 
     /// Fences a process that could not try for a lock file: Dovecot then goes on without it.
-    pub fn missed_lock_file(&mut self, call: &Call) {
-        self.fence(Scope::Process(call.caller.process, call.file.volume), false);
+    pub fn missed_lock_file(&mut self, process: ProcessId, volume: VolumeId) {
+        self.fence(Scope::Process(process, volume), false);
+        self.warned.insert((process, volume));
     }
 
     /// Notes how a step of a path has ended. One that fails does not say where the path led, so for
@@ -318,7 +322,7 @@ impl<L: Ledger> Writers<L> {
         }
         if failed {
             for (_, volume) in self.sought_by(process) {
-                self.fence(Scope::Process(process, volume), false);
+                self.missed_lock_file(process, volume);
             }
         }
     }
@@ -400,6 +404,9 @@ impl<L: Ledger> Writers<L> {
     }
 
     fn fence(&mut self, scope: Scope, told: bool) {
+        if let Scope::Process(process, volume) = scope {
+            self.warned.remove(&(process, volume));
+        }
         if !is_planted(Bug::SkipFence) {
             self.set_fence(scope, Fence { upto: self.newest, told });
         }
@@ -426,10 +433,15 @@ impl<L: Ledger> Writers<L> {
         }
         let writes = call.op.mutates() || call.op == Op::Sync;
         let process = Scope::Process(call.caller.process, call.file.volume);
+        let author = (call.caller.process, call.file.volume);
         let file = Scope::File(call.file);
         let unaware = Scope::Unaware(call.caller.process, call.file.volume);
         if matches!(&call.op, Op::Lookup(name) if is_lock_file(name)) {
             self.lift(unaware);
+            // To fail its try for the lock as well would only make Dovecot go on without it.
+            if self.warned.remove(&author) {
+                self.tell(process);
+            }
         }
         let stops = |scope| {
             self.fences.get(&scope).is_some_and(|(fence, _)| {
@@ -445,13 +457,18 @@ impl<L: Ledger> Writers<L> {
         }
         // Nobody is waiting to see the error of a logged write.
         if writes && !matches!(call.arrival, Arrival::Logged(_)) {
-            for scope in [process, file] {
-                if let Some(&(fence @ Fence { told: false, .. }, _)) = self.fences.get(&scope) {
-                    self.set_fence(scope, Fence { told: true, ..fence });
-                }
-            }
+            self.tell(process);
+            self.tell(file);
+        } else if !writes && call.op != Op::Release && self.fences.contains_key(&process) {
+            self.warned.insert(author);
         }
         Err(Errno::EIO)
+    }
+
+    fn tell(&mut self, scope: Scope) {
+        if let Some(&(fence @ Fence { told: false, .. }, _)) = self.fences.get(&scope) {
+            self.set_fence(scope, Fence { told: true, ..fence });
+        }
     }
 
     fn fences_of(&self, process: ProcessId) -> impl Iterator<Item = Scope> {
@@ -487,6 +504,7 @@ impl<L: Ledger> Writers<L> {
             self.lift(scope);
             if let Scope::Process(_, volume) = scope {
                 self.lift(Scope::Unaware(process, volume));
+                self.warned.remove(&(process, volume));
             }
         }
         for sought in self.sought_by(process) {

@@ -304,6 +304,9 @@ impl Route {
         if let Arrival::Logged(_) = call.arrival {
             count_down(&mut shared.logged, &call.file);
         }
+        if answer == Err(Errno::EIO) && makes_lock_file(&call.op) {
+            writers.missed_lock_file(call.caller.process, call.file.volume);
+        }
         match (&call.op, call.handle, &answer) {
             (Op::Create(_), Some(handle), &Ok(Reply::Found(file, _))) => {
                 writers.opened(handle, file);
@@ -345,9 +348,6 @@ impl Route {
         shared: &mut Shared,
     ) {
         shared.counters.timeouts += 1;
-        if makes_lock_file(&pending.call.op) {
-            writers.missed_lock_file(&pending.call);
-        }
         if is_unlock(&pending.call) {
             self.end_session(writers, shared);
         }

@@ -99,3 +99,30 @@ fn a_process_that_fails_on_the_way_to_a_lock_file_loses_its_open_files() {
         assert_eq!(rig.call(index, write("unlocked")).is_err(), is_fenced);
     }
 }
+
+#[test]
+fn a_fenced_process_may_take_a_lock_file_once_it_has_had_an_error() {
+    for has_read in [true, false] {
+        let mut rig = Rig::new();
+        let index = rig.create(D);
+        let root = Open { file: FileId::ROOT, handle: Handle(2000), ..index };
+        rig.call(root, create(LOCK)).unwrap();
+        rig.lose(|from, to, _| from == D || to == D);
+        rig.run(LONG);
+        rig.heal();
+        rig.run(LONG);
+        if has_read {
+            assert_eq!(rig.call(index, Op::GetAttr), Err(Errno::EIO));
+        }
+        let mut take = |handle| {
+            let root = Open { handle: Handle(handle), ..root };
+            assert_eq!(look_up(&mut rig, root, LOCK), Err(Errno::ENOENT));
+            rig.call(root, create(LOCK)).map(drop)
+        };
+        if !has_read {
+            assert_eq!(take(2001), Err(Errno::EIO));
+        }
+        assert_eq!(take(2002), Ok(()));
+        assert_eq!(rig.call(index, write("stale")), Err(Errno::EIO));
+    }
+}
