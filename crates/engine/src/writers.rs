@@ -15,7 +15,7 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::primary::lock_files::is_lock_file;
+use crate::primary::lock_files::{begins_delivery, guards_maildir, is_lock_file};
 
 /// An empty slot of the ledger, set aside for one fact.
 #[derive(Debug)]
@@ -58,8 +58,9 @@ enum Scope {
     File(FileId),
     /// All use of a handle that lost its lock, also by those who inherited it.
     Handle(Handle),
-    /// Every change by a process that lost a lock file, until it looks for the file. One error is
-    /// not enough: Dovecot logs a failed rename, and goes on as if it still had the lock.
+    /// Every change by a process that lost a Maildir's lock file, until it looks for the file or
+    /// begins a delivery. One error is not enough: Dovecot logs a failed rename, and goes on as if
+    /// it still had the lock.
     Unaware(ProcessId, VolumeId),
 }
 
@@ -81,7 +82,8 @@ enum Fact {
     Leased(Unconfirmed),
     Lock(VolumeId, Locker),
     Fence(Scope, Fence),
-    LockFile(VolumeId, ProcessId),
+    /// With whether it guards a Maildir.
+    LockFile(VolumeId, ProcessId, bool),
 }
 
 /// The ledger, and its contents arranged for use.
@@ -139,7 +141,9 @@ impl<L: Ledger> Writers<L> {
                 }
                 Fact::Leased(change) => writes.push((change, slot)),
                 Fact::Lock(volume, locker) => locks.push((volume, locker, slot)),
-                Fact::LockFile(volume, process) => lock_files.push((volume, process, slot)),
+                Fact::LockFile(volume, process, maildir) => {
+                    lock_files.push((volume, process, maildir, slot));
+                }
                 Fact::Fence(scope, fence) => fences.push((scope, fence, slot)),
             }
         }
@@ -159,8 +163,8 @@ impl<L: Ledger> Writers<L> {
         for (volume, locker, slot) in locks {
             this.lose_lock(volume, locker, slot);
         }
-        for (volume, process, slot) in lock_files {
-            this.lose_lock_file(volume, process, slot);
+        for (volume, process, maildir, slot) in lock_files {
+            this.lose_lock_file(volume, process, maildir, slot);
         }
         this
     }
@@ -302,7 +306,7 @@ impl<L: Ledger> Writers<L> {
 
     pub fn made_lock_file(&mut self, slot: Slot, call: &Call, name: &Name) {
         let process = call.caller.process;
-        self.put(&slot, &Fact::LockFile(call.file.volume, process));
+        self.put(&slot, &Fact::LockFile(call.file.volume, process, guards_maildir(name)));
         let older = self.lock_files.insert((call.file, name.clone()), (process, slot));
         self.free(older.map(|(_, slot)| slot));
     }
@@ -366,8 +370,8 @@ impl<L: Ledger> Writers<L> {
         for (_, (locker, slot)) in locks {
             self.lose_lock(volume, locker, slot);
         }
-        for (_, (process, slot)) in files {
-            self.lose_lock_file(volume, process, slot);
+        for ((_, name), (process, slot)) in files {
+            self.lose_lock_file(volume, process, guards_maildir(&name), slot);
         }
         lost as u64
     }
@@ -392,9 +396,11 @@ impl<L: Ledger> Writers<L> {
         self.free(Some(slot));
     }
 
-    fn lose_lock_file(&mut self, volume: VolumeId, process: ProcessId, slot: Slot) {
+    fn lose_lock_file(&mut self, volume: VolumeId, process: ProcessId, maildir: bool, slot: Slot) {
         self.fence(Scope::Process(process, volume), false);
-        self.fence(Scope::Unaware(process, volume), false);
+        if maildir {
+            self.fence(Scope::Unaware(process, volume), false);
+        }
         self.free(Some(slot));
     }
 
@@ -442,6 +448,9 @@ impl<L: Ledger> Writers<L> {
             if self.warned.remove(&author) {
                 self.tell(process);
             }
+        } else if begins_delivery(&call.op) {
+            // It may have looked while no daemon was there to see it.
+            self.lift(unaware);
         }
         let stops = |scope| {
             self.fences.get(&scope).is_some_and(|(fence, _)| {

@@ -13,8 +13,19 @@ use super::{Env, Job, Primary};
 
 /// Whether a file of this name is a lock. Only names that can mean nothing else belong here.
 pub(crate) fn is_lock_file(name: &Name) -> bool {
-    let rest = name.as_bytes().strip_prefix(b"dovecot");
-    rest.is_some_and(|rest| rest == b"-uidlist.lock" || rest.ends_with(b".log.newlock"))
+    let bytes = name.as_bytes();
+    guards_maildir(name) || (bytes.starts_with(b"dovecot") && bytes.ends_with(b".log.newlock"))
+}
+
+/// Whether a lock file guards other files. The rest are only written, and renamed into place.
+pub(crate) fn guards_maildir(name: &Name) -> bool {
+    name.as_bytes() == b"dovecot-uidlist.lock"
+}
+
+/// Whether a call makes a message's file, which Dovecot does before it takes a Maildir's lock.
+/// Their names start with the time.
+pub(crate) fn begins_delivery(op: &Op) -> bool {
+    matches!(op, Op::Create(create) if create.name.as_bytes().first().is_some_and(u8::is_ascii_digit))
 }
 
 impl Primary {

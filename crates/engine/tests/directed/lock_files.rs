@@ -126,3 +126,18 @@ fn a_fenced_process_may_take_a_lock_file_once_it_has_had_an_error() {
         assert_eq!(rig.call(index, write("stale")), Err(Errno::EIO));
     }
 }
+
+#[test]
+fn a_holder_that_is_never_seen_to_look_for_its_lock_file_can_deliver_again() {
+    for (lock, next) in [(LOCK, "1799085140.M871544P19676"), ("dovecot.index.log.newlock", "m.2")] {
+        let mut rig = Rig::new();
+        let holder = make(&mut rig, D, lock, 1001);
+        rig.lose(|from, to, _| from == D || to == D);
+        rig.run(LONG);
+        rig.heal();
+        rig.run(LONG);
+        let holder = Open { handle: Handle(2000), ..holder };
+        assert_eq!(rig.call(holder, create(next)), Err(Errno::EIO));
+        rig.call(holder, create(next)).expect("it has had its error");
+    }
+}
