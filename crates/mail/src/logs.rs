@@ -1,8 +1,10 @@
 //! Tells damage from the marks of an interruption, in what the Dovecots log during a drill.
 //!
-//! Two things look like damage, and are what Dovecot also does on a local disk:
+//! Three things look like damage, and are what Dovecot also does on a local disk:
 //!
 //! - A worker that gets `EIO` from every call may crash. That is allowed on the lost node alone.
+//! - A worker whose listing of a Maildir fails remembers the files that it saw as having no UID, and
+//!   calls their real entries duplicates. That too is allowed on the lost node alone.
 //! - An mdbox delivery that is cut short leaves a mark: a dirty map index, or a message whose header
 //!   is not written yet. The next to find it rebuilds the index. That is allowed in that mdbox.
 
@@ -10,8 +12,18 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 
-const DAMAGE: [&str; 6] = ["corrupt", "broken file", "duplicate", "fsck", "rebuild", "inconsisten"];
+const DAMAGE: [&str; 7] = [
+    "corrupt",
+    "broken file",
+    "duplicate",
+    "fsck",
+    "rebuild",
+    "inconsisten",
+    "synchronization error",
+];
 const CRASH: [&str; 3] = ["Panic: ", "Raw backtrace: ", "killed with signal"];
+/// The first of the two UIDs is the one that stands for none, and is only ever in memory.
+const UNNUMBERED: [&str; 2] = ["Duplicate file entry", "(uid 4294967295 -> "];
 const MARKS: [&str; 2] = ["Inconsistency in map index", "msg header has bad magic value"];
 const RECOVERY: [&str; 6] = [
     MARKS[0],
@@ -40,7 +52,7 @@ impl Complaints {
         let says = |line: &str, words: &[&str]| words.iter().any(|word| line.contains(word));
         let interrupted = self.interrupted();
         let is_damage = |line: &&str| {
-            if says(line, &CRASH) {
+            if says(line, &CRASH) || UNNUMBERED.iter().all(|words| line.contains(words)) {
                 return !line.starts_with("node 1: ");
             }
             let is_recovery =
@@ -72,6 +84,13 @@ mod tests {
             ("node 1: imap(ada)<2>: Error: Broken file dovecot-uidlist line 3", false),
             ("node 1: lmtp(ada)<2>: Fatal: child 2 killed with signal 11", true),
             ("node 2: lmtp(ada)<2>: Fatal: child 2 killed with signal 11", false),
+            ("node 1: imap(ada)<2>: Duplicate file entry at line 3: a (uid 4294967295 -> 2)", true),
+            (
+                "node 2: imap(ada)<2>: Duplicate file entry at line 3: a (uid 4294967295 -> 2)",
+                false,
+            ),
+            ("node 1: imap(ada)<2>: Duplicate file entry at line 3: a (uid 1 -> 2)", false),
+            ("node 2: imap(ada)<2>: Error: Log synchronization error at seq=2", false),
         ] {
             assert_eq!(
                 Complaints(vec![mark.into(), line.into()]).judge().is_ok(),
