@@ -42,7 +42,54 @@ first reproduced on local ext4 with no emberfs.
 | mdbox: `Inconsistency in map index`, a rebuild, and once a letter stored twice | 25 SIGKILLs among three LMTP workers: 9 rebuilds, 3 of 1,617 letters twice, none lost, one mail file called corrupt | Allows those lines, and a second copy, only in an inbox where that mark or a half-written message was found. It counts them. |
 | Maildir: accepted letters missing from the first `SELECT` after a takeover, twice in over 70 drills. When examined, they were in `cur` with no UID: a reader had died after moving them. | A file put in `cur`, and then two deliveries: the first `SELECT` gave 3 messages and the second 4 | Selects twice. |
 | mdbox: `Resource deadlock avoided`, with no fault. I suspected our deadlock detection. | None for 228 new users; but 25 for 128 with locks and syncs slowed by 2 ms | Makes the inboxes first. The example also turns off the list index, on which they deadlocked. |
-| A worker on the lost node crashed after `EIO`: an assertion, or a null pointer inside `libdovecot-storage` | Not tried | Allows a crash on that node alone. |
+| A worker on the lost node crashed after `EIO`: an assertion, or a null pointer inside `libdovecot-storage` | See below | Allows a crash on that node alone. |
+
+## A soak, and a review by someone who did not write the drill
+
+Failures, with four clusters at once on a busy machine. The demos ran with `--messages 15`. No run
+lost or damaged an accepted letter, and none logged `Append with UID` again.
+
+| | at first | while the fixes below were made | with all of them |
+| --- | --- | --- | --- |
+| `--test mail`, 8 cores | 0 of 5 | | 0 of 6 |
+| `--test mail`, 2 cores | 0 of 3 | 1 of 1 | 0 of 3 |
+| pause, Maildir, library | 0 of 35 | 1 of 12 | 0 of 15 |
+| pause, Maildir, mount | 2 of 15 | 4 of 80 | |
+| kill, Maildir, mount | | 0 of 27 | |
+| kill, mdbox, library | 0 of 20 | | |
+
+The run on 2 cores failed three tests: one from each of the first two causes below, and one whose
+cluster did not start, in the second in which a build replaced the command.
+
+- **Ours: an LMTP worker refused mail for good.** It had lost its lock file, and looked for it while
+  the daemon was down. Nobody saw that, so its changes went on failing, and a delivery writes the
+  message before it looks for the lock. Creating a message now lifts that fence too.
+- **Dovecot's: `Duplicate file entry ... (uid 4294967295 -> 25)`**, in all the other failures. *My
+  first guess was wrong:* I blamed a fence whose error fell on a try for the lock file, and changed
+  that, but 4 of the next 45 failed. The cause is `EIO` from `readdir`, which leaves files without a
+  UID in that worker's memory. On ext4, 5 such errors gave 10 such lines and the same assertion.
+  The drill now allows that form, on the lost node alone. **Nobody else has checked this sixth
+  change.** The first change stays, since a refused try makes Dovecot sync without the lock.
+- **Ours, found by reading:** `EIO` on an earlier step of the path to a lock file fenced nobody. Now
+  it fences a process that has looked for one before. A worker's very first try, and its first after
+  the daemon restarts, are still not covered.
+
+Issue 7 asks that every accepted message is there once and intact, and that Dovecot logs no index
+corruption. None of the five changes excuses a lost or damaged letter. But:
+
+| change | as strict? | on ext4, again |
+| --- | --- | --- |
+| A rebuild and a second copy in an interrupted mdbox | **No: for mdbox, "once" is not met.** Eight drills stored 1 to 3 letters twice. The number of such letters is not bounded. It also excused a `Log synchronization error` there, which now fails. | 57 rounds of SIGKILL: 20 marks, 82 letters twice, none of 2,848 lost |
+| Selecting twice | As strict on what is stored. It would hide a stale answer that is given only once, in mdbox too, where there is no need. `emberfs check` looks for those. | Not repeated |
+| Making the inboxes first | Every check is the same, but the workload is easier: no drill races to make an inbox. | Not repeated |
+| Crashes on the lost node | Yes. The issue does not forbid them, and their mail is still counted. It would hide a crash there that the library caused. | With `EIO` injected, LMTP crashes at the same instruction of `libdovecot-storage`, on the same address |
+| A half-written message as a mark | **No:** Dovecot logs `Corrupted dbox file`, and the demo still says "no index corruption". The line excuses itself, so bad bytes of ours past the last accepted message would pass. | SIGKILL after a write to the mail file: that line 53 times, 68 letters twice, none of 877 lost |
+
+So the issue's words hold for Maildir. For mdbox they do not, here or on a local disk.
+
+One more thing passes the drill. In three runs a worker on the lost node logged `Expunged message
+reappeared`, and gave a message a new UID. In the one that I read, its write to the index had just
+failed. The message is there once, but a client would fetch it again. I did not try this on ext4.
 
 ## IDLE
 
