@@ -90,6 +90,24 @@ Each fix has a directed test, in `engine` or `replication`, that failed before i
 | file leases recalled | 3,967,155 |
 | writes logged under a permit | 2,090,615 |
 
+## 100,000 seeds again
+
+At 670e7ae, with all of the fixes above, **none of seeds 0 to 99,999 failed**. Nor had any at 9812a62,
+just before. It took under seven minutes on 16 cores, in ten runs of `--count 10000`. A change to the
+code changes what each seed does, so this is a fresh sample, and no replay of the seeds that had failed.
+
+| reached | times |
+| --- | --- |
+| calls | 173,144,098 |
+| calls that failed or were cut short | 4,252,363 |
+| epochs claimed after the first | 231,694 |
+| daemons restarted | 321,355 |
+| disks lost, put back old or damaged | 129,471 |
+| nodes destroyed for good | 18,894 |
+| copies moved to another node | 18,227 |
+| snapshots imported | 102,963 |
+| processes fenced | 112,725 |
+
 ## What it missed
 
 `emberfs check` found, on real nodes, a leased write that was missed by another machine's fsync after
