@@ -67,3 +67,24 @@ fault, and what it asserts of contents and offsets is unchanged.
 else read that change. It is as strict about offsets and contents, which the test is for. It is looser
 about speed: it no longer demands that the first call after a copy of the descriptor was closed is
 served by the library. That is the price of the fix that it came with.
+
+The next two were judged by reading alone, by someone who wrote neither. Nothing was run.
+
+**`a_half_imported_copy_passes_on_the_records_that_only_it_has` (112eecb, 70ab08e): as strict.** A
+small repair no longer leaves a copy half imported, so the old setup could not reach that state. The
+new one uses a large repair, writes five times as often, and cuts the third copy off 100 ms before
+the damage instead of 1 s. A primary is still due 6 s after the crash, the checks for lost records
+and identical copies are the same, and it now asserts that the copy is still half imported after 3 s.
+112eecb alone had lost the case, by cutting the third copy off too late, and 70ab08e restored it. One
+gap is as old as the test: nothing asserts that the half-imported copy is the one that wins, and the
+new assertion comes before the lease ends.
+
+**The mail drill's `Duplicate file entry ... (uid 4294967295 -> ` (5e97cb8): looser, narrowly.** That
+line used to fail the drill, and now passes on the lost node. Its author reproduced it on ext4
+([mail.md](mail.md)); this check did not. It still fails on the other nodes, as does a duplicate of
+two real UIDs on any, and no lost, damaged or doubled letter is excused by it. But the excuse is wider
+than its cause: it asks for no failed `readdir` in that worker, and holds before the fault and after
+the node is back. So if a wrong listing of ours on that node gave the same line, it would pass, and
+the drill does not compare UIDs. Tying the excuse to an error logged by the same process would close
+most of that; it has not been done. The commit's other half is stricter: `synchronization error` now
+counts as damage.
