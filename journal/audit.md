@@ -41,7 +41,7 @@ for spells in which no fsync succeeded on a volume. That found the second item b
 
 The three runs of each of the last two commits went side by side, on fifteen machines and one etcd.
 The lease was 4.5 s in the first four runs, and 4 s after. At the end `fsck` found the three copies
-of every volume that a run had used identical. No daemon crashed.
+identical of every volume used, but for one on 92dd4d3 that it was not run on. No daemon crashed.
 
 | fault | before | on 670e7ae |
 | --- | --- | --- |
@@ -66,7 +66,7 @@ The recorder also killed and froze its own clients throughout, and volumes were 
   to 13 MB/s, at up to 1 s a call. Mail beside them kept its 500 a second with a p99 of 21 ms, and
   every byte was right. On 4686ef6, with two bursts and 8 MB/s, mail was slowed too, to a p99 of 1.4 s.
 - **300 processes on one index.** Besides the recorded run, `emberfs bench hot` ran from a machine
-  that holds no copy, through two partitions. No record was wrong and no call failed. But it is
+  that holds no copy, while the primary was cut off. No record was wrong and no call failed. But it is
   slow: 149 appends a second through the mount, and 28 updates a second under a lock through the
   library, on machines that were also carrying the recorded run.
 - **A million stale blocks.** The primary, and a node without a copy, each read 1,000,192 blocks
