@@ -112,7 +112,7 @@ fn next_job(queue: &mpsc::Receiver<Job>, spin: Duration) -> Option<Job> {
     let began = Instant::now();
     while began.elapsed() < spin {
         match queue.try_recv() {
-            Err(mpsc::TryRecvError::Empty) => std::thread::yield_now(),
+            Err(mpsc::TryRecvError::Empty) => std::hint::spin_loop(),
             other => return other.ok(),
         }
     }

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::mpsc::{Receiver, Sender, SyncSender, TryRecvError, channel, sync_channel};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{hint, thread};
 
 use rustix::event::{PollFd, PollFlags, poll};
 
@@ -111,7 +111,7 @@ fn next(queue: &Receiver<Outbox>) -> Option<Outbox> {
     let began = Instant::now();
     while began.elapsed() < PATIENCE {
         match queue.try_recv() {
-            Err(TryRecvError::Empty) => thread::yield_now(),
+            Err(TryRecvError::Empty) => hint::spin_loop(),
             other => return other.ok(),
         }
     }

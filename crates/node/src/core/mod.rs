@@ -211,9 +211,6 @@ impl Core {
                 self.activity.set_time(now);
                 self.hand_in(&mut inputs, now)?;
                 self.carry_out(now)?;
-            } else {
-                // A caller that was woken on this processor would otherwise wait out a time slice.
-                std::thread::yield_now();
             }
         }
         Ok(())
