@@ -60,3 +60,9 @@ We were sure that pinning would mend the p99, since the floor pins. It did not, 
 three quarters, probably because the pumps inherited the core's one processor. None of these moved the
 p99 on tmpfs. Polling for longer took some 60 µs off the median on disk in two runs of three, but
 raised the p99 flat out from 2.2–2.7 ms to 3.4–3.7. So callers poll for long only while few are waiting.
+
+The mail's p99 in a burst sits at 2 to 2.7 ms on that machine whatever the rate, which is about one
+time slice. So we guessed that callers were waking behind a polling thread, and had the core, the
+flusher and the pumps yield (17ccfea). In three alternating runs the burst's p99 went from 2.0, 2.1 and
+2.9 ms to 2.1, 2.3 and 2.4, and the median without a burst rose from 91, 86 and 114 µs to 147, 109 and
+118. The longest waits were shorter, but it was not kept. We do not know the cause.
