@@ -8,6 +8,7 @@ use emberfs_types::{Lock, LockMode};
 use libc::{AT_FDCWD, mode_t, off_t};
 
 use crate::hook::{at, descriptor, fail, hook, is_plausible, status};
+use crate::signals::try_lock;
 
 unsafe fn open_at(
     dir: c_int,
@@ -81,7 +82,8 @@ unsafe fn lock_range(fd: c_int, command: c_int, lock: *mut libc::flock) -> Serve
         _ => return None,
     };
     if command != libc::F_GETLK {
-        return calls::lock(descriptor(fd)?, mode, start, end);
+        let waits = command == libc::F_SETLKW;
+        return try_lock(waits, || calls::lock(descriptor(fd)?, mode, start, end));
     }
     let free = calls::test_lock(descriptor(fd)?, mode, start, end)?;
     Some(free.map(|()| unsafe { (*lock).l_type = libc::F_UNLCK as i16 }))
@@ -106,7 +108,7 @@ fn lock_from_here(fd: c_int, command: c_int, len: off_t) -> Served<()> {
         _ => return None,
     };
     let (start, end) = range(calls::offset(descriptor(fd)?)?.try_into().ok()?, len)?;
-    calls::lock(descriptor(fd)?, mode, start, end)
+    try_lock(command == libc::F_LOCK, || calls::lock(descriptor(fd)?, mode, start, end))
 }
 
 hook!(lockf | lockf64(fd: c_int, command: c_int, len: off_t) -> c_int,
@@ -119,7 +121,7 @@ fn lock_whole(fd: c_int, operation: c_int) -> Served<()> {
         libc::LOCK_UN => LockMode::Unlocked,
         _ => return None,
     };
-    calls::flock(descriptor(fd)?, mode)
+    try_lock(operation & libc::LOCK_NB == 0, || calls::flock(descriptor(fd)?, mode))
 }
 
 hook!(flock(fd: c_int, operation: c_int) -> c_int, |next| status(|| lock_whole(fd, operation), next));

@@ -16,4 +16,5 @@ mod hook;
 mod descriptors;
 mod io;
 mod names;
+mod signals;
 mod stat;
