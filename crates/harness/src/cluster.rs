@@ -69,8 +69,16 @@ impl Builder {
     /// Starts the cluster, and returns once writes work on every mount. If this process already
     /// runs as many clusters as the machine has cores for, it first waits for one to end.
     pub fn start(self) -> Result<Cluster> {
+        self.start_in(Some(Slot::take()))
+    }
+
+    /// Starts a cluster that lasts as long as this process, and that others must not wait for.
+    pub fn start_for_good(self) -> Result<Cluster> {
+        self.start_in(None)
+    }
+
+    fn start_in(self, slot: Option<Slot>) -> Result<Cluster> {
         launcher::start();
-        let slot = Slot::take();
         let temporary = |parent: &PathBuf| {
             let open_to_all = Permissions::from_mode(0o755);
             let dir = tempfile::Builder::new()
@@ -122,7 +130,7 @@ pub struct Cluster {
     dir: TempDir,
     log_dir: Option<TempDir>,
     plan: Builder,
-    _slot: Slot,
+    _slot: Option<Slot>,
 }
 
 impl Cluster {

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
-use emberfs_harness::Cluster;
+use emberfs_harness::{Builder, Cluster};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 
@@ -22,10 +22,10 @@ const MOUNTS: &str = "EMBERFS_TEST_MOUNTS";
 const DEADLINE: Duration = Duration::from_mins(8);
 
 /// It ends with this process. Its path is short, as pjdfstest binds sockets below it.
-static SHARED: LazyLock<Cluster> = LazyLock::new(start);
+static SHARED: LazyLock<Cluster> = LazyLock::new(|| cluster().start_for_good().unwrap());
 
-fn start() -> Cluster {
-    Cluster::builder(env!("CARGO_BIN_EXE_emberfs")).under("/var/tmp").start().unwrap()
+fn cluster() -> Builder {
+    Cluster::builder(env!("CARGO_BIN_EXE_emberfs")).under("/var/tmp")
 }
 
 /// The comparison moves directories from machine to machine. The kernel may then give `ESTALE` while
@@ -76,7 +76,7 @@ pub fn run(way: Way, scenario: fn(&Mounts)) {
 fn run_this_test_again(way: Way) {
     static DIRS: AtomicU32 = AtomicU32::new(0);
     let test = thread::current().name().unwrap().to_owned();
-    let own = needs_own_cluster(&test).then(start);
+    let own = needs_own_cluster(&test).then(|| cluster().start().unwrap());
     let cluster = own.as_ref().unwrap_or_else(|| &SHARED);
     let name = DIRS.fetch_add(1, Ordering::Relaxed).to_string();
     let mounts = [1, 2, 3].map(|node| cluster.mount(node).join(&name));
