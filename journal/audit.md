@@ -93,8 +93,8 @@ The recorder also killed and froze its own clients throughout, and volumes were 
    The comparison of clocks had given no usable round trip for the last half minute, and the
    correction had been extrapolated from two samples a second apart: 156 µs a second too steeply, or
    4 ms by then. The outward halves of the later samples were sound. Corrected by those, the same
-   tapes pass with the same allowance of 2.16 ms. The run was not repeated. Nobody else has checked
-   this change to the correction.
+   tapes pass with the same allowance of 2.16 ms. The run was not repeated. A second reader has read the change: it
+   adds measured samples where there were none, and widens no allowance.
 4. **The recorder gives up reading back after 60 s**, even while it makes progress. That cut short
    one machine's reading in two runs, one of them the last with 300 processes. The other four machines
    read everything, as all five did in the other runs. The limit was left as it is.
