@@ -61,7 +61,7 @@ impl Node {
 
     fn send(&mut self, round: u64, record: &Bytes) {
         for peer in [2, 3] {
-            self.net.send(NodeId(peer), Lane::Data, &(round, record.clone()));
+            self.net.send(NodeId(peer), Lane::Data, (round, record.clone()));
         }
     }
 
@@ -69,7 +69,7 @@ impl Node {
         while !done.load(Relaxed) {
             self.turn();
             while let Some((from, (round, _))) = self.inbox.pop() {
-                self.net.send(from, Lane::Data, &(round, Bytes::new()));
+                self.net.send(from, Lane::Data, (round, Bytes::new()));
             }
         }
     }

@@ -135,16 +135,17 @@ impl Stream {
 
     /// Sends some or all of an outbox. Returns whether more must be written when there is room.
     pub fn send(&mut self, outbox: &mut Outbox, may_pump: bool) -> io::Result<bool> {
-        let is_bulk = may_pump && outbox.pending().len() >= BULK;
+        let is_bulk = may_pump && outbox.len() >= BULK;
         if is_bulk && self.pump.is_none() {
             self.pump = Pump::start(&self.socket, self.tls.clone()).ok();
         }
         if let Some(pump) = self.pump.as_ref().filter(|pump| is_bulk || pump.is_busy()) {
             pump.take(outbox)?;
-            return Ok(!outbox.pending().is_empty());
+            return Ok(!outbox.is_empty());
         }
-        outbox.consume(self.write(outbox.pending())?);
-        Ok(!outbox.pending().is_empty() || self.is_behind())
+        let taken = self.write(outbox.pending())?;
+        outbox.consume(taken);
+        Ok(!outbox.is_empty() || self.is_behind())
     }
 
     /// Writes the socket at most once, and returns how many of the plain bytes were taken.

@@ -8,8 +8,11 @@
 //!
 //! Under TLS the checksum is zero, since every record is authenticated already.
 
+use postcard::ser_flavors::Size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::pump::BULK;
 
 /// The most bytes in one encoded message.
 pub const FRAME_MAX: usize = 8 << 20;
@@ -32,40 +35,71 @@ fn checksum(checked: bool, body: &[u8]) -> u32 {
     if checked { crc_fast::crc32_iscsi(body) } else { 0 }
 }
 
-/// Frames that wait to be sent.
+/// Messages that wait to be sent.
+///
+/// Encoding bulk is a large copy, so it is put off for whichever thread does the sending.
 #[derive(Default)]
 pub struct Outbox {
     bytes: Vec<u8>,
     sent: usize,
+    /// What comes after `bytes`, and the size that it will have.
+    put_off: Vec<Encoder>,
+    put_off_len: usize,
+}
+
+type Encoder = Box<dyn FnOnce(&mut Vec<u8>) + Send>;
+
+fn encode(message: &impl Serialize, checked: bool, bytes: &mut Vec<u8>) {
+    let start = bytes.len();
+    bytes.extend_from_slice(&[0; HEADER]);
+    postcard::to_io(message, &mut *bytes).expect("a message can be encoded");
+    let (header, body) = bytes[start..].split_at_mut(HEADER);
+    header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+    header[4..].copy_from_slice(&checksum(checked, body).to_le_bytes());
 }
 
 impl Outbox {
-    /// Appends a frame, and returns its size.
-    pub fn push(&mut self, message: &impl Serialize, checked: bool) -> Result<usize, BadFrame> {
-        let start = self.bytes.len();
-        self.bytes.extend_from_slice(&[0; HEADER]);
-        postcard::to_io(message, &mut self.bytes).expect("a message can be encoded");
-        let (header, body) = self.bytes[start..].split_at_mut(HEADER);
-        let length = body.len();
+    /// Appends a message, and returns the size of its frame.
+    pub fn push<M>(&mut self, message: M, checked: bool) -> Result<usize, BadFrame>
+    where
+        M: Serialize + Send + 'static,
+    {
+        let length = postcard::serialize_with_flavor(&message, Size::default())
+            .expect("a message can be encoded");
         if length > FRAME_MAX {
-            self.bytes.truncate(start);
             return Err(BadFrame::Oversized(length));
         }
-        header[..4].copy_from_slice(&(length as u32).to_le_bytes());
-        header[4..].copy_from_slice(&checksum(checked, body).to_le_bytes());
+        if self.put_off.is_empty() && length < BULK {
+            encode(&message, checked, &mut self.bytes);
+        } else {
+            self.put_off.push(Box::new(move |bytes| encode(&message, checked, bytes)));
+            self.put_off_len += HEADER + length;
+        }
         Ok(HEADER + length)
     }
 
-    pub fn pending(&self) -> &[u8] {
+    /// How many bytes are waiting.
+    pub const fn len(&self) -> usize {
+        self.bytes.len() - self.sent + self.put_off_len
+    }
+
+    pub const fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The bytes that are waiting.
+    pub fn pending(&mut self) -> &[u8] {
+        self.put_off.drain(..).for_each(|encode| encode(&mut self.bytes));
+        self.put_off_len = 0;
         &self.bytes[self.sent..]
     }
 
     /// Forgets the first `count` pending bytes.
     pub fn consume(&mut self, count: usize) {
         self.sent += count;
-        if self.sent == self.bytes.len() {
+        if self.is_empty() {
             self.clear();
-        } else if self.sent >= self.pending().len() {
+        } else if self.sent >= self.len() {
             // Moving no more than has been sent keeps the cost linear.
             self.bytes.drain(..self.sent);
             self.sent = 0;
@@ -75,7 +109,8 @@ impl Outbox {
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.bytes.shrink_to(BUFFER_KEPT);
-        self.sent = 0;
+        self.put_off.clear();
+        (self.sent, self.put_off_len) = (0, 0);
     }
 }
 
@@ -152,7 +187,7 @@ mod tests {
     fn encode(messages: &[Message], checked: bool) -> Vec<u8> {
         let mut outbox = Outbox::default();
         for message in messages {
-            outbox.push(message, checked).unwrap();
+            outbox.push(message.clone(), checked).unwrap();
         }
         outbox.pending().to_vec()
     }
@@ -205,6 +240,12 @@ mod tests {
             let (received, error) = decode(&stream, 7, false);
             prop_assert_eq!(error, received.is_empty().then_some(BadFrame::Malformed));
         }
+    }
+
+    #[test]
+    fn bulk_keeps_its_place_among_small_messages() {
+        let sent = [10, BULK, 10].map(|len| (0, None, vec![vec![7; len]]));
+        assert_eq!(decode(&encode(&sent, true), 1000, true), (sent.to_vec(), None));
     }
 
     #[test]

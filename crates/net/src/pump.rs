@@ -55,11 +55,11 @@ impl Pump {
 
     /// Takes all that is in the outbox, unless it has too much already.
     pub fn take(&self, outbox: &mut Outbox) -> io::Result<()> {
-        if outbox.pending().is_empty() || self.load.load(Relaxed) >= LOAD_MAX {
+        if outbox.is_empty() || self.load.load(Relaxed) >= LOAD_MAX {
             return Ok(());
         }
         let batch = std::mem::replace(outbox, self.spares.try_recv().unwrap_or_default());
-        self.load.fetch_add(batch.pending().len(), Relaxed);
+        self.load.fetch_add(batch.len(), Relaxed);
         self.batches.send(batch).map_err(|_| ErrorKind::BrokenPipe.into())
     }
 }
@@ -86,7 +86,7 @@ impl Worker {
                 _ = self.socket.shutdown(Shutdown::Both);
                 return;
             }
-            self.load.fetch_sub(batch.pending().len(), Release);
+            self.load.fetch_sub(batch.len(), Release);
             batch.clear();
             _ = emptied.try_send(batch);
         }

@@ -42,7 +42,7 @@ impl End {
     }
 
     fn send(&mut self, to: NodeId, text: &'static str) {
-        self.net.send(to, Lane::Data, &Bytes::from(text));
+        self.net.send(to, Lane::Data, Bytes::from(text));
     }
 
     fn turn(&mut self) {
@@ -108,8 +108,8 @@ fn messages_of_every_size_arrive_in_order_when_both_ends_dial_at_once() {
         let messages = sizes.map(|size| (0..size).map(|at| (at % 251) as u8).collect::<Bytes>());
         introduce(&mut one, &mut two);
         for message in &messages {
-            one.net.send(TWO, Lane::Data, message);
-            two.net.send(ONE, Lane::Data, message);
+            one.net.send(TWO, Lane::Data, message.clone());
+            two.net.send(ONE, Lane::Data, message.clone());
         }
         run(&mut one, &mut two, |one, two| one.inbox.len() + two.inbox.len() == 2 * sizes.len());
         assert!(one.inbox == messages.clone().map(|message| (TWO, message)));
@@ -131,7 +131,7 @@ fn order_is_kept_as_bulk_and_small_messages_take_turns() {
         two.inbox.clear();
         let mut unsent = messages.iter();
         run(&mut one, &mut two, |one, two| {
-            unsent.next().inspect(|message| one.net.send(TWO, Lane::Data, message));
+            unsent.next().inspect(|&message| one.net.send(TWO, Lane::Data, message.clone()));
             two.send(ONE, "read while the pump writes");
             two.inbox.len() == messages.len()
         });
@@ -144,9 +144,9 @@ fn a_full_buffer_drops_data_and_does_not_hold_up_heartbeats() {
     let (mut one, mut two) = pair(true);
     let bulk = Bytes::from(vec![7; 1 << 20]);
     for _ in 0..100 {
-        one.net.send(TWO, Lane::Data, &bulk);
+        one.net.send(TWO, Lane::Data, bulk.clone());
     }
-    one.net.send(TWO, Lane::Heartbeat, &Bytes::new());
+    one.net.send(TWO, Lane::Heartbeat, Bytes::new());
     assert_eq!(one.net.traffic()[&TWO].dropped_messages, 68);
     run(&mut one, &mut two, |_, two| two.inbox.len() == 33);
     assert!(two.inbox[..16].iter().any(|(_, message)| message.is_empty()));

@@ -44,7 +44,7 @@ const SWEEP_EVERY: Duration = Duration::from_millis(250);
 const STRANGERS_MAX: usize = 128;
 const ACCEPTS_PER_TURN: usize = 8;
 
-impl<M: Serialize + DeserializeOwned> Net<M> {
+impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
     /// Dials if the link has messages but no connection, and returns when to see to it again.
     pub(super) fn seek_connection(
         &mut self,
@@ -54,7 +54,7 @@ impl<M: Serialize + DeserializeOwned> Net<M> {
     ) -> Option<Instant> {
         let peer = self.peer(node);
         let link = &mut peer.links[lane as usize];
-        if link.connection.is_some() || link.outbox.pending().is_empty() {
+        if link.connection.is_some() || link.outbox.is_empty() {
             return None;
         }
         if now - *link.waiting_since.get_or_insert(now) > WAITING_MAX {

@@ -70,7 +70,7 @@ pub struct Net<M> {
     message: PhantomData<fn(M) -> M>,
 }
 
-impl<M: Serialize + DeserializeOwned> Net<M> {
+impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
     /// Starts to listen. Sockets join `epoll` with tokens from `first_token` up, never reused.
     pub fn new(settings: Settings, epoll: Arc<OwnedFd>, first_token: u64) -> io::Result<Self> {
         let listener = TcpListener::bind(settings.listen)?;
@@ -103,14 +103,14 @@ impl<M: Serialize + DeserializeOwned> Net<M> {
     }
 
     /// Queues a message, or drops it if too much is waiting.
-    pub fn send(&mut self, to: NodeId, lane: Lane, message: &M) {
+    pub fn send(&mut self, to: NodeId, lane: Lane, message: M) {
         let checked = self.tls.is_none();
         let Peer { links, traffic, .. } = self.peer(to);
         let outbox = &mut links[lane as usize].outbox;
         if traffic.cut_to {
             return;
         }
-        if outbox.pending().len() >= lane.backlog_max() {
+        if outbox.len() >= lane.backlog_max() {
             traffic.dropped_messages += 1;
             return;
         }
