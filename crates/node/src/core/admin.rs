@@ -70,7 +70,7 @@ impl Core {
                 self.take_step(volume, step)?;
             }
             Request::Step { volume, primary, step } => {
-                self.net.send(primary, Lane::Data, &Wire::Step(volume, step));
+                self.net.send(primary, Lane::Data, Wire::Step(volume, step));
             }
             Request::Activity => return Ok(Response::Activity(self.activity.look())),
             Request::Survey { id, volume, primary, mb_per_second } => {
@@ -154,7 +154,7 @@ impl Core {
             return Err(format!("node {lost} holds no copy of any volume"));
         }
         for peer in concerned.into_iter().filter(|&peer| peer != me && peer != lost) {
-            self.net.send(peer, Lane::Data, &Wire::GiveUp(lost));
+            self.net.send(peer, Lane::Data, Wire::GiveUp(lost));
         }
         self.engine.give_up_on(lost);
         Ok(())

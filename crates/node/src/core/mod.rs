@@ -11,6 +11,7 @@
 //! simply comes in the next turn, after the others have had theirs.
 
 mod admin;
+mod admission;
 mod couriers;
 mod errands;
 mod fleet;
@@ -43,6 +44,7 @@ use crate::activity::Activity;
 use crate::moves::Herald;
 use crate::process::StopSignals;
 use crate::{Config, ConfigError, Error};
+use admission::Admission;
 use couriers::{Couriers, Delivery};
 pub use errands::Bell;
 use errands::{Errand, Errands};
@@ -100,6 +102,7 @@ pub struct Core {
     poller: Poller,
     session: Session,
     library: Server,
+    admission: Admission,
     couriers: Couriers,
     deliveries: Vec<Delivery>,
     processes: Processes,
@@ -118,7 +121,8 @@ pub struct Core {
     peers: fleet::Peers,
     flushed: JournalMark,
     jobs: Vec<StoreJob>,
-    /// When the engine or the network next wants a turn.
+    /// When the present turn began, and when the next is wanted.
+    now: Instant,
     deadline: Instant,
     stopping: Option<Stopping>,
 }
@@ -155,6 +159,7 @@ impl Core {
             poller: Poller::new(config.polling),
             session,
             library,
+            admission: Admission::default(),
             couriers: Couriers::start(polling::couriers(config.polling))?,
             deliveries: Vec::new(),
             processes,
@@ -173,6 +178,7 @@ impl Core {
             surveys: surveys::Surveys::default(),
             flushed: JournalMark::default(),
             jobs: Vec::new(),
+            now: started,
             deadline: started,
             stopping: None,
         };
@@ -207,6 +213,7 @@ impl Core {
             now = self::now();
             is_due |= now >= self.deadline || self.library.has_records();
             if self.advance_journal()? || is_due {
+                self.now = now;
                 self.engine.set_time(now, wall_clock());
                 self.activity.set_time(now);
                 self.hand_in(&mut inputs, now)?;
@@ -282,6 +289,8 @@ impl Core {
         }
         for process in inputs.exits.drain(..) {
             self.library.handle_exit(process);
+            self.admission.handle_exit(process);
+            self.hand_in_admitted();
             self.engine.handle_exit(process);
         }
         if std::mem::take(&mut inputs.rung) {
@@ -292,16 +301,30 @@ impl Core {
         if std::mem::take(&mut inputs.signalled) {
             self.begin_stopping()?;
         }
+        if self.admission.deadline() <= now {
+            self.exchange_calls();
+            self.admission.admit_share(now);
+            self.hand_in_admitted();
+        }
         Ok(())
     }
 
     /// The library's knocks are answered here, and never reach the engine.
     fn hand_in_from_mount(&mut self, id: CallId, call: Call) {
-        let Some(answer) = self.library.intercept(&call) else {
-            self.activity.begin(id, &call);
-            return self.engine.handle_call(id, call);
-        };
+        let Some(answer) = self.library.intercept(&call) else { return self.admit(id, call) };
         assert!(self.session.answer(id, answer).is_none(), "a knock is a single call");
+    }
+
+    fn admit(&mut self, id: CallId, call: Call) {
+        self.activity.begin(id, &call);
+        self.admission.push(id, call, self.now);
+        self.hand_in_admitted();
+    }
+
+    fn hand_in_admitted(&mut self) {
+        while let Some((id, call)) = self.admission.pop() {
+            self.engine.handle_call(id, call);
+        }
     }
 
     /// Hands in the library's calls and gives out all answers, for as long as one leads to another.
@@ -319,8 +342,7 @@ impl Core {
                 }
             }
             let Some((id, call)) = self.library.next_call() else { break };
-            self.activity.begin(id, &call);
-            self.engine.handle_call(id, call);
+            self.admit(id, call);
             called = true;
         }
         self.deliveries.extend(self.session.parcels().map(Delivery::Mount));
@@ -362,7 +384,7 @@ impl Core {
                         let aside = message.is_heartbeat()
                             || (message.is_ack() && self.net.is_receiving_bulk(to, now));
                         let lane = if aside { Lane::Heartbeat } else { Lane::Data };
-                        self.net.send(to, lane, &Wire::Engine(message));
+                        self.net.send(to, lane, Wire::Engine(message));
                     }
                     Output::Store(job) => self.jobs.push(job),
                     Output::Map(request) => self.map.submit(request),
@@ -375,6 +397,7 @@ impl Core {
             again = self.report_flush()?;
             again |= self.exchange_calls();
         }
+        self.deadline = self.deadline.min(self.admission.deadline());
         self.library.turn(|volume| self.engine.permit(volume));
         for job in self.jobs.drain(..) {
             self.store.submit(job);

@@ -89,7 +89,7 @@ impl Core {
         if node == self.about.config.node {
             self.hear_of_survey(node, word);
         } else {
-            self.net.send(node, Lane::Data, &Wire::Survey(word));
+            self.net.send(node, Lane::Data, Wire::Survey(word));
         }
     }
 }
