@@ -36,6 +36,7 @@ paths! {
     CopiesLost: "disks lost, put back old, or damaged",
     NodesLost: "nodes destroyed for good",
     Imports: "snapshots imported",
+    LossesAmidImports: "losses of power while two other nodes were importing",
     Wraps: "runs of a daemon in which its journal wrapped around",
     Fences: "processes fenced",
     Timeouts: "calls that met their deadline",

@@ -100,7 +100,7 @@ impl World {
             incarnation: life.incarnation,
             dirsync: setup.dirsync,
             cache_bytes: setup.cache_bytes,
-            log_bytes: setup.journal_bytes,
+            log_bytes: setup.history_bytes.unwrap_or(setup.journal_bytes),
         };
         let started = machine.clock.read(now);
         let recovered = Recovered { journal: recovery.copies, stored: worker.stored(), started };
@@ -313,6 +313,7 @@ impl World {
         if let StoreJob::Digest(_, records) = &job {
             daemon.digested_bytes += records.iter().map(|it| it.body.len()).sum::<usize>();
         }
+        let is_import = matches!(job, StoreJob::Import(..));
         let ends_import = matches!(&job, StoreJob::Import(_, chunk) if chunk.last);
         let events = daemon.worker.run(job);
         if !daemon.jobs.is_empty() {
@@ -320,6 +321,9 @@ impl World {
         }
         self.coverage[Path::Imports] += u64::from(ends_import);
         self.report(life, events);
+        if is_import {
+            self.strike_amid_imports();
+        }
     }
 
     /// Checkpoints and exports have threads of their own, so their reports can be overtaken.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use emberfs_history::FaultKind;
 use emberfs_log::Medium;
 use emberfs_store::{Memory, Worker};
-use emberfs_types::{InodeId, NodeId, SharedArea, VolumeId};
+use emberfs_types::{Damage, Event as News, InodeId, NodeId, SharedArea, StoreEvent, VolumeId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -34,7 +34,7 @@ impl World {
         let placement =
             self.map.placements.choose(&mut self.rng).expect("there is a volume").clone();
         let replicas = placement.copies.iter().filter(|&&node| node != placement.primary);
-        let replica = *replicas.choose(&mut self.rng).expect("there are three copies");
+        let replica = *replicas.clone().choose(&mut self.rng).expect("there are three copies");
         let is_outside = |node: &NodeId| !placement.copies.contains(node);
         let node = match mishap.victim {
             Victim::Outsider => self.nodes().find(is_outside).unwrap_or(replica),
@@ -42,6 +42,9 @@ impl World {
             Victim::Replica => replica,
             Victim::Any => NodeId(self.rng.random_range(1..=self.setup.nodes)),
             Victim::Same => self.last_victim,
+            Victim::Other => {
+                replicas.copied().find(|&it| it != self.last_victim).unwrap_or(replica)
+            }
         };
         self.last_victim = node;
         self.nodes().for_each(|node| self.back_up(node));
@@ -74,6 +77,14 @@ impl World {
                 self.machine(node).disks.store.damage_store();
             }
             Trouble::DamagedStore => {}
+            Trouble::Misreads => {
+                self.note_fault(node, FaultKind::Disk, until);
+                self.misread(node, placement.volume, until);
+            }
+            Trouble::LossAmidImports(disk) => {
+                self.stalked = Some((node, disk, until));
+                self.calm_at = self.calm_at.max(until);
+            }
             Trouble::Handover | Trouble::Relocation => {
                 let may_take = |node: &NodeId| {
                     mishap.trouble == Trouble::Relocation && !placement.copies.contains(node)
@@ -127,6 +138,42 @@ impl World {
                 self.agenda.at(until, Event::Resume(life));
                 self.keep_in_the_dark(node, until);
             }
+        }
+    }
+
+    /// Part of an import has just been done. Perhaps this is the moment that a mishap waits for.
+    pub fn strike_amid_imports(&mut self) {
+        let Some((victim, disk, _)) = self.stalked.filter(|&(.., until)| self.now() < until) else {
+            return;
+        };
+        let is_importing = |node: &NodeId| {
+            let daemons = self.machine(*node).daemon.iter().filter(|_| *node != victim);
+            let mut copies = daemons.flat_map(|it| it.engine.status().replication.volumes);
+            copies.any(|copy| copy.incomplete || copy.importing_from.is_some())
+        };
+        if self.nodes().filter(is_importing).count() < 2 || self.rng.random() {
+            return;
+        }
+        self.stalked = None;
+        self.coverage[Path::LossesAmidImports] += 1;
+        // What has been done of the imports is on the disks, or a power cut would just undo it.
+        self.machines.iter().for_each(|machine| machine.disks.store.sync());
+        let trouble =
+            if self.rng.random() { Trouble::Crash(disk) } else { Trouble::PowerCut(disk) };
+        let lasts = self.about(Duration::from_millis(500));
+        let mishap = Mishap { at: Duration::ZERO, lasts, victim: Victim::Same, trouble };
+        self.machine_mut(victim).armed = Some(Ambush { mishap, wants_fsync: false });
+        self.strike(victim);
+    }
+
+    pub fn misread(&mut self, node: NodeId, volume: VolumeId, until: Time) {
+        if let Some(life) = self.life(node) {
+            let damage = Damage::File(volume, InodeId(self.rng.random_range(2..24)));
+            self.give(life, Input::News(News::Store(StoreEvent::Damaged(damage))));
+        }
+        let next = self.now() + self.about(Duration::from_millis(50));
+        if next < until {
+            self.agenda.at(next, Event::Misread(node, volume, until));
         }
     }
 

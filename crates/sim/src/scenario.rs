@@ -31,6 +31,8 @@ pub struct Setup {
     pub nodes: u32,
     /// The size of each journal.
     pub journal_bytes: usize,
+    /// How much is kept in memory for copies that are behind, if less than that.
+    pub history_bytes: Option<usize>,
     /// The size of each engine's caches.
     pub cache_bytes: usize,
     /// The size of a piece of a snapshot.
@@ -74,6 +76,8 @@ pub enum Victim {
     Any,
     /// The victim of the mishap before.
     Same,
+    /// A replica that was not.
+    Other,
 }
 
 /// What a node finds when it starts again.
@@ -130,6 +134,10 @@ pub enum Trouble {
     DamagedBlock,
     /// The whole shared area is.
     DamagedStore,
+    /// Reads of sound files keep failing. So they are repaired, and yet no copy has been lost.
+    Misreads,
+    /// The victim or everyone loses power, if a moment comes at which two others are importing.
+    LossAmidImports(Disk),
     /// The victim hands a volume over, as planned.
     Handover,
     /// It hands one to a node that has no copy, which first replaces a replica.
@@ -186,7 +194,33 @@ impl Scenario {
         if is_calm {
             troubles = vec![Trouble::Handover, Trouble::Relocation, Trouble::Exit];
         }
-        Self { loses_a_node: !is_calm && rng.random_bool(0.2), ..Self::of(seed, &troubles) }
+        let loses_a_node = !is_calm && rng.random_bool(0.2);
+        let scenario = Self { loses_a_node, ..Self::of(seed, &troubles) };
+        if !is_calm && rng.random_bool(0.25) { scenario.amid_imports() } else { scenario }
+    }
+
+    /// Adds spells in which one replica catches up slowly, the other repairs, and the primary's
+    /// disk goes. Chance alone hardly ever brings the three together.
+    #[must_use]
+    pub fn amid_imports(mut self) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(self.setup.plan.seed.rotate_left(29));
+        self.setup.history_bytes = Some(pick(rng, &[8 << 10, 64 << 10]));
+        self.setup.chunk_bytes = pick(rng, &[256, 4 << 10]).max(self.setup.plan.cell_bytes);
+        for start in [2, 12].map(Duration::from_secs) {
+            let absences = [Trouble::Pause, Trouble::Crash(Disk::Same), Trouble::Misreads];
+            let (away, spell) = (millis(rng, &[(500, 2000)]), millis(rng, &[(1000, 3000)]));
+            let loss = Trouble::LossAmidImports(pick(rng, &[Disk::Empty, Disk::Old]));
+            let script = [
+                (start, away, Victim::Replica, pick(rng, &absences)),
+                (start + away / 2, spell, Victim::Same, Trouble::SlowStore),
+                (start + away / 2, spell, Victim::Other, Trouble::SlowStore),
+                (start + away / 2, spell, Victim::Same, Trouble::Misreads),
+                (start + away / 2, 2 * spell, Victim::Primary, loss),
+            ];
+            let mishap = |(at, lasts, victim, trouble)| Mishap { at, lasts, victim, trouble };
+            self.mishaps.extend(script.map(mishap));
+        }
+        self
     }
 
     /// A scenario with only these kinds of trouble.
@@ -242,6 +276,7 @@ impl Setup {
             },
             nodes,
             journal_bytes: pick(rng, &[512 << 10, 512 << 10, 1 << 20]),
+            history_bytes: None,
             cache_bytes: pick(rng, &[8 << 10, 1 << 20, 1 << 20]),
             chunk_bytes: pick(rng, &[4 << 10, 64 << 10, 1 << 20]),
             dirsync: rng.random_bool(0.2),

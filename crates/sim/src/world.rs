@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use emberfs_history::{Fault, FaultKind, File, History};
 use emberfs_log::Flush;
-use emberfs_types::{CallId, FileId, MapRequest, NodeId};
+use emberfs_types::{CallId, FileId, MapRequest, NodeId, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -15,7 +15,7 @@ use crate::machine::Machine;
 use crate::map::Map;
 use crate::network::Network;
 use crate::process::Process;
-use crate::{Coverage, Failure, Mishap, Setup};
+use crate::{Coverage, Disk, Failure, Mishap, Setup};
 
 /// Something that is due. What names a [`Life`] is dropped if that daemon has died meanwhile.
 pub enum Event {
@@ -40,6 +40,8 @@ pub enum Event {
     Mishap(Mishap),
     /// A mishap that was waiting for a busy turn has waited long enough.
     Strike(NodeId),
+    /// Reads of a volume fail on a node, and go on failing until this time.
+    Misread(NodeId, VolumeId, Time),
 }
 
 pub struct World {
@@ -59,6 +61,8 @@ pub struct World {
     /// The folders, as if every process had them open.
     pub folders: BTreeMap<File, FileId>,
     pub last_victim: NodeId,
+    /// The node that loses its disk if two others are seen importing before this time.
+    pub stalked: Option<(NodeId, Disk, Time)>,
     /// When the last mishap so far will be over.
     pub calm_at: Time,
     pub history: History,
@@ -83,6 +87,7 @@ impl World {
             is_hiring: false,
             folders: BTreeMap::new(),
             last_victim: NodeId(1),
+            stalked: None,
             calm_at: Time::ZERO,
             history: History::default(),
             coverage: Coverage::default(),
@@ -147,6 +152,7 @@ impl World {
             Event::Interrupt(node, call) => self.interrupt(node, call),
             Event::Mishap(mishap) => self.befall(mishap),
             Event::Strike(node) => self.strike(node),
+            Event::Misread(node, volume, until) => self.misread(node, volume, until),
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use emberfs_sim::{Cut, Disk, Mishap, Scenario, Trouble, Victim, sweep};
+use emberfs_sim::{Cut, Disk, Mishap, Scenario, Setup, Trouble, Victim, sweep};
 use emberfs_types::CALL_DEADLINE;
 
 /// What goes wrong: when and for how long in milliseconds, and to whom.
@@ -19,8 +19,8 @@ fn survives(seeds: u64, script: Script<'_>, adjust: impl Fn(&mut Scenario) + Syn
             Mishap { at, lasts, victim, trouble }
         };
         let mishaps = script.iter().map(mishap).collect();
-        let mut scenario = Scenario { mishaps, ..Scenario::random(seed) };
-        (scenario.setup.plan.volumes, scenario.loses_a_node) = (1, false);
+        let mut scenario = Scenario { setup: Setup::random(seed), mishaps, loses_a_node: false };
+        scenario.setup.plan.volumes = 1;
         adjust(&mut scenario);
         scenario
     };
@@ -81,4 +81,9 @@ fn a_late_answer_from_a_silent_primary_does_not_restart_the_deadline() {
         (1100, 10_000, Victim::Same, Trouble::Cut(Cut::Incoming)),
     ];
     survives(40, &script, |scenario| scenario.setup.plan.cell_bytes = 24);
+}
+
+#[test]
+fn a_volume_outlives_the_loss_of_one_disk_while_both_other_copies_are_importing() {
+    survives(40, &[], |scenario| *scenario = scenario.clone().amid_imports());
 }

@@ -1,6 +1,6 @@
 //! Catching up, and repairing damage.
 
-use emberfs_types::{Epoch, InodeId};
+use emberfs_types::{Epoch, InodeId, LEASE_TERM, StoreJob};
 
 use super::{
     V, expect_identical_copies, expect_primary, longest_stall, running, running_with, status,
@@ -120,5 +120,36 @@ fn a_copy_that_finds_its_primary_again_does_not_wait_for_a_source_that_has_just_
         world.crash(B);
         let goal = status(&world, A).last.index;
         world.run_until(ms(550), |world| status(world, A).committed > goal).unwrap();
+    }
+}
+
+#[test]
+fn two_copies_that_are_importing_outlive_the_third_at_any_moment() {
+    let moments = || (0..3000).step_by(150);
+    let cases = [(1 << 20, false), (0, true)].into_iter();
+    for ((padding, is_power_cut), moment) in cases.flat_map(|it| moments().map(move |at| (it, at)))
+    {
+        let mut world = running();
+        world.node(A).disk.store.padding = padding;
+        // They digest slowly, so that a repair takes many pieces.
+        (world.node(B).job_time, world.node(C).job_time) = (ms(300), ms(300));
+        world.run(ms(600));
+        world.damage(B, V, InodeId(1));
+        world.damage(C, V, InodeId(2));
+        world.run(ms(moment));
+
+        world.replace_disk(A, world.empty_disk());
+        for node in [B, C] {
+            world.node(node).job_time = ms(2);
+            if is_power_cut {
+                world.node(node).disk.store.run(StoreJob::Checkpoint);
+                world.crash(node);
+            }
+        }
+        world.each(World::start);
+        world.each(World::scrub);
+        expect_primary(&mut world, &FOUNDERS, LEASE_TERM + ms(1000));
+        world.run(ms(3000));
+        expect_identical_copies(&mut world);
     }
 }
