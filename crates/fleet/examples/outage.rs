@@ -12,7 +12,7 @@ use emberfs_fleet::{Fleet, Order, Planner, Step};
 use emberfs_replication::{Config, Message, Notice, Output, Replicator};
 use emberfs_types::{
     Chunk, Event, ExportId, Incarnation, Index, Instant, Journal, JournalEntry, JournalFull,
-    JournalMark, MapEvent, MapRequest, Member, MemberState, NodeId, Placement, Position,
+    JournalMark, MapEvent, MapRequest, Member, MemberState, NodeId, Placement, Position, Staged,
     StoreEvent, StoreJob, StoredCopy, VolumeId,
 };
 
@@ -274,10 +274,13 @@ impl Node {
             }
             StoreJob::Import(volume, Chunk { snapshot, .. }) => {
                 self.digested.insert(volume, snapshot);
-                StoreEvent::Imported(volume, StoredCopy { digested: snapshot, incomplete: None })
+                let staged = Some(Staged::Whole);
+                let stored = StoredCopy { digested: snapshot, incomplete: None, staged };
+                StoreEvent::Imported(volume, stored)
             }
+            StoreJob::Unstage(volume) => StoreEvent::Unstaged(volume, None),
             StoreJob::Erase(volume, ..) => StoreEvent::Erased(volume, None),
-            StoreJob::EndExport(_) | StoreJob::Warm(..) => return None,
+            StoreJob::EndExport(_) | StoreJob::Forfeit(_) | StoreJob::Warm(..) => return None,
         })
     }
 }

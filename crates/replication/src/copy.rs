@@ -138,7 +138,7 @@ impl VolumeCopy {
     }
 
     pub fn condition(&self) -> Condition {
-        if self.area.incomplete.is_some() {
+        if !self.area.is_readable() {
             Condition::Incomplete
         } else if self.imports.damaged.is_empty() {
             Condition::Sound
@@ -174,6 +174,7 @@ impl VolumeCopy {
         }
         deadline = deadline.min(self.map.advance(cx, self.volume));
         self.deadline = deadline.min(self.import(cx)).min(self.export(cx)).min(self.digest(cx));
+        self.unstage(cx);
     }
 
     pub fn handle_topic(&mut self, cx: &mut Cx<'_>, from: NodeId, topic: Topic) {
@@ -193,7 +194,7 @@ impl VolumeCopy {
             Topic::NoExport(transfer) => self.imports.handle_refusal(cx.now, transfer),
             Topic::Farewell(farewell) => self.handle_farewell(cx, from, farewell),
             Topic::Verdict(serial, verdict) => self.handle_verdict(serial, verdict),
-            Topic::Warm(ranges) if self.area.incomplete.is_none() => {
+            Topic::Warm(ranges) if self.area.is_readable() => {
                 cx.store(StoreJob::Warm(self.volume, ranges));
             }
             Topic::Warm(_) => {}

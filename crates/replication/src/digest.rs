@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Index, Instant, StoreJob, StoredCopy};
+use emberfs_types::{Index, Instant, Position, Staged, StoreJob, StoredCopy};
 
 use crate::Notice;
 use crate::context::Cx;
@@ -25,17 +25,21 @@ pub(crate) struct Area {
     pub offered: Index,
     pub digested: Index,
     pub durable: Index,
-    /// Set from the first chunk of an import to the last, as in [`StoredCopy`].
+    /// As in [`StoredCopy`], once the jobs that have been handed out are done.
     pub incomplete: Option<Index>,
+    pub staged: Option<Staged>,
     /// This copy's share of the history that the node keeps in memory.
     pub history: u64,
 }
 
 impl Area {
     pub fn new(stored: StoredCopy) -> Self {
-        let index = stored.digested.index;
-        let incomplete = stored.incomplete;
-        Self { offered: index, digested: index, durable: index, incomplete, history: 0 }
+        let StoredCopy { digested: Position { index, .. }, incomplete, staged } = stored;
+        Self { offered: index, digested: index, durable: index, incomplete, staged, history: 0 }
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.incomplete.is_none() && self.staged != Some(Staged::Whole)
     }
 
     pub fn is_digesting(&self) -> bool {
@@ -49,7 +53,7 @@ impl VolumeCopy {
         self.forget_history(cx, self.everywhere, u64::MAX);
         let (after, through) = (self.area.offered, self.committed.min(self.log.written()));
         let is_busy = self.area.is_digesting() || self.imports.is_active();
-        if through <= after || is_busy || self.area.incomplete.is_some() {
+        if through <= after || is_busy || !self.area.is_readable() {
             return Instant::NEVER;
         }
         let enough = DIGEST_WEIGHT.min(cx.config.log_bytes as u64 / 16).max(1);

@@ -6,8 +6,8 @@
 //! before the end of what it has committed, is proof that something has been forgotten, and the
 //! copy is then kept. Only the operator's removal of the whole volume needs nobody's word.
 //!
-//! From the first step the copy is marked incomplete, as if half imported (R14). So it is never
-//! read, and the node can be asked back at any moment.
+//! From the first step the copy is marked incomplete (R14). So it is never read,
+//! and the node can be asked back at any moment.
 
 use std::time::Duration;
 
@@ -45,7 +45,8 @@ impl VolumeCopy {
         if !self.has_read_map || !self.has_left(cx) {
             self.erasure = Erasure::None;
             return Instant::NEVER;
-        } else if self.area.is_digesting() || self.imports.is_active() {
+        } else if self.area.is_digesting() || self.imports.is_active() || self.area.staged.is_some()
+        {
             return Instant::NEVER;
         }
         let holds = self.committed.max(self.area.incomplete.unwrap_or_default());

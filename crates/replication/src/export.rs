@@ -10,9 +10,7 @@ use emberfs_types::{Chunk, ExportId, Instant, NodeId, StoreJob};
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
-use crate::handover::is_fit;
-use crate::message::{Condition, Fetch, Piece, Topic, TransferId};
-use crate::ship::Peer;
+use crate::message::{Fetch, Piece, Topic, TransferId};
 
 pub(crate) const PIECES_IN_FLIGHT: u32 = 4;
 
@@ -78,7 +76,7 @@ impl VolumeCopy {
                 }
             }
             _ if fetch.export.is_some()
-                || self.area.incomplete.is_some()
+                || !self.area.is_readable()
                 || self.committed < fetch.at_least =>
             {
                 cx.send(from, self.volume, Topic::NoExport(transfer));
@@ -124,16 +122,7 @@ impl VolumeCopy {
         }
         self.exports.bytes += chunk.body.len() as u64;
         let number = export.applied + export.pieces.len() as u32;
-        let is_spare =
-            |peer: &Peer| is_fit(cx, peer, Condition::Damaged) && peer.is_close(&self.log);
-        let has_spare = match &self.role {
-            Role::Leading(leading) => {
-                leading.peers.iter().all(|it| it.node == importer || is_spare(it))
-            }
-            Role::Following(following) => cx.is_live(following.primary),
-            Role::Waiting | Role::Claiming(_) => false,
-        };
-        let piece = Piece { transfer, export: id, epoch: self.epoch, has_spare, number, chunk };
+        let piece = Piece { transfer, export: id, epoch: self.epoch, number, chunk };
         cx.send(importer, self.volume, Topic::Piece(piece.clone()));
         export.pieces.push_back(piece);
     }

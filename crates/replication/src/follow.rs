@@ -10,6 +10,7 @@ use emberfs_types::{Edit, Epoch, Index, Instant, NodeId, Position, Record};
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 use crate::message::{Ack, Append, Condition, Fill, Mismatch, Topic, Trust};
+use crate::pacing::FILL_EASY;
 
 pub(crate) struct Following {
     pub primary: NodeId,
@@ -128,7 +129,13 @@ impl VolumeCopy {
         let condition = self.condition();
         let Role::Following(following) = &mut self.role else { return };
         let Some(round) = following.round else { return };
-        let flushed = following.matched.min(self.log.flushed());
+        // Records on top of an incomplete copy could not bring the volume back, so they count for
+        // nothing (R1). And a copy that cannot digest yet must leave the journal to those that can.
+        let can_digest = self.area.is_readable() && !self.imports.is_active();
+        let is_withheld =
+            self.area.incomplete.is_some() || (!can_digest && cx.journal.fill() >= FILL_EASY);
+        let flushed =
+            if is_withheld { Index(0) } else { following.matched.min(self.log.flushed()) };
         if following.reported == Some((flushed, condition)) {
             return;
         }

@@ -5,15 +5,17 @@
 //! what is committed. The log is left alone until the import has durably ended. So the copy goes
 //! on voting with, and can pass on, every record that it has acknowledged and not digested.
 //!
-//! A copy is no source from its first chunk to its last. So a repair, which can wait, is gathered
-//! in memory and applied only once it is whole. One too large for that goes on only if two other
-//! copies are complete.
+//! What comes is staged beside the copy, which stays a source for others until the import is whole,
+//! and from then on needs no source itself. So no crash and no loss of a source leaves it with less
+//! than it had. Only a disk with no room for both makes it forfeit its old state, and then only if
+//! two other copies have gone beyond that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use emberfs_types::{
-    Chunk, Epoch, ExportId, Index, InodeId, Instant, NodeId, Position, StoreJob, StoredCopy, Wanted,
+    Chunk, Epoch, ExportId, Index, InodeId, Instant, NodeId, Position, Staged, StoreJob,
+    StoredCopy, Wanted,
 };
 
 use crate::context::Cx;
@@ -50,6 +52,8 @@ pub(crate) struct Imports {
     jobs: u32,
     /// Set when it has reported the last chunk, perhaps ahead of others.
     ended: Option<Position>,
+    /// Whether it has been given a step of unstaging, and has not reported that.
+    is_unstaging: bool,
     failures: usize,
     failed: Instant,
     pub bytes: u64,
@@ -64,8 +68,8 @@ struct Import {
     /// How many pieces have come without a gap, and those that came before their turn.
     received: u32,
     early: BTreeMap<u32, Chunk>,
-    /// The pieces of a repair that are kept from the shared area for now.
-    gathered: Vec<Chunk>,
+    /// The size of those that have gone to the shared area.
+    staged_bytes: usize,
     /// The last piece has gone to the shared area, so the source is no longer needed.
     is_whole: bool,
     /// What the source was last told had been applied.
@@ -94,15 +98,6 @@ impl Imports {
 
     pub fn handle_refusal(&mut self, now: Instant, transfer: TransferId) {
         self.fail_if(now, |import| import.transfer == transfer);
-    }
-
-    /// The shared area has refused a chunk. The copy counts as incomplete until an import ends.
-    pub fn handle_failure(&mut self, now: Instant) {
-        self.jobs -= 1;
-        if let Some(import) = &mut self.current {
-            import.is_whole = false;
-        }
-        self.fail_if(now, |_| true);
     }
 
     pub fn forget(&mut self, now: Instant, node: NodeId) {
@@ -136,7 +131,7 @@ impl VolumeCopy {
     /// Begins, continues or abandons an import. Returns when there is next something to do.
     pub fn import(&mut self, cx: &mut Cx<'_>) -> Instant {
         let is_urgent = self.must_import();
-        // An import makes the copy unreadable, so a primary hands over before it repairs.
+        // An import stops digestion, and then reads, so a primary hands over before it repairs.
         let can_repair = matches!(self.role, Role::Following(_));
         if self.has_left(cx) || (!is_urgent && (!can_repair || self.imports.damaged.is_empty())) {
             self.imports.current.take_if(|import| !import.is_whole);
@@ -152,7 +147,8 @@ impl VolumeCopy {
         if primary.is_some() && self.imports.failures == 0 {
             self.imports.current.take_if(|it| it.received == 0 && Some(it.source) != primary);
         }
-        if !self.imports.is_active() && !self.area.is_digesting() && self.has_read_map {
+        let is_idle = !self.imports.is_active() && !self.area.is_digesting();
+        if is_idle && self.area.staged.is_none() && self.has_read_map {
             let doublings = if is_urgent { 0 } else { self.imports.failures.min(16) };
             let retry_at = self.imports.failed + (RETRY_MIN * (1 << doublings)).min(RETRY_MAX);
             if now < retry_at {
@@ -199,7 +195,7 @@ impl VolumeCopy {
             at_least,
             received: 0,
             early: BTreeMap::new(),
-            gathered: Vec::new(),
+            staged_bytes: 0,
             is_whole: false,
             reported: 0,
             rest_until: cx.now,
@@ -231,27 +227,35 @@ impl VolumeCopy {
             }
             import.ask_at = import.rest_until.max(cx.now) + ASK_MIN;
             self.imports.bytes += chunk.body.len() as u64;
-            import.gathered.push(chunk);
-        }
-        if !is_urgent && !import.is_whole {
-            let size: usize = import.gathered.iter().map(|chunk| chunk.body.len()).sum();
-            if size <= cx.config.log_bytes / 4 {
-                return;
-            } else if !piece.has_spare {
-                return self.imports.fail_if(cx.now, |_| true);
+            let index = chunk.snapshot.index;
+            if cx.space_low && is_urgent && self.area.staged.is_some() {
+                self.area.incomplete = Some(index);
+                cx.store(StoreJob::Forfeit(self.volume));
             }
-        }
-        for chunk in import.gathered.drain(..) {
-            self.area.incomplete = Some(chunk.snapshot.index);
+            self.area.staged = Some(if chunk.last { Staged::Whole } else { Staged::Part(index) });
+            import.staged_bytes += chunk.body.len();
             self.imports.jobs += 1;
             cx.store(StoreJob::Import(self.volume, chunk));
         }
+        // A repair can wait for room. If it filled the disk, no volume could be digested.
+        let is_large = import.staged_bytes > cx.config.log_bytes / 4;
+        self.imports.fail_if(cx.now, |_| cx.space_low && is_large && !is_urgent);
+    }
+
+    /// The shared area has refused a chunk, as it will all that follow it.
+    pub fn handle_import_failed(&mut self, cx: &Cx<'_>, stored: StoredCopy) {
+        self.area.staged = stored.staged;
+        self.imports.jobs -= 1;
+        if let Some(import) = &mut self.imports.current {
+            import.is_whole = false;
+        }
+        self.imports.fail_if(cx.now, |_| true);
     }
 
     pub fn handle_imported(&mut self, cx: &mut Cx<'_>, stored: StoredCopy) {
         let imports = &mut self.imports;
         imports.jobs -= 1;
-        if stored.incomplete.is_none() {
+        if stored.staged == Some(Staged::Whole) {
             imports.ended = Some(stored.digested);
         }
         if let Some(import) = &mut imports.current {
@@ -272,6 +276,19 @@ impl VolumeCopy {
         if let Role::Following(following) = &mut self.role {
             following.resume(index);
         }
+    }
+
+    /// Has what an import left put in place or thrown away: a step at a time, so that other volumes
+    /// are digested in between.
+    pub fn unstage(&mut self, cx: &mut Cx<'_>) {
+        if self.area.staged.is_some() && !self.imports.is_active() && !self.imports.is_unstaging {
+            self.imports.is_unstaging = true;
+            cx.store(StoreJob::Unstage(self.volume));
+        }
+    }
+
+    pub fn handle_unstaged(&mut self, left: Option<Staged>) {
+        (self.area.staged, self.imports.is_unstaging) = (left, false);
     }
 }
 

@@ -180,12 +180,9 @@ impl VolumeCopy {
             }
         }
 
-        // A half-imported copy can win, if it has records that no other has. It cannot be read,
-        // so it only passes them on, and then hands over.
-        if !leading.is_serving
-            && self.committed >= leading.opening
-            && self.area.incomplete.is_none()
-        {
+        // A copy that cannot be read can win, if it has records that no other has. Unless that soon
+        // mends, it only passes them on, and then hands over.
+        if !leading.is_serving && self.committed >= leading.opening && self.area.is_readable() {
             leading.is_serving = true;
             leading.handover = None;
             self.takeover.promoted = Some(cx.now);

@@ -145,7 +145,7 @@ pub(crate) struct Mismatch {
 /// The state of a copy in the shared area, from worst to best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Condition {
-    /// Half imported, and so not readable at all (R14).
+    /// Not readable at all, until an import has been put in place (R14).
     Incomplete,
     /// Some files are waiting for repair.
     Damaged,
@@ -233,8 +233,6 @@ pub(crate) struct Piece {
     /// The greatest epoch that the source knows. A primary older than that may not have what the
     /// snapshot holds, and must not take the importer's progress for an acknowledgement.
     pub epoch: Epoch,
-    /// Whether, as far as the source knows, a third copy is complete and up to date.
-    pub has_spare: bool,
     pub number: u32,
     pub chunk: Chunk,
 }

@@ -182,9 +182,14 @@ impl<J: Journal> Replicator<J> {
                     copy.handle_imported(cx, stored);
                 }
             }
-            StoreEvent::ImportFailed(volume, _) => {
+            StoreEvent::ImportFailed(volume, stored) => {
                 if let Some(copy) = copies.stir(volume) {
-                    copy.imports.handle_failure(cx.now);
+                    copy.handle_import_failed(cx, stored);
+                }
+            }
+            StoreEvent::Unstaged(volume, left) => {
+                if let Some(copy) = copies.stir(volume) {
+                    copy.handle_unstaged(left);
                 }
             }
             StoreEvent::Erased(volume, next) => {

@@ -169,7 +169,9 @@ impl Peer {
 
         self.assess(cx, log);
 
+        // A replica says once that it has mended, and that may be lost.
         let is_settled = self.is_streaming
+            && self.condition == Some(Condition::Sound)
             && !self.is_questioned
             && self.flushed == last
             && self.committed >= stream.committed;

@@ -63,7 +63,7 @@ pub struct VolumeStatus {
     pub digested: Index,
     /// How much is durable there.
     pub durable: Index,
-    /// Whether it is half imported.
+    /// Whether it cannot be read until an import has been put in place.
     pub incomplete: bool,
     /// How many of its files are waiting for repair.
     pub damaged_files: usize,
@@ -175,7 +175,7 @@ impl VolumeCopy {
             committed: self.committed,
             digested: self.area.digested,
             durable: self.area.durable,
-            incomplete: self.area.incomplete.is_some(),
+            incomplete: !self.area.is_readable(),
             damaged_files: self.imports.damaged.len(),
             importing_from: self.imports.source(),
             bytes_imported: self.imports.bytes,

@@ -17,7 +17,8 @@ use crate::{Config, lock};
 
 const TICK: Duration = Duration::from_millis(250);
 
-/// How long cleaning rests after it could not finish, as when a segment holds a damaged file.
+/// How long cleaning rests after it could not finish, as when a segment holds a damaged file, or
+/// what an import has staged.
 const SETBACK: Duration = Duration::from_secs(5);
 
 /// How long an empty segment waits for a checkpoint to come by itself, unless space is low.
@@ -87,7 +88,7 @@ fn choose(mut closed: Vec<(u64, Usage)>, segment: u64, mut room: u64, low: bool)
 
 /// Moves everything out of these segments, and says whether nothing got in the way.
 fn empty(shared: &Shared, victims: &BTreeSet<u64>) -> bool {
-    let mut sweep = Sweep::default();
+    let (mut sweep, mut has_moved) = (Sweep::default(), false);
     let (mut sound, mut low, mut kept_house) = (true, shared.look_at_space().low, Instant::now());
     loop {
         let started = Instant::now();
@@ -95,6 +96,7 @@ fn empty(shared: &Shared, victims: &BTreeSet<u64>) -> bool {
         let step = sweep.gather(&shared.disk.snapshot(), STEP, leaving);
         sound &= report(shared, &step);
         if !step.moves.is_empty() {
+            has_moved = true;
             let moved = lock(&shared.writer).relocate(&step.moves);
             if !succeeded(shared, moved) {
                 return false;
@@ -107,7 +109,7 @@ fn empty(shared: &Shared, victims: &BTreeSet<u64>) -> bool {
         }
         // Half of the time is left to others, unless they are waiting for the space.
         if step.ended || !shared.rest(if low { Duration::ZERO } else { started.elapsed() }) {
-            return sound;
+            return sound && has_moved;
         }
     }
 }

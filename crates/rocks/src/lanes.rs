@@ -71,6 +71,16 @@ pub fn digest(
                     event => shared.report(event),
                 }
             }
+            StoreJob::Unstage(volume) => {
+                let unstage = || lock(&shared.writer).unstage(volume);
+                shared.report(with_room(shared, 0, unstage)?.unwrap_or_else(StoreEvent::Damaged));
+            }
+            StoreJob::Forfeit(volume) => {
+                if let Err(damage) = with_room(shared, 0, || lock(&shared.writer).forfeit(volume))?
+                {
+                    shared.report(StoreEvent::Damaged(damage));
+                }
+            }
             StoreJob::Erase(volume, held, first) => {
                 let erase = || lock(&shared.writer).erase(volume, held, first);
                 shared.report(with_room(shared, 0, erase)?.unwrap_or_else(StoreEvent::Damaged));

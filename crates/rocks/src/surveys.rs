@@ -41,7 +41,7 @@ pub enum Finding {
     Reading(u64),
     /// It is done.
     Done(Survey),
-    /// The copy was half imported, or never stood at that position.
+    /// The copy was incomplete, or never stood at that position.
     Missed,
     /// Another survey has taken its place.
     Superseded,
@@ -79,7 +79,7 @@ impl Awaited {
         let copy = lock(&shared.writer).stored().remove(&order.volume).unwrap_or_default();
         if copy.digested.index > order.at || copy.incomplete.is_some() {
             shared.report_finding(order.id, Finding::Missed);
-        } else if copy.digested.index == order.at {
+        } else if copy.digested.index == order.at && copy.is_readable() {
             // The queue is closed only if its thread has panicked.
             drop(self.snapshots.send((order, shared.disk.snapshot())));
         } else {

@@ -53,6 +53,8 @@ fn random_histories_survive_restarts_and_imports() {
             drop((store, behind));
             (store, behind) = (Store::start(dir.path()), Store::start(other.path()));
             assert!(store.submitted >= durable && behind.submitted == imported);
+            // Only the staging had to be durable.
+            behind.unstage();
             store.check(&history);
             behind.check(&history);
         }

@@ -313,7 +313,7 @@ impl World {
         if let StoreJob::Digest(_, records) = &job {
             daemon.digested_bytes += records.iter().map(|it| it.body.len()).sum::<usize>();
         }
-        let is_import = matches!(job, StoreJob::Import(..));
+        let is_import = matches!(job, StoreJob::Import(..) | StoreJob::Unstage(_));
         let ends_import = matches!(&job, StoreJob::Import(_, chunk) if chunk.last);
         let events = daemon.worker.run(job);
         if !daemon.jobs.is_empty() {

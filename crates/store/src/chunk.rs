@@ -8,7 +8,7 @@
 //!
 //! Every item states how some part of the snapshot *is*, not how it changed, and leaves out only
 //! what no record after `since` has touched. That is why an import can start again from a newer
-//! snapshot: whatever an abandoned one wrote had changed after `since`, and so is stated again.
+//! snapshot: whatever a forfeit put in place had changed after `since`, and so is stated again.
 
 use std::ops::Range;
 
@@ -17,6 +17,7 @@ use emberfs_types::{Chunk, Entry, Index, InodeId, Name, NoteKey, Position, Volum
 use serde::{Deserialize, Serialize};
 
 use crate::FORMAT;
+use crate::extent::EXTENT_MAX;
 use crate::key::{self, Key, Versioned};
 
 #[derive(Serialize, Deserialize)]
@@ -29,19 +30,28 @@ pub struct Body {
     /// does not fit.
     pub follows: Option<u32>,
     /// In order of inode, and no two about the same one.
-    pub items: Vec<Item>,
+    pub items: Vec<Item<Run>>,
     /// Notes come after all inodes.
     pub notes: Option<Page<NoteKey, Bytes>>,
 }
 
+/// `E` stands for an extent: its bytes in a chunk, and its row once they have been stored.
 #[derive(Serialize, Deserialize)]
-pub enum Item {
+pub enum Item<E> {
     /// None of these inodes exists.
     Absent(Range<InodeId>),
     /// An inode that has changed, and all or the next part of its contents.
-    File { id: InodeId, row: Versioned, holes: Vec<Range<u64>>, extents: Vec<(u64, Index, Bytes)> },
+    File { id: InodeId, row: Versioned, holes: Vec<Range<u64>>, extents: Vec<E> },
     /// A directory that has changed, and all or the next part of its listing.
     Directory { id: InodeId, row: Versioned, listing: Page<Name, Entry> },
+}
+
+/// The bytes of one extent.
+#[derive(Serialize, Deserialize)]
+pub struct Run {
+    pub offset: u64,
+    pub stamp: Index,
+    pub bytes: Bytes,
 }
 
 /// All the rows that there are from just after `after` to the last of `rows`, or to the very end.
@@ -90,10 +100,12 @@ impl Body {
             let (inodes, sound) = match item {
                 Item::Absent(inodes) => (inodes.clone(), true),
                 Item::File { id, extents, .. } => {
-                    let fits = |(offset, _, bytes): &(u64, Index, Bytes)| {
-                        offset.checked_add(bytes.len() as u64).is_some()
+                    let follow = |reached: u64, run: &Run| {
+                        let len = run.bytes.len();
+                        let fits = reached <= run.offset && (1..=EXTENT_MAX).contains(&len);
+                        run.offset.checked_add(len as u64).filter(|_| fits)
                     };
-                    (one(*id), extents.iter().all(fits))
+                    (one(*id), extents.iter().try_fold(0, follow).is_some())
                 }
                 Item::Directory { id, listing, .. } => {
                     (one(*id), listing.is_ordered(|name| key::entry(volume, *id, name)))
@@ -115,6 +127,8 @@ mod tests {
     use super::*;
     use crate::{Memory, Writer};
 
+    const UNSTAGED: StoreEvent = StoreEvent::Unstaged(VolumeId::ROOT, None);
+
     fn sample() -> Body {
         let time = Timestamp::default();
         let inode = Inode {
@@ -135,7 +149,8 @@ mod tests {
         let row = Versioned { version: Index(1), inode };
         let entry = Entry { inode: InodeId(3), kind: Kind::File };
         let rows = vec![(Name::new(b"a").unwrap(), entry)];
-        let extents = vec![(u64::MAX - 9, Index(1), Bytes::from_static(b"mail"))];
+        let extents =
+            vec![Run { offset: u64::MAX - 9, stamp: Index(1), bytes: Bytes::from_static(b"mail") }];
         let notes = vec![(NoteKey::NextInode, Bytes::from_static(b"4"))];
         Body {
             volume: VolumeId::ROOT,
@@ -175,8 +190,10 @@ mod tests {
             let mut writer = Writer::open(Memory::new()).unwrap();
             let imported = writer.import(VolumeId::ROOT, &sound);
             prop_assert!(matches!(imported, Ok(StoreEvent::Imported(..))));
+            prop_assert_eq!(writer.unstage(VolumeId::ROOT), Ok(UNSTAGED));
             let chunk = Chunk { body: body.into(), ..sound };
             prop_assert!(writer.import(VolumeId::ROOT, &chunk).is_ok());
+            prop_assert_eq!(writer.unstage(VolumeId::ROOT), Ok(UNSTAGED));
         }
     }
 }

@@ -12,7 +12,7 @@ use emberfs_types::{
     Wanted,
 };
 
-use crate::chunk::{Body, Item, Page};
+use crate::chunk::{Body, Item, Page, Run};
 use crate::extent::Extent;
 use crate::key::{self, Key, Versioned};
 use crate::{Rows, View};
@@ -55,7 +55,7 @@ impl<S: View> Exports<S> {
         self.open.insert(id, export);
     }
 
-    /// Produces an export's next chunk. An export fails if its copy is incomplete or damaged.
+    /// Produces an export's next chunk. An export fails if its copy is unreadable or damaged.
     pub fn next(&mut self, id: ExportId) -> Vec<StoreEvent> {
         let budget = Budget(self.budget);
         let chunk = self.open.get_mut(&id).map_or(Ok(None), |export| export.next(budget));
@@ -112,7 +112,7 @@ impl<S: View> Export<S> {
     fn next(&mut self, mut budget: Budget) -> Result<Option<Chunk>, Damage> {
         let copy = self.snapshot.get(&key::copy(self.volume), |value| key::decode(value))?;
         let copy: StoredCopy = copy.transpose()?.unwrap_or_default();
-        if copy.incomplete.is_some() {
+        if !copy.is_readable() {
             return Ok(None);
         }
 
@@ -141,7 +141,7 @@ impl<S: View> Export<S> {
         Ok(Some(chunk))
     }
 
-    fn inodes(&self, place: &mut Place, budget: &mut Budget) -> Result<Vec<Item>, Damage> {
+    fn inodes(&self, place: &mut Place, budget: &mut Budget) -> Result<Vec<Item<Run>>, Damage> {
         let keys = key::inode(self.volume, place.inode)..key::inode(self.volume, END);
         let mut rows = self.snapshot.scan(key::borrow(&keys));
         let mut items = Vec::new();
@@ -180,7 +180,7 @@ impl<S: View> Export<S> {
         row: Versioned,
         since: Index,
         budget: &mut Budget,
-    ) -> Result<(Item, bool), Damage> {
+    ) -> Result<(Item<Run>, bool), Damage> {
         let id = place.inode;
         let keys = Extent::keys(self.volume, id, &(place.offset..u64::MAX));
         let mut rows = self.snapshot.scan(key::borrow(&keys));
@@ -198,7 +198,7 @@ impl<S: View> Export<S> {
             if extent.stamp > since {
                 let bytes = extent.bytes(&self.snapshot).ok_or(Damage::File(self.volume, id))?;
                 budget.spend_on_row(bytes.len());
-                extents.push((span.start, extent.stamp, bytes));
+                extents.push(Run { offset: span.start, stamp: extent.stamp, bytes });
             } else {
                 budget.spend_on_row(0);
             }
@@ -215,7 +215,7 @@ impl<S: View> Export<S> {
         place: &mut Place,
         row: Versioned,
         budget: &mut Budget,
-    ) -> Result<(Item, bool), Damage> {
+    ) -> Result<(Item<Run>, bool), Damage> {
         let keys = key::listing(self.volume, place.inode, place.name.as_ref());
         let parse = |key: &[u8], value: &[u8]| Ok((key::name_of(key)?, key::decode(value)?));
         let listing = self.page(&keys, &mut place.name, budget, parse)?;

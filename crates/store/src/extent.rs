@@ -40,15 +40,20 @@ enum Blob<'a> {
 
 impl<'a> Extent<'a> {
     /// Adds an extent that holds `bytes` under `key`.
-    pub fn put(batch: &mut impl Batch, key: &[u8], stamp: Index, bytes: &Bytes) {
+    pub fn put(batch: &mut impl Batch, key: &[u8], stamp: Index, bytes: &'a Bytes) {
+        let extent = Self::store(batch, stamp, bytes);
+        batch.put(key, &key::encode(&extent));
+    }
+
+    /// Stores `bytes`. The batch must also get a row that holds the extent.
+    pub fn store(batch: &mut impl Batch, stamp: Index, bytes: &'a Bytes) -> Self {
         let len = bytes.len() as u32;
         let blob = if bytes.len() <= INLINE_MAX {
             Blob::Inline(bytes)
         } else {
             Blob::Stored { address: batch.store(bytes.clone()), len }
         };
-        let extent = Extent { stamp, skip: 0, len, checksum: crc_fast::crc32_iscsi(bytes), blob };
-        batch.put(key, &key::encode(&extent));
+        Self { stamp, skip: 0, len, checksum: crc_fast::crc32_iscsi(bytes), blob }
     }
 
     /// A row's extent, and the bytes of the file that it covers.

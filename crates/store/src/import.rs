@@ -1,4 +1,4 @@
-//! Makes part of a copy match what an export says of it. Doing so twice changes nothing.
+//! Makes part of a copy match what an export says of it.
 //!
 //! No file or directory ever holds anything without its inode, even in an incomplete copy. So where
 //! there are no inodes there is nothing else to remove.
@@ -13,13 +13,14 @@ use crate::chunk::{Item, Page};
 use crate::contents::Contents;
 use crate::extent::Extent;
 use crate::key::{self, Key, Table};
+use crate::stage::Stored;
 use crate::{Batch, Rows, View};
 
 pub fn item(
     view: &impl View,
     batch: &mut impl Batch,
     volume: VolumeId,
-    item: &Item,
+    item: &Item<Stored>,
 ) -> Result<(), Damage> {
     match item {
         Item::Absent(inodes) => remove(view, batch, volume, inodes),
@@ -29,10 +30,14 @@ pub fn item(
             for hole in holes {
                 contents.punch(hole.clone());
             }
-            for (offset, stamp, bytes) in extents {
-                contents.overwrite(*offset, *stamp, bytes.clone());
+            for extent in extents {
+                contents.punch(extent.span.clone());
             }
-            contents.apply(view, batch, volume, *id)
+            contents.apply(view, batch, volume, *id)?;
+            for extent in extents {
+                batch.put(&key::extent(volume, *id, extent.span.end), &extent.row);
+            }
+            Ok(())
         }
         Item::Directory { id, row, listing } => {
             batch.put(&key::inode(volume, *id), &key::encode(row));

@@ -3,6 +3,7 @@
 //! ```text
 //! 'c' volume                          StoredCopy
 //! 'f'                                 the format
+//! 's' volume number                   Parcel, of an import that is staged
 //! 'v' volume 'd' inode cookie name    Entry
 //! 'v' volume 'i' inode                Versioned inode
 //! 'v' volume 'n' note                 the note's bytes
@@ -56,6 +57,10 @@ pub struct Versioned {
 
 pub fn copy(volume: VolumeId) -> Key {
     join(&[b"c", &volume.0.to_be_bytes()])
+}
+
+pub fn parcel(volume: VolumeId, number: u64) -> Key {
+    join(&[b"s", &volume.0.to_be_bytes(), &number.to_be_bytes()])
 }
 
 pub fn table(volume: VolumeId, table: Table) -> Key {
@@ -122,6 +127,10 @@ fn join(parts: &[&[u8]]) -> Key {
 
 pub fn volume_of(key: &[u8]) -> Result<VolumeId, Damage> {
     field(key, 1).map(|bytes| VolumeId(u32::from_be_bytes(bytes)))
+}
+
+pub fn number_of(parcel: &[u8]) -> Result<u64, Damage> {
+    field(parcel, 5).map(u64::from_be_bytes)
 }
 
 pub fn is_extent(key: &[u8]) -> bool {

@@ -23,6 +23,7 @@ mod key;
 mod medium;
 mod memory;
 mod reader;
+mod stage;
 mod survey;
 mod sweep;
 mod worker;

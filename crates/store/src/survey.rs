@@ -54,18 +54,18 @@ pub enum Difference {
 
 impl Survey {
     /// Reads all of a copy, and tells `go_on` of each row's size. Gives nothing if that says to
-    /// stop, or if the copy is incomplete.
+    /// stop, or if the copy is not readable.
     pub fn take(
         snapshot: &impl View,
         volume: VolumeId,
         mut go_on: impl FnMut(usize) -> bool,
     ) -> Result<Option<Self>, Damage> {
         let copy = snapshot.get(&key::copy(volume), |value| key::decode(value))?;
-        let StoredCopy { digested: position, incomplete } = copy.transpose()?.unwrap_or_default();
-        if incomplete.is_some() {
+        let copy: StoredCopy = copy.transpose()?.unwrap_or_default();
+        if !copy.is_readable() {
             return Ok(None);
         }
-        let (damaged, sums) = (Vec::new(), vec![(0, 0); BUCKETS as usize]);
+        let (position, damaged, sums) = (copy.digested, Vec::new(), vec![(0, 0); BUCKETS as usize]);
         let mut survey = Self { position, inodes: 0, bytes: 0, damaged_files: 0, damaged, sums };
         let keys = key::inode(volume, InodeId(0))..key::inode(volume, InodeId(u64::MAX));
         let mut inodes = snapshot.scan(key::borrow(&keys));

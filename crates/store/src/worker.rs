@@ -78,6 +78,11 @@ impl<M: Medium> Worker<M> {
                 }
                 vec![event]
             }
+            StoreJob::Unstage(volume) => vec![self.writer.unstage(volume)?],
+            StoreJob::Forfeit(volume) => {
+                self.writer.forfeit(volume)?;
+                Vec::new()
+            }
             StoreJob::Erase(volume, held, first) => vec![self.writer.erase(volume, held, first)?],
             StoreJob::Warm(volume, ranges) => {
                 self.reader().warm(volume, &ranges)?;

@@ -9,19 +9,20 @@
 use std::collections::BTreeMap;
 
 use emberfs_types::{
-    Chunk, Damage, Index, InodeId, Position, Record, StoreEvent, StoredCopy, VolumeId,
+    Chunk, Damage, Index, InodeId, Position, Record, Staged, StoreEvent, StoredCopy, VolumeId,
 };
 
 use crate::chunk::Body;
 use crate::digest::Digest;
 use crate::extent::Extent;
+use crate::stage::{ITEMS_PER_BATCH, Parcel};
 use crate::{Batch, Fault, Medium, Move, Reader, Rows, View, import, key};
 
 /// The version of the layout of rows, and of chunks.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
-/// Keeps an import's batches small even when every item removes a great deal.
-const ITEMS_PER_BATCH: usize = 256;
+/// A step of unstaging costs about as much as a digest, so that other volumes get their turns.
+const PARCELS_PER_STEP: usize = 4;
 
 /// Why a shared area cannot be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,12 +41,29 @@ pub enum OpenError {
 pub struct Writer<M> {
     medium: M,
     copies: BTreeMap<VolumeId, StoredCopy>,
-    /// For each import under way, the checksum of its last chunk.
-    imports: BTreeMap<VolumeId, u32>,
+    imports: BTreeMap<VolumeId, Import>,
+    /// For each copy with something staged, a number before which it has no parcel. Without this
+    /// every step would wade through what the steps before it had deleted.
+    unstaged: BTreeMap<VolumeId, u64>,
     /// Whether the medium says what format it has. It is told with the first batch, so that opening
     /// needs no room.
     labelled: bool,
     broken: bool,
+}
+
+/// What becomes of a parcel.
+#[derive(Clone, Copy)]
+enum Fate {
+    Unpack,
+    Discard,
+}
+
+/// An import that is under way.
+#[derive(Clone, Copy)]
+struct Import {
+    /// Of its last chunk.
+    checksum: u32,
+    parcels: u64,
 }
 
 impl<M: Medium> Writer<M> {
@@ -64,7 +82,8 @@ impl<M: Medium> Writer<M> {
         drop(rows);
         drop(view);
         let labelled = format.is_some();
-        Ok(Self { medium, copies, imports: BTreeMap::new(), labelled, broken: false })
+        let (imports, unstaged) = Default::default();
+        Ok(Self { medium, copies, imports, unstaged, labelled, broken: false })
     }
 
     /// A reader of the same medium.
@@ -86,7 +105,8 @@ impl<M: Medium> Writer<M> {
     pub fn digest(&mut self, volume: VolumeId, records: &[Record]) -> Result<StoreEvent, Fault> {
         self.unless_broken(|this| {
             let mut copy = this.copy(volume);
-            assert!(copy.incomplete.is_none(), "digesting into incomplete volume {volume}");
+            assert!(copy.is_readable(), "digesting into unreadable volume {volume}");
+            this.imports.remove(&volume);
             let mut digest = Digest::new(volume);
             let known = copy.digested.index;
             for record in records.iter().skip_while(|record| record.position.index <= known) {
@@ -103,7 +123,7 @@ impl<M: Medium> Writer<M> {
         })
     }
 
-    /// Applies a chunk. The last must be made durable before its event is passed on.
+    /// Stages a chunk. The last must be made durable before its event is passed on.
     pub fn import(&mut self, volume: VolumeId, chunk: &Chunk) -> Result<StoreEvent, Fault> {
         self.unless_broken(|this| {
             let opened = Body::open(chunk).filter(|(body, _)| this.fits(volume, body));
@@ -111,32 +131,56 @@ impl<M: Medium> Writer<M> {
                 this.imports.remove(&volume);
                 return Ok(StoreEvent::ImportFailed(volume, this.copy(volume)));
             };
-
+            let Chunk { snapshot, last, .. } = *chunk;
+            let copy = if last {
+                StoredCopy { digested: snapshot, incomplete: None, staged: Some(Staged::Whole) }
+            } else {
+                StoredCopy { staged: Some(Staged::Part(snapshot.index)), ..this.copy(volume) }
+            };
             let medium = this.medium.clone();
-            let mut copy =
-                StoredCopy { incomplete: Some(body.snapshot.index), ..this.copy(volume) };
-            for items in body.items.chunks(ITEMS_PER_BATCH) {
-                let (view, mut batch) = (medium.view(), medium.batch());
-                for item in items {
-                    import::item(&view, &mut batch, volume, item)?;
-                }
-                this.commit(batch, volume, copy)?;
-            }
-
             let mut batch = medium.batch();
-            if let Some(notes) = &body.notes {
-                import::notes(&medium.view(), &mut batch, volume, notes)?;
-            }
-            if body.last {
-                copy = StoredCopy { digested: body.snapshot, incomplete: None };
-            }
+            let first = this.imports.get(&volume).map_or(0, |import| import.parcels);
+            let parcels = Parcel::pack(&mut batch, body, first);
             this.commit(batch, volume, copy)?;
-            if body.last {
+            if last {
                 this.imports.remove(&volume);
             } else {
-                this.imports.insert(volume, checksum);
+                this.imports.insert(volume, Import { checksum, parcels });
             }
             Ok(StoreEvent::Imported(volume, copy))
+        })
+    }
+
+    /// Does a [`StoreJob::Unstage`](emberfs_types::StoreJob::Unstage).
+    pub fn unstage(&mut self, volume: VolumeId) -> Result<StoreEvent, Fault> {
+        self.unless_broken(|this| {
+            this.imports.remove(&volume);
+            let copy = this.copy(volume);
+            let fate =
+                if copy.staged == Some(Staged::Whole) { Fate::Unpack } else { Fate::Discard };
+            for _ in 0..PARCELS_PER_STEP {
+                if !this.take_parcel(volume, copy, fate)? {
+                    let medium = this.medium.clone();
+                    this.commit(medium.batch(), volume, StoredCopy { staged: None, ..copy })?;
+                    this.unstaged.remove(&volume);
+                    break;
+                }
+            }
+            Ok(StoreEvent::Unstaged(volume, this.copy(volume).staged))
+        })
+    }
+
+    /// Does a [`StoreJob::Forfeit`](emberfs_types::StoreJob::Forfeit).
+    pub fn forfeit(&mut self, volume: VolumeId) -> Result<(), Fault> {
+        self.unless_broken(|this| {
+            let copy = this.copy(volume);
+            if let Some(Staged::Part(index)) = copy.staged
+                && this.imports.contains_key(&volume)
+            {
+                let copy = StoredCopy { incomplete: Some(index), ..copy };
+                while this.take_parcel(volume, copy, Fate::Unpack)? {}
+            }
+            Ok(())
         })
     }
 
@@ -148,6 +192,7 @@ impl<M: Medium> Writer<M> {
         first: InodeId,
     ) -> Result<StoreEvent, Fault> {
         self.unless_broken(|this| {
+            assert_eq!(this.copy(volume).staged, None, "erasing volume {volume} leaks its parcels");
             let medium = this.medium.clone();
             let mut batch = medium.batch();
             let next = import::erase(&medium.view(), &mut batch, volume, first, ITEMS_PER_BATCH)?;
@@ -156,7 +201,6 @@ impl<M: Medium> Writer<M> {
                 volume,
                 StoredCopy { incomplete: Some(held), ..StoredCopy::default() },
             )?;
-            this.imports.remove(&volume);
             Ok(StoreEvent::Erased(volume, next))
         })
     }
@@ -177,6 +221,28 @@ impl<M: Medium> Writer<M> {
         })
     }
 
+    /// Unpacks or discards the next parcel, leaving the copy as `copy` says. False if there is none.
+    fn take_parcel(
+        &mut self,
+        volume: VolumeId,
+        copy: StoredCopy,
+        fate: Fate,
+    ) -> Result<bool, Fault> {
+        let medium = self.medium.clone();
+        let (view, mut batch) = (medium.view(), medium.batch());
+        let first = self.unstaged.get(&volume).copied().unwrap_or_default();
+        let Some((number, parcel)) = Parcel::take(&view, &mut batch, volume, first)? else {
+            return Ok(false);
+        };
+        match fate {
+            Fate::Unpack => parcel.unpack(&view, &mut batch, volume)?,
+            Fate::Discard => parcel.discard(&mut batch)?,
+        }
+        self.commit(batch, volume, copy)?;
+        self.unstaged.insert(volume, number + 1);
+        Ok(true)
+    }
+
     fn copy(&self, volume: VolumeId) -> StoredCopy {
         self.copies.get(&volume).copied().unwrap_or_default()
     }
@@ -186,10 +252,12 @@ impl<M: Medium> Writer<M> {
     fn fits(&self, volume: VolumeId, body: &Body) -> bool {
         let copy = self.copy(volume);
         let newest: Index = copy.digested.index.max(copy.incomplete.unwrap_or_default());
+        let previous = self.imports.get(&volume).map(|import| import.checksum);
         body.volume == volume
             && body.since <= copy.digested.index
             && body.snapshot.index >= newest
-            && body.follows.is_none_or(|previous| self.imports.get(&volume) == Some(&previous))
+            && body.follows == previous
+            && previous.is_some() == copy.staged.is_some()
     }
 
     fn commit(

@@ -8,7 +8,7 @@ use emberfs_types::{
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use support::{History, VOLUME, export};
+use support::{History, VOLUME, export, unstage};
 
 /// A copy of the history as it now stands.
 fn copy_of(history: &History) -> (Memory, Worker) {
@@ -22,12 +22,15 @@ fn since(since: Index) -> Wanted {
     Wanted { since, damaged: Vec::new() }
 }
 
+/// Whether a chunk is accepted. If its import ends with it, either way, that is unstaged.
 fn takes(worker: &mut Worker, chunk: &Chunk) -> bool {
-    match worker.run(StoreJob::Import(VOLUME, chunk.clone()))[..] {
+    let is_taken = match worker.run(StoreJob::Import(VOLUME, chunk.clone()))[..] {
         [StoreEvent::Imported(..)] => true,
         [StoreEvent::ImportFailed(..)] => false,
         ref other => panic!("{other:?}"),
-    }
+    };
+    while (chunk.last || !is_taken) && unstage(worker) {}
+    is_taken
 }
 
 fn one_file(len: usize) -> (History, InodeId) {
@@ -196,6 +199,8 @@ fn an_import_that_could_not_converge_is_refused() {
     let mut behind = Worker::open(Memory::new()).unwrap();
     assert!(!takes(&mut behind, &export(&mut source, since(start))[0]), "it leaves too much out");
     assert!(takes(&mut behind, &export(&mut source, since(Index(0)))[0]));
+    behind.run(StoreJob::Forfeit(VOLUME));
+    while unstage(&mut behind) {}
     assert!(!takes(&mut behind, &old[0]), "it is older than what the copy holds");
 }
 
@@ -204,7 +209,9 @@ fn an_incomplete_copy_is_no_source_even_after_a_crash() {
     let (history, _) = one_file(2 << 20);
     let disk = Memory::new();
     let chunks = export(&mut copy_of(&history).1, since(Index(0)));
-    assert!(takes(&mut Worker::open(disk.clone()).unwrap(), &chunks[0]));
+    let mut worker = Worker::open(disk.clone()).unwrap();
+    assert!(takes(&mut worker, &chunks[0]));
+    worker.run(StoreJob::Forfeit(VOLUME));
     disk.sync();
     disk.crash();
 
@@ -218,9 +225,9 @@ fn an_incomplete_copy_is_no_source_even_after_a_crash() {
 fn an_unknown_format_is_refused() {
     let disk = Memory::new();
     let mut batch = disk.batch();
-    batch.put(b"f", &[2]);
+    batch.put(b"f", &[99]);
     batch.commit().unwrap();
-    assert_eq!(Worker::open(disk.clone()).err(), Some(OpenError::Format(2)));
+    assert_eq!(Worker::open(disk.clone()).err(), Some(OpenError::Format(99)));
 }
 
 #[test]

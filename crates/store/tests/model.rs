@@ -4,11 +4,11 @@ mod support;
 
 use emberfs_store::Medium;
 use emberfs_store::{Memory, Sweep, Worker, Writer};
-use emberfs_types::{Index, StoreEvent, StoreJob, Wanted};
+use emberfs_types::{Index, StoreEvent, StoreJob, StoredCopy, Wanted};
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use support::{History, VOLUME, export};
+use support::{History, VOLUME, export, unstage};
 
 /// A copy that digests a history in batches of its own choosing.
 struct Copy {
@@ -22,8 +22,12 @@ impl Copy {
         Self { worker: Worker::open(disk.clone()).unwrap(), disk }
     }
 
+    fn stored(&self) -> StoredCopy {
+        self.worker.stored().remove(&VOLUME).unwrap_or_default()
+    }
+
     fn digested(&self) -> usize {
-        self.worker.stored().get(&VOLUME).map_or(0, |copy| copy.digested.index.0 as usize)
+        self.stored().digested.index.0 as usize
     }
 
     fn digest_to(&mut self, history: &History, end: usize, rng: &mut SmallRng) {
@@ -41,8 +45,19 @@ impl Copy {
         self.worker = Worker::open(self.disk.clone()).unwrap();
     }
 
+    fn unstage_through_crashes(&mut self, rng: &mut SmallRng) {
+        loop {
+            match rng.random_range(0..6) {
+                0 => self.crash(),
+                1 => self.disk.sync(),
+                _ if unstage(&mut self.worker) => {}
+                _ => return self.disk.sync(),
+            }
+        }
+    }
+
     fn check(&self, history: &History) {
-        assert!(self.worker.stored().values().all(|copy| copy.incomplete.is_none()));
+        assert!(self.stored().is_readable());
         history.check(&self.worker.reader(), self.digested());
     }
 
@@ -84,7 +99,7 @@ proptest! {
     }
 
     #[test]
-    fn imports_converge_however_often_they_are_broken_off(seed: u64) {
+    fn imports_converge_however_often_they_are_broken_off(seed: u64, is_cramped: bool) {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let mut history = History::random(rng, 240);
         let mut copies = [Copy::new(), Copy::new(), Copy::new()];
@@ -103,25 +118,26 @@ proptest! {
 
             let finishes = round == 7 || rng.random_ratio(1, 4);
             let count = if finishes { chunks.len() } else { rng.random_range(0..chunks.len()) };
+            let mut is_forfeit = !behind.stored().is_readable();
             for chunk in chunks.into_iter().take(count) {
-                let incomplete = (!chunk.last).then_some(chunk.snapshot.index);
                 let events = behind.worker.run(StoreJob::Import(VOLUME, chunk));
-                let [StoreEvent::Imported(VOLUME, copy)] = events[..] else { panic!("{events:?}") };
-                assert_eq!(copy.incomplete, incomplete);
-                if incomplete.is_some() && rng.random_ratio(1, 8) {
+                assert!(matches!(events[..], [StoreEvent::Imported(VOLUME, _)]), "{events:?}");
+                if rng.random_ratio(1, 8) {
                     behind.disk.sync();
                 }
+                if is_cramped && rng.random() {
+                    behind.worker.run(StoreJob::Forfeit(VOLUME));
+                    is_forfeit = true;
+                }
             }
-            if rng.random() {
-                behind.crash();
+            behind.unstage_through_crashes(rng);
+            if finishes || !is_forfeit || behind.stored().is_readable() {
+                behind.check(&history);
             }
             if finishes {
                 assert_eq!(behind.digested(), newest);
-                behind.check(&history);
                 // What was imported is as good a source as what was digested.
                 copies.swap(0, rng.random_range(0..3));
-            } else if behind.worker.stored().values().all(|copy| copy.incomplete.is_none()) {
-                behind.check(&history);
             }
         }
         let copy = copies.into_iter().max_by_key(Copy::digested).unwrap();

@@ -65,11 +65,29 @@ pub struct JournalCopy {
 /// What a shared area holds of one volume.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StoredCopy {
-    /// The last record folded in.
+    /// The last record that it holds.
     pub digested: Position,
-    /// Set while an import is unfinished: the copy is a mix of `digested` and of states up to this
-    /// index. It is neither read, digested into nor exported until an import has ended (R14).
+    /// Set once the copy has been erased or forfeited: it is a mix of `digested` and of states up
+    /// to this index, and of no use until an import has ended (R14).
     pub incomplete: Option<Index>,
+    /// What an import has put beside it.
+    pub staged: Option<Staged>,
+}
+
+impl StoredCopy {
+    /// Whether it may be read, digested into and exported.
+    pub fn is_readable(&self) -> bool {
+        self.incomplete.is_none() && self.staged != Some(Staged::Whole)
+    }
+}
+
+/// How much of an import lies beside a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Staged {
+    /// Some of the snapshot at this index. The copy itself is as it was.
+    Part(Index),
+    /// All of it. The copy holds the snapshot, and needs nobody's help to put it in place.
+    Whole,
 }
 
 /// A checksum failed, or the disk did.
@@ -150,12 +168,16 @@ pub enum StoreJob {
     Export(ExportId),
     /// Lets go of an export's snapshot, finished or not.
     EndExport(ExportId),
-    /// Applies a chunk. The copy is incomplete from the first chunk until the last, which also
-    /// sets the digested position and makes it durable. An import may be given up for another of a
-    /// snapshot that is no older than [`StoredCopy::incomplete`].
+    /// Stages a chunk. The first needs a copy that has nothing staged, and a snapshot no older than
+    /// anything in it. The last makes the copy hold the snapshot, atomically and durably.
     Import(VolumeId, Chunk),
-    /// Removes some of a copy's files, from this inode on. The copy has then digested nothing, and
-    /// is incomplete up to the index, which must be no less than any that it has held.
+    /// Puts some of a whole import in place, or throws away some of one that is not whole.
+    Unstage(VolumeId),
+    /// Puts in place what the import under way has staged so far, to free the room of what that
+    /// replaces. The copy is then incomplete. Never reported.
+    Forfeit(VolumeId),
+    /// Removes some files, from this inode on, of a copy that has nothing staged. It has then
+    /// digested nothing, and is incomplete up to the index, which must be no less than any it held.
     Erase(VolumeId, Index, InodeId),
     /// Reads these ranges (inode, offset, length) into the caches. Never reported.
     Warm(VolumeId, Vec<(InodeId, u64, u32)>),
@@ -172,11 +194,13 @@ pub enum StoreEvent {
     Exported(ExportId, Chunk),
     /// The export met damage, and has ended.
     ExportFailed(ExportId),
-    /// A chunk has been applied, and the copy is now as described.
+    /// A chunk has been staged, and the copy is now as described.
     Imported(VolumeId, StoredCopy),
     /// A chunk was malformed, out of order or of too old a snapshot. Its import has ended, and the
     /// copy is as described.
     ImportFailed(VolumeId, StoredCopy),
+    /// A step of unstaging has been done, and this is what is left.
+    Unstaged(VolumeId, Option<Staged>),
     /// Some files have been erased. The next job should start at this inode, if any are left.
     Erased(VolumeId, Option<InodeId>),
     /// A job or the scrub met damage.

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use emberfs_types::{
     Chunk, Damage, ExportId, Index, InodeId, Journal, JournalCopy, JournalEntry, JournalFull,
-    JournalMark, Position, Record, StoreEvent, StoreJob, StoredCopy, VolumeId, Wanted,
+    JournalMark, Position, Record, Staged, StoreEvent, StoreJob, StoredCopy, VolumeId, Wanted,
 };
 
 const OVERHEAD: usize = 64;
 
 /// Small, so that imports have many pieces to lose and many moments at which to be cut short.
 const RECORDS_PER_CHUNK: usize = 16;
+const PARCELS_PER_STEP: usize = 4;
 
 #[derive(Clone, Default)]
 pub struct FakeJournal {
@@ -121,6 +122,40 @@ pub struct Contents {
     pub prints: Vec<Print>,
     /// File `n` is taken to have been last changed by record `n`.
     pub damaged: BTreeSet<InodeId>,
+    parcels: VecDeque<Parcel>,
+}
+
+/// The prints that follow so many, and the files that are sent whole.
+type Parcel = (usize, Vec<Print>, Vec<InodeId>);
+
+impl Contents {
+    fn unpack(&mut self, (start, prints, repairs): Parcel) {
+        assert!(start <= self.prints.len(), "a piece was skipped");
+        self.prints.truncate(start);
+        self.prints.extend(prints);
+        self.damaged.retain(|file| !repairs.contains(file));
+    }
+
+    fn unstage(&mut self) -> Option<Staged> {
+        let staged = self.stored.staged.expect("there is something to unstage");
+        for _ in 0..PARCELS_PER_STEP {
+            if let Some(parcel) = self.parcels.pop_front().filter(|_| staged == Staged::Whole) {
+                self.unpack(parcel);
+            }
+        }
+        self.stored.staged.take_if(|_| self.parcels.is_empty());
+        self.stored.staged
+    }
+
+    fn forfeit(&mut self) {
+        let Some(Staged::Part(index)) = self.stored.staged else {
+            panic!("nothing to forfeit for")
+        };
+        self.stored.incomplete = Some(index);
+        for parcel in std::mem::take(&mut self.parcels) {
+            self.unpack(parcel);
+        }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -149,7 +184,7 @@ impl FakeStore {
         match job {
             StoreJob::Digest(volume, records) => {
                 let copy = self.now.entry(volume).or_default();
-                assert_eq!(copy.stored.incomplete, None, "digesting into an incomplete copy");
+                assert!(copy.stored.is_readable(), "digesting into an unreadable copy");
                 for record in &records {
                     assert_eq!(record.position.index, copy.stored.digested.index.next());
                     copy.prints.push(print(record));
@@ -164,7 +199,7 @@ impl FakeStore {
             }
             StoreJob::BeginExport(id, volume, wanted) => {
                 let snapshot = self.now.entry(volume).or_default().clone();
-                assert_eq!(snapshot.stored.incomplete, None, "exporting an incomplete copy");
+                assert!(snapshot.stored.is_readable(), "exporting an unreadable copy");
                 self.exports.insert(id, (volume, snapshot, wanted));
                 Vec::new()
             }
@@ -174,11 +209,20 @@ impl FakeStore {
                 Vec::new()
             }
             StoreJob::Import(volume, chunk) => self.import(volume, &chunk),
+            StoreJob::Unstage(volume) => {
+                vec![StoreEvent::Unstaged(volume, self.now.entry(volume).or_default().unstage())]
+            }
+            StoreJob::Forfeit(volume) => {
+                self.now.entry(volume).or_default().forfeit();
+                Vec::new()
+            }
             // In two steps, so that a node can be asked back in between.
             StoreJob::Erase(volume, held, first) => {
                 let stored = StoredCopy { incomplete: Some(held), ..StoredCopy::default() };
                 let old = self.now.insert(volume, Contents { stored, ..Contents::default() });
-                assert!(old.is_none_or(|old| old.stored.digested.index <= held));
+                assert!(old.is_none_or(
+                    |old| old.stored.digested.index <= held && old.stored.staged.is_none()
+                ));
                 vec![StoreEvent::Erased(volume, (first.0 == 0).then_some(first.next()))]
             }
             StoreJob::Warm(..) => Vec::new(),
@@ -207,18 +251,18 @@ impl FakeStore {
     }
 
     fn import(&mut self, volume: VolumeId, chunk: &Chunk) -> Vec<StoreEvent> {
-        let (start, prints, repairs): (usize, Vec<Print>, Vec<InodeId>) =
-            postcard::from_bytes(&chunk.body).unwrap();
+        let parcel: Parcel = postcard::from_bytes(&chunk.body).unwrap();
         let copy = self.now.entry(volume).or_default();
         let newest = copy.stored.digested.index.max(copy.stored.incomplete.unwrap_or_default());
         assert!(chunk.snapshot.index >= newest, "importing a snapshot that is too old");
-        assert!(start <= copy.prints.len(), "a piece was skipped");
-        copy.prints.truncate(start);
-        copy.prints.extend(prints);
-        copy.damaged.retain(|file| !repairs.contains(file));
-        copy.stored.incomplete = Some(chunk.snapshot.index);
+        let is_first = parcel.0 as u64 == copy.stored.digested.index.0;
+        let part = Some(Staged::Part(chunk.snapshot.index));
+        assert_eq!(copy.stored.staged, part.filter(|_| !is_first), "two imports are mixed");
+        copy.parcels.push_back(parcel);
+        copy.stored.staged = part;
         if chunk.last {
-            copy.stored = StoredCopy { digested: chunk.snapshot, incomplete: None };
+            let staged = Some(Staged::Whole);
+            copy.stored = StoredCopy { digested: chunk.snapshot, incomplete: None, staged };
         }
         let event = StoreEvent::Imported(volume, copy.stored);
         if chunk.last {

@@ -27,6 +27,8 @@ struct Storm {
     damaged: Vec<InodeId>,
     /// Whether copies are replaced in this run.
     has_moves: bool,
+    /// Whether disks are at times too full to hold an import beside a copy.
+    has_full_disks: bool,
 }
 
 impl Storm {
@@ -48,6 +50,7 @@ impl Storm {
             forgotten: BTreeMap::new(),
             damaged: Vec::new(),
             has_moves: seed.is_multiple_of(2),
+            has_full_disks: seed % 5 < 2,
             world,
         }
     }
@@ -72,6 +75,7 @@ impl Storm {
             stragglers: self.pick(&[0.0, 0.01, 0.1]),
         };
         let world = &mut self.world;
+        world.set_space_low(other, self.has_full_disks && slowness > 1);
         match roll {
             0 | 1 => world.crash(node),
             2 => {
@@ -182,6 +186,7 @@ impl Storm {
             (node.flush_time, node.job_time, node.is_disk_hung) = (ms(1), ms(2), false);
             world.resume(id);
             world.start(id);
+            world.set_space_low(id, false);
             world.scrub(id);
         }
     }
@@ -211,13 +216,15 @@ impl Storm {
                 let is_mended = matches!(status.role, RoleName::Primary | RoleName::Replica)
                     && status.trusted
                     && stored.damaged.is_empty()
+                    && stored.stored.staged.is_none()
                     && stored.prints == self.world.oracles[&volume].stream;
                 assert!(is_mended, "node {node} has not mended:\n{}", report(&self.world));
             }
             for node in NODES {
                 let has_left = !self.world.holders(volume).contains(&node);
                 let stored = self.world.node(node).disk.store.now.get(&volume);
-                let is_freed = stored.is_none_or(|stored| stored.prints.is_empty());
+                let is_freed =
+                    stored.is_none_or(|it| it.prints.is_empty() && it.stored.staged.is_none());
                 assert!(is_freed || !has_left, "node {node} keeps a copy of volume {volume}");
             }
         }

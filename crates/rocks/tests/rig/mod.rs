@@ -78,8 +78,19 @@ impl Store {
             self.service.submit(StoreJob::Import(VOLUME, chunk.clone()));
             self.wait(|event| matches!(event, StoreEvent::Imported(..)));
             if chunk.last {
+                self.unstage();
                 self.submitted = chunk.snapshot.index.0 as usize;
                 return source.service.submit(StoreJob::EndExport(id));
+            }
+        }
+    }
+
+    pub fn unstage(&mut self) {
+        loop {
+            self.service.submit(StoreJob::Unstage(VOLUME));
+            let event = self.wait(|event| matches!(event, StoreEvent::Unstaged(..)));
+            if event == StoreEvent::Unstaged(VOLUME, None) {
+                return;
             }
         }
     }

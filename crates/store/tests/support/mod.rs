@@ -277,3 +277,11 @@ pub fn export<M: Medium>(source: &mut Worker<M>, wanted: Wanted) -> Vec<Chunk> {
     source.run(StoreJob::EndExport(id));
     chunks
 }
+
+/// Takes one step of unstaging, and says whether there is more to do.
+pub fn unstage<M: Medium>(worker: &mut Worker<M>) -> bool {
+    match worker.run(StoreJob::Unstage(VOLUME))[..] {
+        [StoreEvent::Unstaged(VOLUME, left)] => left.is_some(),
+        ref other => panic!("{other:?}"),
+    }
+}

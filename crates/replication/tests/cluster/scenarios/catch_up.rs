@@ -1,11 +1,32 @@
 //! Catching up, and repairing damage.
 
-use emberfs_types::{Epoch, InodeId, LEASE_TERM, StoreJob};
+use emberfs_types::{Epoch, InodeId, LEASE_TERM, NodeId, StoreJob, StoredCopy};
 
 use super::{
     V, expect_identical_copies, expect_primary, longest_stall, running, running_with, status,
 };
 use crate::world::{A, B, C, FOUNDERS, Setup, World, ms};
+
+fn stored(world: &mut World, node: NodeId) -> StoredCopy {
+    world.node(node).disk.store.now[&V].stored
+}
+
+fn has_staged(world: &mut World, node: NodeId) -> bool {
+    stored(world, node).staged.is_some()
+}
+
+/// A cluster in which `C` is a few pieces into a long catching up.
+fn catching_up(is_space_low: bool) -> World {
+    let mut world = running();
+    world.isolate(C);
+    world.run(ms(5000));
+    world.set_space_low(C, is_space_low);
+    world.node(C).job_time = ms(20);
+    world.cuts.clear();
+    world.run_until(ms(3000), |world| has_staged(world, C)).unwrap();
+    world.run(ms(200));
+    world
+}
 
 #[test]
 fn a_short_absence_is_made_up_from_the_log_and_a_long_one_from_a_snapshot() {
@@ -54,26 +75,23 @@ fn a_file_damaged_everywhere_does_not_stop_the_rest() {
 }
 
 #[test]
-fn a_half_imported_copy_passes_on_the_records_that_only_it_has() {
+fn a_copy_that_cannot_be_read_passes_on_the_records_that_only_it_has() {
     let mut world = running_with(Setup { log_bytes: 1 << 20, ..Setup::default() });
-    // Only a repair that is too large to gather is left half done, and only if C seemed well.
-    world.node(A).disk.store.padding = 1 << 20;
-    world.node(B).job_time = ms(300);
-    world.write_interval = Some(ms(1));
-    world.run(ms(1000));
     world.isolate(C);
     world.run(ms(100));
     world.damage(B, V, InodeId(1));
     world.run_until(ms(3000), |world| status(world, B).incomplete).unwrap();
+    // B's shared area hangs before it has put the repair in place.
+    world.node(B).job_time = ms(8000);
     world.crash(A);
-    world.node(B).job_time = ms(2);
     world.cuts.clear();
-    world.run(ms(3000));
-    assert!(status(&world, B).incomplete);
+    assert!(status(&world, B).last > status(&world, C).last);
 
-    expect_primary(&mut world, &[B, C], ms(3000));
+    expect_primary(&mut world, &[C], ms(6000));
+    assert!(status(&world, B).incomplete);
+    world.node(B).job_time = ms(2);
     world.start(A);
-    world.run(ms(3000));
+    world.run(ms(25_000));
     expect_identical_copies(&mut world);
 }
 
@@ -86,15 +104,13 @@ fn a_repair_leaves_a_source_for_a_copy_that_is_catching_up_when_the_primary_is_l
         world.node(A).disk.store.padding = padding;
         world.node(C).job_time = ms(300);
         world.start(C);
-        let is_incomplete =
-            |world: &World, node| world.status(node, V).is_some_and(|it| it.incomplete);
-        world.run_until(ms(3000), |world| is_incomplete(world, C)).unwrap();
+        world.run_until(ms(3000), |world| has_staged(world, C)).unwrap();
         // B digests slowly, so that its repair takes many pieces.
         world.node(B).job_time = ms(400);
         world.run(ms(800));
         world.damage(B, V, InodeId(world.oracles[&V].stream.len() as u64 / 2));
-        world.run_until(ms(1500), |world| is_incomplete(world, B));
-        assert!(is_incomplete(&world, C));
+        world.run_until(ms(1500), |world| has_staged(world, B));
+        assert!(has_staged(&mut world, C));
 
         world.crash(A);
         let empty = world.empty_disk();
@@ -152,4 +168,48 @@ fn two_copies_that_are_importing_outlive_the_third_at_any_moment() {
         world.run(ms(3000));
         expect_identical_copies(&mut world);
     }
+}
+
+#[test]
+fn a_copy_that_is_catching_up_keeps_its_old_state_unless_it_has_no_room_for_both() {
+    for is_space_low in [false, true] {
+        let mut world = catching_up(is_space_low);
+        assert_eq!(stored(&mut world, C).is_readable(), !is_space_low);
+        world.run(ms(10_000));
+        expect_identical_copies(&mut world);
+    }
+}
+
+#[test]
+fn an_incomplete_copy_does_not_count_toward_a_commit() {
+    let mut world = running();
+    world.crash(C);
+    let stored = &mut world.node(C).disk.store.now.entry(V).or_default().stored;
+    stored.incomplete = Some(stored.digested.index);
+    // Its log goes on from where it was, but its import does not end.
+    world.node(C).job_time = ms(10_000);
+    world.start(C);
+    world.run(ms(200));
+    assert_eq!(status(&world, C).last.index.0 / 8, status(&world, A).last.index.0 / 8);
+    world.isolate(B);
+    assert!(longest_stall(&mut world, ms(100)) > ms(90));
+}
+
+#[test]
+fn a_large_repair_waits_for_room() {
+    let mut world = running();
+    world.node(B).job_time = ms(100);
+    for node in [A, C] {
+        world.node(node).disk.store.padding = 1 << 20;
+    }
+    world.set_space_low(B, true);
+    world.run(ms(600));
+    world.damage(B, V, InodeId(1));
+    world.run(ms(500));
+    assert!(status(&world, B).bytes_imported > 0 && status(&world, B).damaged_files == 1);
+    assert!(stored(&mut world, B).is_readable());
+    world.set_space_low(B, false);
+    world.node(B).job_time = ms(2);
+    world.run(ms(5000));
+    expect_identical_copies(&mut world);
 }

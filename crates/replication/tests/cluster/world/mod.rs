@@ -8,7 +8,7 @@ use std::time::Duration;
 use emberfs_replication::{Config, Message, Notice, Replicator, VolumeStatus};
 use emberfs_types::{
     Damage, Epoch, Event, Incarnation, InodeId, Instant, JournalMark, MapEvent, MapRequest, NodeId,
-    Placement, StoreJob, VolumeId,
+    Placement, StoreEvent, StoreJob, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -309,6 +309,10 @@ impl World {
             state.entry(volume).or_default().damaged.insert(file);
         }
         self.scrub(id);
+    }
+
+    pub fn set_space_low(&mut self, id: NodeId, low: bool) {
+        self.act(id, |core, now| core.handle_event(now, Event::Store(StoreEvent::Space { low })));
     }
 
     pub fn scrub(&mut self, id: NodeId) {

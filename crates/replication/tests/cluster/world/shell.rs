@@ -11,7 +11,7 @@ use emberfs_types::{
 use rand::Rng;
 
 use super::{Happening, Input, NODES, Node, Serving, World, ms};
-use crate::disk::print;
+use crate::disk::{Contents, print};
 
 impl World {
     pub fn run(&mut self, span: Duration) {
@@ -123,10 +123,10 @@ impl World {
             self.soon(id, job_time, Input::Job);
         }
         for event in events {
-            if let StoreEvent::Imported(volume, stored) = &event
-                && stored.incomplete.is_none()
+            if let StoreEvent::Unstaged(volume, None) = &event
+                && let Contents { stored, prints, .. } = &self.nodes[&id].disk.store.now[volume]
+                && stored.is_readable()
             {
-                let prints = &self.nodes[&id].disk.store.now[volume].prints;
                 assert_eq!(prints[..], self.oracles[volume].stream[..stored.digested.index.0 as _]);
             }
             // Late enough for reports to overtake each other.
@@ -241,7 +241,7 @@ impl World {
             Notice::Promoted { volume, epoch, tail, .. } => {
                 let oracle = self.oracles.get_mut(volume).unwrap();
                 let copy = node.disk.store.now.entry(*volume).or_default();
-                assert_eq!(copy.stored.incomplete, None, "serving from an incomplete copy");
+                assert!(copy.stored.is_readable(), "serving from an unreadable copy");
                 assert!(tail[0].position.index <= copy.stored.digested.index.next());
                 assert_eq!(tail.last().unwrap().position.epoch, *epoch);
                 for record in tail {

@@ -1,0 +1,102 @@
+//! An import, as it lies beside a copy until all of it has come (R14).
+//!
+//! A chunk's bytes are stored at once, as the blobs that they will remain. What would change the
+//! copy's rows is kept in *parcels*, under keys of their own. So staging writes nothing twice but
+//! rows, and the copy stays as it was for as long as it may yet lose its source.
+//!
+//! A parcel owns its blobs. It is unpacked or discarded in the batch that removes it, so whatever
+//! a crash leaves, each is dealt with exactly once.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use emberfs_types::{Damage, NoteKey, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::chunk::{Body, Item, Page, Run};
+use crate::extent::Extent;
+use crate::{Batch, Rows, View, import, key};
+
+/// Keeps a batch small even when every item removes a great deal.
+pub const ITEMS_PER_BATCH: usize = 256;
+
+/// As much of a chunk as is put in place in one batch.
+#[derive(Serialize, Deserialize)]
+pub enum Parcel {
+    Items(Vec<Item<Stored>>),
+    Notes(Page<NoteKey, Bytes>),
+}
+
+/// An extent whose blob has been stored, and the row that it will have.
+#[derive(Serialize, Deserialize)]
+pub struct Stored {
+    pub span: Range<u64>,
+    pub row: Bytes,
+}
+
+impl Parcel {
+    /// Adds a chunk to `batch`, as parcels numbered from `first` on. Returns the next number.
+    pub fn pack(batch: &mut impl Batch, body: Body, first: u64) -> u64 {
+        let mut items = body.items.into_iter().map(|item| store(batch, item));
+        let next_few = || Some(items.by_ref().take(ITEMS_PER_BATCH).collect::<Vec<_>>());
+        let lots = std::iter::from_fn(next_few).take_while(|items| !items.is_empty());
+        let parcels: Vec<_> = lots.map(Self::Items).chain(body.notes.map(Self::Notes)).collect();
+        for (number, parcel) in (first..).zip(&parcels) {
+            batch.put(&key::parcel(body.volume, number), &key::encode(parcel));
+        }
+        first + parcels.len() as u64
+    }
+
+    /// Has `batch` remove the first parcel from `first` on, and returns it with its number.
+    pub fn take(
+        view: &impl View,
+        batch: &mut impl Batch,
+        volume: VolumeId,
+        first: u64,
+    ) -> Result<Option<(u64, Self)>, Damage> {
+        let keys = key::parcel(volume, first)..key::parcel(volume, u64::MAX);
+        let mut rows = view.scan(key::borrow(&keys));
+        let Some((key, value)) = rows.next()? else { return Ok(None) };
+        batch.delete(key);
+        Ok(Some((key::number_of(key)?, key::decode(value)?)))
+    }
+
+    pub fn unpack(
+        &self,
+        view: &impl View,
+        batch: &mut impl Batch,
+        volume: VolumeId,
+    ) -> Result<(), Damage> {
+        match self {
+            Self::Items(items) => {
+                items.iter().try_for_each(|item| import::item(view, batch, volume, item))
+            }
+            Self::Notes(page) => import::notes(view, batch, volume, page),
+        }
+    }
+
+    pub fn discard(&self, batch: &mut impl Batch) -> Result<(), Damage> {
+        let Self::Items(items) = self else { return Ok(()) };
+        for item in items {
+            let Item::File { extents, .. } = item else { continue };
+            for Stored { span, row } in extents {
+                key::decode::<Extent<'_>>(row)?.free(batch, span.end - span.start);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn store(batch: &mut impl Batch, item: Item<Run>) -> Item<Stored> {
+    match item {
+        Item::Absent(inodes) => Item::Absent(inodes),
+        Item::Directory { id, row, listing } => Item::Directory { id, row, listing },
+        Item::File { id, row, holes, extents } => {
+            let store = |run: &Run| Stored {
+                span: run.offset..run.offset + run.bytes.len() as u64,
+                row: key::encode(&Extent::store(batch, run.stamp, &run.bytes)).into(),
+            };
+            Item::File { id, row, holes, extents: extents.iter().map(store).collect() }
+        }
+    }
+}
