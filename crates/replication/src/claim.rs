@@ -5,6 +5,8 @@
 //! durable. From then on it takes nothing from an older primary, so the log that it reports is
 //! final. The claimant wins if its own log is as advanced as those of a quorum.
 //!
+//! The others make way for a claim while it is pressed. So one that cannot win is withdrawn at once.
+//!
 //! The map makes duels rare, but two claims to one epoch, as after the map has been restored from
 //! a backup, are still decided here.
 
@@ -16,7 +18,7 @@ use emberfs_types::{Epoch, Incarnation, Instant, NodeId};
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 use crate::lead::Succession;
-use crate::message::{Standing, Topic};
+use crate::message::{Standing, Topic, Trust};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -88,11 +90,28 @@ impl VolumeCopy {
             self.begin_leading(cx, self.succession());
             return Instant::NEVER;
         }
+        if self.is_hopeless(cx, claim, &own) {
+            self.role = Role::Waiting;
+            self.learn_withdrawal(cx.now, self.epoch);
+            return cx.now;
+        }
         // Those that have voted are asked too, so that they know the claim is alive.
         for node in self.others(cx.config.node).filter(|_| should_ask) {
             cx.send(node, self.volume, Topic::Claim(own.clone()));
         }
         claim.ask_at
+    }
+
+    /// Whether a voter is ahead, and the votes that may yet come could not make up for that.
+    fn is_hopeless(&self, cx: &Cx<'_>, claim: &Claim, own: &Standing) -> bool {
+        let best_case = Standing { trust: Trust::Proven, ..own.clone() };
+        let vote_of = |node: NodeId| {
+            let may_vote = cx.is_live(node) && !cx.health_of(node).stalled;
+            Some((node, claim.votes.get(&node).or(may_vote.then_some(&best_case))?))
+        };
+        let votes = self.copies.iter().filter(|&&node| node != cx.config.node);
+        let votes = votes.filter_map(|&node| vote_of(node)).chain([(cx.config.node, own)]);
+        claim.votes.values().any(|vote| vote.last > own.last) && !self.is_quorum(own.last, votes)
     }
 
     fn succession(&self) -> Succession {
@@ -111,7 +130,7 @@ impl VolumeCopy {
         if epoch < self.epoch {
             return cx.send(from, self.volume, Topic::Outdated(self.epoch));
         }
-        if !matches!(self.role, Role::Waiting) {
+        if !matches!(self.role, Role::Waiting) || self.takeover.is_withdrawn(epoch) {
             return;
         }
         self.takeover.make_way(cx.now);

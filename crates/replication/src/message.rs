@@ -174,6 +174,8 @@ pub(crate) struct Standing {
     pub trust: Trust,
     pub condition: Condition,
     pub release: Option<Release>,
+    /// The greatest epoch whose claimant is known to have given up.
+    pub withdrawn: Option<Epoch>,
     /// The copies that an operator has told it will never return.
     pub given_up: SmallVec<[NodeId; 2]>,
 }

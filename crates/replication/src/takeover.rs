@@ -58,6 +58,7 @@ pub(crate) struct Takeover {
     /// Until when the answer to a swap is awaited.
     swap_until: Instant,
     release: Option<Release>,
+    withdrawn: Option<Epoch>,
     /// Whom the map named before this copy's own claims replaced it.
     pub ousted: Option<NodeId>,
     /// Claims that have come to nothing since there was last a primary.
@@ -106,6 +107,10 @@ impl Takeover {
         self.release.is_some_and(|release| release.epoch >= epoch)
     }
 
+    pub fn is_withdrawn(&self, epoch: Epoch) -> bool {
+        self.withdrawn >= Some(epoch)
+    }
+
     /// Whether the primary of `epoch` handed over on purpose.
     pub fn was_planned(&self, epoch: Epoch) -> bool {
         self.release.is_some_and(|release| release.epoch == epoch && release.planned)
@@ -125,6 +130,7 @@ impl VolumeCopy {
             trust: self.trust,
             condition: self.condition(),
             release: self.takeover.release,
+            withdrawn: self.takeover.withdrawn,
             given_up: self.others(cx.config.node).filter(|n| cx.given_up.contains(n)).collect(),
         }
     }
@@ -169,11 +175,22 @@ impl VolumeCopy {
         }
     }
 
+    /// The claimant of `epoch` has given up, so there is nobody to make way for.
+    pub fn learn_withdrawal(&mut self, now: Instant, epoch: Epoch) {
+        if epoch == self.epoch && !self.takeover.is_withdrawn(epoch) {
+            self.takeover.withdrawn = Some(epoch);
+            self.takeover.defer(now);
+        }
+    }
+
     /// Takes in the news that any standing carries.
     pub fn learn_standing(&mut self, cx: &mut Cx<'_>, standing: &Standing) {
         self.learn_epoch(cx, standing.epoch);
         if let Some(release) = standing.release {
             self.learn_release(cx, release);
+        }
+        if let Some(epoch) = standing.withdrawn {
+            self.learn_withdrawal(cx.now, epoch);
         }
         // An old disk can bring back a rival to a record that was committed for having none. It
         // may even end in a later epoch, and must not win by that.

@@ -182,3 +182,59 @@ fn a_complaint_that_was_held_up_for_seconds_is_no_agreement_to_a_takeover() {
     world.run(ms(1000));
     assert_eq!(world.primary(V), Some(A));
 }
+
+/// `B` and `C` have agreed to a takeover, and `B` has just claimed. But records that were held up
+/// have meanwhile put `C` ahead of it.
+fn after_a_claim_that_cannot_win() -> World {
+    let mut world = running();
+    world.write_interval = None;
+    world.run(ms(100));
+    world.isolate(A);
+    world.tap = Some(Vec::new());
+    world.append(A, V);
+    let late = world.tap.take().unwrap();
+    world.crash(A);
+    world.map_delay = ms(50);
+    world.run_until(LEASE_TERM, |world| status(world, B).waiting_for == Some(WaitingFor::Map));
+    world.run(ms(10));
+    for (from, to, message) in late.into_iter().filter(|&(_, to, _)| to == C) {
+        world.act(to, |core, now| core.handle_message(now, from, message));
+    }
+    (world.tap, world.map_delay) = (Some(Vec::new()), ms(0));
+    world.run_until(ms(100), |world| status(world, B).role == RoleName::Candidate).unwrap();
+    assert!(status(&world, C).last > status(&world, B).last);
+    world
+}
+
+#[test]
+fn a_claim_that_cannot_win_holds_nobody_up() {
+    expect_primary(&mut after_a_claim_that_cannot_win(), &[C], ms(50));
+}
+
+#[test]
+fn late_copies_of_a_claim_that_was_withdrawn_hold_nobody_up() {
+    let mut world = after_a_claim_that_cannot_win();
+    let claims = world.tap.take().unwrap();
+    let is_claim = |message: &_| format!("{message:?}").contains("Claim");
+    let (.., claim) = claims.into_iter().find(|(_, to, it)| *to == C && is_claim(it)).unwrap();
+    world.is_map_down = true;
+    for _ in 0..10 {
+        world.run(ms(30));
+        world.act(C, |core, now| core.handle_message(now, B, claim.clone()));
+    }
+    world.is_map_down = false;
+    expect_primary(&mut world, &[C], ms(150));
+}
+
+#[test]
+fn a_claim_that_can_win_is_not_withdrawn_for_a_copy_that_is_further_on() {
+    let mut world = running();
+    world.cuts.extend([(A, B), (A, C)]);
+    world.run(ms(3000));
+    // A has more than the others, and hears them, but its disk does not let it win.
+    world.node(A).is_disk_hung = true;
+    world.run(ms(900));
+    world.cuts.clear();
+    expect_primary(&mut world, &[B, C], ms(300));
+    assert_eq!(world.map[&V].epoch, Epoch(2), "one claim was enough");
+}
