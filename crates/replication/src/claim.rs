@@ -87,7 +87,8 @@ impl VolumeCopy {
             && self.log.is_seal_flushed()
             && self.is_quorum(own.last, votes.chain([(cx.config.node, &own)]))
         {
-            self.begin_leading(cx, self.succession());
+            let given_up = claim.votes.values().chain([&own]).flat_map(|it| it.given_up.clone());
+            self.begin_leading(cx, self.succession(), given_up.collect());
             return Instant::NEVER;
         }
         if self.is_hopeless(cx, claim, &own) {

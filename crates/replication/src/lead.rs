@@ -7,7 +7,8 @@
 //!
 //! There is one exception. A record that *every* copy has flushed has no rival left, whatever its
 //! epoch. Without that, journals full of records that nobody knows to be committed, as after a
-//! power cut, could leave no room for the opening that would free them.
+//! power cut, could leave no room for the opening that would free them. A copy that the
+//! operator has given up is no rival either.
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{Epoch, Index, Instant, LEASE_TERM, NodeId, Position, Record, less_drift};
@@ -28,6 +29,8 @@ pub(crate) struct Leading {
     majority: usize,
     pub opening: Index,
     succession: Succession,
+    /// The copies that were given up when it won.
+    given_up: Vec<NodeId>,
     /// Whether [`Notice::Promoted`] has been given.
     pub is_serving: bool,
     pub handover: Option<Handover>,
@@ -98,7 +101,12 @@ fn reached_by<T: Ord + Copy + Default>(count: usize, values: impl Iterator<Item 
 
 impl VolumeCopy {
     /// The claim has been granted: this log holds every committed record.
-    pub fn begin_leading(&mut self, cx: &mut Cx<'_>, succession: Succession) {
+    pub fn begin_leading(
+        &mut self,
+        cx: &mut Cx<'_>,
+        succession: Succession,
+        given_up: Vec<NodeId>,
+    ) {
         let last = self.log.last().index;
         let peers: Vec<_> =
             self.others(cx.config.node).map(|node| Peer::new(node, last, cx.now)).collect();
@@ -115,6 +123,7 @@ impl VolumeCopy {
             majority: self.majority(),
             opening: last.next(),
             succession,
+            given_up,
             is_serving: false,
             handover: None,
             replacement: None,
@@ -171,7 +180,12 @@ impl VolumeCopy {
             index = index.max(own);
         }
         if index < leading.opening {
-            index = self.everywhere;
+            let is_gone = |peer: &Peer| {
+                let is_given_up = leading.given_up.contains(&peer.node) && !cx.is_live(peer.node);
+                is_given_up || cx.given_up.contains(&peer.node)
+            };
+            let rivals = leading.peers.iter().filter(|peer| !is_gone(peer));
+            index = rivals.map(|peer| peer.flushed).min().unwrap_or(self.everywhere).min(own);
         }
         if index > self.committed {
             self.committed = index;

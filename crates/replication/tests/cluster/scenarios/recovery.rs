@@ -115,6 +115,20 @@ fn journals_too_full_for_an_opening_recover_from_a_power_cut() {
 }
 
 #[test]
+fn two_journals_too_full_for_an_opening_recover_once_the_third_is_given_up() {
+    for told in [B, C] {
+        let mut world = World::unstarted(1, Setup::default());
+        world.map.get_mut(&V).unwrap().epoch = Epoch(1);
+        for node in [B, C] {
+            lay_down(&mut world, node, (1..=64).map(|index| record(1, index, 960)));
+            world.start(node);
+        }
+        world.act(told, |core, now| core.give_up_on(now, A));
+        expect_primary(&mut world, &[B, C], LEASE_TERM + ms(200));
+    }
+}
+
+#[test]
 fn an_old_disk_cannot_bring_back_a_rival_to_a_committed_record() {
     let mut world = World::unstarted(1, Setup::default());
     world.map.get_mut(&V).unwrap().epoch = Epoch(3);
