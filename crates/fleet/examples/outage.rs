@@ -270,7 +270,10 @@ impl Node {
             }
             StoreJob::Export(id) => {
                 let snapshot = self.exports.remove(&id)?;
-                StoreEvent::Exported(id, Chunk { snapshot, last: true, body: Bytes::new() })
+                StoreEvent::Exported(
+                    id,
+                    Chunk { snapshot, last: true, damaged: Vec::new(), body: Bytes::new() },
+                )
             }
             StoreJob::Import(volume, Chunk { snapshot, .. }) => {
                 self.digested.insert(volume, snapshot);

@@ -191,7 +191,9 @@ impl VolumeCopy {
             Topic::Vote(standing) => self.handle_vote(cx, from, standing),
             Topic::Fetch(fetch) => self.handle_fetch(cx, from, *fetch),
             Topic::Piece(piece) => self.handle_piece(cx, from, piece),
-            Topic::NoExport(transfer) => self.imports.handle_refusal(cx.now, transfer),
+            Topic::NoExport(transfer, excuse) => {
+                self.imports.handle_refusal(cx.now, transfer, excuse);
+            }
             Topic::Farewell(farewell) => self.handle_farewell(cx, from, farewell),
             Topic::Verdict(serial, verdict) => self.handle_verdict(serial, verdict),
             Topic::Warm(ranges) if self.area.is_readable() => {

@@ -10,7 +10,7 @@ use emberfs_types::{Chunk, ExportId, Instant, NodeId, StoreJob};
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
-use crate::message::{Fetch, Piece, Topic, TransferId};
+use crate::message::{Excuse, Fetch, Piece, Topic, TransferId};
 
 pub(crate) const PIECES_IN_FLIGHT: u32 = 4;
 
@@ -60,6 +60,7 @@ impl VolumeCopy {
         if matches!(&self.role, Role::Leading(leading) if !leading.is_serving) {
             self.committed = self.committed.max(fetch.at_least.min(self.log.last().index));
         }
+        let excuse = if self.must_import() { Excuse::Lacking } else { Excuse::NotNow };
         match self.exports.running.get_mut(&from) {
             Some(export) if export.transfer > transfer => {}
             Some(export)
@@ -79,12 +80,12 @@ impl VolumeCopy {
                 || !self.area.is_readable()
                 || self.committed < fetch.at_least =>
             {
-                cx.send(from, self.volume, Topic::NoExport(transfer));
+                cx.send(from, self.volume, Topic::NoExport(transfer, excuse));
             }
             // It soon will have been digested, and the importer will ask again.
             _ if self.area.offered < fetch.at_least && !self.imports.is_active() => {}
             _ if self.area.offered < fetch.at_least => {
-                cx.send(from, self.volume, Topic::NoExport(transfer));
+                cx.send(from, self.volume, Topic::NoExport(transfer, excuse));
             }
             _ => self.begin_export(cx, from, fetch),
         }
@@ -113,7 +114,7 @@ impl VolumeCopy {
         let Some((&importer, export)) = found else { return };
         let transfer = export.transfer;
         let Some(chunk) = chunk else {
-            cx.send(importer, self.volume, Topic::NoExport(transfer));
+            cx.send(importer, self.volume, Topic::NoExport(transfer, Excuse::Lacking));
             return self.exports.forget(cx, importer);
         };
         (export.is_reading, export.is_whole) = (false, chunk.last);

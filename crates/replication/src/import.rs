@@ -9,6 +9,10 @@
 //! and from then on needs no source itself. So no crash and no loss of a source leaves it with less
 //! than it had. Only a disk with no room for both makes it forfeit its old state, and then only if
 //! two other copies have gone beyond that.
+//!
+//! Damage is not copied, while any copy that might be sound has yet to answer. Once all have said
+//! that they are not, a copy that must catch up *salvages*: it takes damaged bytes as damaged, so
+//! that one bad block costs one file and not the volume.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,7 +25,7 @@ use emberfs_types::{
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 use crate::export::PIECES_IN_FLIGHT;
-use crate::message::{Fetch, Piece, Topic, TransferId};
+use crate::message::{Excuse, Fetch, Piece, Topic, TransferId};
 
 /// How long to wait for a piece before asking again. Each time in vain doubles it.
 const ASK_MIN: Duration = Duration::from_millis(100);
@@ -54,6 +58,8 @@ pub(crate) struct Imports {
     ended: Option<Position>,
     /// Whether it has been given a step of unstaging, and has not reported that.
     is_unstaging: bool,
+    /// The sources whose last word was that they lack what this copy must have.
+    lacking: BTreeSet<NodeId>,
     failures: usize,
     failed: Instant,
     pub bytes: u64,
@@ -96,11 +102,20 @@ impl Imports {
         }
     }
 
-    pub fn handle_refusal(&mut self, now: Instant, transfer: TransferId) {
-        self.fail_if(now, |import| import.transfer == transfer);
+    pub fn handle_refusal(&mut self, now: Instant, transfer: TransferId, excuse: Excuse) {
+        let Some(import) = self.current.as_ref().filter(|it| it.transfer == transfer) else {
+            return;
+        };
+        if excuse == Excuse::Lacking && import.wanted.damaged.is_empty() {
+            self.lacking.insert(import.source);
+        } else {
+            self.lacking.remove(&import.source);
+        }
+        self.fail_if(now, |_| true);
     }
 
     pub fn forget(&mut self, now: Instant, node: NodeId) {
+        self.lacking.remove(&node);
         self.fail_if(now, |import| import.source == node);
     }
 
@@ -124,13 +139,16 @@ impl Imports {
 }
 
 impl VolumeCopy {
-    fn must_import(&self) -> bool {
+    pub fn must_import(&self) -> bool {
         self.area.incomplete.is_some() || self.imports.behind.is_some()
     }
 
     /// Begins, continues or abandons an import. Returns when there is next something to do.
     pub fn import(&mut self, cx: &mut Cx<'_>) -> Instant {
         let is_urgent = self.must_import();
+        if !is_urgent {
+            self.imports.lacking.clear();
+        }
         // An import stops digestion, and then reads, so a primary hands over before it repairs.
         let can_repair = matches!(self.role, Role::Following(_));
         if self.has_left(cx) || (!is_urgent && (!can_repair || self.imports.damaged.is_empty())) {
@@ -183,6 +201,8 @@ impl VolumeCopy {
         }
         // The primary first: only its snapshot is sure to be within reach of its log.
         sources.sort_by_key(|&node| self.reign.is_none_or(|(_, primary)| node != primary));
+        let is_no_help = |node| self.imports.lacking.contains(&node) || cx.given_up.contains(&node);
+        let salvages = is_urgent && self.others(cx.config.node).all(is_no_help);
         let imports = &mut self.imports;
         let since = self.area.digested;
         let at_least = since.max(self.area.incomplete.max(imports.behind).unwrap_or_default());
@@ -191,7 +211,7 @@ impl VolumeCopy {
             transfer: TransferId(cx.serial()),
             source: sources[imports.failures % sources.len()],
             export: None,
-            wanted: Wanted { since, damaged },
+            wanted: Wanted { since, damaged, salvages },
             at_least,
             received: 0,
             early: BTreeMap::new(),
@@ -227,6 +247,8 @@ impl VolumeCopy {
             }
             import.ask_at = import.rest_until.max(cx.now) + ASK_MIN;
             self.imports.bytes += chunk.body.len() as u64;
+            let room = DAMAGED_MAX.saturating_sub(self.imports.damaged.len());
+            self.imports.damaged.extend(chunk.damaged.iter().take(room));
             let index = chunk.snapshot.index;
             if cx.space_low && is_urgent && self.area.staged.is_some() {
                 self.area.incomplete = Some(index);

@@ -53,7 +53,7 @@ pub(crate) enum Topic {
     Fetch(Box<Fetch>),
     Piece(Piece),
     /// The sender cannot serve this transfer.
-    NoExport(TransferId),
+    NoExport(TransferId, Excuse),
     Farewell(Farewell),
     /// The primary's answer to the farewell with this serial number.
     Verdict(u64, Verdict),
@@ -209,6 +209,15 @@ pub(crate) enum Verdict {
 /// Names one attempt at an import. Later attempts of one incarnation have greater ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct TransferId(pub u64);
+
+/// Why a copy cannot be a source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Excuse {
+    /// That may soon change by itself.
+    NotNow,
+    /// It lacks what is asked for, or that is damaged, so it needs a source itself.
+    Lacking,
+}
 
 /// Asks for a snapshot, and acknowledges the pieces of it that have come.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

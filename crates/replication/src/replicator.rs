@@ -13,7 +13,7 @@ use crate::copy::{Role, VolumeCopy};
 use crate::digest::checkpoint;
 use crate::heartbeat::{HEARTBEAT_INTERVAL, Link};
 use crate::lead::Leading;
-use crate::message::{Body, Heartbeat, Promises, Topic};
+use crate::message::{Body, Excuse, Heartbeat, Promises, Topic};
 use crate::{Config, Message, Output, Refusal, Status};
 
 /// The most ranges in one hint of what is being read.
@@ -99,7 +99,7 @@ impl<J: Journal> Replicator<J> {
             Body::About(volume, topic) => match (self.copies.stir(volume), topic) {
                 (Some(copy), topic) => copy.handle_topic(&mut self.cx, from, topic),
                 (None, Topic::Fetch(fetch)) => {
-                    self.cx.send(from, volume, Topic::NoExport(fetch.transfer));
+                    self.cx.send(from, volume, Topic::NoExport(fetch.transfer, Excuse::NotNow));
                 }
                 (None, _) => {}
             },

@@ -48,7 +48,7 @@ fn random_histories_survive_restarts_and_imports() {
             store.check(&history);
 
             let since = Index(behind.submitted as u64);
-            behind.import_from(&mut store, Wanted { since, damaged: Vec::new() });
+            behind.import_from(&mut store, Wanted { since, ..Wanted::default() });
             let imported = behind.submitted;
             drop((store, behind));
             (store, behind) = (Store::start(dir.path()), Store::start(other.path()));
@@ -210,7 +210,10 @@ fn a_flipped_byte_in_a_segment_costs_one_file_until_it_is_imported() {
     eventually(|| files(&disk.path(), "segments", "").len() <= 3);
     assert_eq!(store.reader.read(VOLUME, boxes[0], 0, &mut [0]), Err(damage));
 
-    store.import_from(&mut source, Wanted { since: history.end(), damaged: vec![boxes[0]] });
+    store.import_from(
+        &mut source,
+        Wanted { since: history.end(), damaged: vec![boxes[0]], salvages: false },
+    );
     store.check(&history);
     eventually(|| !segment.exists());
 }

@@ -52,6 +52,8 @@ pub struct Run {
     pub offset: u64,
     pub stamp: Index,
     pub bytes: Bytes,
+    /// The source could not read them. They are zeros, and must never be served.
+    pub is_damaged: bool,
 }
 
 /// All the rows that there are from just after `after` to the last of `rows`, or to the very end.
@@ -76,7 +78,16 @@ impl Body {
         let mut body = postcard::to_extend(self, header).expect("a vector grows");
         let checksum = crc_fast::crc32_iscsi(&body[4..]);
         body[..4].copy_from_slice(&checksum.to_le_bytes());
-        (Chunk { snapshot: self.snapshot, last: self.last, body: body.into() }, checksum)
+        let (snapshot, last, damaged) = (self.snapshot, self.last, self.damaged());
+        (Chunk { snapshot, last, damaged, body: body.into() }, checksum)
+    }
+
+    fn damaged(&self) -> Vec<InodeId> {
+        let damaged = self.items.iter().filter_map(|item| match item {
+            Item::File { id, extents, .. } if extents.iter().any(|run| run.is_damaged) => Some(*id),
+            _ => None,
+        });
+        damaged.collect()
     }
 
     /// The inverse of [`Self::seal`], if the chunk is well formed.
@@ -149,8 +160,12 @@ mod tests {
         let row = Versioned { version: Index(1), inode };
         let entry = Entry { inode: InodeId(3), kind: Kind::File };
         let rows = vec![(Name::new(b"a").unwrap(), entry)];
-        let extents =
-            vec![Run { offset: u64::MAX - 9, stamp: Index(1), bytes: Bytes::from_static(b"mail") }];
+        let extents = vec![Run {
+            offset: u64::MAX - 9,
+            stamp: Index(1),
+            bytes: Bytes::from_static(b"mail"),
+            is_damaged: false,
+        }];
         let notes = vec![(NoteKey::NextInode, Bytes::from_static(b"4"))];
         Body {
             volume: VolumeId::ROOT,

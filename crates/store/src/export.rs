@@ -49,13 +49,15 @@ impl<S: View> Exports<S> {
             volume,
             since: wanted.since,
             damaged: wanted.damaged.into_iter().collect(),
+            salvages: wanted.salvages,
             place: Place::default(),
             previous: None,
         };
         self.open.insert(id, export);
     }
 
-    /// Produces an export's next chunk. An export fails if its copy is unreadable or damaged.
+    /// Produces an export's next chunk. It fails if the copy is unreadable, and unless it is a
+    /// salvage, if it meets a damaged file.
     pub fn next(&mut self, id: ExportId) -> Vec<StoreEvent> {
         let budget = Budget(self.budget);
         let chunk = self.open.get_mut(&id).map_or(Ok(None), |export| export.next(budget));
@@ -80,6 +82,7 @@ struct Export<S> {
     volume: VolumeId,
     since: Index,
     damaged: BTreeSet<InodeId>,
+    salvages: bool,
     place: Place,
     /// The checksum of the last chunk.
     previous: Option<u32>,
@@ -196,9 +199,15 @@ impl<S: View> Export<S> {
             }
             place.offset = span.end;
             if extent.stamp > since {
-                let bytes = extent.bytes(&self.snapshot).ok_or(Damage::File(self.volume, id))?;
+                let (bytes, is_damaged) = match extent.bytes(&self.snapshot) {
+                    Some(bytes) => (bytes, false),
+                    None if self.salvages => {
+                        (vec![0; (span.end - span.start) as usize].into(), true)
+                    }
+                    None => return Err(Damage::File(self.volume, id)),
+                };
                 budget.spend_on_row(bytes.len());
-                extents.push(Run { offset: span.start, stamp: extent.stamp, bytes });
+                extents.push(Run { offset: span.start, stamp: extent.stamp, bytes, is_damaged });
             } else {
                 budget.spend_on_row(0);
             }

@@ -92,9 +92,10 @@ fn store(batch: &mut impl Batch, item: Item<Run>) -> Item<Stored> {
         Item::Absent(inodes) => Item::Absent(inodes),
         Item::Directory { id, row, listing } => Item::Directory { id, row, listing },
         Item::File { id, row, holes, extents } => {
-            let store = |run: &Run| Stored {
-                span: run.offset..run.offset + run.bytes.len() as u64,
-                row: key::encode(&Extent::store(batch, run.stamp, &run.bytes)).into(),
+            let store = |run: &Run| {
+                let extent = Extent::store(batch, run.stamp, &run.bytes);
+                let row = key::encode(&if run.is_damaged { extent.spoiled() } else { extent });
+                Stored { span: run.offset..run.offset + run.bytes.len() as u64, row: row.into() }
             };
             Item::File { id, row, holes, extents: extents.iter().map(store).collect() }
         }

@@ -19,7 +19,7 @@ fn copy_of(history: &History) -> (Memory, Worker) {
 }
 
 fn since(since: Index) -> Wanted {
-    Wanted { since, damaged: Vec::new() }
+    Wanted { since, ..Wanted::default() }
 }
 
 /// Whether a chunk is accepted. If its import ends with it, either way, that is unstaged.
@@ -145,10 +145,34 @@ fn a_damaged_file_stays_refused_through_overwrites_until_it_is_imported() {
             [StoreEvent::Damaged(damage), StoreEvent::ExportFailed(ExportId(1))]
         );
 
-        let chunks = export(&mut source, Wanted { since: history.end(), damaged: vec![file] });
+        let chunks = export(
+            &mut source,
+            Wanted { since: history.end(), damaged: vec![file], salvages: false },
+        );
         assert!(chunks.iter().all(|chunk| takes(&mut hurt, chunk)));
         history.check(&hurt.reader(), history.records.len());
         assert_eq!(hurt.scrub(), []);
+    }
+}
+
+#[test]
+fn a_salvage_copies_what_is_sound_and_never_serves_the_rest() {
+    for len in [300, 30_000] {
+        let (mut history, file) = one_file(len);
+        history.write(file, 100_000, 1000);
+        let (disk, mut source) = copy_of(&history);
+        assert!(disk.damage_file(VOLUME, file));
+        let chunks = export(&mut source, Wanted { salvages: true, ..Wanted::default() });
+        assert_eq!(chunks[0].damaged, [file]);
+
+        let mut behind = Worker::open(Memory::new()).unwrap();
+        assert!(chunks.iter().all(|chunk| takes(&mut behind, chunk)));
+        let read = |worker: &Worker, offset| {
+            let mut bytes = [0; 100];
+            worker.reader().read(VOLUME, file, offset, &mut bytes).map(|()| bytes)
+        };
+        assert_eq!(read(&behind, 0), Err(Damage::File(VOLUME, file)));
+        assert_eq!(read(&behind, 100_000), Ok(read(&source, 100_000).unwrap()));
     }
 }
 

@@ -114,7 +114,7 @@ proptest! {
             source.digest_to(&history, newest, rng);
             source.worker.set_chunk_bytes(1 << rng.random_range(0..18));
             let since = Index(behind.digested() as u64);
-            let chunks = export(&mut source.worker, Wanted { since, damaged: Vec::new() });
+            let chunks = export(&mut source.worker, Wanted { since, ..Wanted::default() });
 
             let finishes = round == 7 || rng.random_ratio(1, 4);
             let count = if finishes { chunks.len() } else { rng.random_range(0..chunks.len()) };

@@ -142,6 +142,8 @@ pub struct Wanted {
     pub since: Index,
     /// It also wants these files whole, because its own are damaged.
     pub damaged: Vec<InodeId>,
+    /// No sound source is left. Bytes that are damaged are to be sent as such, and not end the export.
+    pub salvages: bool,
 }
 
 /// A piece of an export, about a megabyte. Pieces are imported in order, each once.
@@ -151,6 +153,8 @@ pub struct Chunk {
     pub snapshot: Position,
     /// Whether the import ends with this piece.
     pub last: bool,
+    /// The files in it that are damaged, if the export is a salvage.
+    pub damaged: Vec<InodeId>,
     /// Known only to the store.
     pub body: Bytes,
 }

@@ -238,7 +238,8 @@ impl FakeStore {
         let is_read = |file: &&InodeId| {
             (start + 1..=end).contains(&(file.0 as usize)) || repairs.contains(file)
         };
-        if let Some(&file) = snapshot.damaged.iter().find(is_read) {
+        let damaged: Vec<_> = snapshot.damaged.iter().filter(is_read).copied().collect();
+        if let Some(&file) = damaged.first().filter(|_| !wanted.salvages) {
             let damage = Damage::File(*volume, file);
             return vec![StoreEvent::Damaged(damage), StoreEvent::ExportFailed(id)];
         }
@@ -246,7 +247,7 @@ impl FakeStore {
         let mut body =
             postcard::to_stdvec(&(start, &snapshot.prints[start..end], repairs)).unwrap();
         body.resize(body.len() + self.padding, 0);
-        let chunk = Chunk { snapshot: snapshot.stored.digested, last, body: body.into() };
+        let chunk = Chunk { snapshot: snapshot.stored.digested, last, damaged, body: body.into() };
         vec![StoreEvent::Exported(id, chunk)]
     }
 
@@ -259,6 +260,7 @@ impl FakeStore {
         let part = Some(Staged::Part(chunk.snapshot.index));
         assert_eq!(copy.stored.staged, part.filter(|_| !is_first), "two imports are mixed");
         copy.parcels.push_back(parcel);
+        copy.damaged.extend(&chunk.damaged);
         copy.stored.staged = part;
         if chunk.last {
             let staged = Some(Staged::Whole);

@@ -213,3 +213,28 @@ fn a_large_repair_waits_for_room() {
     world.run(ms(5000));
     expect_identical_copies(&mut world);
 }
+
+#[test]
+fn a_file_with_no_sound_copy_left_does_not_keep_the_rest_from_being_copied() {
+    let mut world = running();
+    world.isolate(C);
+    world.run(ms(5000));
+    // It is on A and B alone, and A can no longer send the record that wrote it.
+    let file = InodeId(status(&world, C).last.index.0 + 10);
+    world.replace_disk(B, world.empty_disk());
+    world.damage(A, V, file);
+    world.cuts.clear();
+
+    // B might yet come back with it.
+    world.run(ms(10_000));
+    assert!(status(&world, C).last.index.0 < file.0);
+    world.start(B);
+    world.run(ms(5000));
+    assert!(longest_stall(&mut world, ms(5000)) < ms(50));
+    for node in FOUNDERS {
+        assert_eq!(status(&world, node).damaged_files, 1);
+        let damaged = &mut world.node(node).disk.store.now.get_mut(&V).unwrap().damaged;
+        assert_eq!(std::mem::take(damaged), [file].into());
+    }
+    expect_identical_copies(&mut world);
+}
