@@ -13,6 +13,7 @@
 
 #![forbid(unsafe_code)]
 
+mod fetching;
 mod message;
 mod namespace;
 mod primary;
@@ -21,9 +22,10 @@ mod status;
 mod walks;
 mod writers;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use emberfs_fs::Cache;
 use emberfs_replication::{self as replication, Notice, Replicator};
 use emberfs_types::{
     Answer, Call, CallId, Damage, Epoch, Event, FileId, Incarnation, Instant, Journal, JournalCopy,
@@ -36,6 +38,7 @@ pub use emberfs_replication::Refusal;
 pub use message::Message;
 pub use status::{Counters, Status, VolumeUse};
 
+use fetching::Promotion;
 use message::{Body, Mail, Response};
 use namespace::Namespace;
 use primary::Primary;
@@ -133,8 +136,13 @@ pub struct Engine<J, S, L> {
     writers: Writers<L>,
     routes: BTreeMap<VolumeId, Route>,
     primaries: BTreeMap<VolumeId, Primary>,
+    /// The volumes that this node will lead as soon as it has their notes.
+    promotions: BTreeMap<VolumeId, Promotion>,
+    /// The volumes for which a fetch has ended since the last turn.
+    fetched: BTreeSet<VolumeId>,
     replicator: Replicator<J>,
     area: S,
+    cache: Cache,
 }
 
 impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
@@ -169,8 +177,11 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             routes: writers.volumes().map(|volume| (volume, Route::new(volume, now))).collect(),
             writers,
             primaries: BTreeMap::new(),
+            promotions: BTreeMap::new(),
+            fetched: BTreeSet::new(),
             replicator: Replicator::new(replication, journal, records, stored, started, now),
             area,
+            cache: Cache::new(config.cache_bytes / 2),
         }
     }
 
@@ -238,6 +249,9 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                     route.follow(seen.primary, seen.epoch, &mut self.shared);
                 }
             }
+            Event::Store(StoreEvent::Fetched(fetch, found)) => {
+                self.handle_fetched(fetch, (**found).clone());
+            }
             Event::Store(StoreEvent::Damaged(Damage::Store)) => {
                 self.shared.outputs.push_back(Output::StoreDamaged);
             }
@@ -286,6 +300,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
 
     /// Runs timers and ships what the last inputs appended. Returns when it must next be called.
     pub fn turn(&mut self) -> Instant {
+        self.resume_fetched();
         if self.shared.now >= self.shared.wake {
             self.shared.wake = Instant::NEVER;
             self.shared.walks.forget_ended(self.shared.now);
@@ -416,22 +431,14 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         let node = self.shared.config.node;
         match notice {
             Notice::Promoted { volume, epoch, tail, previous, planned } => {
-                let Self { shared, replicator, area, .. } = self;
-                let env = &mut primary::Env { shared, replicator, area };
                 tracing::info!(%volume, %epoch, previous = previous.map(|it| it.0), planned, "now the primary");
                 let fallen = previous.filter(|&previous| !planned && previous != node);
-                match Primary::load(volume, epoch, &tail, fallen, env) {
-                    Ok(primary) => drop(self.primaries.insert(volume, primary)),
-                    Err(damage) => return env.report(damage),
-                }
-                let now = self.shared.now;
-                let route = self.routes.entry(volume).or_insert_with(|| Route::new(volume, now));
-                route.follow(node, epoch, &mut self.shared);
-                route.handle_promoted(&mut self.shared);
+                self.promote(volume, Promotion { epoch, tail, fallen });
             }
             Notice::Deposed { volume, planned } => {
                 tracing::info!(%volume, planned, "no longer the primary");
                 self.primaries.remove(&volume);
+                self.promotions.remove(&volume);
                 if let Some(route) = self.routes.get_mut(&volume) {
                     route.handle_deposed(planned, &mut self.shared);
                 }

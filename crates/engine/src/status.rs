@@ -50,6 +50,8 @@ pub struct Counters {
     pub fences: u64,
     /// Calls executed here as primary.
     pub executed: u64,
+    /// Reads that calls had to wait for, as they were not in memory.
+    pub fetches: u64,
     /// Writes whose answers were held back, to pace them.
     pub paced: u64,
     /// File leases granted here.

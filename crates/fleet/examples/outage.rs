@@ -283,7 +283,10 @@ impl Node {
             }
             StoreJob::Unstage(volume) => StoreEvent::Unstaged(volume, None),
             StoreJob::Erase(volume, ..) => StoreEvent::Erased(volume, None),
-            StoreJob::EndExport(_) | StoreJob::Forfeit(_) | StoreJob::Warm(..) => return None,
+            StoreJob::EndExport(_)
+            | StoreJob::Forfeit(_)
+            | StoreJob::Fetch(_)
+            | StoreJob::Warm(..) => return None,
         })
     }
 }

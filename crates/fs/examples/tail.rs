@@ -6,7 +6,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use emberfs_fs::{Context, Volume};
+use emberfs_fs::{Cache, Context, Volume};
 use emberfs_store::{Memory, Worker};
 use emberfs_types::{
     Caller, Create, Index, InodeId, Kind, Name, Op, Reply, SessionId, Timestamp, VolumeId, Write,
@@ -22,7 +22,7 @@ fn main() {
 
 fn measure(count: usize) {
     let area = Worker::open(Memory::new()).expect("an empty store opens").reader();
-    let (mut volume, _) = Volume::load(&area, VolumeId::ROOT, &[], 64 << 20).expect("no damage");
+    let (mut volume, _) = Volume::load(VolumeId::ROOT, Vec::new(), &[], &Cache::new(64 << 20));
     let caller = Caller::default();
     let context = Context {
         caller: &caller,

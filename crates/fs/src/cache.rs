@@ -1,6 +1,13 @@
 //! Inodes and names as the shared area has them, including that it has none.
 //!
 //! What the tail knows may be stale here. It is put right as it leaves the tail.
+//!
+//! All the volumes that a node leads share one cache, so its size does not grow with their number.
+//! Each has a section, whose items are never seen again once it is dropped, and leave as others come.
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::hash::{BuildHasher, Hash};
+use std::rc::Rc;
 
 use emberfs_types::{Entry, Inode, InodeId};
 use quick_cache::{Weighter, unsync};
@@ -11,62 +18,105 @@ use crate::tail::Place;
 /// What an item costs beyond its key and value: links, a table slot, and room for both to grow.
 const OVERHEAD: usize = 64;
 
+/// A table stops the core while it grows or rehashes, so none is larger than this.
+const SHARD_BYTES: usize = 128 << 10;
+
 /// A cache of bounded size, which allocates only as it fills.
 #[derive(Debug)]
-pub(crate) struct Cache {
-    inodes: unsync::Cache<InodeId, Option<Inode>, Size, FxBuildHasher>,
-    entries: unsync::Cache<Place, Option<Entry>, Size, FxBuildHasher>,
+pub struct Cache(Rc<Tables>);
+
+#[derive(Debug)]
+struct Tables {
+    sections: Cell<u64>,
+    inodes: Table<(u64, InodeId), Option<Inode>>,
+    entries: Table<(u64, Place), Option<Entry>>,
 }
 
 impl Cache {
+    /// An empty cache that may grow to this size.
     pub fn new(bytes: usize) -> Self {
-        let half = bytes as u64 / 2;
-        Self {
-            inodes: unsync::Cache::with(
-                half,
-                Size,
-                FxBuildHasher,
-                unsync::DefaultLifecycle::default(),
-            ),
-            entries: unsync::Cache::with(
-                half,
-                Size,
-                FxBuildHasher,
-                unsync::DefaultLifecycle::default(),
-            ),
-        }
+        let (inodes, entries) = (Table::new(bytes / 2), Table::new(bytes / 2));
+        Self(Rc::new(Tables { sections: Cell::new(0), inodes, entries }))
     }
 
+    pub(crate) fn section(&self) -> Section {
+        self.0.sections.update(|count| count + 1);
+        Section { tables: Rc::clone(&self.0), id: self.0.sections.get() }
+    }
+}
+
+/// The part of the cache that is one volume's, for one epoch.
+#[derive(Debug)]
+pub(crate) struct Section {
+    tables: Rc<Tables>,
+    id: u64,
+}
+
+impl Section {
     #[expect(clippy::option_option, reason = "that there is no such inode is cached too")]
     pub fn inode(&self, id: InodeId) -> Option<Option<Inode>> {
-        self.inodes.get(&id).copied()
+        self.tables.inodes.get(&(self.id, id))
     }
 
     #[expect(clippy::option_option, reason = "that there is no such name is cached too")]
     pub fn entry(&self, place: &Place) -> Option<Option<Entry>> {
-        self.entries.get(place).copied()
+        self.tables.entries.get(&(self.id, place.clone()))
     }
 
-    pub fn put_inode(&mut self, id: InodeId, inode: Option<Inode>) {
-        self.inodes.insert(id, inode);
+    pub fn put_inode(&self, id: InodeId, inode: Option<Inode>) {
+        self.tables.inodes.put((self.id, id), inode);
     }
 
-    pub fn put_entry(&mut self, place: Place, entry: Option<Entry>) {
-        self.entries.insert(place, entry);
+    pub fn put_entry(&self, place: Place, entry: Option<Entry>) {
+        self.tables.entries.put((self.id, place), entry);
+    }
+}
+
+type Shard<K, V> = unsync::Cache<K, V, Size, FxBuildHasher>;
+
+#[derive(Debug)]
+struct Table<K, V>(Box<[RefCell<Shard<K, V>>]>);
+
+impl<K: Eq + Hash, V: Copy> Table<K, V>
+where
+    Size: Weighter<K, V>,
+{
+    fn new(bytes: usize) -> Self {
+        let count = bytes.div_ceil(SHARD_BYTES).max(1);
+        let (each, lifecycle) = ((bytes / count) as u64, unsync::DefaultLifecycle::default);
+        Self(
+            (0..count)
+                .map(|_| Shard::with(each, Size, FxBuildHasher, lifecycle()).into())
+                .collect(),
+        )
+    }
+
+    /// Chosen by bits of the hash that the shard itself does not use.
+    fn shard(&self, key: &K) -> RefMut<'_, Shard<K, V>> {
+        let middle = (FxBuildHasher.hash_one(key) >> 24) as u32;
+        self.0[middle as usize % self.0.len()].borrow_mut()
+    }
+
+    fn get(&self, key: &K) -> Option<V> {
+        self.shard(key).get(key).copied()
+    }
+
+    fn put(&self, key: K, value: V) {
+        self.shard(&key).insert(key, value);
     }
 }
 
 #[derive(Clone)]
 struct Size;
 
-impl Weighter<InodeId, Option<Inode>> for Size {
-    fn weight(&self, _: &InodeId, _: &Option<Inode>) -> u64 {
-        (size_of::<(InodeId, Option<Inode>)>() + OVERHEAD) as u64
+impl Weighter<(u64, InodeId), Option<Inode>> for Size {
+    fn weight(&self, key: &(u64, InodeId), inode: &Option<Inode>) -> u64 {
+        (size_of_val(key) + size_of_val(inode) + OVERHEAD) as u64
     }
 }
 
-impl Weighter<Place, Option<Entry>> for Size {
-    fn weight(&self, place: &Place, _: &Option<Entry>) -> u64 {
-        (size_of::<(Place, Option<Entry>)>() + OVERHEAD + place.name.as_bytes().len()) as u64
+impl Weighter<(u64, Place), Option<Entry>> for Size {
+    fn weight(&self, key: &(u64, Place), entry: &Option<Entry>) -> u64 {
+        (size_of_val(key) + size_of_val(entry) + OVERHEAD + key.1.name.as_bytes().len()) as u64
     }
 }

@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use emberfs_types::{Change, Errno, IO_MAX, Index, Kind, Reply, SharedArea, Write};
+use emberfs_types::{Change, Errno, IO_MAX, Index, Kind, Query, Reading, Reply, SharedArea, Write};
 
 use crate::draft::{Draft, File, Outcome, require};
 use crate::{FILE_MAX, access};
@@ -30,20 +30,29 @@ impl<A: SharedArea> Draft<'_, A> {
         require(len as usize <= IO_MAX, Errno::EINVAL)?;
         // Bytes wait for their commit even if they are the reader's own.
         self.shows = self.volume.last_change(file.id);
-        let range = offset..offset.saturating_add(len.into()).min(file.inode.size);
-        Ok(Reply::Data(if range.is_empty() { Bytes::new() } else { self.bytes(file, &range)? }))
+        self.bytes(file, offset, len).map(Reply::Data)
     }
 
-    fn bytes(&self, file: &File, range: &Range<u64>) -> Outcome<Bytes> {
+    fn bytes(&self, file: &File, offset: u64, asked: u32) -> Outcome<Bytes> {
+        let range = &(offset..offset.saturating_add(asked.into()).min(file.inode.size));
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
         let tail = &self.volume.tail;
         let extents = tail.file(file.id).map(|changed| &changed.extents);
         if let Some(shared) = extents.and_then(|extents| extents.share(range)) {
             return Ok(shared);
         }
-        let mut buffer = vec![0; (range.end - range.start) as usize];
+        let mut buffer = Vec::new();
         if !tail.holds_all_of(file.id) && !extents.is_some_and(|extents| extents.cover(range)) {
-            self.area.read(self.volume.id, file.id, range.start, &mut buffer)?;
+            // Not cut to the file's size, or each append would make it another query to wait for.
+            let query = Query::Bytes { inode: file.id, offset, len: asked };
+            let Reading::Bytes(stored) = self.volume.read(self.area, query)? else {
+                unreachable!()
+            };
+            buffer = stored.into();
         }
+        buffer.resize((range.end - range.start) as usize, 0);
         if let Some(extents) = extents {
             extents.overlay(range, &mut buffer);
         }

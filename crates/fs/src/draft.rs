@@ -4,20 +4,20 @@
 //! changes behind each. So an answer, even an early error, cannot rest on one unnoticed (R5).
 
 use emberfs_types::{
-    Caller, Change, Damage, Edit, Errno, FileId, Index, Inode, InodeId, Kind, Name, Reply,
+    Caller, Change, Edit, Errno, FileId, Index, Inode, InodeId, Kind, Name, Query, Reading, Reply,
     SharedArea,
 };
 use smallvec::SmallVec;
 
 use crate::tail::{History, Place};
-use crate::{Context, Plan, Volume};
+use crate::{Context, Miss, Plan, Volume};
 
 /// Why an operation stopped.
 pub(crate) enum Stop {
     /// This is its answer.
     Refused(Errno),
-    /// It has no answer until the copy is repaired.
-    Damaged(Damage),
+    /// It has no answer yet.
+    Missed(Miss),
 }
 
 impl From<Errno> for Stop {
@@ -26,9 +26,9 @@ impl From<Errno> for Stop {
     }
 }
 
-impl From<Damage> for Stop {
-    fn from(damage: Damage) -> Self {
-        Self::Damaged(damage)
+impl From<Miss> for Stop {
+    fn from(miss: Miss) -> Self {
+        Self::Missed(miss)
     }
 }
 
@@ -52,7 +52,7 @@ impl File {
 }
 
 pub(crate) struct Draft<'a, A> {
-    pub volume: &'a mut Volume,
+    pub volume: &'a Volume,
     pub area: &'a A,
     pub context: &'a Context<'a>,
     pub edit: Edit,
@@ -61,7 +61,7 @@ pub(crate) struct Draft<'a, A> {
 }
 
 impl<'a, A: SharedArea> Draft<'a, A> {
-    pub fn new(volume: &'a mut Volume, area: &'a A, context: &'a Context<'a>) -> Self {
+    pub fn new(volume: &'a Volume, area: &'a A, context: &'a Context<'a>) -> Self {
         Self {
             volume,
             area,
@@ -96,12 +96,8 @@ impl<'a, A: SharedArea> Draft<'a, A> {
             let inode = file.inode;
             self.depend_on(file.itself);
             inode
-        } else if let Some(cached) = self.volume.cache.inode(id) {
-            cached
         } else {
-            let stored = self.volume.stored_inode(self.area, id)?;
-            self.volume.cache.put_inode(id, stored);
-            stored
+            self.volume.stored_inode(self.area, id)?
         };
         Ok(inode.ok_or(Errno::ESTALE)?)
     }
@@ -118,7 +114,10 @@ impl<'a, A: SharedArea> Draft<'a, A> {
         } else if let Some(cached) = self.volume.cache.entry(&place) {
             cached
         } else {
-            let stored = self.area.entry(self.volume.id, dir.id, name)?;
+            let query = Query::Entry { dir: dir.id, name: name.clone() };
+            let Reading::Entry(stored) = self.volume.read(self.area, query)? else {
+                unreachable!()
+            };
             self.volume.cache.put_entry(place, stored);
             stored
         };
@@ -170,11 +169,11 @@ impl<'a, A: SharedArea> Draft<'a, A> {
         self.edit.changes.push(change);
     }
 
-    pub fn finish(self, outcome: Outcome<Reply>) -> Result<Plan, Damage> {
+    pub fn finish(self, outcome: Outcome<Reply>) -> Result<Plan, Miss> {
         let answer = match outcome {
             Ok(reply) => Ok(reply),
             Err(Stop::Refused(errno)) => Err(errno),
-            Err(Stop::Damaged(damage)) => return Err(damage),
+            Err(Stop::Missed(miss)) => return Err(miss),
         };
         let edit = (answer.is_ok() && !self.edit.changes.is_empty()).then_some(self.edit);
         let changed = |change: &Change| match change {

@@ -10,6 +10,9 @@
 //! area     the shared area, at any point from the last reported digest on
 //! ```
 //!
+//! A plan reads only as much of the area as is in memory. If it needs more it ends in a [`Miss`],
+//! and is made again once that has been fetched.
+//!
 //! The tail holds records that could still be lost, so a plan also says how much of the stream must
 //! commit before its answer may be given (R5).
 //!
@@ -23,6 +26,7 @@ mod cache;
 mod contents;
 mod draft;
 mod extents;
+mod fetches;
 mod listing;
 mod names;
 mod numbers;
@@ -33,6 +37,8 @@ use emberfs_types::{Answer, Caller, Edit, Index, InodeId, ProcessId, SessionId, 
 use smallvec::SmallVec;
 
 pub use access::permits;
+pub use cache::Cache;
+pub use fetches::Miss;
 pub use volume::Volume;
 
 /// The greatest size of a file.

@@ -3,7 +3,7 @@
 //! Both are in order of cookie and are entered at the caller's, so a page costs its own length plus
 //! the removed names that it steps over, wherever in the directory it lies.
 
-use emberfs_types::{Cookie, Errno, Reply, SharedArea};
+use emberfs_types::{Cookie, Errno, Query, Reading, Reply, SharedArea};
 
 use crate::draft::{Draft, File, Outcome, require};
 
@@ -26,7 +26,8 @@ impl<A: SharedArea> Draft<'_, A> {
         // Where the area's next batch starts, while it may have one.
         let mut cursor = (dir.inode.size > 0 && !tail.holds_all_of(dir.id)).then_some(after);
         while let Some(after) = cursor.filter(|_| entries.len() < limit) {
-            let batch = self.area.list(self.volume.id, dir.id, after, batch_len)?;
+            let query = Query::List { dir: dir.id, after, limit: batch_len };
+            let Reading::List(batch) = self.volume.read(self.area, query)? else { unreachable!() };
             cursor = batch.get(batch_len - 1).map(|(name, _)| name.cookie());
             for (name, entry) in batch {
                 let stored = (name.cookie(), &name);

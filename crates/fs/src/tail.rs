@@ -13,7 +13,7 @@ use emberfs_types::{Change, Cookie, Edit, Entry, Index, Inode, InodeId, Name};
 use rustc_hash::FxHashMap;
 
 use crate::Author;
-use crate::cache::Cache;
+use crate::cache::Section;
 use crate::extents::Extents;
 
 /// How many changes an idle tail keeps room for.
@@ -222,7 +222,7 @@ impl Tail {
     }
 
     /// Lets go of at most `budget` digested changes, and says whether more are left.
-    pub fn retire(&mut self, budget: usize, cache: &mut Cache) -> bool {
+    pub fn retire(&mut self, budget: usize, cache: &Section) -> bool {
         let digested = self.digested;
         for _ in 0..budget {
             let Some((index, key)) = self.changes.pop_front_if(|(index, _)| *index <= digested)
@@ -244,7 +244,7 @@ impl Tail {
     }
 
     /// A value that a later record has replaced stays, and leaves with that record.
-    fn retire_change(&mut self, index: Index, key: Key, cache: &mut Cache) {
+    fn retire_change(&mut self, index: Index, key: Key, cache: &Section) {
         match key {
             Key::Inode(id) => {
                 if let hash_map::Entry::Occupied(file) = self.files.entry(id)

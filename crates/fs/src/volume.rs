@@ -8,18 +8,22 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use emberfs_types::{
-    Change, Damage, Edit, Errno, Index, Inode, InodeId, Kind, NoteKey, Op, Record, Reply,
+    Change, Edit, Errno, Index, Inode, InodeId, Kind, NoteKey, Op, Query, Reading, Record, Reply,
     SessionId, SharedArea, Timestamp, VolumeId, read_note,
 };
 
-use crate::cache::Cache;
+use crate::cache::{Cache, Section};
 use crate::draft::{Draft, Outcome};
+use crate::fetches::{Fetches, Miss};
 use crate::numbers::Numbers;
 use crate::tail::Tail;
 use crate::{Author, Context, Plan};
 
 /// How many changes one [`Volume::tidy`] retires, since commits wait while it runs.
 const TIDY_STEP: usize = 256;
+
+/// About what a change costs the tail, beyond the bytes of a write.
+const CHANGE_BYTES: usize = 256;
 
 /// The top directory of a volume, until something changes it.
 const EMPTY_ROOT: Inode = {
@@ -46,10 +50,12 @@ const EMPTY_ROOT: Inode = {
 pub struct Volume {
     pub(crate) id: VolumeId,
     pub(crate) tail: Tail,
-    pub(crate) cache: Cache,
+    pub(crate) cache: Section,
     pub(crate) numbers: Numbers,
     pub(crate) applied: Index,
     pub(crate) committed: Index,
+    digested: Index,
+    fetches: Fetches,
     orphans: BTreeSet<InodeId>,
 }
 
@@ -57,23 +63,26 @@ impl Volume {
     /// Takes up a volume, and gives all its notes as of the end of `tail`.
     ///
     /// `tail` runs without a gap to the end of the stream, from no later than the first record that
-    /// `area` lacks. None of it counts as committed or digested until the volume is told so.
+    /// the shared area lacked when it gave `notes`. None of it counts as committed or digested until
+    /// the volume is told so.
     pub fn load(
-        area: &impl SharedArea,
         id: VolumeId,
+        notes: Vec<(NoteKey, Bytes)>,
         tail: &[Record],
-        cache_bytes: usize,
-    ) -> Result<(Self, BTreeMap<NoteKey, Bytes>), Damage> {
+        cache: &Cache,
+    ) -> (Self, BTreeMap<NoteKey, Bytes>) {
         let mut volume = Self {
             id,
             tail: Tail::default(),
-            cache: Cache::new(cache_bytes),
+            cache: cache.section(),
             numbers: Numbers::default(),
             applied: Index(0),
             committed: Index(0),
+            digested: Index(0),
+            fetches: Fetches::default(),
             orphans: BTreeSet::new(),
         };
-        let mut notes: BTreeMap<_, _> = area.notes(id)?.into_iter().collect();
+        let mut notes: BTreeMap<_, _> = notes.into_iter().collect();
         for (&key, value) in &notes {
             volume.put_note(key, value);
         }
@@ -89,19 +98,19 @@ impl Volume {
                 };
             }
         }
-        Ok((volume, notes))
+        (volume, notes)
     }
 
     /// Works out what a call on `inode` would do. The plan may be thrown away.
     ///
     /// Handles, syncs and locks are not the volume's business, and give `ENOSYS`.
     pub fn plan(
-        &mut self,
+        &self,
         area: &impl SharedArea,
         context: &Context<'_>,
         inode: InodeId,
         op: &Op,
-    ) -> Result<Plan, Damage> {
+    ) -> Result<Plan, Miss> {
         let mut draft = Draft::new(self, area, context);
         let outcome = execute(&mut draft, inode, op);
         draft.finish(outcome)
@@ -111,6 +120,7 @@ impl Volume {
     pub fn apply(&mut self, index: Index, edit: &Edit, author: Option<Author>) {
         assert!(index > self.applied, "record {index} is applied after {}", self.applied);
         self.applied = index;
+        self.fetches.note_applied(edit.data.len() + edit.changes.len() * CHANGE_BYTES);
         self.tail.push(index, edit, author, self.numbers.first_unused());
         for change in &edit.changes {
             match change {
@@ -120,7 +130,7 @@ impl Volume {
             }
         }
         // Retiring faster than changes arrive keeps the tail bounded, whoever else tidies.
-        self.tail.retire(2 * edit.changes.len(), &mut self.cache);
+        self.tail.retire(2 * edit.changes.len(), &self.cache);
     }
 
     fn put_note(&mut self, key: NoteKey, value: &[u8]) {
@@ -140,37 +150,79 @@ impl Volume {
     /// Reads of the shared area now see the records up to and including `index`.
     pub fn digested(&mut self, index: Index) {
         self.committed(index);
-        self.tail.digested(index);
+        self.digested = self.digested.max(index);
+        self.tail.digested(self.fetches.allow(self.digested));
         self.tidy();
     }
 
     /// Frees a little of what has been digested, and says whether more is left. Answers never
     /// depend on it, but a volume that falls idle after a burst holds that memory until it is done.
     pub fn tidy(&mut self) -> bool {
-        let more = self.tail.retire(TIDY_STEP, &mut self.cache);
+        let more = self.tail.retire(TIDY_STEP, &self.cache);
         if !more {
             self.tail.shrink();
         }
         more
     }
 
-    /// An inode as it is now, committed or not.
-    pub fn inode(&self, area: &impl SharedArea, inode: InodeId) -> Result<Option<Inode>, Damage> {
-        match self.tail.file(inode).map(|file| file.inode).or_else(|| self.cache.inode(inode)) {
-            Some(known) => Ok(known),
-            None => self.stored_inode(area, inode),
+    /// Says whether to have the query of a [`Miss::Cold`] fetched. If so, [`Self::end_fetch`] must
+    /// follow; if not, that is under way already.
+    pub fn begin_fetch(&mut self, query: &Query) -> bool {
+        self.fetches.begin(query, self.digested)
+    }
+
+    /// Takes what a fetch found, or `None` if it failed.
+    pub fn end_fetch(&mut self, query: &Query, found: Option<Reading>) {
+        let inode = match (query, &found) {
+            (&Query::Inode(id), &Some(Reading::Inode(inode))) => Some((id, inode)),
+            _ => None,
+        };
+        if self.fetches.end(query, found)
+            && let Some((id, inode)) = inode
+        {
+            self.cache_inode(id, inode);
         }
     }
 
+    /// Forgets what has been fetched, once every call that was waiting has been planned again. If
+    /// some wait still, what those plans used is kept.
+    pub fn forget_fetched(&mut self, some_wait: bool) {
+        self.fetches.sweep(some_wait);
+        self.tail.digested(self.fetches.allow(self.digested));
+    }
+
+    /// What the shared area has. It is the present truth only where the tail knows nothing.
+    pub(crate) fn read(&self, area: &impl SharedArea, query: Query) -> Result<Reading, Miss> {
+        match self.fetches.get(&query) {
+            Some(fetched) => fetched,
+            None => Ok(area.peek(self.id, &query).ok_or(Miss::Cold(query))??),
+        }
+    }
+
+    /// An inode as it is now, committed or not.
+    pub fn inode(&self, area: &impl SharedArea, id: InodeId) -> Result<Option<Inode>, Miss> {
+        self.tail.file(id).map_or_else(|| self.stored_inode(area, id), |file| Ok(file.inode))
+    }
+
+    /// An inode that the tail does not know.
     pub(crate) fn stored_inode(
         &self,
         area: &impl SharedArea,
-        inode: InodeId,
-    ) -> Result<Option<Inode>, Damage> {
+        id: InodeId,
+    ) -> Result<Option<Inode>, Miss> {
+        if let Some(cached) = self.cache.inode(id) {
+            return Ok(cached);
+        }
+        let Reading::Inode(stored) = self.read(area, Query::Inode(id))? else { unreachable!() };
+        Ok(self.cache_inode(id, stored))
+    }
+
+    fn cache_inode(&self, id: InodeId, stored: Option<Inode>) -> Option<Inode> {
         // A new cluster is open to all, like a new tmpfs, so that it can be used without root.
         let mode = if self.id == VolumeId::ROOT { 0o1777 } else { EMPTY_ROOT.mode };
-        let empty = (inode == InodeId::ROOT).then_some(Inode { mode, ..EMPTY_ROOT });
-        Ok(area.inode(self.id, inode)?.or(empty))
+        let inode = stored.or((id == InodeId::ROOT).then_some(Inode { mode, ..EMPTY_ROOT }));
+        self.cache.put_inode(id, inode);
+        inode
     }
 
     /// The last record that changed an inode, or 0 if that has left the tail.
@@ -189,7 +241,7 @@ impl Volume {
     }
 
     /// An edit that removes those of `inodes` that are orphans. Nobody may have them open.
-    pub fn plan_reclaim(&self, area: &impl SharedArea, inodes: &[InodeId]) -> Result<Edit, Damage> {
+    pub fn plan_reclaim(&self, area: &impl SharedArea, inodes: &[InodeId]) -> Result<Edit, Miss> {
         let mut edit = Edit::default();
         for &inode in inodes.iter().filter(|inode| self.orphans.contains(inode)) {
             let size = self.inode(area, inode)?.map_or(0, |orphan| orphan.size);

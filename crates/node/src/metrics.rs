@@ -37,6 +37,7 @@ const NODE: &[Family<Status>] = &[
     ("call_timeouts_total", "Calls that failed because no answer came in time.", |it| it.engine.counters.timeouts as f64),
     ("fsync_failures_total", "Local fsyncs that gave an error.", |it| it.failed_fsyncs as f64),
     ("fences_total", "Times that a process was fenced.", |it| it.engine.counters.fences as f64),
+    ("fetches_total", "Reads of the shared area that a call had to wait for, as they were not in memory.", |it| it.engine.counters.fetches as f64),
     ("paced_writes_total", "Writes that were slowed because a journal was filling.", |it| it.engine.counters.paced as f64),
     ("lease_hits_total", "Calls answered from the cache, under a file lease.", |it| it.engine.counters.lease_hits as f64),
     ("lease_recalls_total", "File leases recalled from other nodes.", |it| it.engine.counters.recalls as f64),

@@ -7,7 +7,7 @@ use emberfs_types::{
     ExportId, Instant, Journal, JournalMark, LEASE_TERM, MapRequest, NodeId, StoreJob, VolumeId,
 };
 
-use crate::digest::Checkpoints;
+use crate::digest::{Checkpoints, Jobs};
 use crate::heartbeat::Link;
 use crate::log::Written;
 use crate::message::{Body, Fill, Health, Message, Topic};
@@ -17,7 +17,7 @@ use crate::{Config, Notice, Output};
 /// A node that has not been run for this long was paused, and what it last heard is old.
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// A flush that takes this long is a hung disk, not a slow one.
+/// A flush or a read that takes this long is a hung disk, not a slow one.
 const FLUSH_STALL: Duration = Duration::from_millis(2500);
 
 /// The context, with the kind of journal forgotten so that the protocol need not be generic.
@@ -34,6 +34,7 @@ pub(crate) struct Context<J: ?Sized> {
     /// Journal entries waiting for a flush, oldest first. Bounded by the journal.
     pub unflushed: VecDeque<Unflushed>,
     pub checkpoints: Checkpoints,
+    pub fetches: Jobs,
     /// The weight of digested records that are kept in memory for other copies.
     pub history: u64,
     /// The exports that the shared area is running.
@@ -61,6 +62,7 @@ impl<J> Context<J> {
             links: BTreeMap::new(),
             unflushed: VecDeque::new(),
             checkpoints: Checkpoints::default(),
+            fetches: Jobs::default(),
             history: 0,
             exports: BTreeMap::new(),
             given_up: BTreeSet::new(),
@@ -120,10 +122,12 @@ impl<J: Journal + ?Sized> Context<J> {
         self.links.get(&node).map(|link| link.health).unwrap_or_default()
     }
 
-    /// Whether the journal has stopped flushing, or is full behind a shared area that has stopped.
+    /// Whether the journal has stopped flushing, or is full behind a shared area that has stopped,
+    /// or that can no longer be read.
     pub fn is_stalled(&self) -> bool {
         self.unflushed.front().is_some_and(|oldest| self.now - oldest.at > FLUSH_STALL)
-            || (self.checkpoints.store_silence(self.now) > 2 * LEASE_TERM
+            || self.fetches.silence(self.now) > FLUSH_STALL
+            || (self.checkpoints.jobs.silence(self.now) > 2 * LEASE_TERM
                 && self.journal.fill() >= FILL_STOP)
     }
 

@@ -64,13 +64,13 @@ impl VolumeCopy {
         }
         let records: Vec<_> = self.log.batch(after, through, 2 * enough).collect();
         self.area.offered = Index(after.0 + records.len() as u64);
-        cx.checkpoints.begin_job(cx.now);
+        cx.checkpoints.jobs.begin(cx.now);
         cx.store(StoreJob::Digest(self.volume, records));
         Instant::NEVER
     }
 
     pub fn handle_digested(&mut self, cx: &mut Cx<'_>, index: Index) {
-        cx.checkpoints.end_job(cx.now);
+        cx.checkpoints.jobs.end(cx.now);
         cx.checkpoints.releasable += self.log.weight(self.area.digested, index);
         self.area.digested = index;
         if self.serving().is_some() {
@@ -93,33 +93,41 @@ pub(crate) struct Checkpoints {
     /// The weight digested since the last checkpoint was asked for.
     releasable: u64,
     is_running: bool,
-    /// Digests and checkpoints not yet reported, and when the shared area last showed progress.
-    jobs: usize,
-    progressed: Instant,
+    /// Digests and checkpoints.
+    pub jobs: Jobs,
 }
 
 impl Checkpoints {
-    fn begin_job(&mut self, now: Instant) {
-        if self.jobs == 0 {
+    pub fn handle_checkpointed(&mut self, now: Instant) {
+        if std::mem::take(&mut self.is_running) {
+            self.jobs.end(now);
+        }
+    }
+}
+
+/// Jobs of one kind that have not been reported, and when the shared area last showed progress.
+#[derive(Default)]
+pub(crate) struct Jobs {
+    count: usize,
+    progressed: Instant,
+}
+
+impl Jobs {
+    pub fn begin(&mut self, now: Instant) {
+        if self.count == 0 {
             self.progressed = now;
         }
-        self.jobs += 1;
+        self.count += 1;
     }
 
-    fn end_job(&mut self, now: Instant) {
-        self.jobs -= 1;
+    pub fn end(&mut self, now: Instant) {
+        self.count -= 1;
         self.progressed = now;
     }
 
-    /// How long the shared area has had work and finished none.
-    pub fn store_silence(&self, now: Instant) -> Duration {
-        if self.jobs == 0 { Duration::ZERO } else { now - self.progressed }
-    }
-
-    pub fn handle_checkpointed(&mut self, now: Instant) {
-        if std::mem::take(&mut self.is_running) {
-            self.end_job(now);
-        }
+    /// How long there has been work and none has been finished.
+    pub fn silence(&self, now: Instant) -> Duration {
+        if self.count == 0 { Duration::ZERO } else { now - self.progressed }
     }
 }
 
@@ -132,12 +140,12 @@ pub(crate) fn checkpoint(cx: &mut Cx<'_>) -> Instant {
     // Once writers are being slowed, any room at all is worth having.
     let is_due = state.releasable >= cx.config.log_bytes as u64 / 4
         || cx.journal.fill() >= FILL_EASY
-        || cx.now >= state.progressed + IDLE;
+        || cx.now >= state.jobs.progressed + IDLE;
     if !is_due {
-        return state.progressed + IDLE;
+        return state.jobs.progressed + IDLE;
     }
     (state.releasable, state.is_running) = (0, true);
-    state.begin_job(cx.now);
+    state.jobs.begin(cx.now);
     cx.store(StoreJob::Checkpoint);
     Instant::NEVER
 }

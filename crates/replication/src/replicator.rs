@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use emberfs_types::{
-    Damage, Event, Index, InodeId, Instant, Journal, JournalCopy, MapEvent, MapRequest, NodeId,
-    Placement, Position, RECORD_MAX, Record, StoreEvent, StoredCopy, VolumeId,
+    Damage, Event, Fetch, Index, InodeId, Instant, Journal, JournalCopy, MapEvent, MapRequest,
+    NodeId, Placement, Position, RECORD_MAX, Record, StoreEvent, StoreJob, StoredCopy, VolumeId,
 };
 
 use crate::context::Context;
@@ -197,6 +197,7 @@ impl<J: Journal> Replicator<J> {
                     copy.handle_erased(cx, next);
                 }
             }
+            StoreEvent::Fetched(..) => cx.fetches.end(cx.now),
             StoreEvent::Damaged(damage) => self.handle_damage(self.cx.now, damage),
             StoreEvent::Space { low } => cx.space_low = low,
         }
@@ -240,6 +241,13 @@ impl<J: Journal> Replicator<J> {
         {
             copy.imports.note_damage(inode);
         }
+    }
+
+    /// Starts a read. It goes through here so that a primary whose reads hang is replaced (R7).
+    pub fn fetch(&mut self, now: Instant, fetch: Fetch) {
+        self.cx.set_time(now);
+        self.cx.fetches.begin(now);
+        self.cx.store(StoreJob::Fetch(fetch));
     }
 
     /// Acts on the inputs since the last turn, and on timers. Returns when to call it again if

@@ -18,7 +18,7 @@ use clap::Parser;
 use emberfs_rocks::{Config, Reader, Service};
 use emberfs_types::{
     Change, Cookie, Edit, Entry, Epoch, Inode, InodeId, Kind, Name, Position, Record, SessionId,
-    SharedArea, StoreEvent, StoreJob, Timestamp, VolumeId,
+    StoreEvent, StoreJob, Timestamp, VolumeId,
 };
 use hdrhistogram::Histogram;
 use rand::rngs::SmallRng;

@@ -12,13 +12,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use emberfs_store::{Address, Batch, Fault, GROUP_PREFIX, MEDIUM_KEYS, Medium, Rows, View};
+use emberfs_store::{Address, Batch, Fault, GROUP_PREFIX, Glance, MEDIUM_KEYS, Medium, Rows, View};
 use emberfs_types::Damage;
 use rocksdb::perf::{PerfContext, PerfMetric};
 use rocksdb::properties::{self, PropName};
 use rocksdb::{DB, DBRawIterator, ErrorKind, ReadOptions, WriteBatch, WriteOptions};
 
 use crate::config::{Config, Sizes, index_options};
+use crate::glance::InMemory;
 use crate::segments::{Pin, Segments, Usage};
 use crate::{OpenError, lock, sys};
 
@@ -141,6 +142,10 @@ impl Medium for Disk {
         Latest { open: &self.0, _pin: self.0.segments.pin(), tombstones: tombstones_passed() }
     }
 
+    fn glance(&self) -> impl Glance {
+        InMemory::new(&self.0.index, &self.0.segments)
+    }
+
     fn snapshot(&self) -> Snapshot {
         let pin = self.0.segments.pin();
         Snapshot { rows: Frozen::new(Arc::clone(&self.0), |open| open.index.snapshot()), _pin: pin }
@@ -249,13 +254,13 @@ impl Open {
     }
 }
 
-struct Scan<'a> {
+pub struct Scan<'a> {
     rows: DBRawIterator<'a>,
     started: bool,
 }
 
 impl<'a> Scan<'a> {
-    fn new(index: &'a DB, mut options: ReadOptions, keys: Range<&[u8]>) -> Self {
+    pub fn new(index: &'a DB, mut options: ReadOptions, keys: Range<&[u8]>) -> Self {
         // Within one group, filters rule out the tables that have nothing of it.
         let group = keys.start.get(..GROUP_PREFIX).filter(|group| keys.end.starts_with(group));
         options.set_total_order_seek(group.is_none());
@@ -265,17 +270,22 @@ impl<'a> Scan<'a> {
         rows.seek(keys.start);
         Self { rows, started: false }
     }
-}
 
-impl Rows for Scan<'_> {
-    fn next(&mut self) -> Result<Option<(&[u8], &[u8])>, Damage> {
+    #[expect(clippy::type_complexity, reason = "as in `Rows`")]
+    pub fn step(&mut self) -> Result<Option<(&[u8], &[u8])>, rocksdb::Error> {
         if std::mem::replace(&mut self.started, true) {
             self.rows.next();
         }
         match self.rows.item() {
-            None => self.rows.status().map(|()| None).map_err(|error| damage(&error)),
+            None => self.rows.status().map(|()| None),
             row => Ok(row),
         }
+    }
+}
+
+impl Rows for Scan<'_> {
+    fn next(&mut self) -> Result<Option<(&[u8], &[u8])>, Damage> {
+        self.step().map_err(|error| damage(&error))
     }
 }
 
@@ -389,7 +399,7 @@ fn is_damage(error: &rocksdb::Error) -> bool {
         || says(error, ["Input/output error", "No such file or directory"])
 }
 
-fn damage(error: &rocksdb::Error) -> Damage {
+pub fn damage(error: &rocksdb::Error) -> Damage {
     tracing::error!(%error, "the index of the shared area is damaged");
     Damage::Store
 }

@@ -1,11 +1,12 @@
 //! The threads that take jobs from a queue. Each ends when its queue is closed and empty.
 
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use emberfs_store::{Exports, Fault, INLINE_MAX, Medium};
-use emberfs_types::{Damage, ExportId, Record, StoreEvent, StoreJob, VolumeId, Wanted};
+use emberfs_types::{Damage, ExportId, Fetch, Record, StoreEvent, StoreJob, VolumeId, Wanted};
 
 use crate::disk::Snapshot;
 use crate::service::Shared;
@@ -93,7 +94,7 @@ pub fn digest(
             }
             StoreJob::Export(id) => hand(exports, ExportJob::Next(id))?,
             StoreJob::EndExport(id) => hand(exports, ExportJob::End(id))?,
-            StoreJob::Warm(..) => unreachable!("hints have a queue of their own"),
+            StoreJob::Fetch(_) | StoreJob::Warm(..) => unreachable!("reads have their own queues"),
         }
         Ok(())
     };
@@ -141,6 +142,15 @@ pub fn export(shared: &Shared, jobs: &Receiver<ExportJob>) {
             }
             ExportJob::End(id) => exports.end(id),
         }
+    }
+}
+
+/// Reads what the core could not. Several threads share the queue, and one at a time waits on it.
+pub fn fetch(shared: &Shared, reader: &Reader, fetches: &Mutex<Receiver<Fetch>>) {
+    for fetch in std::iter::from_fn(|| lock(fetches).recv().ok()) {
+        let found = reader.fetch(fetch.volume, &fetch.query);
+        lock(&shared.counters).damage_found += u64::from(found.is_err());
+        shared.report(StoreEvent::Fetched(fetch, Box::new(found)));
     }
 }
 

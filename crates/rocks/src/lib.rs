@@ -6,11 +6,12 @@
 //! ballast      room held back for when the disk is full
 //! ```
 //!
-//! This is the only crate that knows of RocksDB. The core thread only ever uses a [`Reader`] and
-//! the two queues of a [`Service`], and so never waits for a write.
+//! This is the only crate that knows of RocksDB. The core thread only ever peeks through a [`Reader`]
+//! and uses the queues of a [`Service`], and so never waits for the disk.
 
 mod config;
 mod disk;
+mod glance;
 mod janitor;
 mod lanes;
 mod segments;

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
@@ -17,6 +17,8 @@ use std::sync::{Arc, Mutex, Weak};
 use bytes::Bytes;
 use emberfs_store::Address;
 use quick_cache::sync::Cache;
+use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::io::{ReadWriteFlags, preadv2};
 use serde::{Deserialize, Serialize};
 
 use crate::lock;
@@ -85,8 +87,16 @@ impl Segments {
     }
 
     pub fn read(&self, address: Address, into: &mut [u8]) -> io::Result<()> {
-        let open = || File::open(self.path(address.segment)).map(Arc::new);
+        let open = || File::open(self.path(address.segment)).map(for_reading);
         self.open.get_or_insert_with(&address.segment, open)?.read_exact_at(into, address.offset)
+    }
+
+    /// Reads a blob if its segment is open and the kernel has all of it in memory.
+    pub fn read_cached(&self, address: Address, into: &mut [u8]) -> bool {
+        let Some(file) = self.open.get(&address.segment) else { return false };
+        let len = into.len();
+        preadv2(&file, &mut [IoSliceMut::new(into)], address.offset, ReadWriteFlags::NOWAIT)
+            == Ok(len)
     }
 
     pub fn create(&self, segment: u64) -> io::Result<Arc<File>> {
@@ -133,4 +143,11 @@ impl Segments {
     fn path(&self, segment: u64) -> PathBuf {
         self.dir.join(format!("{segment:010}"))
     }
+}
+
+/// To note the time of a read, the kernel may wait for its own journal. Only a file's owner may
+/// turn that off, and for anyone else reads are no less right.
+fn for_reading(file: File) -> Arc<File> {
+    let _ = fcntl_setfl(&file, OFlags::NOATIME);
+    Arc::new(file)
 }

@@ -5,12 +5,13 @@
 //! jobs ─┬─▶ digest
 //!       │      ├─▶ survey       reads a snapshot, for fsck
 //!       │      └─▶ export       reads snapshots
+//!       ├─▶ fetch               several, for calls that wait
 //!       └─▶ warm                          on their own: writeback, janitor, scrub
 //! ```
 //!
 //! Jobs whose order matters pass through the digest thread, which hands on at once whatever would
-//! keep it from digesting. The queues are bounded by the core: records by the journal's size, and
-//! chunks by how many it asks for.
+//! keep it from digesting. The queues are bounded by the core: records by the journal's size,
+//! chunks by how many it asks for, and fetches by the calls that it has parked.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -22,13 +23,16 @@ use std::time::Duration;
 use std::{fs, io};
 
 use emberfs_store::Writer;
-use emberfs_types::{StoreEvent, StoreJob, StoredCopy, VolumeId};
+use emberfs_types::{Fetch, StoreEvent, StoreJob, StoredCopy, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::lanes::DigestJob;
 use crate::space::Gauge;
 use crate::surveys::{self, Awaited, Finding, SurveyOrder};
 use crate::{Config, Disk, OpenError, Reader, Space, janitor, lanes, lock};
+
+/// How many reads the disk may be given at once.
+const FETCHERS: usize = 16;
 
 /// How many [`StoreJob::Warm`]s may wait. More are dropped, as they are only hints.
 const WARM_QUEUE: usize = 64;
@@ -67,10 +71,16 @@ pub struct Counters {
 /// A running shared area. Dropping it stops its threads, and loses what is not durable.
 pub struct Service {
     shared: Arc<Shared>,
-    queues: Option<(Sender<DigestJob>, SyncSender<StoreJob>)>,
+    queues: Option<Queues>,
     events: Receiver<StoreEvent>,
     findings: Receiver<(u64, Finding)>,
     threads: Vec<JoinHandle<()>>,
+}
+
+struct Queues {
+    jobs: Sender<DigestJob>,
+    fetches: Sender<Fetch>,
+    hints: SyncSender<StoreJob>,
 }
 
 /// What the threads have in common.
@@ -138,7 +148,13 @@ impl Service {
         let (to_checkpoint, checkpoints) = mpsc::channel();
         let (to_export, exports) = mpsc::channel();
         let (to_survey, snapshots) = mpsc::channel();
-        self.queues = Some((jobs, hints));
+        let (fetches, wanted) = mpsc::channel();
+        self.queues = Some(Queues { jobs, fetches, hints });
+        let wanted = Arc::new(Mutex::new(wanted));
+        for _ in 0..FETCHERS {
+            let (reader, wanted) = (reader.clone(), Arc::clone(&wanted));
+            self.spawn("fetch", 0, move |it| lanes::fetch(it, &reader, &wanted))?;
+        }
         self.spawn("digest", 5, move |it| {
             lanes::digest(it, &digests, &to_checkpoint, &to_export, Awaited::new(to_survey));
         })?;
@@ -168,9 +184,10 @@ impl Service {
 
     /// Queues a job.
     pub fn submit(&self, job: StoreJob) {
-        let (jobs, hints) = self.queues.as_ref().expect("the service is running");
+        let Queues { jobs, fetches, hints } = self.queues.as_ref().expect("the service is running");
         // A queue is closed only if its thread has panicked, which `try_recv` passes on.
         match job {
+            StoreJob::Fetch(fetch) => drop(fetches.send(fetch)),
             StoreJob::Warm(..) => drop(hints.try_send(job)),
             _ => drop(jobs.send(DigestJob::Store(job))),
         }
@@ -178,7 +195,7 @@ impl Service {
 
     /// Queues a survey, behind the jobs that have been. It ends any that is under way.
     pub fn survey(&self, order: SurveyOrder) {
-        let (jobs, _) = self.queues.as_ref().expect("the service is running");
+        let Queues { jobs, .. } = self.queues.as_ref().expect("the service is running");
         drop(jobs.send(DigestJob::Survey(order)));
     }
 

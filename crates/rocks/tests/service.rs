@@ -9,12 +9,14 @@ use std::thread;
 
 use emberfs_rocks::set_aside;
 use emberfs_types::{
-    Damage, Edit, ExportId, Index, InodeId, Kind, SharedArea, StoreEvent, StoreJob, Wanted,
+    Damage, Edit, Epoch, ExportId, Fetch, Index, InodeId, Kind, Query, SharedArea, StoreEvent,
+    StoreJob, Wanted,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rig::support::{History, VOLUME};
 use rig::{MIB, Mounted, Store, eventually, files, flip, run};
+use rustix::fs::{Advice, fadvise};
 
 fn mailboxes(count: usize, bytes: usize) -> (History, Vec<InodeId>) {
     let mut history = History::default();
@@ -66,6 +68,38 @@ fn random_histories_survive_restarts_and_imports() {
             assert!(!damage_reported(&mut store));
         }
     }
+}
+
+#[test]
+fn a_peek_never_mistakes_what_is_on_the_disk_for_nothing_and_a_fetch_brings_it_in() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, (history, inodes)) = (Store::start(dir.path()), mailboxes(2000, 2000));
+    store.digest(&history);
+    store.checkpoint();
+    drop(store);
+    let mut store = Store::start(dir.path());
+    for file in files(dir.path(), "segments", "") {
+        fadvise(File::open(file).unwrap(), 0, None, Advice::DontNeed).unwrap();
+    }
+
+    let mut missed = [0; 2];
+    for &inode in &inodes {
+        let queries = [Query::Inode(inode), Query::Bytes { inode, offset: 0, len: 9000 }];
+        for (query, missed) in queries.into_iter().zip(&mut missed) {
+            if let Some(found) = store.reader.peek(VOLUME, &query) {
+                assert_eq!(found, store.reader.fetch(VOLUME, &query));
+                continue;
+            }
+            *missed += 1;
+            let fetch = Fetch { volume: VOLUME, epoch: Epoch(1), query: query.clone() };
+            store.service.submit(StoreJob::Fetch(fetch.clone()));
+            let event = store.wait(|event| matches!(event, StoreEvent::Fetched(..)));
+            let found = store.reader.fetch(VOLUME, &query);
+            assert_eq!(event, StoreEvent::Fetched(fetch, Box::new(found)));
+        }
+    }
+    assert!(missed.iter().all(|missed| (1..inodes.len()).contains(missed)), "{missed:?}");
+    assert!(!damage_reported(&mut store));
 }
 
 #[test]

@@ -5,9 +5,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use emberfs_store::Worker;
-use emberfs_types::{
-    Cookie, Damage, Entry, Inode, InodeId, Name, NodeId, NoteKey, SharedArea, VolumeId,
-};
+use emberfs_store::{Memory, Reader};
+use emberfs_types::{Cookie, Damage, Entry, Inode, InodeId, Name, NodeId, NoteKey, VolumeId};
 
 use crate::Failure;
 use crate::world::World;
@@ -53,7 +52,7 @@ impl World {
 }
 
 /// The notes, and every file that a name or a note leads to.
-fn read(area: &impl SharedArea, volume: VolumeId) -> Result<BTreeMap<Key, Item>, Damage> {
+fn read(area: &Reader<Memory>, volume: VolumeId) -> Result<BTreeMap<Key, Item>, Damage> {
     let mut items = BTreeMap::new();
     let mut unread = vec![InodeId::ROOT];
     for (key, value) in area.notes(volume)? {

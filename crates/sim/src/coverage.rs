@@ -45,6 +45,7 @@ paths! {
     LeaseHits: "calls answered under a file lease",
     LeasedWrites: "writes made under a file lease",
     Recalls: "file leases recalled",
+    Fetches: "reads that a call waited for",
     Paced: "writes paced",
     LoggedWrites: "writes logged under a permit",
     Repeats: "calls put again to a new daemon",

@@ -6,17 +6,18 @@ use std::time::Duration;
 
 use emberfs_engine::{Config, Message, Output, Recovered};
 use emberfs_log::{Flush, Log, SimMedium};
-use emberfs_store::{Memory, Reader, Worker};
+use emberfs_store::{Memory, Worker};
 use emberfs_types::{
-    Answer, Arrival, CallId, Event as News, Incarnation, NodeId, StoreEvent, StoreJob, Timestamp,
-    VolumeId,
+    Answer, Arrival, CallId, Event as News, Fetch, Incarnation, NodeId, StoreEvent, StoreJob,
+    Timestamp, VolumeId,
 };
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::Path;
 use crate::agenda::Time;
 use crate::kernel::{Notices, Request};
-use crate::machine::{Machine, SharedLedger};
+use crate::machine::{Area, Machine, SharedLedger};
 use crate::world::{Event, World};
 
 /// The mean time from an input to the turn that takes it. Whatever comes meanwhile shares the turn.
@@ -27,7 +28,10 @@ const INPUTS_PER_TURN: usize = 16;
 /// The mean time that a job of the shared area takes.
 const JOB: Duration = Duration::from_millis(2);
 
-pub type Engine = emberfs_engine::Engine<Log<SimMedium>, Reader<Memory>, SharedLedger>;
+/// Now and then a read takes so long that records are digested and retired meanwhile.
+const SLOW_READ: Duration = Duration::from_millis(60);
+
+pub type Engine = emberfs_engine::Engine<Log<SimMedium>, Area, SharedLedger>;
 
 /// One run of one node's daemon.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,7 +109,9 @@ impl World {
         let started = machine.clock.read(now);
         let recovered = Recovered { journal: recovery.copies, stored: worker.stored(), started };
         let ledger = machine.ledger.clone();
-        let mut engine = Engine::new(config, log, worker.reader(), ledger, recovered, started);
+        let rng = SmallRng::seed_from_u64(seed).into();
+        let area = Area { reader: worker.reader(), resident: setup.resident, rng };
+        let mut engine = Engine::new(config, log, area, ledger, recovered, started);
         for process in engine.processes() {
             if !self.processes.contains_key(&process.pid) {
                 engine.handle_exit(process);
@@ -142,6 +148,7 @@ impl World {
             (Path::LeaseHits, counters.lease_hits),
             (Path::LeasedWrites, counters.leased_writes),
             (Path::Recalls, counters.recalls),
+            (Path::Fetches, counters.fetches),
             (Path::Paced, counters.paced),
             (Path::Wraps, (daemon.digested_bytes > self.setup.journal_bytes).into()),
         ] {
@@ -295,11 +302,29 @@ impl World {
     }
 
     fn submit_job(&mut self, life: Life, job: StoreJob) {
+        if let StoreJob::Fetch(fetch) = job {
+            let delay = self.fetch_step(life);
+            return self.agenda.after(delay, Event::FetchReads(life, fetch));
+        }
         let Some(daemon) = self.daemon(life) else { return };
         daemon.jobs.push_back(job);
         if daemon.jobs.len() == 1 {
             self.begin_job(life);
         }
+    }
+
+    /// Fetches have threads of their own. What one has read may be digested over before it reports.
+    pub fn read_for(&mut self, life: Life, fetch: Fetch) {
+        let Some(daemon) = self.daemon(life) else { return };
+        for event in daemon.worker.run(StoreJob::Fetch(fetch)) {
+            let delay = self.fetch_step(life);
+            self.agenda.after(delay, Event::Input(life, Input::News(News::Store(event))));
+        }
+    }
+
+    fn fetch_step(&mut self, life: Life) -> Duration {
+        let mean = if self.rng.random_ratio(1, 32) { SLOW_READ } else { JOB / 4 };
+        self.about(mean) + self.machine(life.node).slow_store.extra(self.now()) / 2
     }
 
     fn begin_job(&mut self, life: Life) {

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use emberfs_log::{MemoryLedger, SimMedium};
-use emberfs_store::Memory;
-use emberfs_types::{InodeId, Instant, Ledger, VolumeId};
+use emberfs_store::{Memory, Reader};
+use emberfs_types::{Damage, InodeId, Instant, Ledger, Query, Reading, SharedArea, VolumeId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -100,6 +100,19 @@ pub struct Disks {
 impl Disks {
     pub fn empty(setup: &Setup) -> Self {
         Self { journal: SimMedium::new(setup.journal_bytes as u64), store: Memory::new() }
+    }
+}
+
+/// A shared area whose caches have no memory: whether they hold something is drawn afresh each time.
+pub struct Area {
+    pub reader: Reader<Memory>,
+    pub resident: f64,
+    pub rng: RefCell<SmallRng>,
+}
+
+impl SharedArea for Area {
+    fn peek(&self, volume: VolumeId, query: &Query) -> Option<Result<Reading, Damage>> {
+        self.reader.peek(volume, query).filter(|_| self.rng.borrow_mut().random_bool(self.resident))
     }
 }
 

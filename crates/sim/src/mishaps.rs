@@ -6,7 +6,7 @@ use std::time::Duration;
 use emberfs_history::FaultKind;
 use emberfs_log::Medium;
 use emberfs_store::{Memory, Worker};
-use emberfs_types::{Damage, Event as News, InodeId, NodeId, SharedArea, StoreEvent, VolumeId};
+use emberfs_types::{Damage, Event as News, InodeId, NodeId, StoreEvent, VolumeId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 

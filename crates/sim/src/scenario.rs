@@ -35,6 +35,8 @@ pub struct Setup {
     pub history_bytes: Option<usize>,
     /// The size of each engine's caches.
     pub cache_bytes: usize,
+    /// The share of the core's reads that the shared area has in memory.
+    pub resident: f64,
     /// The size of a piece of a snapshot.
     pub chunk_bytes: usize,
     /// Whether a change of names is committed before it returns.
@@ -284,6 +286,7 @@ impl Setup {
             has_visitors: rng.random_bool(0.3),
             latency: Duration::from_micros(pick(rng, &[50, 500, 4000])),
             flush: Duration::from_micros(pick(rng, &[50, 1000, 6000])),
+            resident: pick(rng, &[0.0, 0.7, 1.0]),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use emberfs_history::{Fault, FaultKind, File, History};
 use emberfs_log::Flush;
-use emberfs_types::{CallId, FileId, MapRequest, NodeId, VolumeId};
+use emberfs_types::{CallId, Fetch, FileId, MapRequest, NodeId, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -25,6 +25,7 @@ pub enum Event {
     Input(Life, Input),
     FlushEnds(Life, Flush),
     JobEnds(Life),
+    FetchReads(Life, Fetch),
     Scrub(Life),
     Arrival {
         from: NodeId,
@@ -142,6 +143,7 @@ impl World {
             Event::Turn(life) => self.turn(life),
             Event::Input(life, input) => self.give(life, input),
             Event::FlushEnds(life, flush) => self.end_flush(life, &flush),
+            Event::FetchReads(life, fetch) => self.read_for(life, fetch),
             Event::JobEnds(life) => self.end_job(life),
             Event::Scrub(life) => self.scrub(life),
             Event::Arrival { from, to, message } => self.receive(from, to, &message),

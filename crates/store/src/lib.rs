@@ -3,7 +3,7 @@
 //! All of its logic is here, over a [`Medium`] that only keeps ordered rows and blobs. So the
 //! simulator, on [`Memory`], runs the code that ships.
 //!
-//! - A [`Reader`] answers the core's reads.
+//! - A [`Reader`] answers queries: the core's from memory, and others from the disk.
 //! - The [`Writer`] digests and imports. There is one, and only it changes the medium.
 //! - [`Exports`] describe snapshots to copies that are behind.
 //! - A [`Sweep`] walks everything a step at a time, to scrub it or to empty a segment.
@@ -32,7 +32,7 @@ mod writer;
 pub use export::Exports;
 pub use extent::INLINE_MAX;
 pub use key::{GROUP_PREFIX, MEDIUM_KEYS};
-pub use medium::{Address, Batch, Fault, Medium, Rows, View};
+pub use medium::{Address, Batch, Fault, Glance, Medium, Rows, View};
 pub use memory::Memory;
 pub use reader::Reader;
 pub use survey::{Difference, Survey};

@@ -38,6 +38,9 @@ pub trait Medium: Clone {
     /// them may see different ones.
     fn view(&self) -> impl View;
 
+    /// As [`Self::view`], but it gives up rather than wait for a disk or take long.
+    fn glance(&self) -> impl Glance;
+
     /// A view that never changes, for long walks. What it reads is not worth caching.
     fn snapshot(&self) -> Self::Snapshot;
 
@@ -58,6 +61,12 @@ pub trait View {
 
     /// Fills `into` with the blob at `address`, and says whether it could.
     fn load(&self, address: Address, into: &mut [u8]) -> bool;
+}
+
+/// A view of what is in memory. A read that needs more fails as if it had met damage.
+pub trait Glance: View {
+    /// Whether a read has failed for that reason, so that its failure means nothing.
+    fn gave_up(&self) -> bool;
 }
 
 /// A scan in progress.

@@ -11,7 +11,7 @@ use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 
 use crate::extent::Extent;
 use crate::key::{self, Key};
-use crate::{Address, Batch, Fault, Medium, Rows, View};
+use crate::{Address, Batch, Fault, Glance, Medium, Rows, View};
 
 /// A disk in memory. Its clones are the same disk; see [`Self::fork`].
 #[derive(Clone, Default)]
@@ -106,6 +106,10 @@ impl Medium for Memory {
         self.snapshot()
     }
 
+    fn glance(&self) -> impl Glance {
+        self.snapshot()
+    }
+
     fn snapshot(&self) -> State {
         self.disk().now.clone()
     }
@@ -141,6 +145,12 @@ impl View for State {
 
     fn load(&self, address: Address, into: &mut [u8]) -> bool {
         self.blobs.get(&address.segment).map(|(blob, _)| into.copy_from_slice(blob)).is_some()
+    }
+}
+
+impl Glance for State {
+    fn gave_up(&self) -> bool {
+        false
     }
 }
 

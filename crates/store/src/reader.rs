@@ -1,62 +1,140 @@
 //! Reads of the shared area. Each is one get or one scan, and so sees whole digests.
+//!
+//! The core has only [`SharedArea::peek`]. Everything else here may wait for the disk.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Cookie, Damage, Entry, IO_MAX, Inode, InodeId, Name, NoteKey, SharedArea, VolumeId,
+    Cookie, Damage, Entry, IO_MAX, Inode, InodeId, Name, NoteKey, Query, Reading, SharedArea,
+    VolumeId,
 };
 use serde::de::DeserializeOwned;
 
 use crate::extent::Extent;
 use crate::key::{self, Versioned};
-use crate::{Medium, Rows, View};
+use crate::{Glance, Medium, Rows, View};
 
 /// Reads the shared area, while it is being digested into.
 #[derive(Clone)]
 pub struct Reader<M>(M);
+
+impl<M: Medium> SharedArea for Reader<M> {
+    fn peek(&self, volume: VolumeId, query: &Query) -> Option<Result<Reading, Damage>> {
+        let glance = self.0.glance();
+        let found = Of(&glance, volume).answer(query);
+        (!glance.gave_up()).then_some(found)
+    }
+}
 
 impl<M: Medium> Reader<M> {
     pub(crate) fn new(medium: M) -> Self {
         Self(medium)
     }
 
+    /// Does a [`StoreJob::Fetch`](emberfs_types::StoreJob::Fetch).
+    pub fn fetch(&self, volume: VolumeId, query: &Query) -> Result<Reading, Damage> {
+        let found = Of(&self.0.view(), volume).answer(query)?;
+        if let Reading::Entry(Some(entry)) = found {
+            // It is wanted next, and should then not cost a second fetch.
+            self.inode(volume, entry.inode)?;
+        }
+        Ok(found)
+    }
+
     /// Reads what a client would, so that it is cached when one does.
     pub fn warm(&self, volume: VolumeId, ranges: &[(InodeId, u64, u32)]) -> Result<(), Damage> {
-        let mut bytes = Vec::new();
         for &(inode, offset, len) in ranges {
-            bytes.resize(IO_MAX.min(len as usize), 0);
             self.inode(volume, inode)?;
-            self.read(volume, inode, offset, &mut bytes)?;
+            if len > 0 {
+                Of(&self.0.view(), volume).bytes(inode, offset, IO_MAX.min(len as usize))?;
+            }
         }
         Ok(())
     }
 
-    fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>, Damage> {
-        self.0.view().get(key, |value| key::decode(value))?.transpose()
-    }
-}
-
-impl<M: Medium> SharedArea for Reader<M> {
-    fn inode(&self, volume: VolumeId, inode: InodeId) -> Result<Option<Inode>, Damage> {
-        Ok(self.get::<Versioned>(&key::inode(volume, inode))?.map(|row| row.inode))
+    /// As [`Query::Inode`].
+    pub fn inode(&self, volume: VolumeId, inode: InodeId) -> Result<Option<Inode>, Damage> {
+        Of(&self.0.view(), volume).inode(inode)
     }
 
-    fn entry(&self, volume: VolumeId, dir: InodeId, name: &Name) -> Result<Option<Entry>, Damage> {
-        self.get(&key::entry(volume, dir, name))
+    /// As [`Query::Entry`].
+    pub fn entry(
+        &self,
+        volume: VolumeId,
+        dir: InodeId,
+        name: &Name,
+    ) -> Result<Option<Entry>, Damage> {
+        Of(&self.0.view(), volume).entry(dir, name)
     }
 
-    fn list(
+    /// As [`Query::List`].
+    pub fn list(
         &self,
         volume: VolumeId,
         dir: InodeId,
         after: Cookie,
         limit: usize,
     ) -> Result<Vec<(Name, Entry)>, Damage> {
-        let from = |cookie| key::cookie(volume, dir, Cookie(cookie));
-        let keys = from(after.0.saturating_add(1))..from(u64::MAX);
+        Of(&self.0.view(), volume).list(dir, after, limit)
+    }
+
+    /// Copies what is stored from `offset` on into `into`, and leaves holes untouched.
+    pub fn read(
+        &self,
+        volume: VolumeId,
+        inode: InodeId,
+        offset: u64,
+        into: &mut [u8],
+    ) -> Result<(), Damage> {
         let view = self.0.view();
-        let mut rows = view.scan(key::borrow(&keys));
+        Of(&view, volume)
+            .extents(inode, offset, into.len(), |at, extent| extent.copy_to(&view, &mut into[at]))
+    }
+
+    /// As [`Query::Notes`].
+    pub fn notes(&self, volume: VolumeId) -> Result<Vec<(NoteKey, Bytes)>, Damage> {
+        Of(&self.0.view(), volume).notes()
+    }
+}
+
+/// A view of one volume.
+struct Of<'a, V>(&'a V, VolumeId);
+
+impl<V: View> Of<'_, V> {
+    fn answer(&self, query: &Query) -> Result<Reading, Damage> {
+        Ok(match *query {
+            Query::Inode(inode) => Reading::Inode(self.inode(inode)?),
+            Query::Entry { dir, ref name } => Reading::Entry(self.entry(dir, name)?),
+            Query::List { dir, after, limit } => Reading::List(self.list(dir, after, limit)?),
+            Query::Bytes { inode, offset, len } => {
+                Reading::Bytes(self.bytes(inode, offset, len as usize)?)
+            }
+            Query::Notes => Reading::Notes(self.notes()?),
+        })
+    }
+
+    fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>, Damage> {
+        self.0.get(key, |value| key::decode(value))?.transpose()
+    }
+
+    fn inode(&self, inode: InodeId) -> Result<Option<Inode>, Damage> {
+        Ok(self.get::<Versioned>(&key::inode(self.1, inode))?.map(|row| row.inode))
+    }
+
+    fn entry(&self, dir: InodeId, name: &Name) -> Result<Option<Entry>, Damage> {
+        self.get(&key::entry(self.1, dir, name))
+    }
+
+    fn list(
+        &self,
+        dir: InodeId,
+        after: Cookie,
+        limit: usize,
+    ) -> Result<Vec<(Name, Entry)>, Damage> {
+        let from = |cookie| key::cookie(self.1, dir, Cookie(cookie));
+        let keys = from(after.0.saturating_add(1))..from(u64::MAX);
+        let mut rows = self.0.scan(key::borrow(&keys));
         let mut entries = Vec::new();
         while entries.len() < limit
             && let Some((key, value)) = rows.next()?
@@ -66,25 +144,34 @@ impl<M: Medium> SharedArea for Reader<M> {
         Ok(entries)
     }
 
-    fn read(
+    fn bytes(&self, inode: InodeId, offset: u64, len: usize) -> Result<Bytes, Damage> {
+        let mut bytes = Vec::new();
+        self.extents(inode, offset, len, |at, extent| {
+            bytes.resize(at.end, 0);
+            extent.copy_to(self.0, &mut bytes[at])
+        })?;
+        Ok(bytes.into())
+    }
+
+    /// Shows `copy` the extents of a range in order, each cut to fit and with its place in the
+    /// range. It says whether the extent was sound.
+    fn extents(
         &self,
-        volume: VolumeId,
         inode: InodeId,
         offset: u64,
-        into: &mut [u8],
+        len: usize,
+        mut copy: impl FnMut(Range<usize>, Extent<'_>) -> bool,
     ) -> Result<(), Damage> {
-        let wanted = offset..offset.saturating_add(into.len() as u64);
-        let keys = Extent::keys(volume, inode, &wanted);
-        let view = self.0.view();
-        let mut rows = view.scan(key::borrow(&keys));
+        let wanted = offset..offset.saturating_add(len as u64);
+        let keys = Extent::keys(self.1, inode, &wanted);
+        let mut rows = self.0.scan(key::borrow(&keys));
         while let Some((key, value)) = rows.next()? {
             let (span, extent) = Extent::parse(key, value)?;
             let Range { start, end } = span.start.max(wanted.start)..span.end.min(wanted.end);
             if start < end {
-                let into = &mut into[(start - offset) as usize..(end - offset) as usize];
-                if !extent.narrow(start - span.start, end - start).copy_to(&view, into) {
-                    into.fill(0);
-                    return Err(Damage::File(volume, inode));
+                let at = (start - offset) as usize..(end - offset) as usize;
+                if !copy(at, extent.narrow(start - span.start, end - start)) {
+                    return Err(Damage::File(self.1, inode));
                 }
             }
             if end == wanted.end {
@@ -94,10 +181,9 @@ impl<M: Medium> SharedArea for Reader<M> {
         Ok(())
     }
 
-    fn notes(&self, volume: VolumeId) -> Result<Vec<(NoteKey, Bytes)>, Damage> {
-        let keys = key::notes(volume, None);
-        let view = self.0.view();
-        let mut rows = view.scan(key::borrow(&keys));
+    fn notes(&self) -> Result<Vec<(NoteKey, Bytes)>, Damage> {
+        let keys = key::notes(self.1, None);
+        let mut rows = self.0.scan(key::borrow(&keys));
         let mut notes = Vec::new();
         while let Some((key, value)) = rows.next()? {
             notes.push((key::note_of(key)?, Bytes::copy_from_slice(value)));

@@ -84,6 +84,10 @@ impl<M: Medium> Worker<M> {
                 Vec::new()
             }
             StoreJob::Erase(volume, held, first) => vec![self.writer.erase(volume, held, first)?],
+            StoreJob::Fetch(fetch) => {
+                let found = self.reader().fetch(fetch.volume, &fetch.query);
+                vec![StoreEvent::Fetched(fetch, Box::new(found))]
+            }
             StoreJob::Warm(volume, ranges) => {
                 self.reader().warm(volume, &ranges)?;
                 Vec::new()

@@ -4,7 +4,7 @@ mod support;
 
 use emberfs_store::{Batch, Medium, Memory, OpenError, Worker};
 use emberfs_types::{
-    Chunk, Damage, ExportId, Index, InodeId, Kind, Name, SharedArea, StoreEvent, StoreJob, Wanted,
+    Chunk, Damage, ExportId, Index, InodeId, Kind, Name, StoreEvent, StoreJob, Wanted,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -37,7 +37,7 @@ impl Kind {
 }
 
 /// Everything about a file but its names and contents. A symbolic link's target is its contents.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Inode {
     /// The file's type.
     pub kind: Kind,
@@ -135,7 +135,7 @@ impl Cookie {
 }
 
 /// What a name in a directory leads to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
     /// The file.
     pub inode: InodeId,

@@ -101,34 +101,50 @@ pub enum Damage {
     Store,
 }
 
-/// Reads of the shared area. They see every digest that has been reported, and perhaps later ones.
-pub trait SharedArea {
+/// One read of a volume in the shared area.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[expect(missing_docs, reason = "the variants explain their fields")]
+pub enum Query {
     /// An inode.
-    fn inode(&self, volume: VolumeId, inode: InodeId) -> Result<Option<Inode>, Damage>;
-
+    Inode(InodeId),
     /// A name in a directory.
-    fn entry(&self, volume: VolumeId, dir: InodeId, name: &Name) -> Result<Option<Entry>, Damage>;
-
+    Entry { dir: InodeId, name: Name },
     /// The first `limit` names whose cookies are greater than `after`.
-    fn list(
-        &self,
-        volume: VolumeId,
-        dir: InodeId,
-        after: Cookie,
-        limit: usize,
-    ) -> Result<Vec<(Name, Entry)>, Damage>;
+    List { dir: InodeId, after: Cookie, limit: usize },
+    /// At most `len` bytes from `offset` on. Holes are zeros, and one at the end is left out.
+    Bytes { inode: InodeId, offset: u64, len: u32 },
+    /// All the notes, in order of key.
+    Notes,
+}
 
-    /// Copies what is stored from `offset` on into `into`, and leaves holes untouched.
-    fn read(
-        &self,
-        volume: VolumeId,
-        inode: InodeId,
-        offset: u64,
-        into: &mut [u8],
-    ) -> Result<(), Damage>;
+/// What a [`Query`] finds. It sees every digest that had been reported when it was made, and
+/// perhaps later ones.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[expect(missing_docs, reason = "the variants are those of a query")]
+pub enum Reading {
+    Inode(Option<Inode>),
+    Entry(Option<Entry>),
+    List(Vec<(Name, Entry)>),
+    Bytes(Bytes),
+    Notes(Vec<(NoteKey, Bytes)>),
+}
 
-    /// All of a volume's notes.
-    fn notes(&self, volume: VolumeId) -> Result<Vec<(NoteKey, Bytes)>, Damage>;
+/// The shared area as the core may use it: without ever waiting for a disk.
+pub trait SharedArea {
+    /// Answers a query if that is quick, and all that it needs is in memory. Otherwise it is for
+    /// a [`StoreJob::Fetch`].
+    fn peek(&self, volume: VolumeId, query: &Query) -> Option<Result<Reading, Damage>>;
+}
+
+/// A query that may have to wait for the disk, and the primary that wants it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Fetch {
+    /// The volume to read.
+    pub volume: VolumeId,
+    /// The primary's epoch. What is found is of no use in another.
+    pub epoch: Epoch,
+    /// What to read.
+    pub query: Query,
 }
 
 /// Names one export of a volume, within one incarnation of the node that exports.
@@ -183,6 +199,8 @@ pub enum StoreJob {
     /// Removes some files, from this inode on, of a copy that has nothing staged. It has then
     /// digested nothing, and is incomplete up to the index, which must be no less than any it held.
     Erase(VolumeId, Index, InodeId),
+    /// Reads for a call that is waiting, and so does not queue behind other jobs.
+    Fetch(Fetch),
     /// Reads these ranges (inode, offset, length) into the caches. Never reported.
     Warm(VolumeId, Vec<(InodeId, u64, u32)>),
 }
@@ -207,6 +225,8 @@ pub enum StoreEvent {
     Unstaged(VolumeId, Option<Staged>),
     /// Some files have been erased. The next job should start at this inode, if any are left.
     Erased(VolumeId, Option<InodeId>),
+    /// A fetch has ended.
+    Fetched(Fetch, Box<Result<Reading, Damage>>),
     /// A job or the scrub met damage.
     Damaged(Damage),
     /// Whether the disk is so full that only deleting should be allowed.

@@ -11,7 +11,8 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Damage, InodeId, Journal, NodeId, SessionId, SharedArea};
+use emberfs_fs::Miss;
+use emberfs_types::{InodeId, Journal, NodeId, SessionId, SharedArea};
 
 use super::{Env, Primary, Session};
 use crate::message::Backlog;
@@ -61,7 +62,7 @@ impl Primary {
         inodes: &[InodeId],
         by: SessionId,
         env: &Env<'_, J, S>,
-    ) -> Result<bool, Damage> {
+    ) -> Result<bool, Miss> {
         for session in self.sessions.values_mut().filter(|it| it.id != by && !it.refused) {
             let is_open = session.may_have_backlog();
             for &inode in inodes.iter().filter(|_| is_open) {

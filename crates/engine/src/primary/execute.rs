@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use emberfs_fs::{Author, Context, Plan};
+use emberfs_fs::{Author, Context, Miss, Plan};
 use emberfs_lease::{Access, Occasion};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, CALL_DEADLINE, Change, Damage, Edit, Errno, FileId, Index, Inode, InodeId, Journal, Op,
-    Reply, SharedArea,
+    Answer, CALL_DEADLINE, Change, Edit, Errno, FileId, Index, Inode, InodeId, Journal, Op, Reply,
+    SharedArea,
 };
 
 use super::{Env, Job, Primary, Withdrawal, sessions};
@@ -50,7 +50,7 @@ impl Primary {
         }
     }
 
-    pub(super) fn retry_parked<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
+    pub fn retry_parked<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         let is_full = !self.can_append(0, env);
         self.full_since = is_full.then(|| self.full_since.unwrap_or(env.shared.now));
         let mut jobs = std::mem::take(&mut self.parked);
@@ -71,6 +71,7 @@ impl Primary {
                 self.parked.push(job);
             }
         }
+        self.fs.forget_fetched(!self.parked.is_empty());
         self.send_recalls(env.shared);
     }
 
@@ -109,8 +110,8 @@ impl Primary {
                 None
             }
             Ok(None) => Some(job),
-            Err(damage) => {
-                env.report(damage);
+            Err(miss) => {
+                self.handle_miss(miss, env);
                 Some(job)
             }
         }
@@ -131,7 +132,7 @@ impl Primary {
         &mut self,
         &Job { session, ask: Ask { inode, .. }, .. }: &Job,
         env: &Env<'_, J, S>,
-    ) -> Result<Option<Outcome>, Damage> {
+    ) -> Result<Option<Outcome>, Miss> {
         let clear = !self.awaits_backlog(&[inode], session, env)?
             && self.leases.clear(env.shared.now, inode, session, Access::Read);
         let covers = self.fs.last_change(inode).min(self.told);
@@ -150,7 +151,7 @@ impl Primary {
         &mut self,
         job: &Job,
         env: &mut Env<'_, J, S>,
-    ) -> Result<Option<Outcome>, Damage> {
+    ) -> Result<Option<Outcome>, Miss> {
         let Job { session, ref ask, .. } = *job;
         let now = env.shared.now;
         let remote = job.node != env.shared.config.node;
@@ -196,7 +197,7 @@ impl Primary {
         if !ask.op.mutates() {
             self.hints.note(&ask.op, &touches);
             for &inode in touches.iter().filter(|_| remote) {
-                if let Some(attributes) = self.fs.inode(env.area, inode)? {
+                if let Ok(Some(attributes)) = self.fs.inode(env.area, inode) {
                     grants.extend(self.grant(job, inode, attributes, Occasion::Read, env.shared));
                 }
             }

@@ -5,9 +5,9 @@
 //! is unsafe, since the holder may only be paused. But its node fences the holder when the session
 //! ends (R6), so from then on the file guards nothing, and the next to look for it finds it gone.
 
-use emberfs_fs::{Context, Plan};
+use emberfs_fs::{Context, Miss, Plan};
 use emberfs_lease::Access;
-use emberfs_types::{Caller, Damage, Inode, Journal, Kind, Name, Op, SharedArea};
+use emberfs_types::{Caller, Inode, Journal, Kind, Name, Op, SharedArea};
 
 use super::{Env, Job, Primary};
 
@@ -42,7 +42,7 @@ impl Primary {
         &Job { session, ref ask, .. }: &Job,
         name: &Name,
         env: &mut Env<'_, J, S>,
-    ) -> Result<bool, Damage> {
+    ) -> Result<bool, Miss> {
         // Root, since the asker may have no right to.
         let caller = &Caller::default();
         let context = Context { caller, session, now: env.shared.wall, space_low: false };

@@ -3,7 +3,7 @@
 //! A call is executed at once, against everything appended so far, and only while the volume lease
 //! holds (R10). What waits is its *answer*, which is held until all that it shows is committed (R5),
 //! so any number of callers share a commit. A call that cannot be executed yet, because a file lease
-//! must be recalled or the journal is full, is *parked* and planned afresh later.
+//! must be recalled, the journal is full or the disk must be read, is *parked* and planned afresh later.
 //!
 //! All that a successor must know is in the stream. When this node is deposed the rest is dropped,
 //! and the routes send their calls again.
@@ -20,15 +20,17 @@ mod sessions;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use emberfs_fs::{Author, Volume};
+use bytes::Bytes;
+use emberfs_fs::{Author, Cache, Miss, Volume};
 use emberfs_lease::{LeaseTable, LockTable};
 use emberfs_replication::{Refusal, Replicator};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Damage, Edit, Epoch, Index, InodeId, Instant, Journal, LEASE_TERM, NodeId, NoteKey, Position,
-    Record, SessionId, SharedArea, VolumeId, read_note,
+    Damage, Edit, Epoch, Fetch, Index, InodeId, Instant, Journal, LEASE_TERM, NodeId, NoteKey,
+    Position, Query, Reading, SessionId, SharedArea, VolumeId, read_note,
 };
 
+use crate::fetching::Promotion;
 use crate::message::{Ask, Body, Response, Ticket, ToSession};
 use crate::{Output, Shared};
 use hints::Hints;
@@ -132,18 +134,17 @@ pub(crate) struct Primary {
 }
 
 impl Primary {
-    /// Takes up a volume whose epoch has just been opened. `fallen` is the primary before, if it
-    /// was taken over from: it has been silent for a term already, so its session ends at once.
+    /// Takes up a volume whose epoch has just been opened. A `fallen` primary has been silent for a
+    /// term already, so its session ends at once.
     pub fn load<J: Journal, S: SharedArea>(
         volume: VolumeId,
-        epoch: Epoch,
-        tail: &[Record],
-        fallen: Option<NodeId>,
+        Promotion { epoch, tail, fallen }: Promotion,
+        notes: Vec<(NoteKey, Bytes)>,
+        cache: &Cache,
         env: &mut Env<'_, J, S>,
-    ) -> Result<Self, Damage> {
+    ) -> Self {
         let now = env.shared.now;
-        let (mut fs, notes) =
-            Volume::load(env.area, volume, tail, env.shared.config.cache_bytes / 2)?;
+        let (mut fs, notes) = Volume::load(volume, notes, &tail, cache);
         let committed = env.replicator.committed(volume);
         fs.committed(committed);
         let mut this = Self {
@@ -198,7 +199,7 @@ impl Primary {
             this.respond(node, moved.clone(), env.shared);
         }
         this.tick(env);
-        Ok(this)
+        this
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -257,6 +258,28 @@ impl Primary {
     pub fn handle_digested(&mut self, index: Index, shared: &mut Shared) {
         self.fs.digested(index);
         shared.wake_soon();
+    }
+
+    /// Sets about getting what a plan lacked.
+    fn handle_miss<J: Journal, S>(&mut self, miss: Miss, env: &mut Env<'_, J, S>) {
+        match miss {
+            Miss::Cold(query) if self.fs.begin_fetch(&query) => {
+                env.shared.counters.fetches += 1;
+                let fetch = Fetch { volume: self.volume, epoch: self.epoch, query };
+                env.replicator.fetch(env.shared.now, fetch);
+            }
+            Miss::Cold(_) => {}
+            Miss::Damaged(damage) => env.report(damage),
+        }
+    }
+
+    pub fn handle_fetched<J: Journal, S>(
+        &mut self,
+        query: &Query,
+        found: Result<Reading, Damage>,
+        env: &mut Env<'_, J, S>,
+    ) {
+        self.fs.end_fetch(query, found.map_err(|damage| env.report(damage)).ok());
     }
 
     pub fn tick<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {

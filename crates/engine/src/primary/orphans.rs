@@ -65,14 +65,23 @@ impl Primary {
         if self.reaper.doomed.is_empty() || !self.can_append(0, env) {
             return;
         }
-        let due = self.reaper.doomed.extract_if(.., |_, at| now >= *at).take(BATCH);
-        let due: Vec<_> = due.map(|(inode, _)| inode).collect();
-        if !due.is_empty() {
-            env.shared.wake_at(now + BUSY);
-            match self.fs.plan_reclaim(env.area, &due) {
-                Ok(edit) => drop(self.append(edit, None, env)),
-                Err(damage) => env.report(damage),
-            }
+        let doomed = self.reaper.doomed.iter().filter(|&(_, &at)| now >= at);
+        let mut due: Vec<_> = doomed.map(|(&inode, _)| inode).take(BATCH).collect();
+        if due.is_empty() {
+            return;
+        }
+        env.shared.wake_at(now + BUSY);
+        // Those that must be fetched stay doomed, and are all fetched at once.
+        due.retain(|&inode| {
+            self.fs.inode(env.area, inode).map_err(|miss| self.handle_miss(miss, env)).is_ok()
+        });
+        match self.fs.plan_reclaim(env.area, &due) {
+            Ok(_) if due.is_empty() => {}
+            Ok(edit) => drop(self.append(edit, None, env)),
+            Err(miss) => self.handle_miss(miss, env),
+        }
+        for inode in due {
+            self.reaper.doomed.remove(&inode);
         }
     }
 

@@ -2,6 +2,7 @@
 //! message to be lost at one particular moment. The simulator tries the others at random.
 
 mod deadlines;
+mod fetches;
 mod leases;
 mod lock_files;
 mod locks;

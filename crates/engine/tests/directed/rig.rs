@@ -1,6 +1,8 @@
 //! Four engines in virtual time, with instant disks and a network that loses what a test names.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,9 +10,9 @@ use emberfs_engine::{Config, Engine, Message, Output, Recovered};
 use emberfs_log::{Log, MemoryLedger, SimMedium};
 use emberfs_store::{Memory, Reader, Worker};
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Caller, Create, Epoch, Event, FileId, Handle, Incarnation,
-    Instant, Kind, MapEvent, MapRequest, Name, NodeId, Op, Placement, ProcessId, Reply, StoreJob,
-    Timestamp, VolumeId, Write,
+    Answer, Arrival, Call, CallId, Caller, Create, Damage, Epoch, Event, FileId, Handle,
+    Incarnation, Instant, Kind, MapEvent, MapRequest, Name, NodeId, Op, Placement, ProcessId,
+    Query, Reading, Reply, SharedArea, StoreJob, Timestamp, VolumeId, Write,
 };
 
 /// The first primary, its replicas, and a node that holds no copy.
@@ -27,8 +29,17 @@ const STEP: Duration = Duration::from_millis(1);
 /// Says whether to lose a message, given its sender, its receiver and how it prints.
 type Loss = Box<dyn Fn(NodeId, NodeId, &str) -> bool>;
 
+/// A shared area, and whether nothing of it is in memory.
+struct Area(Reader<Memory>, Rc<Cell<bool>>);
+
+impl SharedArea for Area {
+    fn peek(&self, volume: VolumeId, query: &Query) -> Option<Result<Reading, Damage>> {
+        self.0.peek(volume, query).filter(|_| !self.1.get())
+    }
+}
+
 struct Node {
-    engine: Engine<Log<SimMedium>, Reader<Memory>, MemoryLedger>,
+    engine: Engine<Log<SimMedium>, Area, MemoryLedger>,
     worker: Worker,
     jobs: Vec<StoreJob>,
     events: Vec<Event>,
@@ -48,6 +59,10 @@ pub struct Rig {
     pub digests: bool,
     /// The nodes whose journals flush nothing.
     pub hung: Vec<NodeId>,
+    /// While this is true, every read of a shared area is a fetch.
+    pub is_cold: Rc<Cell<bool>>,
+    /// The nodes whose fetches do not end.
+    pub unreadable: Vec<NodeId>,
     now: Instant,
     nodes: BTreeMap<NodeId, Node>,
     map: Placement,
@@ -60,6 +75,11 @@ pub struct Rig {
 impl Rig {
     /// A cluster that `A` leads.
     pub fn new() -> Self {
+        Self::with_cache(1 << 20)
+    }
+
+    pub fn with_cache(cache_bytes: usize) -> Self {
+        let is_cold = Rc::new(Cell::new(false));
         let now = Instant(1_000_000_000);
         let map = Placement {
             volume: VolumeId::ROOT,
@@ -75,13 +95,14 @@ impl Rig {
                 node,
                 incarnation: Incarnation(node.0.into()),
                 dirsync: false,
-                cache_bytes: 1 << 20,
+                cache_bytes,
                 log_bytes: JOURNAL,
             };
             let (log, _) = Log::open(SimMedium::new(JOURNAL as u64), 1).unwrap();
             let worker = Worker::open(Memory::new()).unwrap();
             let (ledger, recovered) = (MemoryLedger::new(64), Recovered::default());
-            let engine = Engine::new(config, log, worker.reader(), ledger, recovered, now);
+            let area = Area(worker.reader(), Rc::clone(&is_cold));
+            let engine = Engine::new(config, log, area, ledger, recovered, now);
             (
                 node,
                 Node {
@@ -97,6 +118,8 @@ impl Rig {
         let mut rig = Self {
             digests: true,
             hung: Vec::new(),
+            is_cold,
+            unreadable: Vec::new(),
             now,
             nodes,
             map,
@@ -209,7 +232,11 @@ impl Rig {
                     Output::StoreDamaged => panic!("nothing damages a store here"),
                 }
             }
-            for job in jobs.extract_if(.., |_| self.digests) {
+            let is_done = |job: &mut StoreJob| match job {
+                StoreJob::Fetch(_) => !self.unreadable.contains(&id),
+                _ => self.digests,
+            };
+            for job in jobs.extract_if(.., is_done) {
                 events.extend(worker.run(job).into_iter().map(Event::Store));
             }
             if !self.hung.contains(&id)

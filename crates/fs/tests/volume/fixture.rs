@@ -4,12 +4,12 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use emberfs_fs::{Context, Plan, Volume};
+use emberfs_fs::{Cache, Context, Miss, Plan, Volume};
 use emberfs_store::{Memory, Reader, Worker};
 use emberfs_types::{
     Answer, Caller, Cookie, Create, Damage, Edit, Entry, Epoch, Index, Inode, InodeId, Kind, Name,
-    NoteKey, Op, Position, ProcessId, Record, RenameMode, Reply, SessionId, SetAttr, SharedArea,
-    StoreJob, Timestamp, VolumeId, Write,
+    NoteKey, Op, Position, ProcessId, Query, Reading, Record, RenameMode, Reply, SessionId,
+    SetAttr, SharedArea, StoreJob, Timestamp, VolumeId, Write,
 };
 
 pub const ROOT: InodeId = InodeId::ROOT;
@@ -28,7 +28,9 @@ pub struct Primary {
     pub now: Timestamp,
     worker: Worker<Memory>,
     epoch: Epoch,
-    cache_bytes: usize,
+    cache: Cache,
+    /// Fetches that have been begun, with what they have read if they have got that far.
+    pub fetches: Vec<(Query, Option<Reading>)>,
 }
 
 impl Primary {
@@ -39,10 +41,11 @@ impl Primary {
     pub fn with_cache(cache_bytes: usize) -> Self {
         let disk = Memory::new();
         let worker = Worker::open(disk.clone()).unwrap();
-        let area = Area { reader: worker.reader(), work: Cell::new(0) };
+        let area = Area { reader: worker.reader(), work: Cell::new(0), is_cold: false };
         let epoch = Epoch(1);
         let stream = vec![Record::opening(Position { epoch, index: Index(1) })];
-        let (volume, _) = Volume::load(&area, VOLUME, &stream, cache_bytes).unwrap();
+        let cache = Cache::new(cache_bytes);
+        let (volume, _) = Volume::load(VOLUME, Vec::new(), &stream, &cache);
         let now = Timestamp::default();
         Self {
             volume,
@@ -54,7 +57,8 @@ impl Primary {
             now,
             worker,
             epoch,
-            cache_bytes,
+            cache,
+            fetches: Vec::new(),
         }
     }
 
@@ -62,14 +66,39 @@ impl Primary {
         Index(self.stream.len() as u64)
     }
 
-    pub fn try_plan(&mut self, caller: &Caller, inode: InodeId, op: &Op) -> Result<Plan, Damage> {
+    pub fn try_plan(&mut self, caller: &Caller, inode: InodeId, op: &Op) -> Result<Plan, Miss> {
         let context =
             Context { caller, session: SESSION, now: self.now, space_low: self.space_low };
         self.volume.plan(&self.area, &context, inode, op)
     }
 
     pub fn plan(&mut self, caller: &Caller, inode: InodeId, op: &Op) -> Plan {
-        self.try_plan(caller, inode, op).unwrap()
+        loop {
+            match self.try_plan(caller, inode, op) {
+                Err(Miss::Cold(query)) => {
+                    self.begin_fetch(&query);
+                    self.end_fetch(self.fetches.iter().position(|it| it.0 == query).unwrap());
+                }
+                planned => return planned.unwrap(),
+            }
+        }
+    }
+
+    pub fn begin_fetch(&mut self, query: &Query) {
+        if self.volume.begin_fetch(query) {
+            self.fetches.push((query.clone(), None));
+        }
+    }
+
+    pub fn read_for_fetch(&mut self, at: usize) {
+        let (query, found) = &mut self.fetches[at];
+        found.get_or_insert_with(|| self.area.reader.fetch(VOLUME, query).unwrap());
+    }
+
+    pub fn end_fetch(&mut self, at: usize) {
+        self.read_for_fetch(at);
+        let (query, found) = self.fetches.remove(at);
+        self.volume.end_fetch(&query, found);
     }
 
     /// Plans a call and carries it out.
@@ -124,7 +153,15 @@ impl Primary {
         }
     }
 
+    pub fn end_fetches(&mut self) {
+        while !self.fetches.is_empty() {
+            self.end_fetch(0);
+        }
+    }
+
     pub fn digest_all(&mut self) {
+        self.end_fetches();
+        self.volume.forget_fetched(false);
         self.store(self.stream.len());
         self.volume.digested(self.last());
         while self.volume.tidy() {}
@@ -137,7 +174,9 @@ impl Primary {
         self.stream
             .push(Record::opening(Position { epoch: self.epoch, index: self.last().next() }));
         let tail = &self.stream[skipped..];
-        let (volume, notes) = Volume::load(&self.area, VOLUME, tail, self.cache_bytes).unwrap();
+        let notes = self.area.reader.notes(VOLUME).unwrap();
+        let (volume, notes) = Volume::load(VOLUME, notes, tail, &self.cache);
+        self.fetches.clear();
         self.volume = volume;
         notes
     }
@@ -145,50 +184,18 @@ impl Primary {
 
 /// The shared area, counting the calls that it gets and the names that it lists.
 pub struct Area {
-    reader: Reader<Memory>,
+    pub reader: Reader<Memory>,
     pub work: Cell<usize>,
-}
-
-impl Area {
-    fn counted(&self) -> &Reader<Memory> {
-        self.work.update(|work| work + 1);
-        &self.reader
-    }
+    /// Nothing of it is in memory.
+    pub is_cold: bool,
 }
 
 impl SharedArea for Area {
-    fn inode(&self, volume: VolumeId, inode: InodeId) -> Result<Option<Inode>, Damage> {
-        self.counted().inode(volume, inode)
-    }
-
-    fn entry(&self, volume: VolumeId, dir: InodeId, name: &Name) -> Result<Option<Entry>, Damage> {
-        self.counted().entry(volume, dir, name)
-    }
-
-    fn list(
-        &self,
-        volume: VolumeId,
-        dir: InodeId,
-        after: Cookie,
-        limit: usize,
-    ) -> Result<Vec<(Name, Entry)>, Damage> {
-        let names = self.counted().list(volume, dir, after, limit)?;
-        self.work.update(|work| work + names.len());
-        Ok(names)
-    }
-
-    fn read(
-        &self,
-        volume: VolumeId,
-        inode: InodeId,
-        offset: u64,
-        into: &mut [u8],
-    ) -> Result<(), Damage> {
-        self.counted().read(volume, inode, offset, into)
-    }
-
-    fn notes(&self, volume: VolumeId) -> Result<Vec<(NoteKey, Bytes)>, Damage> {
-        self.reader.notes(volume)
+    fn peek(&self, volume: VolumeId, query: &Query) -> Option<Result<Reading, Damage>> {
+        let found = self.reader.peek(volume, query).filter(|_| !self.is_cold);
+        let names = if let Some(Ok(Reading::List(names))) = &found { names.len() } else { 0 };
+        self.work.update(|work| work + 1 + names);
+        found
     }
 }
 

@@ -1,6 +1,8 @@
 //! How the tail, the cache and the shared area divide the work.
 
-use emberfs_types::{Damage, Edit, Index, Kind, Op, Reply};
+use bytes::Bytes;
+use emberfs_fs::Miss;
+use emberfs_types::{Damage, Edit, Index, InodeId, Kind, Op, Reply};
 
 use crate::fixture::*;
 
@@ -85,8 +87,49 @@ fn damage_is_reported_and_never_read_as_a_hole() {
     primary.run(file, &write(None, "contents")).unwrap();
     primary.digest_all();
     assert!(primary.disk.damage_file(VOLUME, file));
-    assert_eq!(primary.try_plan(&process(1), file, &read(0, 9)), Err(Damage::File(VOLUME, file)));
+    assert_eq!(
+        primary.try_plan(&process(1), file, &read(0, 9)),
+        Err(Damage::File(VOLUME, file).into())
+    );
     assert!(primary.try_plan(&process(1), file, &Op::GetAttr).is_ok());
+}
+
+/// Begins a read of a cold file, and lets the disk give what it has now.
+fn overtaken_read() -> (Primary, InodeId) {
+    let mut primary = Primary::new();
+    let file = primary.make(ROOT, "file", Kind::File);
+    primary.run(file, &write(None, "old")).unwrap();
+    primary.digest_all();
+    primary.area.is_cold = true;
+    let Err(Miss::Cold(query)) = primary.try_plan(&process(1), file, &read(0, 9)) else { panic!() };
+    primary.begin_fetch(&query);
+    primary.read_for_fetch(0);
+    (primary, file)
+}
+
+#[test]
+fn one_fetch_is_enough_although_its_file_is_written_and_digested_meanwhile() {
+    let (mut primary, file) = overtaken_read();
+    primary.run(file, &write(Some(1), "ther")).unwrap();
+    primary.store(primary.stream.len());
+    primary.volume.digested(primary.last());
+    primary.end_fetch(0);
+    let plan = primary.try_plan(&process(1), file, &read(0, 9)).unwrap();
+    assert_eq!(plan.answer, Ok(Reply::Data("other".into())));
+}
+
+#[test]
+fn a_fetch_that_hangs_does_not_keep_the_tail_for_ever_and_is_then_not_believed() {
+    let (mut primary, file) = overtaken_read();
+    let data = Bytes::from(vec![b'n'; 1 << 20]);
+    for _ in 0..65 {
+        primary.run(file, &write(Some(0), data.clone())).unwrap();
+    }
+    primary.store(primary.stream.len());
+    primary.volume.digested(primary.last());
+    assert_eq!(primary.volume.last_change(file), Index(0));
+    primary.end_fetch(0);
+    assert_eq!(primary.run(file, &read(0, 9)), Ok(Reply::Data("nnnnnnnnn".into())));
 }
 
 #[test]

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use emberfs_types::{
-    Change, Cookie, Index, InodeId, Kind, NoteKey, Op, RenameMode, Reply, SharedArea,
-};
+use emberfs_fs::Miss;
+use emberfs_types::{Change, Cookie, Index, InodeId, Kind, NoteKey, Op, RenameMode, Reply};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -131,10 +130,30 @@ impl Run {
         let orphans = model.orphans();
         assert_eq!(self.primary.volume.orphans().collect::<Vec<_>>(), orphans);
         let asked: Vec<_> = model.nodes.keys().copied().filter(|_| self.rng.random()).collect();
+        self.primary.area.is_cold = false;
+        self.primary.end_fetches();
         let edit = self.primary.volume.plan_reclaim(&self.primary.area, &asked).unwrap();
         self.primary.append(&process(0), &edit);
         model.nodes.retain(|id, _| !(asked.contains(id) && orphans.contains(id)));
         self.history.push(model);
+    }
+
+    /// Takes fetches a step further, so that each is overtaken by calls and by digestion.
+    fn fetch(&mut self) {
+        let (inode, op) = self.draw();
+        let Self { primary, rng, .. } = self;
+        let some = (0..primary.fetches.len()).choose(rng);
+        match (rng.random_range(0..8), some) {
+            (0, _) => primary.area.is_cold = rng.random_ratio(2, 3),
+            (1, _) => primary.volume.forget_fetched(rng.random()),
+            (2 | 3, Some(at)) => primary.read_for_fetch(at),
+            (4, Some(at)) => primary.end_fetch(at),
+            _ => {
+                if let Err(Miss::Cold(query)) = primary.try_plan(&process(1), inode, &op) {
+                    primary.begin_fetch(&query);
+                }
+            }
+        }
     }
 
     fn take_over(&mut self) {
@@ -174,7 +193,7 @@ impl Run {
 
     fn step(&mut self) {
         let primary = &mut self.primary;
-        match self.rng.random_range(0..100) {
+        match self.rng.random_range(0..140) {
             0..6 => {
                 self.committed = self.rng.random_range(self.committed..=primary.stream.len());
                 primary.volume.committed(Index(self.committed as u64));
@@ -186,6 +205,7 @@ impl Run {
             16 => self.take_over(),
             17 | 18 => self.reclaim(),
             19 => self.compare_everything(),
+            20..60 => self.fetch(),
             _ => self.call(),
         }
     }
@@ -195,14 +215,14 @@ impl Run {
 fn random_calls_agree_with_the_model_whatever_is_digested_or_lost() {
     for seed in 0..400 {
         let mut run = Run::new(seed);
-        for _ in 0..600 {
+        for _ in 0..840 {
             run.step();
         }
         run.primary.digest_all();
         run.compare_everything();
         for &id in &run.numbers {
             assert_eq!(run.primary.volume.last_change(id), Index(0), "seed {seed}: the tail leaks");
-            let stored = run.primary.area.inode(VOLUME, id).unwrap().is_some();
+            let stored = run.primary.area.reader.inode(VOLUME, id).unwrap().is_some();
             assert!(id == ROOT || stored == run.model().nodes.contains_key(&id), "seed {seed}");
         }
     }

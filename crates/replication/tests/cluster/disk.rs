@@ -225,7 +225,7 @@ impl FakeStore {
                 ));
                 vec![StoreEvent::Erased(volume, (first.0 == 0).then_some(first.next()))]
             }
-            StoreJob::Warm(..) => Vec::new(),
+            StoreJob::Fetch(_) | StoreJob::Warm(..) => Vec::new(),
         }
     }
 

@@ -5,11 +5,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use emberfs_store::{Medium, Worker};
+use emberfs_store::{Medium, Reader, Worker};
 use emberfs_types::{
     Change, Chunk, Cookie, Edit, Entry, Epoch, ExportId, Index, Inode, InodeId, Kind, Name,
-    NoteKey, Position, Record, SessionId, SharedArea, StoreEvent, StoreJob, Timestamp, VolumeId,
-    Wanted,
+    NoteKey, Position, Record, SessionId, StoreEvent, StoreJob, Timestamp, VolumeId, Wanted,
 };
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -178,7 +177,7 @@ impl History {
     }
 
     /// Checks that `area` holds exactly what the first `records` records say.
-    pub fn check(&self, area: &impl SharedArea, records: usize) {
+    pub fn check(&self, area: &Reader<impl Medium>, records: usize) {
         let mut model = Model::default();
         for record in &self.records[..records] {
             model.apply(Edit::decode(&record.body).unwrap());
@@ -232,7 +231,7 @@ impl Model {
     }
 }
 
-fn check_contents(area: &impl SharedArea, id: InodeId, mut expected: Vec<u8>) {
+fn check_contents(area: &Reader<impl Medium>, id: InodeId, mut expected: Vec<u8>) {
     // Odd pieces, so that reads start and end inside extents, and one goes past the end.
     const PIECE: usize = 70_001;
     expected.resize((expected.len() + 100).next_multiple_of(100), HOLE);
@@ -243,7 +242,7 @@ fn check_contents(area: &impl SharedArea, id: InodeId, mut expected: Vec<u8>) {
     }
 }
 
-fn check_listing(area: &impl SharedArea, dir: InodeId, names: BTreeMap<Name, Entry>) {
+fn check_listing(area: &Reader<impl Medium>, dir: InodeId, names: BTreeMap<Name, Entry>) {
     let mut expected = Vec::from_iter(names);
     expected.sort_by_cached_key(|(name, _)| name.cookie());
     let mut after = Cookie::START;

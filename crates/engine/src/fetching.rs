@@ -1,0 +1,68 @@
+//! What waits for the shared area's disk, so that the core does not.
+//!
+//! A call that needs what is not in memory is parked like one that needs a lease back, and is kept
+//! in order by the same rules (R2, R9). A volume whose notes are not in memory is taken up only once
+//! they are: until then this node has no primary for it, and routes keep asking.
+
+use emberfs_types::{
+    Damage, Epoch, Fetch, Journal, Ledger, NodeId, Query, Reading, Record, SharedArea, VolumeId,
+};
+
+use crate::Engine;
+use crate::primary::{Env, Primary};
+use crate::route::Route;
+
+/// An epoch that this node has opened.
+pub(crate) struct Promotion {
+    pub epoch: Epoch,
+    pub tail: Vec<Record>,
+    /// The primary before, if it was taken over from.
+    pub fallen: Option<NodeId>,
+}
+
+impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
+    pub(crate) fn promote(&mut self, volume: VolumeId, promotion: Promotion) {
+        if let Some(notes) = self.area.peek(volume, &Query::Notes) {
+            return self.take_up(volume, promotion, notes);
+        }
+        let fetch = Fetch { volume, epoch: promotion.epoch, query: Query::Notes };
+        self.replicator.fetch(self.shared.now, fetch);
+        self.promotions.insert(volume, promotion);
+    }
+
+    fn take_up(&mut self, volume: VolumeId, promotion: Promotion, notes: Result<Reading, Damage>) {
+        let Self { shared, replicator, area, cache, .. } = self;
+        let env = &mut Env { shared, replicator, area };
+        let notes = match notes {
+            Ok(Reading::Notes(notes)) => notes,
+            Ok(other) => unreachable!("{other:?} in place of notes"),
+            Err(damage) => return env.report(damage),
+        };
+        let epoch = promotion.epoch;
+        self.primaries.insert(volume, Primary::load(volume, promotion, notes, cache, env));
+        let (node, now) = (self.shared.config.node, self.shared.now);
+        let route = self.routes.entry(volume).or_insert_with(|| Route::new(volume, now));
+        route.follow(node, epoch, &mut self.shared);
+        route.handle_promoted(&mut self.shared);
+    }
+
+    pub(crate) fn handle_fetched(&mut self, fetch: &Fetch, found: Result<Reading, Damage>) {
+        let &Fetch { volume, epoch, ref query } = fetch;
+        if self.promotions.get(&volume).is_some_and(|promotion| promotion.epoch == epoch) {
+            let promotion = self.promotions.remove(&volume).expect("it was just found");
+            self.take_up(volume, promotion, found);
+        } else if self.primaries.get(&volume).is_some_and(|primary| primary.epoch() == epoch) {
+            // What has met damage is not tried again before the next tick.
+            self.fetched.extend(found.is_ok().then_some(volume));
+            self.with_primary(volume, |primary, env| primary.handle_fetched(query, found, env));
+        }
+    }
+
+    /// Goes back to parked calls, once for all the fetches that ended in a turn.
+    pub(crate) fn resume_fetched(&mut self) {
+        while let Some(volume) = self.fetched.pop_first() {
+            self.with_primary(volume, Primary::retry_parked);
+            self.settle();
+        }
+    }
+}

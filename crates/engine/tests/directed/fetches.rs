@@ -1,0 +1,65 @@
+//! Calls that wait for the shared area's disk, while others do not.
+
+use std::time::Duration;
+
+use emberfs_types::{Errno, FileId, Op, Reply};
+
+use crate::rig::{A, D, Open, Rig, create, write};
+
+const MOMENT: Duration = Duration::from_millis(100);
+const READ: Op = Op::Read { offset: 0, len: 99 };
+
+/// A file that holds "old", of which the primary has nothing in memory and can read nothing.
+fn cold_file(cache_bytes: usize) -> (Rig, Open) {
+    let mut rig = Rig::with_cache(cache_bytes);
+    let open = rig.create(A);
+    rig.call(open, write("old")).unwrap();
+    rig.run(MOMENT);
+    rig.is_cold.set(true);
+    rig.unreadable = vec![A];
+    (rig, open)
+}
+
+#[test]
+fn a_read_that_waits_for_the_disk_delays_no_fsync_even_of_its_own_file() {
+    let (mut rig, open) = cold_file(1 << 20);
+    let writer = rig.open(A, open.file);
+    let reading = rig.begin(open, READ);
+    rig.call(writer, write("c")).unwrap();
+    rig.call(writer, Op::Sync).unwrap();
+    rig.run(MOMENT);
+    assert_eq!(rig.answer(reading), None);
+    rig.unreadable.clear();
+    assert_eq!(rig.finish(reading), Ok(Reply::Data("cld".into())));
+}
+
+#[test]
+fn nothing_overtakes_a_logged_write_that_waits_for_the_disk() {
+    let (mut rig, open) = cold_file(0);
+    rig.unreadable.clear();
+    let (near, far) = (rig.open(A, open.file), rig.open(D, open.file));
+    rig.run(Duration::from_secs(4));
+    let top = Open { file: FileId::ROOT, ..open };
+    // This keeps the directory in the tail, so that the last call needs no fetch of its own.
+    rig.digests = false;
+    rig.call(top, create("early")).unwrap();
+    rig.run(MOMENT);
+
+    rig.unreadable = vec![A];
+    rig.log(open, write("newer"));
+    let later = [(near, Op::Sync), (far, Op::Sync), (top, create("late"))];
+    let later = later.map(|(open, op)| rig.begin(open, op));
+    rig.run(MOMENT);
+    assert_eq!(later.map(|call| rig.answer(call)), [None, None, None]);
+    rig.unreadable.clear();
+    assert!(later.into_iter().all(|call| rig.finish(call).is_ok()));
+}
+
+#[test]
+fn a_primary_that_cannot_read_its_disk_is_replaced_by_one_that_must_fetch_its_notes() {
+    let (mut rig, open) = cold_file(0);
+    let answer = rig.call(open, READ);
+    assert!(answer == Err(Errno::EIO) || answer == Ok(Reply::Data("old".into())));
+    rig.run(Duration::from_secs(5));
+    assert_eq!(rig.call(open, READ), Ok(Reply::Data("old".into())));
+}

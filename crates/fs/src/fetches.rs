@@ -1,0 +1,91 @@
+//! Reads of the shared area that another thread makes, while the calls that want them wait.
+//!
+//! A fetch sees the area at some point after it began. That is as good as a read made now for as
+//! long as the tail still has every change since then, so a fetch holds back the tail's retiring.
+//! What it found is kept here, and not left to a cache, until a round of plans has gone by without
+//! it. So a call gets its answer however small the caches are, and however busy its file.
+
+use std::cell::Cell;
+use std::collections::hash_map::Entry;
+
+use emberfs_types::{Damage, Index, Query, Reading};
+use rustc_hash::FxHashMap;
+
+/// A fetch lapses once records of this size have been applied since it began, so that the tail
+/// stays bounded. If it is still wanted, it is made again.
+const HELD_BACK_MAX: u64 = 64 << 20;
+
+/// Why a plan could not be made.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Miss {
+    /// It needs something that is not in memory. See [`Volume::begin_fetch`](crate::Volume::begin_fetch).
+    Cold(Query),
+    /// There is no answer until the copy is repaired.
+    Damaged(Damage),
+}
+
+impl From<Damage> for Miss {
+    fn from(damage: Damage) -> Self {
+        Self::Damaged(damage)
+    }
+}
+
+#[derive(Debug)]
+struct Fetch {
+    /// What had been reported as digested when it began, or `None` if it has lapsed.
+    since: Option<Index>,
+    lapses_at: u64,
+    found: Option<Reading>,
+    used: Cell<bool>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Fetches {
+    all: FxHashMap<Query, Fetch>,
+    /// The size of all the records so far.
+    applied: u64,
+}
+
+impl Fetches {
+    /// Says whether the query is new. If not, one fetch serves all who want it.
+    pub fn begin(&mut self, query: &Query, digested: Index) -> bool {
+        let Entry::Vacant(vacant) = self.all.entry(query.clone()) else { return false };
+        let lapses_at = self.applied + HELD_BACK_MAX;
+        vacant.insert(Fetch { since: Some(digested), lapses_at, found: None, used: false.into() });
+        true
+    }
+
+    /// Says whether what was found is of use.
+    pub fn end(&mut self, query: &Query, found: Option<Reading>) -> bool {
+        match self.all.get_mut(query) {
+            Some(fetch) if fetch.since.is_some() && found.is_some() => fetch.found = found,
+            _ => drop(self.all.remove(query)),
+        }
+        self.all.contains_key(query)
+    }
+
+    /// `None` unless the query has been begun.
+    pub fn get(&self, query: &Query) -> Option<Result<Reading, Miss>> {
+        let fetch = self.all.get(query)?;
+        fetch.used.set(true);
+        Some(fetch.found.clone().ok_or_else(|| Miss::Cold(query.clone())))
+    }
+
+    /// Forgets what was found and has not been used since the last time, or everything found.
+    pub fn sweep(&mut self, keep_used: bool) {
+        self.all.retain(|_, fetch| (fetch.used.take() && keep_used) || fetch.found.is_none());
+    }
+
+    pub fn note_applied(&mut self, bytes: usize) {
+        self.applied += bytes as u64;
+    }
+
+    /// How far the tail may retire.
+    pub fn allow(&mut self, digested: Index) -> Index {
+        self.all.retain(|_, fetch| {
+            fetch.since.take_if(|_| self.applied > fetch.lapses_at);
+            fetch.since.is_some() || fetch.found.is_none()
+        });
+        self.all.values().filter_map(|fetch| fetch.since).fold(digested, Index::min)
+    }
+}
