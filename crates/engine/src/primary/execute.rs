@@ -127,6 +127,12 @@ impl Primary {
             && !matches!(ask.op, Op::Lock { .. })
     }
 
+    /// The same for the files that a call finds by name, which no route can know of beforehand.
+    fn reaches_logged_write(&self, ask: &Ask, touches: &[InodeId], shared: &Shared) -> bool {
+        let has_logged = |inode| shared.logged.contains_key(&FileId { volume: self.volume, inode });
+        touches.iter().any(|&inode| inode != ask.inode && has_logged(inode))
+    }
+
     /// Works out what an fsync covers, or `None` while another node may hold completed writes.
     fn sync<J: Journal, S: SharedArea>(
         &mut self,
@@ -188,7 +194,10 @@ impl Primary {
             (Some(_), false) => Access::Change,
         };
         let blocked = touches.iter().filter(|&&it| !self.leases.clear(now, it, session, access));
-        if blocked.count() > 0 || self.awaits_backlog(&touches, session, env)? {
+        if blocked.count() > 0
+            || self.reaches_logged_write(ask, &touches, env.shared)
+            || self.awaits_backlog(&touches, session, env)?
+        {
             return Ok(None);
         }
         self.reaper.spare(ask.inode);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Errno, FileId, Op, Reply};
+use emberfs_types::{Errno, FileId, Name, Op, Reply};
 
 use crate::rig::{A, D, Open, Rig, create, write};
 
@@ -53,6 +53,18 @@ fn nothing_overtakes_a_logged_write_that_waits_for_the_disk() {
     assert_eq!(later.map(|call| rig.answer(call)), [None, None, None]);
     rig.unreadable.clear();
     assert!(later.into_iter().all(|call| rig.finish(call).is_ok()));
+}
+
+#[test]
+fn a_lookup_shows_a_logged_write_that_is_still_waiting() {
+    let mut rig = Rig::new();
+    let top = Open { file: FileId::ROOT, ..rig.create(A) };
+    let Ok(Reply::Found(file, _)) = rig.call(top, create("mailbox")) else { panic!() };
+    let (writer, holder) = (rig.open(A, file), rig.open(D, file));
+    rig.call(holder, READ).unwrap();
+    rig.log(writer, write("new"));
+    let found = rig.call(Open { pid: 1000, ..top }, Op::Lookup(Name::new(b"mailbox").unwrap()));
+    assert!(matches!(found, Ok(Reply::Found(_, inode)) if inode.size == 3), "{found:?}");
 }
 
 #[test]
