@@ -111,9 +111,9 @@ impl World {
         self.wait_until("everything is read back", |world| world.processes.is_empty())?;
         self.wait_until("every copy has digested everything", |world| {
             (0..plan.volumes).map(|volume| world.copies(VolumeId(volume))).all(|copies| {
-                copies
-                    .iter()
-                    .all(|copy| copy.last == copies[0].last && copy.digested == copy.last.index)
+                let end = copies[0].last;
+                // An import sets the digested position before it has been put in place.
+                copies.iter().all(|it| it.last == end && it.digested == end.index && !it.incomplete)
             })
         })?;
         self.compare_copies()
