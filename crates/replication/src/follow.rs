@@ -131,9 +131,8 @@ impl VolumeCopy {
         let Some(round) = following.round else { return };
         // Records on top of an incomplete copy could not bring the volume back, so they count for
         // nothing (R1). And a copy that cannot digest yet must leave the journal to those that can.
-        let can_digest = self.area.is_readable() && !self.imports.is_active();
-        let is_withheld =
-            self.area.incomplete.is_some() || (!can_digest && cx.journal.fill() >= FILL_EASY);
+        let is_withheld = self.area.incomplete.is_some()
+            || (!self.area.is_readable() && cx.journal.fill() >= FILL_EASY);
         let flushed =
             if is_withheld { Index(0) } else { following.matched.min(self.log.flushed()) };
         if following.reported == Some((flushed, condition)) {

@@ -26,6 +26,7 @@ use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 use crate::export::PIECES_IN_FLIGHT;
 use crate::message::{Excuse, Fetch, Piece, Topic, TransferId};
+use crate::pacing::FILL_EASY;
 
 /// How long to wait for a piece before asking again. Each time in vain doubles it.
 const ASK_MIN: Duration = Duration::from_millis(100);
@@ -71,6 +72,8 @@ struct Import {
     export: Option<ExportId>,
     wanted: Wanted,
     at_least: Index,
+    /// How far the stream was committed when it began.
+    committed: Index,
     /// How many pieces have come without a gap, and those that came before their turn.
     received: u32,
     early: BTreeMap<u32, Chunk>,
@@ -159,6 +162,9 @@ impl VolumeCopy {
         self.imports.fail_if(now, |import| {
             !cx.is_live(import.source) || now - import.heard > SOURCE_TIMEOUT
         });
+        if !is_urgent && self.is_repair_in_the_way(cx) {
+            self.imports.fail_if(now, |_| true);
+        }
         // Another source was only the first choice while the primary seemed to be out of reach.
         let primary = self.reign.map(|(_, node)| node);
         let primary = primary.filter(|node| self.copies.contains(node) && cx.is_live(*node));
@@ -193,6 +199,16 @@ impl VolumeCopy {
         if is_resting { import.ask_at.min(import.rest_until) } else { import.ask_at }
     }
 
+    /// A repair can wait, and the node's other work cannot. It must fill neither the disk with what
+    /// it stages, nor the journal with what it keeps from being digested.
+    fn is_repair_in_the_way(&self, cx: &Cx<'_>) -> bool {
+        let Some(import) = &self.imports.current else { return false };
+        let much = cx.config.log_bytes / 4;
+        let held_up = self.log.weight(import.committed, self.committed) as usize;
+        (cx.space_low && import.staged_bytes > much)
+            || (cx.journal.fill() >= FILL_EASY && held_up > much)
+    }
+
     /// False if no other copy can be reached.
     fn begin_import(&mut self, cx: &mut Cx<'_>, is_urgent: bool) -> bool {
         let mut sources: Vec<_> = self.others(cx.config.node).filter(|&n| cx.is_live(n)).collect();
@@ -213,6 +229,7 @@ impl VolumeCopy {
             export: None,
             wanted: Wanted { since, damaged, salvages },
             at_least,
+            committed: self.committed,
             received: 0,
             early: BTreeMap::new(),
             staged_bytes: 0,
@@ -259,9 +276,6 @@ impl VolumeCopy {
             self.imports.jobs += 1;
             cx.store(StoreJob::Import(self.volume, chunk));
         }
-        // A repair can wait for room. If it filled the disk, no volume could be digested.
-        let is_large = import.staged_bytes > cx.config.log_bytes / 4;
-        self.imports.fail_if(cx.now, |_| cx.space_low && is_large && !is_urgent);
     }
 
     /// The shared area has refused a chunk, as it will all that follow it.

@@ -164,6 +164,7 @@ pub struct FakeStore {
     pub durable: BTreeMap<VolumeId, Contents>,
     /// Bytes added to each chunk that it exports, as if files were large.
     pub padding: usize,
+    pub are_exports_hung: bool,
     exports: BTreeMap<ExportId, (VolumeId, Contents, Wanted)>,
 }
 
@@ -203,6 +204,7 @@ impl FakeStore {
                 self.exports.insert(id, (volume, snapshot, wanted));
                 Vec::new()
             }
+            StoreJob::Export(_) if self.are_exports_hung => Vec::new(),
             StoreJob::Export(id) => self.export(id),
             StoreJob::EndExport(id) => {
                 self.exports.remove(&id);

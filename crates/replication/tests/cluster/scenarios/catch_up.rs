@@ -238,3 +238,13 @@ fn a_file_with_no_sound_copy_left_does_not_keep_the_rest_from_being_copied() {
     }
     expect_identical_copies(&mut world);
 }
+
+#[test]
+fn a_repair_whose_source_hangs_does_not_stop_commits() {
+    let mut world = running();
+    world.crash(C);
+    world.node(A).disk.store.are_exports_hung = true;
+    world.damage(B, V, InodeId(1));
+    assert!(longest_stall(&mut world, ms(20_000)) < ms(100));
+    assert_eq!(status(&world, B).damaged_files, 1);
+}
