@@ -63,6 +63,7 @@ impl Node {
             path: "/".into(),
             junction: None,
             way: Vec::new(),
+            edition: emberfs_types::Edition::default(),
             epoch: Epoch(0),
             primary: NODE,
             copies: vec![NODE],

@@ -224,7 +224,8 @@ fn fill_draft(file: File, size: u64, recovery: &Recovery) -> Result<Log<Mapping>
     let (mut log, _) = Log::open(medium, rand::random())?;
     for (&volume, copy) in &recovery.copies {
         let records = copy.records.iter().cloned().map(JournalEntry::Record);
-        for entry in records.chain([JournalEntry::Seal(copy.sealed)]) {
+        let charter = copy.charter.clone().map(JournalEntry::Charter);
+        for entry in records.chain([JournalEntry::Seal(copy.sealed)]).chain(charter) {
             log.append(volume, &entry).map_err(|JournalFull| OpenError::TooSmall(size))?;
         }
     }

@@ -30,7 +30,7 @@ use crate::Medium;
 pub const PAGE: u64 = 4096;
 
 pub(crate) const MAGIC: [u8; 16] = *b"emberfs journal\n";
-pub(crate) const VERSION: u32 = 1;
+pub(crate) const VERSION: u32 = 2;
 pub(crate) const RING_START: u64 = 3 * PAGE;
 pub(crate) const HEADER: u64 = size_of::<Header>() as u64;
 
@@ -107,6 +107,7 @@ pub(crate) mod kind {
     pub const COPY: u32 = 2;
     pub const TRUNCATE: u32 = 3;
     pub const SEAL: u32 = 4;
+    pub const CHARTER: u32 = 5;
 }
 
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]

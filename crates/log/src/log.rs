@@ -6,7 +6,7 @@
 //!   write cannot harm what was confirmed. Each batch therefore starts on a fresh page.
 //! - The tail moves in three steps, with a flush after each of the first two: what is live in the
 //!   oldest segments is copied forward, an anchor names the new tail, and the space is reused.
-//! - Records stop short of the ring's end, leaving room for seals and truncations. Those stop short
+//! - Records stop short of the ring's end, leaving room for the other entries. Those stop short
 //!   too, leaving room to copy forward. So a volume that releases nothing costs only its own bytes.
 
 use std::io;
@@ -310,6 +310,7 @@ impl<M: Medium> Journal for Log<M> {
         entry: &JournalEntry,
     ) -> Result<JournalMark, JournalFull> {
         let Geometry { body_max, copy_reserve, reserve, .. } = self.geometry;
+        let encoded;
         let (kind, epoch, index, body, reserve) = match entry {
             JournalEntry::Record(record) => {
                 let position = record.position;
@@ -317,6 +318,10 @@ impl<M: Medium> Journal for Log<M> {
             }
             JournalEntry::Truncate(index) => (kind::TRUNCATE, 0, index.0, &[][..], copy_reserve),
             JournalEntry::Seal(epoch) => (kind::SEAL, epoch.0, 0, &[][..], copy_reserve),
+            JournalEntry::Charter(charter) => {
+                encoded = charter.encode();
+                (kind::CHARTER, 0, 0, &encoded[..], copy_reserve)
+            }
         };
         assert!(body.len() as u64 <= body_max, "a record is at most an eighth of the journal");
         if entry_size(body.len() as u64) + reserve > self.free() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use emberfs_types::{Epoch, Index, JournalCopy, Position, RECORD_MAX, Record, VolumeId};
+use emberfs_types::{Charter, Epoch, Index, JournalCopy, Position, RECORD_MAX, Record, VolumeId};
 use zerocopy::IntoBytes;
 
 use crate::format::{self, Anchor, Cursor, HEADER, Header, Label, MAGIC, Ring, VERSION};
@@ -125,7 +125,9 @@ pub(crate) fn replay(
         Record { position: *position, body: std::mem::take(body) }
     };
     let copies = live.volumes().map(|(volume, sealed, addresses)| {
-        (volume, JournalCopy { sealed, records: addresses.map(&mut take).collect() })
+        let charter = live.charter(volume).map(|address| Charter::decode(&take(address).body));
+        let charter = charter.map(|it| Box::new(it.expect("a checksummed charter decodes")));
+        (volume, JournalCopy { sealed, charter, records: addresses.map(&mut take).collect() })
     });
     let lost = confirmed(ring, anchor, end.address).saturating_sub(end.address);
     (

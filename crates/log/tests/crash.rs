@@ -11,7 +11,8 @@ use std::rc::Rc;
 
 use emberfs_log::{Damaged, Flush, Log, Medium, OpenError, PAGE, SimMedium};
 use emberfs_types::{
-    Epoch, Index, Journal, JournalCopy, JournalEntry, JournalMark, Position, Record, VolumeId,
+    Charter, Epoch, Index, Journal, JournalCopy, JournalEntry, JournalMark, Placement, Position,
+    Record, Roster, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -63,6 +64,7 @@ fn apply(copies: &mut Copies, volume: VolumeId, entry: &JournalEntry) {
         JournalEntry::Record(record) => copy.records.push(record.clone()),
         JournalEntry::Truncate(last) => copy.records.retain(|r| r.position.index <= *last),
         JournalEntry::Seal(epoch) => copy.sealed = copy.sealed.max(*epoch),
+        JournalEntry::Charter(charter) => copy.charter = Some(charter.clone()),
     }
 }
 
@@ -87,13 +89,14 @@ impl Model {
     }
 
     /// What must be the same in two states. Released records may be there or not.
-    fn essence<'a>(&self, copies: &'a Copies) -> Vec<(VolumeId, Epoch, &'a [Record])> {
+    fn essence(&self, copies: &Copies) -> Vec<(VolumeId, JournalCopy)> {
         let essence = copies.iter().map(|(&volume, copy)| {
             let released = self.released(volume);
             let first = copy.records.partition_point(|r| r.position.index <= released);
-            (volume, copy.sealed, &copy.records[first..])
+            let (records, charter) = (copy.records[first..].to_vec(), copy.charter.clone());
+            (volume, JournalCopy { records, charter, ..*copy })
         });
-        essence.filter(|(_, sealed, records)| sealed.0 > 0 || !records.is_empty()).collect()
+        essence.filter(|(_, copy)| *copy != JournalCopy::default()).collect()
     }
 
     fn check(&self, disk: SimMedium, seed: u64) -> Result<(), String> {
@@ -123,6 +126,12 @@ impl Model {
             0..4 => JournalEntry::Truncate(Index(rng.random_range(released..=last))),
             4..8 => {
                 JournalEntry::Seal(Epoch(copy.sealed.0 + rng.random_range(0..3)).min(Epoch(99)))
+            }
+            18..21 => {
+                let path = "/".repeat(rng.random_range(0..300));
+                let placement = Placement { volume, path, ..Placement::default() };
+                let roster = Roster::from(&placement);
+                JournalEntry::Charter(Charter { placement, roster, breaches: Vec::new() }.into())
             }
             8..18 if volume.0 > 0 || rng.random_bool(0.1) => {
                 // Beyond the last record, it stands for an import.
@@ -288,7 +297,10 @@ fn a_stuck_volume_costs_only_its_own_bytes() {
         }
         let (_, recovery) = Log::open(log.medium().crashed(1), 2).unwrap();
         let records = (1..=stuck).map(|index| record(1, index, 4000)).collect();
-        assert_eq!(recovery.copies[&VolumeId::ROOT], JournalCopy { sealed: Epoch(7), records });
+        assert_eq!(
+            recovery.copies[&VolumeId::ROOT],
+            JournalCopy { sealed: Epoch(7), charter: None, records }
+        );
     }
 }
 
@@ -332,10 +344,10 @@ fn damage_to_confirmed_entries_shortens_the_log_and_is_reported_once() {
 #[test]
 fn an_unknown_version_is_refused() {
     let mut disk = open(SimMedium::new(SIZE), 1).0.medium().clone();
-    disk.write(16, &[2]);
+    disk.write(16, &[9]);
     assert_eq!(open(disk.clone(), 2).2, Some(Damaged::Whole), "one byte alone is damage");
-    disk.write(36, &[!2]);
-    assert!(matches!(Log::open(disk, 2), Err(OpenError::UnknownVersion(2))));
+    disk.write(36, &[!9]);
+    assert!(matches!(Log::open(disk, 2), Err(OpenError::UnknownVersion(9))));
 }
 
 #[test]
@@ -348,5 +360,5 @@ fn the_format_does_not_change_without_its_version() {
     }
     let mut bytes = vec![0; 4 * PAGE as usize];
     log.medium().read(0, &mut bytes);
-    assert_eq!(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &bytes), 3_369_487_111);
+    assert_eq!(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &bytes), 951_979_844);
 }

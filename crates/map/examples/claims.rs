@@ -19,7 +19,7 @@ fn serve(location: &Location) -> Result<Service> {
         map.create(&Placement { volume, copies: vec![NodeId(1)], ..Placement::default() })?;
     }
     let main = thread::current();
-    Ok(Service::start(map, NodeId(1), move || main.unpark())?)
+    Ok(Service::start(map, NodeId(1), Vec::new(), move || main.unpark())?)
 }
 
 /// Reads and claims each volume, starting over after a failure, as a node does.

@@ -28,6 +28,7 @@ fn placement(volume: u32) -> Placement {
         path: format!("/mail/{volume:04x}"),
         junction: Name::new(format!("{volume:04x}").as_bytes()).ok().map(|name| (dir.dir, name)),
         way: vec![dir; 2],
+        edition: emberfs_types::Edition::default(),
         primary: copies[0],
         copies: copies.into(),
         ..Placement::default()

@@ -304,6 +304,7 @@ mod tests {
             path: "/".into(),
             junction: None,
             way: Vec::new(),
+            edition: emberfs_types::Edition::default(),
             epoch: Epoch(epoch),
             primary: NodeId(1),
             copies: vec![NodeId(1)],

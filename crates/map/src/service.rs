@@ -91,9 +91,11 @@ struct Own {
 impl Service {
     /// Starts the threads. Every placement arrives as [`MapEvent::Seen`] as soon as the map
     /// answers, and again as [`Map::watch`] says. `wake` is called after each event becomes ready.
+    /// `held` are the entries that the node's disk remembers, to put back if the map lacks them.
     pub fn start(
         map: Arc<dyn Map>,
         node: NodeId,
+        held: Vec<Placement>,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let (sender, events) = mpsc::channel();
@@ -111,7 +113,7 @@ impl Service {
             wake: Box::new(wake),
         });
         let service = Self { shared, events, members };
-        service.spawn("map-watch", Shared::follow)?;
+        service.spawn("map-watch", |shared| shared.follow(held))?;
         service.spawn("map-timer", Shared::expire)?;
         for _ in 0..WORKERS {
             service.spawn("map-request", Shared::serve)?;
@@ -119,7 +121,7 @@ impl Service {
         Ok(service)
     }
 
-    fn spawn(&self, name: &str, body: fn(&Shared)) -> io::Result<()> {
+    fn spawn(&self, name: &str, body: impl FnOnce(&Shared) + Send + 'static) -> io::Result<()> {
         let shared = Arc::clone(&self.shared);
         thread::Builder::new().name(name.into()).spawn(move || body(&shared)).map(drop)
     }
@@ -250,8 +252,9 @@ impl Shared {
         }
     }
 
-    fn follow(&self) {
-        let mut own = Own::default();
+    fn follow(&self, held: Vec<Placement>) {
+        let placements = held.into_iter().map(|held| (held.volume, held)).collect();
+        let mut own = Own { member: None, placements };
         while !self.lock().stopped {
             let Err(error) = self.relay_news(&mut own) else { continue };
             if !self.is_down.swap(true, Relaxed) {

@@ -21,6 +21,7 @@ fn placement(volume: u32, epoch: u64, primary: u32) -> Placement {
         path: format!("/{volume}"),
         junction: Some((FileId::ROOT, Name::new(b"not UTF-8: \xff").unwrap())),
         way: Vec::new(),
+        edition: emberfs_types::Edition::default(),
         epoch: Epoch(epoch),
         primary: NodeId(primary),
         copies: [1, 2, 3].map(NodeId).into(),
@@ -144,7 +145,7 @@ fn in_etcd_a_node_without_a_copy_hears_of_new_copies_and_of_claims_only_if_curio
     map.swap(&claimed, &moved).unwrap();
     assert_eq!(news(), [Entry::from(&moved)]);
 
-    let curious = Service::start(map.clone(), NodeId(9), || ()).unwrap();
+    let curious = Service::start(map.clone(), NodeId(9), Vec::new(), || ()).unwrap();
     wait_to_see(&curious, &moved);
     curious.curiosity().arouse();
     wait_to_see(&curious, &moved);
@@ -159,7 +160,7 @@ fn claims_and_news_go_on_whichever_member_of_etcd_is_lost() {
     let location = Location::Etcd(settings(&etcd));
     let map = location.open().unwrap();
     map.create(&placement(0, 0, 1)).unwrap();
-    let observer = Service::start(location.open().unwrap(), NodeId(1), || ()).unwrap();
+    let observer = Service::start(location.open().unwrap(), NodeId(1), Vec::new(), || ()).unwrap();
     wait_to_see(&observer, &placement(0, 0, 1));
     let claim_and_see = || {
         let new = patiently(|| {
@@ -292,7 +293,7 @@ fn a_request_that_hangs_fails_once_and_holds_up_no_other() {
     let dir = tempfile::tempdir().unwrap();
     let map = Arc::new(Hanging(Embedded::open(dir.path()).unwrap(), AtomicBool::new(true)));
     (0..=32).for_each(|volume| assert!(map.create(&placement(volume, 0, 1)).unwrap()));
-    let service = Service::start(map.clone(), NodeId(1), || ()).unwrap();
+    let service = Service::start(map.clone(), NodeId(1), Vec::new(), || ()).unwrap();
 
     service.submit(MapRequest::Read(VolumeId::ROOT));
     let mut expected = BTreeMap::from([(VolumeId::ROOT, MapEvent::Failed(VolumeId::ROOT))]);

@@ -92,7 +92,6 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     plant_bug();
     let tls = load_tls(config)?;
     let bell = Bell::new()?;
-    let map = emberfs_map::Service::start(config.map.open()?, config.node, bell.ringer())?;
 
     let options = emberfs_log::Options {
         size: config.journal_bytes() as u64,
@@ -107,6 +106,9 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     if let Some(damage) = recovery.damage {
         warn!(?damage, "the journal is damaged; what it has lost will come from the peers");
     }
+    let charters = recovery.copies.values().filter_map(|copy| copy.charter.as_ref());
+    let held = charters.map(|charter| charter.placement.clone()).collect();
+    let map = emberfs_map::Service::start(config.map.open()?, config.node, held, bell.ringer())?;
     let ledger =
         MappedLedger::open(&config.runtime_dir()).map_err(|error| Error::Log("ledger", error))?;
 

@@ -151,7 +151,13 @@ impl Status {
     fn risks(&self, copy: &VolumeStatus) -> Vec<String> {
         let mut risks = Vec::new();
         let is_behind = !copy.trusted || copy.incomplete || copy.importing_from.is_some();
-        if is_behind && copy.waiting_for.is_none() {
+        if copy.stranded {
+            risks.push(
+                "This node was given up, and has confirmed writes that the others went on without. \
+                 Its copy is kept, and not used. See \"A node that was given up returns\" in the runbook."
+                    .into(),
+            );
+        } else if is_behind && copy.waiting_for.is_none() {
             risks.push("This node's copy is catching up by itself.".into());
         }
         if copy.damaged_files > 0 {

@@ -3,7 +3,8 @@
 //! A copy that has written its claim into the map asks the others to seal its epoch. Each does so
 //! only once its own promise has run out, for one claimant only, and answers only when the seal is
 //! durable. From then on it takes nothing from an older primary, so the log that it reports is
-//! final. The claimant wins if its own log is as advanced as those of a quorum.
+//! final. The claimant wins if its own log is as advanced as those of a quorum,
+//! under the latest roster that any of them knows.
 //!
 //! The others make way for a claim while it is pressed. So one that cannot win is withdrawn at once.
 //!
@@ -28,6 +29,7 @@ const CLAIM_TIMEOUT: Duration = Duration::from_millis(750);
 
 pub(crate) struct Claim {
     votes: BTreeMap<NodeId, Standing>,
+    began: Instant,
     is_sealed: bool,
     ask_at: Instant,
     deadline: Instant,
@@ -50,10 +52,12 @@ pub(crate) struct Grant {
 impl VolumeCopy {
     /// The map has accepted this node's claim to `epoch`.
     pub fn begin_claim(&mut self, cx: &mut Cx<'_>, epoch: Epoch) {
-        if epoch == self.epoch && self.has_read_map && matches!(self.role, Role::Waiting) {
+        let is_free = matches!(self.role, Role::Waiting) && self.is_member(cx);
+        if epoch == self.epoch && self.has_read_map && is_free {
             let timeout = CLAIM_TIMEOUT * (1 << self.takeover.failures.min(3));
             self.role = Role::Claiming(Claim {
                 votes: BTreeMap::new(),
+                began: cx.now,
                 is_sealed: false,
                 ask_at: cx.now,
                 deadline: cx.now.max(self.promise.until) + timeout,
@@ -85,10 +89,10 @@ impl VolumeCopy {
         let votes = claim.votes.iter().map(|(&node, standing)| (node, standing));
         if claim.is_sealed
             && self.log.is_seal_flushed()
-            && self.is_quorum(own.last, votes.chain([(cx.config.node, &own)]))
+            && self.is_quorum(own.last, &votes.chain([(cx.config.node, &own)]))
         {
             let given_up = claim.votes.values().chain([&own]).flat_map(|it| it.given_up.clone());
-            self.begin_leading(cx, self.succession(), given_up.collect());
+            self.begin_leading(cx, self.succession(claim.began), given_up.collect());
             return Instant::NEVER;
         }
         if self.is_hopeless(cx, claim, &own) {
@@ -110,24 +114,24 @@ impl VolumeCopy {
             let may_vote = cx.is_live(node) && !cx.health_of(node).stalled;
             Some((node, claim.votes.get(&node).or(may_vote.then_some(&best_case))?))
         };
-        let votes = self.copies.iter().filter(|&&node| node != cx.config.node);
+        let votes = self.roster.copies.iter().filter(|&&node| node != cx.config.node);
         let votes = votes.filter_map(|&node| vote_of(node)).chain([(cx.config.node, own)]);
-        claim.votes.values().any(|vote| vote.last > own.last) && !self.is_quorum(own.last, votes)
+        claim.votes.values().any(|vote| vote.last > own.last) && !self.is_quorum(own.last, &votes)
     }
 
-    fn succession(&self) -> Succession {
+    fn succession(&self, claimed: Instant) -> Succession {
         let preceding = self.log.last().epoch;
         let previous = match self.reign {
             _ if preceding == Epoch(0) => None,
             Some((epoch, primary)) if epoch == preceding => Some(primary),
             _ => self.takeover.ousted,
         };
-        Succession { previous, planned: self.takeover.was_planned(preceding) }
+        Succession { previous, planned: self.takeover.was_planned(preceding), claimed }
     }
 
     pub fn handle_claim(&mut self, cx: &mut Cx<'_>, from: NodeId, standing: &Standing) {
         let epoch = standing.epoch;
-        self.learn_standing(cx, standing);
+        self.learn_standing(cx, from, standing);
         if epoch < self.epoch {
             return cx.send(from, self.volume, Topic::Outdated(self.epoch));
         }
@@ -163,7 +167,7 @@ impl VolumeCopy {
     }
 
     pub fn handle_vote(&mut self, cx: &mut Cx<'_>, from: NodeId, standing: Standing) {
-        self.learn_standing(cx, &standing);
+        self.learn_standing(cx, from, &standing);
         if let Role::Claiming(claim) = &mut self.role
             && standing.epoch == self.epoch
         {

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Epoch, Index, Instant, JournalCopy, LEASE_TERM, NodeId, Placement, StoreJob, StoredCopy,
-    VolumeId,
+    Epoch, Index, Instant, JournalCopy, LEASE_TERM, NodeId, Placement, Position, Roster, StoreJob,
+    StoredCopy, VolumeId,
 };
 
 use crate::Notice;
@@ -26,7 +26,7 @@ use crate::import::Imports;
 use crate::lead::Leading;
 use crate::log::Log;
 use crate::map::MapReads;
-use crate::message::{Condition, Topic, Trust};
+use crate::message::{Condition, Excuse, Topic, Trust};
 use crate::takeover::Takeover;
 
 /// How often to try a full journal. Room may be made by any volume, or by the journal itself.
@@ -44,10 +44,10 @@ pub(crate) struct VolumeCopy {
     pub volume: VolumeId,
     /// The map's entry as last heard, which may be old.
     pub placement: Placement,
-    /// Which nodes hold the copies, by the entry of the greatest epoch heard. This node may not be
-    /// one: it may be joining, or have left. While it claims or leads, the map cannot change them.
-    pub copies: Vec<NodeId>,
-    pub copies_epoch: Epoch,
+    /// Which nodes hold the copies. This node may not be one: it may be joining, or have left.
+    pub roster: Roster,
+    /// As in [`Charter`](emberfs_types::Charter).
+    pub breaches: Vec<Position>,
     /// The greatest epoch known to have been claimed.
     pub epoch: Epoch,
     /// The latest primary known to have won, and its epoch.
@@ -77,17 +77,22 @@ pub(crate) struct VolumeCopy {
 impl VolumeCopy {
     pub fn new(
         placement: Placement,
-        journal: JournalCopy,
+        mut journal: JournalCopy,
         stored: StoredCopy,
         started: Instant,
         now: Instant,
     ) -> Self {
+        let (roster, breaches) = match journal.charter.take() {
+            Some(charter) => (charter.roster, charter.breaches),
+            None => (Roster::from(&placement), Vec::new()),
+        };
         let log = Log::recover(placement.volume, journal, stored.digested, now);
-        let epoch = placement.epoch.max(log.sealed()).max(log.last().epoch);
+        let epoch =
+            placement.epoch.max(log.sealed()).max(log.last().epoch).max(roster.edition.epoch);
         Self {
             volume: placement.volume,
-            copies: placement.copies.clone(),
-            copies_epoch: placement.epoch,
+            roster,
+            breaches,
             placement,
             epoch,
             reign: None,
@@ -111,15 +116,15 @@ impl VolumeCopy {
 
     /// The other nodes that hold a copy.
     pub fn others(&self, me: NodeId) -> impl Iterator<Item = NodeId> {
-        self.copies.iter().copied().filter(move |&node| node != me)
+        self.roster.copies.iter().copied().filter(move |&node| node != me)
     }
 
-    pub fn majority(&self) -> usize {
-        self.copies.len() / 2 + 1
+    pub fn committed_position(&self) -> Position {
+        self.log.position_at(self.committed).expect("the base is committed")
     }
 
     pub fn is_member(&self, cx: &Cx<'_>) -> bool {
-        self.copies.contains(&cx.config.node)
+        self.roster.copies.contains(&cx.config.node)
     }
 
     /// Whether this node neither holds one of the copies nor is on its way to.
@@ -133,7 +138,7 @@ impl VolumeCopy {
             Role::Leading(leading) => leading.peer(node).is_some(),
             Role::Following(following) if following.primary == node => true,
             _ if self.has_left(cx) => self.is_asking(node),
-            _ => self.copies.contains(&node),
+            _ => self.roster.copies.contains(&node),
         }
     }
 
@@ -158,7 +163,7 @@ impl VolumeCopy {
     /// Does whatever has become possible, and sets the deadline.
     pub fn advance(&mut self, cx: &mut Cx<'_>) {
         let mut deadline = Instant::NEVER;
-        if self.has_read_map {
+        if self.has_read_map && !self.is_stranded() {
             deadline = self.take_over(cx).min(self.claim(cx));
         }
         deadline = deadline.min(self.erase(cx));
@@ -178,7 +183,8 @@ impl VolumeCopy {
     }
 
     pub fn handle_topic(&mut self, cx: &mut Cx<'_>, from: NodeId, topic: Topic) {
-        if !self.has_read_map {
+        let is_news = matches!(topic, Topic::Append(_) | Topic::Roster(_));
+        if !self.has_read_map || (self.is_stranded() && !is_news) {
             return;
         }
         match topic {
@@ -189,7 +195,11 @@ impl VolumeCopy {
             Topic::Seeking(standing, echo) => self.handle_seeking(cx, from, standing, echo),
             Topic::Claim(standing) => self.handle_claim(cx, from, &standing),
             Topic::Vote(standing) => self.handle_vote(cx, from, standing),
+            Topic::Roster(roster) => self.learn_roster(cx, &roster),
             Topic::Fetch(fetch) => self.handle_fetch(cx, from, *fetch),
+            Topic::Piece(piece) if self.is_abandoned(piece.chunk.snapshot) => {
+                self.imports.handle_refusal(cx.now, piece.transfer, Excuse::Lacking);
+            }
             Topic::Piece(piece) => self.handle_piece(cx, from, piece),
             Topic::NoExport(transfer, excuse) => {
                 self.imports.handle_refusal(cx.now, transfer, excuse);
@@ -206,7 +216,7 @@ impl VolumeCopy {
     /// Another incarnation now speaks for `node`. What the last one said died with it (R1).
     pub fn handle_restart(&mut self, cx: &mut Cx<'_>, node: NodeId) {
         match &mut self.role {
-            Role::Leading(leading) => leading.forget(node, self.log.last().index, cx.now),
+            Role::Leading(leading) => leading.forget(cx, node, self.log.last().index),
             Role::Claiming(claim) => claim.forget(node),
             Role::Waiting | Role::Following(_) => {}
         }
@@ -217,9 +227,14 @@ impl VolumeCopy {
 
     /// Someone has claimed `epoch`. If that is news, the copy has done with all earlier ones.
     pub fn learn_epoch(&mut self, cx: &mut Cx<'_>, epoch: Epoch) {
-        if epoch <= self.epoch {
-            return;
+        if epoch > self.epoch {
+            self.step_down(cx);
+            self.epoch = epoch;
         }
+    }
+
+    /// Gives up whatever part this copy had in its epoch.
+    pub fn step_down(&mut self, cx: &mut Cx<'_>) {
         if let Role::Leading(leading) = &self.role {
             // File leases rest on the lease, so it binds its holder as a promise would (R8).
             self.promise = Promise { epoch: self.epoch, until: leading.lease(cx.now) };
@@ -227,7 +242,6 @@ impl VolumeCopy {
                 cx.notify(Notice::Deposed { volume: self.volume, planned: false });
             }
         }
-        self.epoch = epoch;
         self.role = Role::Waiting;
         self.takeover.make_way(cx.now);
     }

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Index, InodeId, Instant, NodeId, StoreJob, StoredCopy};
+use emberfs_types::{Index, InodeId, Instant, NodeId, Position, StoreJob, StoredCopy};
 
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
@@ -50,17 +50,18 @@ impl VolumeCopy {
             return Instant::NEVER;
         }
         let holds = self.committed.max(self.area.incomplete.unwrap_or_default());
-        let is_removed = self.placement.is_removed() && self.placement.epoch >= self.epoch;
+        let is_removed = self.roster.is_removed();
         self.erasure = match self.erasure {
             Erasure::None if holds.max(self.log.last().index) == Index(0) => Erasure::Ended,
             Erasure::None | Erasure::Asking { .. } if is_removed => self.begin_erasing(cx, holds),
+            _ if self.is_stranded() => Erasure::None,
             Erasure::Dismissed => self.begin_erasing(cx, holds),
             Erasure::None => Erasure::Asking { serial: cx.serial(), again: cx.now + ASK_EVERY },
             Erasure::Asking { serial, again } if again <= cx.now => {
                 // The map tells only the copies of a new primary.
                 self.map.read_by(cx.now);
                 cx.links.entry(self.placement.primary).or_default();
-                let farewell = Farewell { serial, holds, committed: self.standing(cx).committed };
+                let farewell = Farewell { serial, holds, committed: self.committed_position() };
                 cx.send(self.placement.primary, self.volume, Topic::Farewell(farewell));
                 Erasure::Asking { serial, again: cx.now + ASK_EVERY }
             }
@@ -79,8 +80,9 @@ impl VolumeCopy {
             |leading: &&Leading| leading.lease(cx.now) > cx.now && leading.peer(from).is_none();
         let Some(leading) = self.serving().filter(is_sure) else { return };
         let mut replicas = leading.peers.iter();
-        let is_fork =
-            farewell.committed.epoch < self.epoch && farewell.committed.index >= leading.opening;
+        let Position { epoch, index } = farewell.committed;
+        let is_fork = (epoch < self.epoch && index >= leading.opening)
+            || self.is_abandoned(farewell.committed);
         let verdict = if is_fork || self.committed < farewell.holds {
             Verdict::Keep
         } else if self.condition() == Condition::Sound

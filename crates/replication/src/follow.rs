@@ -5,7 +5,7 @@
 //! contradicts (R4).
 
 use emberfs_types::planted::{Bug, is_planted};
-use emberfs_types::{Edit, Epoch, Index, Instant, NodeId, Position, Record};
+use emberfs_types::{Edit, Edition, Epoch, Index, Instant, NodeId, Position, Record};
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
@@ -19,13 +19,14 @@ pub(crate) struct Following {
     pub echo: Option<Instant>,
     /// This log is known to be the primary's up to here.
     matched: Index,
-    /// The end of the primary's log at some moment after this node started. Whatever this node
+    /// The end of the primary's log at some moment after it vouched for this node. Whatever that
     /// acknowledged in a past life lies before it (R13).
     goal: Option<Index>,
+    is_briefed: bool,
     /// The round of the latest `Append` that matched.
     round: Option<u32>,
     /// What the primary was last told, unless it has asked to be told again.
-    reported: Option<(Index, Condition)>,
+    reported: Option<(Index, Condition, Option<Edition>)>,
 }
 
 impl Following {
@@ -47,7 +48,10 @@ impl VolumeCopy {
             return false;
         }
         self.learn_epoch(cx, epoch);
-        if self.takeover.is_released(epoch) || matches!(self.role, Role::Leading(_)) {
+        if self.takeover.is_released(epoch)
+            || self.roster.is_removed()
+            || matches!(self.role, Role::Leading(_))
+        {
             return false;
         }
         // No promise stands in the way: whoever has won has waited for the old lease to end.
@@ -62,6 +66,7 @@ impl VolumeCopy {
             echo: None,
             matched: self.committed,
             goal: None,
+            is_briefed: false,
             round: None,
             reported: None,
         });
@@ -72,8 +77,18 @@ impl VolumeCopy {
         if !self.recognize(cx, from, append.epoch) {
             return;
         }
+        if let Some(briefing) = &append.briefing {
+            self.handle_briefing(cx, briefing);
+        }
+        if self.is_stranded() {
+            self.trust = Trust::Unproven;
+            return self.step_down(cx);
+        }
         let Role::Following(following) = &mut self.role else { return };
-        following.goal.get_or_insert(append.end);
+        if let Some(briefing) = &append.briefing {
+            following.is_briefed = true;
+            following.goal = following.goal.or(briefing.is_vouched.then_some(append.end));
+        }
         let Append { epoch, round, previous, .. } = append;
 
         // Every primary has what is committed, so that matches even where it has left memory.
@@ -135,11 +150,13 @@ impl VolumeCopy {
             || (!self.area.is_readable() && cx.journal.fill() >= FILL_EASY);
         let flushed =
             if is_withheld { Index(0) } else { following.matched.min(self.log.flushed()) };
-        if following.reported == Some((flushed, condition)) {
+        let is_noted = following.is_briefed && self.log.is_charter_flushed();
+        let noted = is_noted.then_some(self.roster.edition);
+        if following.reported == Some((flushed, condition, noted)) {
             return;
         }
-        following.reported = Some((flushed, condition));
-        if following.goal.is_some_and(|goal| flushed >= goal) {
+        following.reported = Some((flushed, condition, noted));
+        if is_noted && following.goal.is_some_and(|goal| flushed >= goal) {
             self.trust = Trust::Proven;
         }
         let ack = Ack {
@@ -147,6 +164,7 @@ impl VolumeCopy {
             round,
             flushed,
             committed: self.committed,
+            noted,
             trusted: self.trust == Trust::Proven,
             condition,
             fill: Fill::new(cx.journal.fill()),

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Epoch, Incarnation, Instant, LEASE_TERM, NodeId, less_drift};
+use emberfs_types::{Epoch, Incarnation, Instant, LEASE_TERM, NodeId};
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
@@ -29,6 +29,9 @@ const ECHO_AGE_MAX: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(crate) struct Link {
     pub incarnation: Option<Incarnation>,
+    /// When that incarnation was first heard, and when last.
+    pub met: Instant,
+    pub heard: Option<Instant>,
     /// When its latest heartbeat was sent, by its own clock.
     pub echo: Option<Instant>,
     /// When it last answered one of ours.
@@ -39,6 +42,11 @@ pub(crate) struct Link {
 }
 
 impl Link {
+    /// Whether its heartbeats arrive, even if ours do not.
+    pub fn is_heard(&self, now: Instant) -> bool {
+        self.heard.max(self.answered).is_some_and(|heard| now - heard < SILENCE)
+    }
+
     pub fn is_live(&self, now: Instant) -> bool {
         self.answered.is_some_and(|answered| now - answered < SILENCE)
     }
@@ -61,7 +69,7 @@ impl VolumeCopy {
         epoch: Epoch,
         echo: Option<Instant>,
     ) -> bool {
-        if !self.has_read_map || !self.recognize(cx, primary, epoch) {
+        if !self.has_read_map || self.is_stranded() || !self.recognize(cx, primary, epoch) {
             return false;
         }
         let Role::Following(following) = &mut self.role else { return false };
@@ -83,7 +91,7 @@ impl VolumeCopy {
             && let Role::Leading(leading) = &mut self.role
             && let Some(peer) = leading.peer_mut(replica)
         {
-            peer.promised = peer.promised.max(asked + less_drift(LEASE_TERM));
+            peer.handle_promise(asked);
         }
     }
 }

@@ -167,7 +167,7 @@ impl VolumeCopy {
         }
         // Another source was only the first choice while the primary seemed to be out of reach.
         let primary = self.reign.map(|(_, node)| node);
-        let primary = primary.filter(|node| self.copies.contains(node) && cx.is_live(*node));
+        let primary = primary.filter(|node| self.roster.copies.contains(node) && cx.is_live(*node));
         if primary.is_some() && self.imports.failures == 0 {
             self.imports.current.take_if(|it| it.received == 0 && Some(it.source) != primary);
         }

@@ -22,8 +22,10 @@ use crate::log::Log;
 use crate::membership::Replacement;
 use crate::message::{Ack, Mismatch, Trust};
 use crate::ship::{Peer, Stream};
+use crate::vouch::Vigil;
 
 pub(crate) struct Leading {
+    node: NodeId,
     pub peers: Vec<Peer>,
     /// How many copies make a majority, this one included.
     majority: usize,
@@ -35,8 +37,9 @@ pub(crate) struct Leading {
     pub is_serving: bool,
     pub handover: Option<Handover>,
     pub replacement: Option<Replacement>,
-    /// Nodes that have been replaced in this epoch. None may return in it: the map's entry would
-    /// then be as it once was, and a swap delayed from that time could succeed.
+    pub vigil: Vigil,
+    /// Nodes that have been replaced in this epoch. None may return in it: an acknowledgement from
+    /// before it erased its copy could still arrive.
     pub departed: Vec<NodeId>,
     /// If it is unfit: whether it has asked how its replicas are, and when to act next.
     pub is_inquiring: bool,
@@ -48,6 +51,8 @@ pub(crate) struct Leading {
 pub(crate) struct Succession {
     pub previous: Option<NodeId>,
     pub planned: bool,
+    /// When it began its claim.
+    pub claimed: Instant,
 }
 
 impl Leading {
@@ -71,23 +76,35 @@ impl Leading {
     }
 
     pub fn lease_without(&self, outsider: Option<NodeId>, now: Instant) -> Instant {
-        let peers = self.peers.iter().filter(|peer| Some(peer.node) != outsider);
-        match self.majority - 1 {
-            0 => now + less_drift(LEASE_TERM),
-            needed => reached_by(needed, peers.map(|peer| peer.promised)),
-        }
+        // A primary is bound by its own lease, however long that is.
+        let own = if self.majority == 1 { now + less_drift(LEASE_TERM) } else { Instant::NEVER };
+        self.reached_without(outsider, own, |peer| Some(peer.promised))
     }
 
     /// How far a majority of trusted copies have flushed, when this one has flushed to `own`.
     pub fn flushed_without(&self, outsider: Option<NodeId>, own: Index) -> Index {
-        let peers = self.peers.iter().filter(|peer| peer.is_trusted && Some(peer.node) != outsider);
-        reached_by(self.majority, peers.map(|peer| peer.flushed).chain([own]))
+        self.reached_without(outsider, own, |peer| peer.is_trusted.then_some(peer.flushed))
+    }
+
+    /// The greatest value that a majority of the copies but `outsider` reach.
+    pub fn reached_without<T: Ord + Copy + Default>(
+        &self,
+        outsider: Option<NodeId>,
+        own: T,
+        value: impl Fn(&Peer) -> Option<T>,
+    ) -> T {
+        let peers = self.peers.iter().filter(|peer| Some(peer.node) != outsider);
+        let own = (Some(self.node) != outsider).then_some(own);
+        reached_by(self.majority, peers.filter_map(value).chain(own))
     }
 
     /// Starts afresh with a replica that has restarted. Its promise stands: it honours a full term.
-    pub fn forget(&mut self, node: NodeId, last: Index, now: Instant) {
-        if let Some(peer) = self.peer_mut(node) {
-            peer.restart(last, now);
+    pub fn forget(&mut self, cx: &mut Cx<'_>, node: NodeId, last: Index) {
+        let Some(peer) = self.peer_mut(node) else { return };
+        peer.restart(last, cx.now);
+        // Their promises are what lets it be vouched for.
+        for peer in &self.peers {
+            cx.links.entry(peer.node).or_default().is_urgent = true;
         }
     }
 }
@@ -113,20 +130,24 @@ impl VolumeCopy {
         for peer in &peers {
             cx.links.entry(peer.node).or_default().is_urgent = true;
         }
-        self.log.push(Record::opening(Position { epoch: self.epoch, index: last.next() }), cx.now);
+        let opening = Position { epoch: self.epoch, index: last.next() };
+        self.renew_roster(opening, !given_up.is_empty());
+        self.log.push(Record::opening(opening), cx.now);
         self.trust = Trust::Proven;
         self.reign = Some((self.epoch, cx.config.node));
         self.imports.behind = None;
         self.takeover.settle(cx.now);
         self.role = Role::Leading(Leading {
+            node: cx.config.node,
             peers,
-            majority: self.majority(),
+            majority: self.roster.majority(),
             opening: last.next(),
             succession,
             given_up,
             is_serving: false,
             handover: None,
-            replacement: None,
+            replacement: self.roster.exchange.map(|it| Replacement::inherit(it, opening.index)),
+            vigil: Vigil::new(succession.claimed),
             departed: Vec::new(),
             is_inquiring: false,
             complain_at: cx.now,
@@ -157,8 +178,9 @@ impl VolumeCopy {
 
     /// Commits, ships and hands over. Returns when it next has something to do.
     pub fn lead(&mut self, cx: &mut Cx<'_>) -> Instant {
+        let deadline = self.vouch(cx);
         self.commit(cx);
-        let deadline = self.replace(cx).min(self.hand_over(cx));
+        let deadline = deadline.min(self.replace(cx)).min(self.hand_over(cx));
         let Role::Leading(leading) = &mut self.role else { return cx.now };
         let stream = Stream {
             volume: self.volume,
@@ -166,6 +188,8 @@ impl VolumeCopy {
             log: &self.log,
             committed: self.committed,
             everywhere: self.everywhere,
+            roster: &self.roster,
+            breaches: &self.breaches,
         };
         leading.peers.iter_mut().map(|peer| peer.ship(cx, &stream)).fold(deadline, Instant::min)
     }
@@ -201,7 +225,7 @@ impl VolumeCopy {
             leading.handover = None;
             self.takeover.promoted = Some(cx.now);
             let tail = self.log.batch(self.area.digested, self.committed, u64::MAX).collect();
-            let Succession { previous, planned } = leading.succession;
+            let Succession { previous, planned, .. } = leading.succession;
             cx.notify(Notice::Promoted { volume, epoch: self.epoch, tail, previous, planned });
         }
     }

@@ -12,6 +12,7 @@
 //! | `takeover`, `claim` | choosing a primary, also after a restart | R12, R13 |
 //! | `handover` | giving the lease up on purpose | R8 |
 //! | `membership` | replacing one copy with another | R8 |
+//! | `roster`, `vouch` | staying right when the map is restored from a backup | R12, R13 |
 //! | `erase` | freeing the space of a copy that has left | R14 |
 //! | `digest` | folding records into the shared area, and freeing the journal | R4 |
 //! | `import`, `export` | catching up beyond the log's reach, and repair | R14 |
@@ -40,9 +41,11 @@ mod membership;
 mod message;
 mod pacing;
 mod replicator;
+mod roster;
 mod ship;
 mod status;
 mod takeover;
+mod vouch;
 
 use emberfs_types::{Epoch, Incarnation, Index, MapRequest, NodeId, Record, StoreJob, VolumeId};
 

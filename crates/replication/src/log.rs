@@ -14,7 +14,8 @@ use std::collections::VecDeque;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Epoch, Index, Instant, JournalCopy, JournalEntry, JournalFull, Position, Record, VolumeId,
+    Charter, Epoch, Index, Instant, JournalCopy, JournalEntry, JournalFull, Position, Record,
+    VolumeId,
 };
 
 use crate::context::{Cx, Unflushed};
@@ -35,6 +36,7 @@ pub(crate) struct Written {
     truncations: u64,
     through: Index,
     sealed: Epoch,
+    charters: u64,
 }
 
 pub(crate) struct Log {
@@ -56,13 +58,17 @@ pub(crate) struct Log {
     /// the record now in its place.
     truncations: u64,
     truncations_flushed: u64,
+    /// A charter that the journal has yet to be told of, and how many it has taken and flushed.
+    owed_charter: Option<Box<Charter>>,
+    charters: u64,
+    charters_flushed: u64,
 }
 
 impl Log {
     /// Joins what the journal held to a shared area that ends at `digested`. Either may be older
     /// than the other, or empty; records that do not connect to `digested` are dropped.
     pub fn recover(volume: VolumeId, found: JournalCopy, digested: Position, now: Instant) -> Self {
-        let JournalCopy { sealed, mut records } = found;
+        let JournalCopy { sealed, mut records, .. } = found;
         let found_last = records.last().map(|record| record.position);
         let follows = |before: Position, after: Position| {
             after.index == before.index.next() && after.epoch >= before.epoch
@@ -95,6 +101,9 @@ impl Log {
             owed_truncation: None,
             truncations: 0,
             truncations_flushed: 0,
+            owed_charter: None,
+            charters: 0,
+            charters_flushed: 0,
         };
         for record in records.drain(first..) {
             if !follows(log.last(), record.position) {
@@ -230,6 +239,15 @@ impl Log {
         self.sealed = self.sealed.max(epoch);
     }
 
+    /// Has a charter written, ahead of any record that has not been.
+    pub fn keep(&mut self, charter: Charter) {
+        self.owed_charter = Some(Box::new(charter));
+    }
+
+    pub fn is_charter_flushed(&self) -> bool {
+        self.owed_charter.is_none() && self.charters_flushed == self.charters
+    }
+
     /// Drops digested records from memory: those up to `through`, but no more than weigh `limit`.
     pub fn forget(&mut self, through: Index, limit: u64) {
         let stop = self.base_total.saturating_add(limit);
@@ -247,6 +265,9 @@ impl Log {
         if self.sealed_written < self.sealed {
             self.append(cx, &JournalEntry::Seal(self.sealed))?;
         }
+        if let Some(charter) = self.owed_charter.clone() {
+            self.append(cx, &JournalEntry::Charter(charter))?;
+        }
         while let Some(held) = self.held(self.written.next()) {
             self.append(cx, &JournalEntry::Record(held.record.clone()))?;
         }
@@ -259,11 +280,15 @@ impl Log {
             JournalEntry::Record(record) => self.written = record.position.index,
             JournalEntry::Truncate(_) => self.owed_truncation = None,
             JournalEntry::Seal(epoch) => self.sealed_written = *epoch,
+            JournalEntry::Charter(_) => {
+                (self.owed_charter, self.charters) = (None, self.charters + 1);
+            }
         }
         let written = Written {
             truncations: self.truncations,
             through: self.written,
             sealed: self.sealed_written,
+            charters: self.charters,
         };
         cx.unflushed.push_back(Unflushed { mark, at: cx.now, volume: self.volume, written });
         Ok(())
@@ -271,6 +296,7 @@ impl Log {
 
     pub fn handle_flushed(&mut self, written: Written) {
         self.sealed_flushed = written.sealed;
+        self.charters_flushed = written.charters;
         self.truncations_flushed = written.truncations;
         if written.truncations == self.truncations {
             self.flushed = self.flushed.max(written.through);

@@ -1,12 +1,14 @@
 //! What a copy asks of the map, and makes of its answers.
 //!
 //! Anything heard from the map may be old by the time that it arrives, and the map itself may have
-//! been restored from a backup. So an entry only ever raises the epoch, and what depends on its
-//! being current is done by compare-and-swap.
+//! been restored from a backup. So an entry only ever raises the epoch and the roster, and what
+//! depends on its being current is done by compare-and-swap.
 
 use std::time::Duration;
 
-use emberfs_types::{Epoch, Instant, LEASE_TERM, MapEvent, MapRequest, Placement, VolumeId};
+use emberfs_types::{
+    Epoch, Instant, LEASE_TERM, MapEvent, MapRequest, Placement, Roster, VolumeId,
+};
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
@@ -90,13 +92,8 @@ impl VolumeCopy {
 
     fn adopt(&mut self, cx: &mut Cx<'_>, placement: Placement) {
         self.learn_epoch(cx, placement.epoch);
-        let is_pinned = matches!(self.role, Role::Claiming(_) | Role::Leading(_));
-        if placement.epoch >= self.copies_epoch && !is_pinned {
-            self.copies.clone_from(&placement.copies);
-            self.copies_epoch = placement.epoch;
-            self.link_up(cx);
-        }
         self.placement = placement;
+        self.learn_roster(cx, &Roster::from(&self.placement));
         self.complete_replacement(cx);
     }
 
@@ -109,6 +106,7 @@ impl VolumeCopy {
 
     /// The first read of the map. A claim is in the map before any copy seals it, so the epoch
     /// now known is at least any that this node sealed, acknowledged or promised in a past life.
+    /// If the map has been restored that is not so, which is what `vouch` is for.
     fn join(&mut self, cx: &mut Cx<'_>) {
         self.has_read_map = true;
         self.promise.epoch = self.epoch;
@@ -121,19 +119,31 @@ impl VolumeCopy {
         }
     }
 
-    /// The map has just been read, and the primary makes it say what it should. That is how the
-    /// copies change, and how a map that has gone back in time is put right: nodes find the volume
-    /// by it, and those that restart learn the epoch from it.
+    /// The map has just been read, and the primary makes it say what it should. That is how it
+    /// hears of new copies, and how a map that has gone back in time is put right: nodes find the
+    /// volume by it. A volume that has been removed has no primary, and anyone speaks for it.
     fn confirm_map(&mut self, cx: &mut Cx<'_>) {
-        let Role::Leading(leading) = &mut self.role else { return };
-        let (epoch, primary) = (self.epoch, cx.config.node);
-        let copies = leading.intended_copies(&self.copies);
-        let new = Box::new(Placement { epoch, primary, copies, ..self.placement.clone() });
-        if *new != self.placement {
-            cx.ask_map(MapRequest::Swap { old: Box::new(self.placement.clone()), new });
+        let (mut new, epoch) = (self.entry(), self.epoch);
+        match &mut self.role {
+            Role::Leading(leading) => {
+                (new.epoch, new.primary) = (epoch, cx.config.node);
+                // Its claim has said as much as a roster that it has only renewed.
+                if self.roster.edition.step == 0 && self.placement.epoch == epoch {
+                    new.edition = self.placement.edition;
+                }
+                if new == self.placement {
+                    leading.vigil.handle_read(cx.now);
+                    leading.handover.iter_mut().for_each(|handover| handover.has_read_map = true);
+                }
+            }
+            _ if self.roster.is_removed() && !self.placement.is_removed() => {
+                new.epoch = epoch.next();
+            }
+            _ => return,
+        }
+        if new != self.placement {
+            cx.ask_map(MapRequest::Swap { old: Box::new(self.placement.clone()), new: new.into() });
             self.map.await_answer(cx.now);
-        } else if let Some(handover) = &mut leading.handover {
-            handover.has_read_map = true;
         }
     }
 }

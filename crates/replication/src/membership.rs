@@ -1,22 +1,18 @@
 //! Replacing one copy of a volume with another, while it is being served.
 //!
-//! The map alone says which nodes hold the copies, and a claim is a compare-and-swap of the same
-//! entry. So a claimant always knows whose votes it needs, and a change of copies and a takeover
-//! cannot cross. What the primary must ensure is that a takeover is safe on either side of its
-//! swap, since it cannot know when that takes effect:
+//! A takeover may come at any moment, under any roster that a copy still has. So each roster's
+//! quorums overlap those of the one before, and it is on a quorum before the next is made:
 //!
 //! 1. *Learning.* The newcomer follows like any replica, but counts for nothing.
 //! 2. *Overlapping.* A commit, and the lease, need a majority of the old copies and a majority of
 //!    the new. This lasts until the new ones have all that the old ones alone had vouched for.
-//! 3. *Switching.* The primary swaps the map, and tries until it sees the new copies there. There
-//!    is no going back, because a swap that seems to have failed may yet arrive.
-//!
-//! This trusts the map not to forget a change of copies. A primary puts that right as soon as it
-//! sees it, but former copies that cannot reach the primary could take over in the meantime.
+//! 3. *Joint.* The roster says so, and a takeover needs both majorities too. Whoever wins one goes
+//!    on from here, forward or back, once both majorities have the roster on their disks.
+//! 4. *Switching.* The roster names the new copies alone. The change ends when the map shows it.
 
 use std::time::Duration;
 
-use emberfs_types::{Index, Instant, NodeId};
+use emberfs_types::{Exchange, Index, Instant, NodeId};
 
 use crate::Refusal;
 use crate::context::Cx;
@@ -46,6 +42,7 @@ pub(crate) struct Replacement {
 enum Phase {
     Learning,
     Overlapping(Vouched),
+    Joint(Vouched),
     Switching(Vouched),
 }
 
@@ -56,9 +53,27 @@ struct Vouched {
     lease: Instant,
 }
 
+impl Replacement {
+    /// Takes up the exchange that a new primary was chosen under.
+    pub fn inherit(Exchange { outgoing, incoming }: Exchange, opening: Index) -> Self {
+        let phase = Phase::Joint(Vouched { committed: opening, lease: Instant(0) });
+        Self { outgoing, incoming, is_move: false, phase, heard: Instant(0) }
+    }
+
+    /// Decides which of the two stays, and gives the copies that are left of the joint ones.
+    fn settle(&mut self, cx: &Cx<'_>, joint: &[NodeId]) -> Vec<NodeId> {
+        let (&newcomer, old) = joint.split_last().expect("the newcomer is the last");
+        let worth = |node| (node == cx.config.node, cx.is_live(node));
+        if worth(self.outgoing) > worth(newcomer) {
+            (self.outgoing, self.incoming, self.is_move) = (newcomer, self.outgoing, false);
+        }
+        old.iter().map(|&node| if node == self.outgoing { self.incoming } else { node }).collect()
+    }
+}
+
 impl Leading {
     /// What `measure` gives for the least of the sets of copies that have a say. It is told which
-    /// peer, if any, is outside the set.
+    /// node, if any, is outside the set.
     pub fn least_over_sets<T: Ord>(&self, measure: impl Fn(Option<NodeId>) -> T) -> T {
         match &self.replacement {
             None => measure(None),
@@ -76,22 +91,11 @@ impl Leading {
     /// The lease never shortens: file leases already rest on it.
     pub fn vouched_lease(&self) -> Instant {
         match self.replacement.as_ref().map(|change| change.phase) {
-            Some(Phase::Overlapping(vouched) | Phase::Switching(vouched)) => vouched.lease,
+            Some(
+                Phase::Overlapping(vouched) | Phase::Joint(vouched) | Phase::Switching(vouched),
+            ) => vouched.lease,
             Some(Phase::Learning) | None => Instant(0),
         }
-    }
-
-    /// What the map should say, given the copies that are in force.
-    pub fn intended_copies(&self, copies: &[NodeId]) -> Vec<NodeId> {
-        let replace = |node: NodeId| match self.replacement {
-            Some(Replacement { outgoing, incoming, phase: Phase::Switching(_), .. })
-                if node == outgoing =>
-            {
-                incoming
-            }
-            _ => node,
-        };
-        copies.iter().copied().map(replace).collect()
     }
 
     /// The replica that would be missed least.
@@ -114,7 +118,7 @@ impl VolumeCopy {
             return Err(Refusal::Busy(node));
         } else if leading.peer(outgoing).is_none() {
             return Err(Refusal::NotReplica(outgoing));
-        } else if self.copies.contains(&incoming) {
+        } else if self.roster.copies.contains(&incoming) {
             return Err(Refusal::HasCopy(incoming));
         } else if leading.departed.contains(&incoming) {
             return Err(Refusal::JustLeft(incoming));
@@ -138,9 +142,20 @@ impl VolumeCopy {
         if cx.is_live(change.incoming) {
             change.heard = cx.now;
         }
-        let newcomer = leading.peer(change.incoming).expect("the newcomer is a peer");
-        let is_ready = is_fit(cx, newcomer, Condition::Damaged) && newcomer.is_close(&self.log);
+        let is_ready = leading.peer(change.incoming).is_some_and(|newcomer| {
+            is_fit(cx, newcomer, Condition::Damaged) && newcomer.is_close(&self.log)
+        });
         let (old, new) = (Some(change.incoming), Some(change.outgoing));
+        let (own, edition) = (self.log.flushed(), Some(self.roster.edition));
+        let is_noted = |outsider| {
+            let own = self.log.is_charter_flushed();
+            leading.reached_without(outsider, own, |it| Some(it.is_trusted && it.noted == edition))
+        };
+        let has_caught_up = |outsider, vouched: Vouched| {
+            leading.flushed_without(outsider, own) >= vouched.committed
+                && leading.lease_without(outsider, cx.now) >= vouched.lease
+        };
+        let mut roster = None;
         change.phase = match change.phase {
             Phase::Learning if cx.now - change.heard > NEWCOMER_TIMEOUT => {
                 leading.peers.retain(|peer| peer.node != change.incoming);
@@ -151,30 +166,39 @@ impl VolumeCopy {
                 committed: self.committed,
                 lease: leading.lease_without(old, cx.now),
             }),
-            // With the lease in hand, no takeover has happened that the map might have forgotten.
-            Phase::Overlapping(vouched)
-                if leading.flushed_without(new, self.log.flushed()) >= vouched.committed
-                    && leading.lease_without(new, cx.now) >= vouched.lease
-                    && leading.lease_without(old, cx.now) > cx.now =>
+            Phase::Overlapping(vouched) if has_caught_up(new, vouched) && is_noted(old) => {
+                let Replacement { outgoing, incoming, .. } = change;
+                let copies = [&self.roster.copies[..], &[incoming]].concat();
+                roster = Some((copies, Some(Exchange { outgoing, incoming })));
+                Phase::Joint(vouched)
+            }
+            Phase::Joint(vouched)
+                if [old, new].into_iter().all(|it| is_noted(it) && has_caught_up(it, vouched)) =>
             {
+                roster = Some((change.settle(cx, &self.roster.copies), None));
                 self.map.read_by(cx.now);
                 Phase::Switching(vouched)
             }
             phase => phase,
         };
         leading.replacement = Some(change);
+        if let Some((copies, exchange)) = roster {
+            leading.peers.iter_mut().for_each(|peer| peer.question(cx.now));
+            self.issue_roster(copies, exchange);
+            return cx.now;
+        }
         cx.now + REVIEW_INTERVAL
     }
 
-    /// The map does not name this node, and no primary has wanted it since `unwanted`.
+    /// The roster does not name this node, and no primary has wanted it since `unwanted`.
     pub fn retire(&mut self, cx: &mut Cx<'_>, unwanted: Instant) {
         self.role = Role::Waiting;
         self.imports.behind = None;
         if self.map.answered < unwanted {
             return self.map.read_by(cx.now);
         }
-        // Within the epoch in which it followed, a swap that names it may yet land, and count on all
-        // that it acknowledged. Only the primary can say otherwise, by having it erased.
+        // Within the epoch in which it followed, a roster that names it may yet come, and count on
+        // all that it acknowledged. Only the primary can say otherwise, by having it erased.
         if self.placement.epoch <= self.log.sealed() {
             return;
         }
@@ -186,13 +210,12 @@ impl VolumeCopy {
     /// Ends a replacement if the map shows it.
     pub fn complete_replacement(&mut self, cx: &mut Cx<'_>) {
         let Role::Leading(leading) = &mut self.role else { return };
-        let intended = leading.intended_copies(&self.copies);
-        let is_shown = self.placement.epoch == self.epoch && self.placement.copies == intended;
+        let is_shown =
+            self.placement.epoch == self.epoch && self.placement.copies == self.roster.copies;
         let is_done = |change: &mut Replacement| matches!(change.phase, Phase::Switching(_));
         let Some(change) = leading.replacement.take_if(|change| is_shown && is_done(change)) else {
             return;
         };
-        self.copies = intended;
         leading.peers.retain(|peer| peer.node != change.outgoing);
         leading.departed.push(change.outgoing);
         if change.is_move {

@@ -1,8 +1,8 @@
 //! What nodes say to each other. Any message may be lost, repeated or overtaken.
 
 use emberfs_types::{
-    Chunk, Epoch, ExportId, Incarnation, Index, InodeId, Instant, NodeId, Position, Record,
-    VolumeId, Wanted,
+    Chunk, Edition, Epoch, ExportId, Incarnation, Index, InodeId, Instant, NodeId, Position,
+    Record, Roster, VolumeId, Wanted,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -50,6 +50,8 @@ pub(crate) enum Topic {
     Claim(Standing),
     /// The sender has durably sealed `Standing::epoch` for the receiver.
     Vote(Standing),
+    /// The receiver spoke under a roster before this one.
+    Roster(Roster),
     Fetch(Box<Fetch>),
     Piece(Piece),
     /// The sender cannot serve this transfer.
@@ -119,6 +121,17 @@ pub(crate) struct Append {
     pub committed: Index,
     /// Every copy has flushed this far, so none need keep it in memory for another.
     pub everywhere: Index,
+    /// Repeated until the receiver has noted it, and is trusted.
+    pub briefing: Option<Box<Briefing>>,
+}
+
+/// What a replica must know besides the records.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Briefing {
+    pub roster: Roster,
+    pub breaches: Vec<Position>,
+    /// Whether the receiver may trust itself once it has caught up.
+    pub is_vouched: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -128,6 +141,8 @@ pub(crate) struct Ack {
     /// The sender's log is the primary's, and durable, up to here.
     pub flushed: Index,
     pub committed: Index,
+    /// The roster that it has been briefed on, once that is durable.
+    pub noted: Option<Edition>,
     pub trusted: bool,
     pub condition: Condition,
     pub fill: Fill,
@@ -169,6 +184,7 @@ pub(crate) enum Trust {
 pub(crate) struct Standing {
     /// The greatest epoch that it knows to have been claimed.
     pub epoch: Epoch,
+    pub roster: Box<Roster>,
     pub last: Position,
     pub committed: Position,
     pub trust: Trust,

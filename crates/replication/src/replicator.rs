@@ -86,7 +86,8 @@ impl<J: Journal> Replicator<J> {
             if link.incarnation.is_some() && !message.is_heartbeat() {
                 return;
             }
-            *link = Link { incarnation: Some(message.from), is_urgent: true, ..Link::default() };
+            let (incarnation, met) = (Some(message.from), self.cx.now);
+            *link = Link { incarnation, met, is_urgent: true, ..Link::default() };
             for copy in self.copies.all.values_mut() {
                 copy.handle_restart(&mut self.cx, from);
             }
@@ -101,6 +102,8 @@ impl<J: Journal> Replicator<J> {
                 (None, Topic::Fetch(fetch)) => {
                     self.cx.send(from, volume, Topic::NoExport(fetch.transfer, Excuse::NotNow));
                 }
+                // Its disk has lost the copy, and the map does not name it.
+                (None, Topic::Seeking(..)) => self.look_up(volume),
                 (None, _) => {}
             },
         }
@@ -110,12 +113,11 @@ impl<J: Journal> Replicator<J> {
         let link = self.cx.links.entry(from).or_default();
         link.is_urgent |= link.echo.is_none();
         link.echo = link.echo.max(Some(heartbeat.sent));
-        link.health = heartbeat.health;
+        (link.heard, link.health) = (Some(self.cx.now), heartbeat.health);
         for (volume, _) in &heartbeat.leads {
             // To be asked for a promise is to be asked to hold a copy.
             if is_for_me && !self.copies.all.contains_key(volume) {
-                self.invited.insert(*volume);
-                self.cx.ask_map(MapRequest::Read(*volume));
+                self.look_up(*volume);
             }
         }
         heartbeat.leads.retain(|&(volume, epoch)| {
@@ -128,12 +130,19 @@ impl<J: Journal> Replicator<J> {
         self.cx.send_body(from, Body::Promises(promises));
     }
 
+    fn look_up(&mut self, volume: VolumeId) {
+        self.invited.insert(volume);
+        self.cx.ask_map(MapRequest::Read(volume));
+    }
+
     fn handle_promises(&mut self, from: NodeId, promises: Promises) {
         self.cx.links.entry(from).or_default().answered = Some(self.cx.now);
         self.cx.given_up.remove(&from);
         for (volume, epoch) in promises.given {
-            if let Some(copy) = self.copies.all.get_mut(&volume) {
-                copy.handle_promise(from, epoch, promises.asked);
+            let Some(copy) = self.copies.all.get_mut(&volume) else { continue };
+            copy.handle_promise(from, epoch, promises.asked);
+            if matches!(&copy.role, Role::Leading(leading) if leading.has_doubts()) {
+                self.copies.stir(volume);
             }
         }
     }
@@ -430,13 +439,18 @@ impl<J: Journal> Replicator<J> {
     }
 
     /// The operator says that `node` will never return, so recovery may go on without hearing it
-    /// (R13). Telling one of the surviving copies is enough. It is forgotten if the node answers.
+    /// (R13). Telling one of the surviving copies is enough. It is void if the node is heard.
     pub fn give_up_on(&mut self, now: Instant, node: NodeId) {
         self.cx.set_time(now);
-        if self.cx.links.contains_key(&node) {
+        if self.cx.links.get(&node).is_some_and(|link| !link.is_heard(now)) {
             self.cx.given_up.insert(node);
             self.advance_all();
         }
+    }
+
+    /// Whether that node's heartbeats, or its answers to ours, have lately arrived.
+    pub fn hears(&self, now: Instant, node: NodeId) -> bool {
+        self.cx.links.get(&node).is_some_and(|link| link.is_heard(now))
     }
 
     /// The journal, for the shell to flush.

@@ -7,12 +7,15 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Epoch, Index, Instant, NodeId, Record, VolumeId};
+use emberfs_types::{
+    Edition, Epoch, Index, Instant, LEASE_TERM, NodeId, Position, Record, Roster, VolumeId,
+    less_drift,
+};
 use smallvec::SmallVec;
 
 use crate::context::Cx;
 use crate::log::Log;
-use crate::message::{Ack, Append, Condition, Mismatch, Topic};
+use crate::message::{Ack, Append, Briefing, Condition, Mismatch, Topic};
 use crate::pacing::FILL_EASY;
 
 /// The most that is sent beyond what the replica has flushed, give or take a message.
@@ -38,6 +41,8 @@ pub(crate) struct Stream<'a> {
     pub log: &'a Log,
     pub committed: Index,
     pub everywhere: Index,
+    pub roster: &'a Roster,
+    pub breaches: &'a [Position],
 }
 
 /// What a primary knows of one replica.
@@ -46,7 +51,12 @@ pub(crate) struct Peer {
     pub node: NodeId,
     /// Until when its promise may be counted on.
     pub promised: Instant,
+    /// When the last heartbeat that it answered with a promise was sent, counted on or not.
+    pub consented: Instant,
+    pub is_vouched: bool,
     pub is_trusted: bool,
+    /// The roster that it durably has.
+    pub noted: Option<Edition>,
     /// Unknown until it has answered.
     pub condition: Option<Condition>,
     pub flushed: Index,
@@ -73,7 +83,10 @@ impl Peer {
         Self {
             node,
             promised: Instant(0),
+            consented: Instant(0),
+            is_vouched: false,
             is_trusted: false,
+            noted: None,
             condition: None,
             flushed: Index(0),
             committed: Index(0),
@@ -95,10 +108,28 @@ impl Peer {
         *self = Self { promised: self.promised, round: self.round + 1, ..fresh };
     }
 
+    pub fn handle_promise(&mut self, asked: Instant) {
+        self.consented = self.consented.max(asked);
+        if self.is_vouched && self.consented > Instant(0) {
+            self.promised = self.promised.max(self.consented + less_drift(LEASE_TERM));
+        }
+    }
+
+    /// Counts on it from now on, and has it told so.
+    pub fn vouch_for(&mut self, now: Instant) {
+        self.is_vouched = true;
+        self.handle_promise(self.consented);
+        self.question(now);
+    }
+
+    fn needs_briefing(&self, stream: &Stream<'_>) -> bool {
+        !self.is_trusted || self.noted != Some(stream.roster.edition)
+    }
+
     /// Asks for an answer now.
     pub fn question(&mut self, now: Instant) {
         self.is_questioned = true;
-        self.probe_at = now;
+        (self.probe_at, self.probe_wait) = (now, PROBE_MIN);
     }
 
     /// Whether records reach it and its answers come back. Heartbeats take another connection.
@@ -124,6 +155,11 @@ impl Peer {
         (self.answered, self.unanswered) = (now, None);
         self.is_questioned = false;
         self.is_trusted |= ack.trusted;
+        if self.is_trusted && !self.is_vouched {
+            // An earlier primary has.
+            self.vouch_for(now);
+        }
+        self.noted = self.noted.max(ack.noted);
         self.is_streaming |= ack.round == self.round;
         self.condition = Some(ack.condition);
         self.committed = self.committed.max(ack.committed);
@@ -173,6 +209,7 @@ impl Peer {
         let is_settled = self.is_streaming
             && self.condition == Some(Condition::Sound)
             && !self.is_questioned
+            && !self.needs_briefing(stream)
             && self.flushed == last
             && self.committed >= stream.committed;
         if is_settled {
@@ -212,6 +249,10 @@ impl Peer {
             end: stream.log.last().index,
             committed: stream.committed,
             everywhere: stream.everywhere,
+            briefing: self.needs_briefing(stream).then(|| {
+                let (roster, breaches) = (stream.roster.clone(), stream.breaches.to_vec());
+                Box::new(Briefing { roster, breaches, is_vouched: self.is_vouched })
+            }),
         };
         cx.send(self.node, stream.volume, Topic::Append(append));
     }

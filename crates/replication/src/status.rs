@@ -65,6 +65,8 @@ pub struct VolumeStatus {
     pub durable: Index,
     /// Whether it cannot be read until an import has been put in place.
     pub incomplete: bool,
+    /// Whether it holds confirmed records that the others went on without, and so is not used.
+    pub stranded: bool,
     /// How many of its files are waiting for repair.
     pub damaged_files: usize,
     /// The copy that it is importing from.
@@ -176,6 +178,7 @@ impl VolumeCopy {
             digested: self.area.digested,
             durable: self.area.durable,
             incomplete: !self.area.is_readable(),
+            stranded: self.is_stranded(),
             damaged_files: self.imports.damaged.len(),
             importing_from: self.imports.source(),
             bytes_imported: self.imports.bytes,
@@ -195,7 +198,14 @@ impl VolumeCopy {
         let left = self.promise.until - cx.now;
         match &self.role {
             _ if !self.has_read_map => Some(WaitingFor::Map),
+            _ if self.is_stranded() => None,
             Role::Leading(leading) if leading.is_serving && leading.lease(cx.now) > cx.now => None,
+            Role::Leading(leading)
+                if leading.peers.iter().any(|peer| !peer.is_vouched && cx.is_live(peer.node)) =>
+            {
+                let silent = self.others(cx.config.node).filter(|&node| !cx.is_live(node));
+                Some(WaitingFor::Copies(silent.collect()))
+            }
             Role::Leading(_) | Role::Claiming(_) => Some(WaitingFor::Quorum),
             Role::Following(following) if cx.is_live(following.primary) => None,
             _ if !left.is_zero() => Some(WaitingFor::Promise(left)),

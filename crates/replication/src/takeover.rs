@@ -125,8 +125,9 @@ impl VolumeCopy {
     pub fn standing(&self, cx: &Cx<'_>) -> Standing {
         Standing {
             epoch: self.epoch,
+            roster: self.roster.clone().into(),
             last: self.log.last(),
-            committed: self.log.position_at(self.committed).expect("the base is committed"),
+            committed: self.committed_position(),
             trust: self.trust,
             condition: self.condition(),
             release: self.takeover.release,
@@ -141,21 +142,24 @@ impl VolumeCopy {
     pub fn is_quorum<'a>(
         &self,
         last: Position,
-        copies: impl Iterator<Item = (NodeId, &'a Standing)> + Clone,
+        copies: &(impl Iterator<Item = (NodeId, &'a Standing)> + Clone),
     ) -> bool {
-        let covered =
-            copies.filter(|(node, standing)| self.copies.contains(node) && standing.last <= last);
         let is_trusted = |standing: &Standing| match standing.trust {
             Trust::Proven => true,
             Trust::Founder => last == Position::default(),
             Trust::Unproven => false,
         };
-        let is_accounted_for = |copy: &NodeId| {
-            covered.clone().any(|(node, seen)| node == *copy || seen.given_up.contains(copy))
-        };
-        covered.clone().filter(|(_, standing)| is_trusted(standing)).count() >= self.majority()
-            || (covered.clone().count() >= self.majority()
-                && self.copies.iter().all(is_accounted_for))
+        let majority = self.roster.majority();
+        self.roster.sets().all(|set| {
+            let covered = copies.clone().filter(|(node, standing)| {
+                set.clone().any(|copy| copy == *node) && standing.last <= last
+            });
+            let is_accounted_for = |copy: NodeId| {
+                covered.clone().any(|(node, seen)| node == copy || seen.given_up.contains(&copy))
+            };
+            covered.clone().filter(|(_, standing)| is_trusted(standing)).count() >= majority
+                || (covered.clone().count() >= majority && set.clone().all(is_accounted_for))
+        })
     }
 
     /// The primary of `release.epoch` has given up its lease.
@@ -184,8 +188,10 @@ impl VolumeCopy {
     }
 
     /// Takes in the news that any standing carries.
-    pub fn learn_standing(&mut self, cx: &mut Cx<'_>, standing: &Standing) {
+    pub fn learn_standing(&mut self, cx: &mut Cx<'_>, from: NodeId, standing: &Standing) {
         self.learn_epoch(cx, standing.epoch);
+        self.learn_roster(cx, &standing.roster);
+        self.correct(cx, from, &standing.roster);
         if let Some(release) = standing.release {
             self.learn_release(cx, release);
         }
@@ -198,7 +204,7 @@ impl VolumeCopy {
         let is_rival =
             settled.index > self.committed && settled < self.log.last() && !self.log.holds(settled);
         let is_idle = matches!(self.role, Role::Waiting | Role::Claiming(_));
-        if is_rival && is_idle && self.trust == Trust::Unproven {
+        if is_rival && is_idle && self.trust == Trust::Unproven && !self.is_abandoned(settled) {
             self.log.truncate(self.committed);
         }
     }
@@ -217,14 +223,13 @@ impl VolumeCopy {
         standing: Standing,
         echo: Option<Instant>,
     ) {
-        self.learn_standing(cx, &standing);
+        self.learn_standing(cx, from, &standing);
         // A claim on the strength of a complaint that has been settled would depose a healthy primary.
         let is_current = self.reign.is_none_or(|(epoch, _)| epoch <= standing.epoch)
             && echo.is_some_and(|echo| cx.now - echo < COMPLAINT_AGE_MAX);
-        if !self.is_member(cx) || !self.copies.contains(&from) {
-            // One of the two is wrong about who holds the copies.
-            self.map.read_by(cx.now + ANNOUNCE_MIN);
-        } else if cx.now >= self.free_at(cx)
+        if self.is_member(cx)
+            && self.roster.copies.contains(&from)
+            && cx.now >= self.free_at(cx)
             && is_current
             && self.takeover.heard.insert(from, (standing, cx.now)).is_none()
         {
@@ -245,7 +250,7 @@ impl VolumeCopy {
             (takeover.seeking_since, takeover.eligible_since) = (None, None);
             return free_at;
         }
-        if !self.copies.contains(&cx.config.node) {
+        if !self.roster.copies.contains(&cx.config.node) {
             self.retire(cx, free_at);
             return Instant::NEVER;
         }
@@ -268,7 +273,7 @@ impl VolumeCopy {
     /// Whether enough copies are seeking for one of them to win.
     pub fn is_agreed(&self, cx: &Cx<'_>, own: &Standing) -> bool {
         let all = self.takeover.seekers().chain([(cx.config.node, own)]);
-        all.clone().any(|(_, best)| self.is_quorum(best.last, all.clone()))
+        all.clone().any(|(_, best)| self.is_quorum(best.last, &all))
     }
 
     fn consider_claiming(&mut self, cx: &mut Cx<'_>, own: &Standing) -> Instant {
@@ -276,7 +281,7 @@ impl VolumeCopy {
         // A copy whose disk hangs would only get in the way of one that can finish.
         let is_able = self.log.is_seal_flushed() && !cx.is_stalled();
         let is_eligible = is_able
-            && self.is_quorum(own.last, self.takeover.seekers().chain([(cx.config.node, own)]));
+            && self.is_quorum(own.last, &self.takeover.seekers().chain([(cx.config.node, own)]));
         let wait = PRECEDENCE * self.better_candidates(cx, own);
 
         let takeover = &mut self.takeover;
@@ -295,10 +300,9 @@ impl VolumeCopy {
         takeover.ousted.get_or_insert(self.placement.primary);
         // The standings have raised `epoch` to the greatest that the quorum has seen (R12).
         let (epoch, primary) = (self.epoch.next(), cx.config.node);
-        let copies = self.copies.clone();
-        let new = Box::new(Placement { epoch, primary, copies, ..self.placement.clone() });
+        let new = Box::new(Placement { epoch, primary, ..self.entry() });
         cx.ask_map(MapRequest::Swap { old: Box::new(self.placement.clone()), new });
-        takeover.swap_until
+        self.takeover.swap_until
     }
 
     /// How many copies should get their chance before this one.
@@ -306,7 +310,7 @@ impl VolumeCopy {
         let me = cx.config.node;
         let heir = self.takeover.release.map(|release| release.heir);
         let merit = |node: NodeId, standing: &Standing| {
-            let order = self.copies.iter().position(|&copy| copy == node);
+            let order = self.roster.copies.iter().position(|&copy| copy == node);
             let is_named = node == self.placement.primary;
             (standing.last, Some(node) == heir, standing.condition, is_named, Reverse(order))
         };

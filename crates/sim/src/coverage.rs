@@ -32,6 +32,8 @@ paths! {
     Claims: "epochs claimed after the first",
     Handovers: "planned handovers begun",
     Replacements: "copies moved to another node",
+    Restores: "entries of the map put back to an older epoch",
+    RestoredCopies: "entries of the map put back to former copies",
     Restarts: "daemons restarted",
     CopiesLost: "disks lost, put back old, or damaged",
     NodesLost: "nodes destroyed for good",

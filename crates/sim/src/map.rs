@@ -1,5 +1,7 @@
-//! The map: linearizable, but slow, sometimes out of reach, and apt to lose an answer.
+//! The map: linearizable, but slow, sometimes out of reach, apt to lose an answer, and now and
+//! then restored from a backup.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use emberfs_types::{
@@ -7,7 +9,7 @@ use emberfs_types::{
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::daemon::{Input, Life};
 use crate::world::{Event, World};
@@ -21,6 +23,15 @@ const PATIENCE: Duration = Duration::from_millis(500);
 pub struct Map {
     /// By volume.
     pub placements: Vec<Placement>,
+    backups: Vec<Backup>,
+    /// The last backup restored, and the entries that it replaced.
+    restored: Option<(usize, Vec<Placement>)>,
+}
+
+struct Backup {
+    placements: Vec<Placement>,
+    /// The nodes that have lost data since.
+    losers: BTreeSet<NodeId>,
 }
 
 impl Map {
@@ -35,12 +46,42 @@ impl Map {
                 path: format!("/{name}"),
                 junction: Name::new(name.as_bytes()).ok().map(|name| (FileId::ROOT, name)),
                 way: Vec::new(),
+                edition: emberfs_types::Edition::default(),
                 epoch: Epoch(0),
                 primary: copies[0],
                 copies,
             }
         };
-        Self { placements: (0..setup.plan.volumes).map(place).collect() }
+        let placements = (0..setup.plan.volumes).map(place).collect();
+        Self { placements, backups: Vec::new(), restored: None }
+    }
+
+    /// Each volume's entry, or one with later copies that the map has forgotten.
+    pub fn truth(&self) -> impl Iterator<Item = &Placement> {
+        self.placements.iter().enumerate().map(|(volume, entry)| {
+            let replaced = self.restored.as_ref().map(|(_, replaced)| &replaced[volume]);
+            replaced.filter(|it| it.edition > entry.edition).unwrap_or(entry)
+        })
+    }
+
+    pub fn back_up(&mut self) {
+        let placements = self.truth().cloned().collect();
+        self.backups.push(Backup { placements, losers: BTreeSet::new() });
+    }
+
+    fn misleads(&self, entries: &[Placement]) -> bool {
+        self.truth().zip(entries).any(|(truth, entry)| truth.copies != entry.copies)
+    }
+
+    /// Former copies remember that they are former, but not if two of them have lost their disks.
+    /// Returns whether this node may lose its own, and if so notes that it has.
+    pub fn admit_loss(&mut self, node: NodeId) -> bool {
+        let restored = self.restored.as_ref().filter(|_| self.misleads(&self.placements));
+        if restored.is_some_and(|&(at, _)| self.backups[at].losers.iter().any(|&it| it != node)) {
+            return false;
+        }
+        self.backups.iter_mut().for_each(|backup| _ = backup.losers.insert(node));
+        true
     }
 }
 
@@ -100,6 +141,27 @@ impl World {
             self.tell(life, PATIENCE, MapEvent::Failed(volume));
         } else {
             self.tell(life, LATENCY, answer);
+        }
+    }
+
+    /// Puts the map back as it once was. Every watch starts afresh.
+    pub fn restore_map(&mut self) {
+        let map = &mut self.map;
+        let is_fair = |it: &Backup| it.losers.len() <= 1 || !map.misleads(&it.placements);
+        let fair: Vec<_> = (0..map.backups.len()).filter(|&at| is_fair(&map.backups[at])).collect();
+        // The older, the more it has forgotten.
+        let draws = [(); 3].map(|()| fair.choose(&mut self.rng));
+        let &at = draws.into_iter().flatten().min().expect("a backup has just been made");
+        let replaced: Vec<_> = map.truth().cloned().collect();
+        map.placements.clone_from(&map.backups[at].placements);
+        for (old, new) in map.placements.iter().zip(&replaced) {
+            self.coverage[Path::Restores] += u64::from(old.epoch < new.epoch);
+            self.coverage[Path::RestoredCopies] += u64::from(old.copies != new.copies);
+        }
+        map.restored = Some((at, replaced));
+        trace!(self, "map: restored to {:?}", self.map.placements);
+        for life in self.nodes().filter_map(|node| self.life(node)).collect::<Vec<_>>() {
+            self.watch_map(life);
         }
     }
 

@@ -21,6 +21,9 @@ use crate::{Cut, Disk, Mishap, Path, Trouble, Victim};
 /// How long a kill or a pause waits for a turn that answers a call.
 const AMBUSH: Duration = Duration::from_millis(300);
 
+/// The least time for which a restore takes the map away.
+const RESTORE: Duration = Duration::from_millis(2100);
+
 /// A mishap that waits for a turn in which there is something to lose.
 #[derive(Clone, Copy)]
 pub struct Ambush {
@@ -48,6 +51,7 @@ impl World {
         };
         self.last_victim = node;
         self.nodes().for_each(|node| self.back_up(node));
+        self.map.back_up();
         trace!(self, "MISHAP at node {node}: {:?} for {:?}", mishap.trouble, mishap.lasts);
         let until = self.now() + mishap.lasts;
         match mishap.trouble {
@@ -68,6 +72,11 @@ impl World {
             }
             Trouble::MapCut => self.cut_map(node, until),
             Trouble::MapDown => self.nodes().for_each(|node| self.cut_map(node, until)),
+            Trouble::MapRestore => {
+                let until = until.max(self.now() + RESTORE);
+                self.nodes().for_each(|node| self.cut_map(node, until));
+                self.restore_map();
+            }
             Trouble::SlowJournal => {
                 self.machine_mut(node).slow_journal = self.slowness(node, until);
             }
@@ -279,7 +288,9 @@ impl World {
 
     /// Whether the fault model lets this node lose data now. If so, notes that it has.
     fn may_lose(&mut self, node: NodeId) -> bool {
-        if !self.nodes().all(|other| other == node || self.is_repaired(other)) {
+        if !self.nodes().all(|other| other == node || self.is_repaired(other))
+            || !self.map.admit_loss(node)
+        {
             return false;
         }
         self.machine_mut(node).is_wounded = true;
@@ -293,7 +304,7 @@ impl World {
     pub fn is_repaired(&mut self, node: NodeId) -> bool {
         let machine = &mut self.machines[node.0 as usize - 1];
         let Ok(store) = Worker::open(machine.disks.store.fork()) else { return false };
-        let held = || self.map.placements.iter().filter(|it| it.copies.contains(&node));
+        let held = || self.map.truth().filter(|it| it.copies.contains(&node));
         if let Some(daemon) = &machine.daemon {
             let copies = daemon.engine.status().replication.volumes;
             let is_whole = |volume| {

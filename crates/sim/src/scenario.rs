@@ -128,6 +128,8 @@ pub enum Trouble {
     MapCut,
     /// Nobody can.
     MapDown,
+    /// Nobody can, and then it is as it was at some earlier mishap.
+    MapRestore,
     /// The journal's flushes are slow, or hang.
     SlowJournal,
     /// So are the shared area's jobs.
@@ -149,7 +151,7 @@ pub enum Trouble {
 }
 
 impl Trouble {
-    const ALL: [Self; 29] = [
+    const ALL: [Self; 30] = [
         Self::Kill(Disk::Same),
         Self::Kill(Disk::Old),
         Self::Kill(Disk::Empty),
@@ -172,6 +174,7 @@ impl Trouble {
         Self::Noise,
         Self::MapCut,
         Self::MapDown,
+        Self::MapRestore,
         Self::SlowJournal,
         Self::SlowStore,
         Self::DamagedBlock,
@@ -190,6 +193,10 @@ impl Scenario {
         let mut troubles: Vec<_> = Trouble::ALL.choose_multiple(&mut rng, kinds).copied().collect();
         if rng.random_bool(0.3) {
             troubles.push(pick(&mut rng, &[Trouble::Handover, Trouble::Relocation]));
+        }
+        // A restore matters only if there is something to forget.
+        if rng.random_bool(0.25) {
+            troubles.extend([Trouble::Relocation, Trouble::MapRestore].repeat(kinds.div_ceil(2)));
         }
         // With only these, no call may fail.
         let is_calm = rng.random_bool(0.05);

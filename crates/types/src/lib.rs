@@ -12,6 +12,7 @@ mod inode;
 mod map;
 pub mod planted;
 mod record;
+mod roster;
 mod storage;
 mod time;
 
@@ -21,5 +22,6 @@ pub use id::*;
 pub use inode::*;
 pub use map::*;
 pub use record::*;
+pub use roster::*;
 pub use storage::*;
 pub use time::*;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, FileId, Name, NodeId, Timestamp, VolumeId};
+use crate::{Edition, Epoch, FileId, Name, NodeId, Timestamp, VolumeId};
 
 /// The map's entry for a volume.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct Placement {
     pub primary: NodeId,
     /// The nodes that hold a copy, the primary among them.
     pub copies: Vec<NodeId>,
+    /// That of a [`Roster`](crate::Roster) with just these copies.
+    #[serde(default)]
+    pub edition: Edition,
 }
 
 impl Placement {

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cookie, Entry, Epoch, Index, Inode, InodeId, MapEvent, Name, NoteKey, Position, Record,
-    VolumeId,
+    Charter, Cookie, Entry, Epoch, Index, Inode, InodeId, MapEvent, Name, NoteKey, Position,
+    Record, VolumeId,
 };
 
 /// How far a journal has been written. Grows with every entry, within one incarnation.
@@ -24,6 +24,8 @@ pub enum JournalEntry {
     Truncate(Index),
     /// This copy refuses every epoch before this one.
     Seal(Epoch),
+    /// Replaces the last charter.
+    Charter(Box<Charter>),
 }
 
 /// The journal has no room until more of it is released.
@@ -57,6 +59,8 @@ pub trait Journal {
 pub struct JournalCopy {
     /// The greatest epoch sealed.
     pub sealed: Epoch,
+    /// The last charter.
+    pub charter: Option<Box<Charter>>,
     /// Records in order of index. The first may be digested already, or may not follow on from the
     /// shared area if that is old; and there may be gaps among those that were released.
     pub records: Vec<Record>,

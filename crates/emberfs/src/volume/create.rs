@@ -16,9 +16,7 @@ use emberfs_fleet::{COPIES, Fleet};
 use emberfs_harness::wait_for;
 use emberfs_map::Swap;
 use emberfs_node::moves::Whereabouts;
-use emberfs_types::{
-    Epoch, FileId, InodeId, Name, NodeId, Placement, Timestamp, VolumeId, Waypoint,
-};
+use emberfs_types::{FileId, InodeId, Name, NodeId, Placement, Timestamp, VolumeId, Waypoint};
 
 use crate::cluster::{Cluster, patiently};
 use crate::{list, node_id, print};
@@ -137,7 +135,7 @@ impl Create {
             let copies = self.copies(cluster, fleet, census)?;
             let (junction, way, primary) = (junction.clone(), way.clone(), copies[0]);
             let placement =
-                Placement { volume, path, junction, way, epoch: Epoch(0), primary, copies };
+                Placement { volume, path, junction, way, primary, copies, ..Placement::default() };
             // It may lose to an attempt of its own that seemed to fail.
             let is_new = patiently(|| cluster.map.create(&placement))?;
             let stored = if is_new { placement } else { cluster.placement(volume)? };

@@ -86,6 +86,7 @@ impl Rig {
             path: "/".into(),
             junction: None,
             way: Vec::new(),
+            edition: emberfs_types::Edition::default(),
             epoch: Epoch(0),
             primary: A,
             copies: vec![A, B, C],

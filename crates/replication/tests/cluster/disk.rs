@@ -53,6 +53,7 @@ impl FakeJournal {
                 }
                 JournalEntry::Truncate(index) => keep(index.0),
                 JournalEntry::Seal(epoch) => copy.sealed = copy.sealed.max(epoch),
+                JournalEntry::Charter(charter) => copy.charter = Some(charter),
             }
         }
         self.reclaim();

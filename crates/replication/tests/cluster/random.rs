@@ -2,7 +2,7 @@
 //!
 //! `SEEDS=0..100000 cargo test -p emberfs-replication random` runs more of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::panic::catch_unwind;
 
@@ -19,10 +19,14 @@ struct Storm {
     volumes: Vec<VolumeId>,
     backups: BTreeMap<NodeId, Disk>,
     map_backup: BTreeMap<VolumeId, Placement>,
+    /// The nodes that have lost a disk since the map's backup, and since the one last restored.
+    /// Former copies remember that they are former, but not if two of them have.
+    lost_since_backup: BTreeSet<NodeId>,
+    lost_since_restored: BTreeSet<NodeId>,
     /// The node whose disk was lost, until it has caught up. The promises cover one at a time.
     bereft: Option<NodeId>,
-    /// The greatest epochs that the map has forgotten. Until it is past them again, it cannot tell
-    /// a node with a lost disk what that node has forgotten.
+    /// The greatest epochs that the map has forgotten in an instant, as no real restore can. Until
+    /// it is past them again, nobody can tell a node with a lost disk what that has forgotten.
     forgotten: BTreeMap<VolumeId, Epoch>,
     damaged: Vec<InodeId>,
     /// Whether copies are replaced in this run.
@@ -46,6 +50,8 @@ impl Storm {
             volumes: world.map.keys().copied().collect(),
             backups: BTreeMap::new(),
             map_backup: world.map.clone(),
+            lost_since_backup: BTreeSet::new(),
+            lost_since_restored: BTreeSet::new(),
             bereft: None,
             forgotten: BTreeMap::new(),
             damaged: Vec::new(),
@@ -65,7 +71,7 @@ impl Storm {
         let (node, other) = (self.pick(&holders), self.pick(&holders));
         let (primary, anyone) = (self.world.map[&volume].primary, self.pick(&NODES));
         let (roll, slowness) = (
-            self.world.rng.random_range(0..24 + 6 * u32::from(self.has_moves)),
+            self.world.rng.random_range(0..26 + 6 * u32::from(self.has_moves)),
             self.pick(&[1, 1, 20, 300]),
         );
         let weather = Weather {
@@ -98,10 +104,11 @@ impl Storm {
             19 => drop(self.backups.insert(node, world.image(node))),
             20 => self.lose_disk(node),
             21 => self.damage(node, volume),
-            22 if slowness == 1 => self.map_backup = world.map.clone(),
-            22 => self.restore_map(),
+            22 if slowness == 1 => self.back_up_map(),
+            22 => self.restore_map(true),
             23 => self.calm(),
-            24 | 25 => drop(world.act(primary, |core, now| core.hand_over(now, volume, anyone))),
+            24 | 25 => self.restore_map(false),
+            26 | 27 => drop(world.act(primary, |core, now| core.hand_over(now, volume, anyone))),
             _ => drop(world.act(primary, |core, now| core.replace_copy(now, volume, node, anyone))),
         }
     }
@@ -130,6 +137,16 @@ impl Storm {
         if (self.is_bereft() && self.bereft != Some(node)) || self.has_damage() || is_map_behind {
             return;
         }
+        if self.volumes.iter().any(|&v| self.misleads(&self.world.map[&v]))
+            && self.lost_since_restored.iter().any(|&lost| lost != node)
+        {
+            return;
+        }
+        if self.world.map.clone().values().any(|entry| self.looks_new(entry, node)) {
+            return;
+        }
+        self.lost_since_backup.insert(node);
+        self.lost_since_restored.insert(node);
         let mut disk = self.backups.get(&node).cloned().unwrap_or(self.world.empty_disk());
         let (current, empty) = (self.world.image(node), self.world.empty_disk());
         match self.world.rng.random_range(0..6) {
@@ -159,21 +176,45 @@ impl Storm {
         }
     }
 
-    fn restore_map(&mut self) {
-        if self.is_bereft() {
+    /// Whether an entry names copies that have been replaced since.
+    fn misleads(&self, entry: &Placement) -> bool {
+        self.world.holders(entry.volume).iter().any(|node| !entry.copies.contains(node))
+    }
+
+    /// Whether a volume with records would seem never to have started, to `lost` and another copy.
+    fn looks_new(&mut self, entry: &Placement, lost: NodeId) -> bool {
+        let volume = entry.volume;
+        entry.epoch == Epoch(0)
+            && !self.world.oracles[&volume].stream.is_empty()
+            && entry.copies.iter().any(|&it| it != lost && !self.world.has_sealed(it, volume))
+    }
+
+    fn back_up_map(&mut self) {
+        let true_entry = |&volume| (volume, self.world.true_entry(volume).clone());
+        self.map_backup = self.volumes.iter().map(true_entry).collect();
+        self.lost_since_backup.clear();
+    }
+
+    fn restore_map(&mut self, is_instant: bool) {
+        if is_instant && self.is_bereft() {
             return;
+        } else if !is_instant {
+            let was_down = std::mem::replace(&mut self.world.is_map_down, true);
+            self.world.run(ms(2100));
+            self.world.is_map_down = was_down;
         }
         for (volume, placement) in self.map_backup.clone() {
-            // A map that forgets a change of copies is beyond what is promised.
-            let copies = placement.copies.iter().copied().collect();
-            if self.world.holders(volume) != copies
-                || self.world.map[&volume].copies != placement.copies
+            if (self.misleads(&placement) && self.lost_since_backup.len() > 1)
+                || self.bereft.is_some_and(|lost| self.looks_new(&placement, lost))
             {
                 continue;
             }
-            let forgotten = self.forgotten.entry(volume).or_default();
-            *forgotten = self.world.map[&volume].epoch.max(*forgotten);
-            self.world.store_in_map(placement);
+            if is_instant {
+                let forgotten = self.forgotten.entry(volume).or_default();
+                *forgotten = self.world.map[&volume].epoch.max(*forgotten);
+            }
+            self.lost_since_restored.extend(&self.lost_since_backup);
+            self.world.restore(placement);
         }
     }
 

@@ -4,6 +4,7 @@ mod catch_up;
 mod commit;
 mod moves;
 mod recovery;
+mod restore;
 mod takeover;
 
 use std::time::Duration;

@@ -70,62 +70,6 @@ fn a_copy_is_erased_on_its_primarys_word_and_never_on_the_maps() {
     assert!(!is_empty(&mut world, D));
 }
 
-/// Moves both replicas' copies to `D` and `E`, whose old holders hear nothing of it. Returns the
-/// map's entry from before.
-fn move_replicas_unheard(world: &mut World) -> Placement {
-    let backup = world.map[&V].clone();
-    for (leaving, joining) in [(C, D), (B, E)] {
-        world.isolate(leaving);
-        world.act(A, |core, now| core.replace_copy(now, V, leaving, joining)).unwrap().unwrap();
-        world.run(ms(1500));
-    }
-    assert_eq!(world.map[&V].copies, [A, E, D]);
-    backup
-}
-
-#[test]
-fn copies_that_start_under_a_restored_map_keep_their_undigested_records() {
-    let mut world = running();
-    let (backup, right) = (move_replicas_unheard(&mut world), world.map[&V].clone());
-    for node in [A, B, C, D, E] {
-        world.crash(node);
-    }
-    // The map is wrong for a while, and then the one disk that it did name is lost.
-    world.map.insert(V, backup);
-    world.start(D);
-    world.start(E);
-    world.run(ms(10_000));
-    world.replace_disk(A, world.empty_disk());
-    world.store_in_map(right);
-    world.start(A);
-    expect_primary(&mut world, &[D, E], ms(10_000));
-    world.run(ms(1000));
-    expect_identical_copies(&mut world);
-}
-
-#[test]
-fn former_copies_that_take_over_under_a_restored_map_do_not_dismiss_the_true_ones() {
-    let mut world = running();
-    let backup = move_replicas_unheard(&mut world);
-    world.replace_disk(A, world.empty_disk());
-    world.crash(D);
-    world.crash(E);
-    world.run(LEASE_TERM);
-    // The stream forks here, as the runbook warns. What `D` and `E` hold can still be rescued.
-    let fork = world.node(B).disk.store.now[&V].prints.len();
-    world.oracles.get_mut(&V).unwrap().stream.truncate(fork);
-    world.map.insert(V, backup);
-    world.cuts.clear();
-    world.start(A);
-    world.run(ms(15_000));
-    let held = world.node(D).disk.store.now[&V].prints.len();
-    assert!(fork < held && held < world.oracles[&V].stream.len());
-
-    world.start(D);
-    world.run(ms(15_000));
-    assert_eq!(world.node(D).disk.store.now[&V].prints.len(), held);
-}
-
 #[test]
 fn a_volume_moves_to_nodes_that_hold_no_copy_and_back() {
     let mut world = running();

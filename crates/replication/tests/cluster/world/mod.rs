@@ -115,6 +115,8 @@ pub struct World {
     /// Nodes from which only heartbeats get out.
     pub choked: BTreeSet<NodeId>,
     pub map: BTreeMap<VolumeId, Placement>,
+    /// The entries with the latest copies, of those that a restore has replaced.
+    replaced: BTreeMap<VolumeId, Placement>,
     pub is_map_down: bool,
     /// How much longer than a message a request takes to reach the map.
     pub map_delay: Duration,
@@ -162,6 +164,7 @@ impl World {
             path: format!("/{volume}"),
             junction: None,
             way: Vec::new(),
+            edition: emberfs_types::Edition::default(),
             epoch: Epoch(0),
             primary: FOUNDERS[volume.0 as usize % 3],
             copies: FOUNDERS.to_vec(),
@@ -175,6 +178,7 @@ impl World {
             tap: None,
             choked: BTreeSet::new(),
             map: volumes.clone().map(|volume| (volume, placement(volume))).collect(),
+            replaced: BTreeMap::new(),
             is_map_down: false,
             map_delay: Duration::ZERO,
             write_interval: Some(ms(5)),
@@ -223,6 +227,20 @@ impl World {
         })
     }
 
+    /// The map's entry, or one with later copies that it has forgotten.
+    pub fn true_entry(&self, volume: VolumeId) -> &Placement {
+        let entry = &self.map[&volume];
+        self.replaced.get(&volume).filter(|it| it.edition > entry.edition).unwrap_or(entry)
+    }
+
+    /// Puts an entry of the map back as it once was. That breaks every watch, so all hear of it.
+    pub fn restore(&mut self, backup: Placement) {
+        self.replaced.insert(backup.volume, self.true_entry(backup.volume).clone());
+        let cuts = std::mem::take(&mut self.cuts);
+        self.store_in_map(backup);
+        self.cuts = cuts;
+    }
+
     /// The nodes that hold a copy, or that something under way may yet give one.
     pub fn holders(&self, volume: VolumeId) -> BTreeSet<NodeId> {
         let swaps = self.queue.values().filter_map(|happening| match happening {
@@ -231,9 +249,16 @@ impl World {
             }
             _ => None,
         });
-        let placed = swaps.chain([&self.map[&volume]]).flat_map(|entry| entry.copies.clone());
+        let placed = swaps.chain([self.true_entry(volume)]).flat_map(|entry| entry.copies.clone());
         let joining = NODES.into_iter().filter_map(|id| self.status(id, volume)?.joining);
         placed.chain(joining).collect()
+    }
+
+    /// Whether a node's disk would show, after a power cut, that the volume has had a primary.
+    pub fn has_sealed(&mut self, id: NodeId, volume: VolumeId) -> bool {
+        let node = self.node(id);
+        let journal = node.core.as_mut().map_or(&node.disk.journal, |core| core.journal_mut());
+        journal.durable.get(&volume).is_some_and(|copy| copy.sealed > Epoch(0))
     }
 
     pub fn empty_disk(&self) -> Disk {

@@ -279,7 +279,7 @@ impl World {
     }
 
     fn expect_two_copies(&mut self, volume: VolumeId, position: Position) {
-        let copies = self.map[&volume].copies.clone().into_iter();
+        let copies = self.true_entry(volume).copies.clone().into_iter();
         let holders = copies.filter(|&id| self.node(id).holds(volume, position)).count();
         assert!(holders >= 2 || self.has_lost_a_disk, "{position} is on {holders} of the copies");
     }

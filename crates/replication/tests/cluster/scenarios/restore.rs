@@ -1,0 +1,221 @@
+//! A map that is restored from a backup, and an operator who gives up on the wrong node.
+
+use emberfs_replication::{RoleName, WaitingFor};
+use emberfs_types::{Epoch, LEASE_TERM, NodeId, Placement};
+
+use super::{V, expect_identical_copies, expect_primary, running, status};
+use crate::world::{A, B, C, D, E, FOUNDERS, NODES, World, ms};
+
+#[track_caller]
+fn expect_no_primary(world: &mut World) {
+    assert_eq!(world.run_until(ms(15_000), |world| world.primary(V).is_some()), None);
+}
+
+/// Moves both replicas' copies to `D` and `E`, whose old holders hear nothing of it. Returns the
+/// map's entry from before.
+fn move_replicas_unheard(world: &mut World) -> Placement {
+    let backup = world.map[&V].clone();
+    for (leaving, joining) in [(C, D), (B, E)] {
+        world.isolate(leaving);
+        world.act(A, |core, now| core.replace_copy(now, V, leaving, joining)).unwrap().unwrap();
+        world.run(ms(1500));
+    }
+    assert_eq!(world.map[&V].copies, [A, E, D]);
+    backup
+}
+
+#[test]
+fn copies_that_start_under_a_restored_map_keep_their_undigested_records() {
+    let mut world = running();
+    let (backup, right) = (move_replicas_unheard(&mut world), world.map[&V].clone());
+    for node in [A, B, C, D, E] {
+        world.crash(node);
+    }
+    // The map is wrong for a while, and then the one disk that it did name is lost.
+    world.map.insert(V, backup);
+    world.start(D);
+    world.start(E);
+    world.run(ms(10_000));
+    world.replace_disk(A, world.empty_disk());
+    world.store_in_map(right);
+    world.start(A);
+    expect_primary(&mut world, &[D, E], ms(10_000));
+    world.run(ms(1000));
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+fn former_copies_do_not_take_over_under_a_restored_map() {
+    for first_disk_is_lost in [false, true] {
+        let mut world = running();
+        let backup = move_replicas_unheard(&mut world);
+        world.each(World::crash);
+        world.run(LEASE_TERM);
+        world.restore(backup);
+        world.cuts.clear();
+        if first_disk_is_lost {
+            world.replace_disk(A, world.empty_disk());
+        }
+        for node in FOUNDERS {
+            world.start(node);
+        }
+        expect_no_primary(&mut world);
+
+        world.each(World::start);
+        expect_primary(&mut world, &[A, D, E], ms(6000));
+        world.run(ms(1000));
+        assert_eq!(world.map[&V].copies, [A, E, D]);
+        expect_identical_copies(&mut world);
+    }
+}
+
+#[test]
+fn copies_that_a_restored_map_does_not_name_take_over_and_put_it_right() {
+    let mut world = running();
+    let backup = move_replicas_unheard(&mut world);
+    world.crash(A);
+    world.restore(backup);
+    world.cuts.retain(|&pair| ![(B, C), (C, B)].contains(&pair));
+    expect_primary(&mut world, &[D, E], LEASE_TERM + ms(1500));
+    assert_eq!(world.map[&V].copies, [A, E, D]);
+    world.run(ms(10_000));
+    world.start(A);
+    world.run(ms(1000));
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+fn a_change_of_copies_that_is_cut_short_at_any_moment_survives_a_restore() {
+    for step in 0..40 {
+        let mut world = running();
+        let backup = world.map[&V].clone();
+        world.isolate(C);
+        world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+        world.run_until(ms(1000), |world| world.status(D, V).is_some_and(|it| it.trusted));
+        world.run(ms(step / 2 + step % 2 * 5 * step));
+        // Whichever side may go on without the other does, and then the map favours the other.
+        world.crash(A);
+        world.run(ms(7000));
+        world.isolate(B);
+        world.isolate(D);
+        world.run(LEASE_TERM);
+        world.crash(B);
+        world.crash(D);
+        world.restore(backup);
+        world.cuts.clear();
+        world.start(A);
+        world.run(ms(1000));
+        world.act(A, |core, now| core.give_up_on(now, B));
+        world.run(ms(7000));
+
+        world.each(World::start);
+        expect_primary(&mut world, &NODES, ms(6000));
+        world.run(ms(2000));
+        expect_identical_copies(&mut world);
+    }
+}
+
+/// `B` and `C` replace `A`, which hears nothing of it. Returns the primary, and then the other.
+fn depose_unheard(world: &mut World) -> (NodeId, NodeId) {
+    world.isolate(A);
+    world.pause(A);
+    expect_primary(world, &[B, C], LEASE_TERM + ms(100));
+    world.run(ms(500));
+    if world.primary(V) == Some(B) { (B, C) } else { (C, B) }
+}
+
+#[test]
+fn a_lost_disk_and_a_restored_map_do_not_bring_a_deposed_primary_back() {
+    for is_empty in [true, false] {
+        let mut world = running();
+        let (backup, images) = (world.map[&V].clone(), [world.image(B), world.image(C)]);
+        let (heir, witness) = depose_unheard(&mut world);
+        let old = images[usize::from(witness == C)].clone();
+        world.crash(heir);
+        world.replace_disk(witness, if is_empty { world.empty_disk() } else { old });
+        world.run(LEASE_TERM);
+        world.restore(backup);
+        world.cuts.clear();
+        world.resume(A);
+        world.start(witness);
+        expect_no_primary(&mut world);
+        assert_eq!(status(&world, A).waiting_for, Some(WaitingFor::Copies(vec![heir])));
+
+        world.start(heir);
+        expect_primary(&mut world, &[heir], ms(6000));
+        world.run(ms(1000));
+        expect_identical_copies(&mut world);
+    }
+}
+
+#[test]
+fn a_primary_that_has_kept_its_eye_on_the_map_goes_on_with_either_replica() {
+    let mut world = running();
+    world.crash(B);
+    world.crash(C);
+    world.run(ms(20_000));
+    world.start(C);
+    expect_primary(&mut world, &[A], ms(1000));
+}
+
+#[test]
+fn a_primary_that_has_lost_sight_of_the_map_goes_on_at_the_operators_word() {
+    let mut world = running();
+    world.crash(B);
+    world.crash(C);
+    world.is_map_down = true;
+    world.run(ms(20_000));
+    world.is_map_down = false;
+    world.start(C);
+    expect_no_primary(&mut world);
+    world.act(A, |core, now| core.give_up_on(now, B));
+    expect_primary(&mut world, &[A], ms(500));
+}
+
+#[test]
+fn a_removed_volume_stays_removed() {
+    let mut world = running();
+    let backup = world.map[&V].clone();
+    world.isolate(C);
+    world.has_lost_a_disk = true;
+    world.store_in_map(Placement { epoch: Epoch(2), copies: Vec::new(), ..backup.clone() });
+    world.run(ms(1000));
+    world.each(World::crash);
+    world.cuts.clear();
+    world.restore(backup);
+    world.each(World::start);
+    expect_no_primary(&mut world);
+    assert!(world.map[&V].is_removed());
+}
+
+#[test]
+fn a_node_that_was_given_up_and_returns_with_records_of_its_own_is_kept_apart() {
+    let mut world = running();
+    world.isolate(C);
+    world.run(ms(3000));
+    world.each(World::crash);
+    world.replace_disk(B, world.empty_disk());
+    world.cuts.clear();
+    world.start(B);
+    world.start(C);
+    world.run(ms(5000));
+    // What only `A` has is lost to the stream, on the operator's word. `A` has digested some of it.
+    let prints = |world: &mut World| world.node(A).disk.store.durable[&V].prints.clone();
+    let (kept, abandoned) = (status(&world, C).last.index.0, prints(&mut world));
+    assert!(abandoned.len() > kept as usize);
+    world.oracles.get_mut(&V).unwrap().stream.truncate(kept as usize);
+    world.act(C, |core, now| core.give_up_on(now, A));
+    expect_primary(&mut world, &[C], ms(1000));
+    world.run(ms(20));
+
+    world.each(World::crash);
+    world.each(World::start);
+    expect_primary(&mut world, &[B, C], ms(6000));
+    world.run(ms(3000));
+    let primary = world.primary(V).unwrap();
+    assert!(!status(&world, A).trusted && status(&world, A).role != RoleName::Primary);
+    world.act(primary, |core, now| core.replace_copy(now, V, A, D)).unwrap().unwrap();
+    world.run(ms(15_000));
+    expect_identical_copies(&mut world);
+    assert_eq!(prints(&mut world), abandoned);
+}
