@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use emberfs_fleet::{Fleet, Step, Target};
 use emberfs_map::Map;
-use emberfs_node::admin::{self, Request};
+use emberfs_node::admin::{self, Request, Response};
 use emberfs_node::{Config, mounts};
-use emberfs_types::{NodeId, Placement, VolumeId};
+use emberfs_types::{Answer, FileId, Keeping, NodeId, Placement, VolumeId};
 
 use crate::{list, print, status};
 
@@ -66,6 +66,14 @@ impl Cluster {
     pub fn placement(&self, volume: VolumeId) -> Result<Placement> {
         patiently(|| self.map.read(volume))?
             .with_context(|| format!("the map has no volume {volume}"))
+    }
+
+    /// Has the node put a step in a volume's stream.
+    pub fn keep(&self, dir: FileId, step: Keeping) -> Result<Answer> {
+        match admin::ask_at(&self.config.runtime_dir(), &Request::Keep(dir, step))? {
+            Response::Kept(answer) => Ok(answer),
+            other => bail!("the node answered {other:?}"),
+        }
     }
 
     /// A path on this machine as the cluster names it.

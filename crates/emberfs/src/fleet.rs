@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use emberfs_fleet::{COPIES, Fleet};
+use emberfs_node::admin::{self, Request};
 use emberfs_types::{Member, MemberState, NodeId, Placement};
 use serde::Serialize;
 
@@ -52,7 +53,8 @@ enum Command {
     Forget {
         #[command(flatten)]
         subject: Subject,
-        /// Forgets it although it holds copies. Recovery stops waiting for them, as with `give-up`
+        /// Forgets it although it holds copies, unless it can still be heard. Recovery stops
+        /// waiting for them, as with `give-up`
         #[arg(long)]
         abandon_copies: bool,
     },
@@ -147,6 +149,9 @@ impl Subject {
                 "node {node} holds {} copies; drain it first, or give --abandon-copies",
                 held.len()
             );
+            if state == MemberState::Forgotten && !held.is_empty() {
+                admin::ask(&self.mount, &Request::RollCall(node))?;
+            }
             ensure!(
                 Fleet::new(&members).active().filter(|&other| other != node).count() >= COPIES,
                 "{COPIES} other nodes must be active to hold the copies; enroll another first"

@@ -81,7 +81,7 @@ enum Command {
     ///
     /// When no two copies of a volume have stayed up, as after a power cut, recovery hears all
     /// three. This lets it go on with two. Nothing that was confirmed is lost, unless one of those
-    /// two has lost its disk as well.
+    /// two has lost its disk as well. It is refused while any node that can be reached hears it.
     GiveUp {
         /// The node that is gone
         #[arg(value_parser = node_id)]

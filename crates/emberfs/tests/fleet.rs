@@ -6,8 +6,11 @@ use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
+use std::time::Duration;
 
-use emberfs_harness::{Builder, Cluster, EtcdCluster, deliver, wait_for};
+use emberfs_harness::{Builder, Cluster, Direction, EtcdCluster, deliver, wait_for};
+use emberfs_node::admin::{self, Request};
+use emberfs_types::{FileId, Keeping};
 use serde::Deserialize;
 
 const RACKS: u32 = 3;
@@ -212,4 +215,81 @@ fn a_map_that_is_down_or_restored_from_an_old_backup_costs_no_data() {
     cluster.kill(2).unwrap();
     assert_populated(&cluster, VOLUMES, 5);
     assert_eq!(fs::read(cluster.mount(5).join("0/more")).unwrap(), b"no map needed");
+}
+
+#[test]
+fn a_volume_that_the_map_forgets_while_its_nodes_are_down_keeps_its_number_path_and_files() {
+    let mut etcd = EtcdCluster::start(&[]).unwrap();
+    let cluster = racked(6).options(["--etcd", &etcd.endpoints().join(",")]).start().unwrap();
+    let backup = etcd.back_up().unwrap();
+    run(&cluster, "volume create @4/old --replicas=5,6").unwrap();
+    deliver(&cluster.mount(4).join("old/mail"), b"old").unwrap();
+    let volume = |path| cluster.locate(&cluster.mount(3).join(path)).unwrap().volume;
+    let forgotten = volume("old");
+
+    cluster.kill_together(&[3, 4, 5, 6]).unwrap();
+    etcd.restore(&backup).unwrap();
+    cluster.start(3).unwrap();
+    wait_for("node 3 to start", || fs::read_dir(cluster.mount(3)).ok()?.next()?.ok()).unwrap();
+    run(&cluster, "volume create @3/new --replicas=1,2").unwrap();
+    assert_ne!(volume("new"), forgotten);
+    let mail = cluster.mount(3).join("old/mail");
+    assert_ne!(fs::read(&mail).unwrap_err().kind(), ErrorKind::NotFound);
+    assert!(deliver(&mail, b"in the directory underneath").is_err());
+    assert!(run(&cluster, "volume create @3/old").unwrap_err().contains("start the nodes"));
+
+    (4..=6).for_each(|node| cluster.start(node).unwrap());
+    assert_eq!(wait_for("the old mail", || fs::read(&mail).ok()).unwrap(), b"old");
+}
+
+#[test]
+fn a_file_that_is_made_while_its_volume_is_being_removed_is_not_destroyed() {
+    let cluster = racked(3).start().unwrap();
+    for name in 0..8 {
+        run(&cluster, &format!("volume create @1/{name}")).unwrap();
+        let (mail, remove) =
+            (cluster.mount(1).join(format!("{name}/mail")), format!("volume remove @2/{name}"));
+        thread::scope(|scope| {
+            let remover = scope.spawn(|| wait_for("a removal", || run(&cluster, &remove).ok()));
+            while !remover.is_finished() {
+                let is_delivered = deliver(&mail, b"hello").is_ok();
+                thread::sleep(Duration::from_millis(5));
+                if is_delivered {
+                    fs::remove_file(&mail).expect("what was delivered is still there");
+                }
+                thread::sleep(Duration::from_millis(2));
+            }
+            remover.join().unwrap().unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_node_is_not_given_up_while_anyone_hears_it() {
+    let cluster = racked(4).start().unwrap();
+    cluster.cut(3, Some(2), Direction::Both).unwrap();
+    for line in ["give-up 3 @2", "node forget 3 @2 --abandon-copies"] {
+        assert!(run(&cluster, line).unwrap_err().contains("node 1 hears it"));
+    }
+    cluster.kill(3).unwrap();
+    run(&cluster, "node forget 3 @2 --abandon-copies").unwrap();
+}
+
+#[test]
+fn a_removal_that_is_cut_short_outlasts_a_takeover_and_is_finished_by_repeating_it() {
+    let cluster = racked(3).start().unwrap();
+    let top = cluster.mount(2).join("a");
+    run(&cluster, "volume create @1/a").unwrap();
+    let volume = cluster.locate(&cluster.mount(1).join("a")).unwrap().volume;
+    let close = Request::Keep(FileId::root_of(volume), Keeping::Close(volume));
+    admin::ask(&cluster.mount(1), &close).unwrap();
+    cluster.kill(1).unwrap();
+    wait_for("a takeover", || fs::metadata(&top).ok()).unwrap();
+    assert!(deliver(&top.join("mail"), b"too late").is_err());
+
+    cluster.start(1).unwrap();
+    run(&cluster, "volume remove @2/a").unwrap();
+    run(&cluster, "volume remove @2/a").unwrap();
+    run(&cluster, "volume create @2/a").unwrap();
+    deliver(&top.join("mail"), b"hello").unwrap();
 }

@@ -298,6 +298,11 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         self.settle();
     }
 
+    /// Whether a node that shares a volume with this one has lately been heard.
+    pub fn hears(&self, node: NodeId) -> bool {
+        self.replicator.hears(self.shared.now, node)
+    }
+
     /// Runs timers and ships what the last inputs appended. Returns when it must next be called.
     pub fn turn(&mut self) -> Instant {
         self.resume_fetched();

@@ -49,6 +49,12 @@ impl File {
     pub fn is_directory(&self) -> bool {
         self.inode.kind == Kind::Directory
     }
+
+    /// Fails unless this is a directory whose names may be used.
+    pub fn require_open_directory(&self) -> Result<(), Errno> {
+        require(self.is_directory(), Errno::ENOTDIR)?;
+        require(self.inode.closed_for().is_none(), Errno::EIO)
+    }
 }
 
 pub(crate) struct Draft<'a, A> {

@@ -27,6 +27,7 @@ mod contents;
 mod draft;
 mod extents;
 mod fetches;
+mod keeping;
 mod listing;
 mod names;
 mod numbers;

@@ -3,9 +3,9 @@
 //! Both are in order of cookie and are entered at the caller's, so a page costs its own length plus
 //! the removed names that it steps over, wherever in the directory it lies.
 
-use emberfs_types::{Cookie, Errno, Query, Reading, Reply, SharedArea};
+use emberfs_types::{Cookie, Query, Reading, Reply, SharedArea};
 
-use crate::draft::{Draft, File, Outcome, require};
+use crate::draft::{Draft, File, Outcome};
 
 /// The most names in a page, which keeps a reply well below the size of a read.
 const PAGE_MAX: usize = 2048;
@@ -15,7 +15,7 @@ const BATCH_MIN: usize = 32;
 
 impl<A: SharedArea> Draft<'_, A> {
     pub fn list(&mut self, dir: &File, after: Cookie, limit: usize) -> Outcome<Reply> {
-        require(dir.is_directory(), Errno::ENOTDIR)?;
+        dir.require_open_directory()?;
         self.reveal(dir);
         let limit = limit.min(PAGE_MAX);
         let batch_len = limit.max(BATCH_MIN);

@@ -52,6 +52,7 @@ pub struct Volume {
     pub(crate) tail: Tail,
     pub(crate) cache: Section,
     pub(crate) numbers: Numbers,
+    pub(crate) next_number: VolumeId,
     pub(crate) applied: Index,
     pub(crate) committed: Index,
     digested: Index,
@@ -76,6 +77,7 @@ impl Volume {
             tail: Tail::default(),
             cache: cache.section(),
             numbers: Numbers::default(),
+            next_number: VolumeId::ROOT.next(),
             applied: Index(0),
             committed: Index(0),
             digested: Index(0),
@@ -137,6 +139,7 @@ impl Volume {
         match key {
             NoteKey::EpochStart(epoch) => self.numbers.enter(epoch),
             NoteKey::NextInode => self.numbers.restore(read_note(value)),
+            NoteKey::NextVolume => self.next_number = read_note(value),
             NoteKey::Orphan(inode) => _ = self.orphans.insert(inode),
             _ => {}
         }
@@ -271,6 +274,7 @@ fn execute(draft: &mut Draft<'_, impl SharedArea>, inode: InodeId, op: &Op) -> O
         Op::Rename { name, to_dir, to_name, mode } => {
             draft.rename(file, name, *to_dir, to_name, *mode)
         }
+        Op::Keep(keeping) => draft.keep(file, *keeping),
         Op::Release | Op::Sync | Op::Lock { .. } | Op::TestLock(_) => Err(Errno::ENOSYS.into()),
     }
 }

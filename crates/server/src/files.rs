@@ -107,7 +107,7 @@ pub fn outcome(answer: &Answer, seal: impl FnOnce() -> Seal) -> (Outcome, &[u8])
         // The lock in the way may belong to a file that has been closed, whose release the kernel
         // has yet to deliver. A request through the kernel queues behind that. And a write that is
         // too far out, the kernel may cut short instead.
-        Ok(Reply::Conflict(Some(_)) | Reply::Listing { .. })
+        Ok(Reply::Conflict(Some(_)) | Reply::Listing { .. } | Reply::Numbered(_))
         | Err(Errno::EAGAIN | Errno::EFBIG) => Outcome::Declined,
         Err(errno) => Outcome::Failed(*errno),
     };

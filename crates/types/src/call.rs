@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Cookie, Entry, Epoch, Errno, FileId, Handle, Inode, InodeId, Kind, Name, ProcessId, Timestamp,
+    VolumeId,
 };
 
 /// One call by a local process.
@@ -85,6 +86,20 @@ pub enum Op {
     Lock { lock: Lock, wait: bool },
     /// Gives [`Reply::Conflict`].
     TestLock(Lock),
+    /// An operator's step in making or removing a volume. It is committed before it is answered.
+    Keep(Keeping),
+}
+
+/// The arguments of [`Op::Keep`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants explain their fields")]
+pub enum Keeping {
+    /// Uses up `count` numbers for volumes. Gives [`Reply::Numbered`]. Asked of [`FileId::ROOT`].
+    Number { at_least: VolumeId, count: u32 },
+    /// Closes an empty directory for this volume, unless it is closed. Gives [`Reply::Found`].
+    Close(VolumeId),
+    /// Opens a directory again, if it is closed for this volume. Gives [`Reply::Found`].
+    Reopen(VolumeId),
 }
 
 impl Op {
@@ -230,6 +245,8 @@ pub enum Reply {
     Listing { parent: InodeId, entries: Vec<(Name, Entry)> },
     /// A lock that stands in the way, if any.
     Conflict(Option<Lock>),
+    /// The first of the numbers, which no volume has ever had.
+    Numbered(VolumeId),
 }
 
 /// The outcome of a call.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-use crate::{Errno, InodeId, SessionId, Timestamp};
+use crate::{Errno, InodeId, SessionId, Timestamp, VolumeId};
 
 /// The type of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,7 +49,7 @@ pub struct Inode {
     pub gid: u32,
     /// Names that lead here. At zero the file lives on only for those who have it open.
     pub links: u32,
-    /// The device that a device file stands for.
+    /// The device that a device file stands for. For a directory, see [`Self::closed_for`].
     pub device: u32,
     /// The length in bytes.
     pub size: u64,
@@ -74,6 +74,11 @@ impl Inode {
     pub const BLOCK_SIZE: u32 = 64 << 10;
     /// The most names that a file can have. A directory can have any number of subdirectories.
     pub const LINK_MAX: u32 = 65_000;
+
+    /// The volume that covers this directory, or that it is the top of and that is being removed.
+    pub fn closed_for(&self) -> Option<VolumeId> {
+        (self.kind == Kind::Directory && self.device != 0).then_some(VolumeId(self.device))
+    }
 }
 
 /// One component of a path: 1 to 255 bytes, without `/` or NUL, and neither `.` nor `..`.

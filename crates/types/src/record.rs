@@ -118,4 +118,6 @@ pub enum NoteKey {
     Receipt(NodeId, u16),
     /// The locks held on a file.
     Locks(InodeId),
+    /// In the root volume, the next number to give to a volume.
+    NextVolume,
 }

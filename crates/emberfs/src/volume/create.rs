@@ -1,4 +1,4 @@
-//! `emberfs volume create` and `remove`.
+//! `emberfs volume create`.
 //!
 //! A volume covers an empty directory, as a mount does: that keeps its name in the parent's
 //! listing. It takes over that directory's owner and mode.
@@ -10,19 +10,18 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::thread;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use emberfs_fleet::{COPIES, Fleet};
 use emberfs_harness::wait_for;
-use emberfs_map::Swap;
 use emberfs_node::moves::Whereabouts;
-use emberfs_types::{FileId, InodeId, Name, NodeId, Placement, Timestamp, VolumeId, Waypoint};
+use emberfs_types::{
+    Errno, FileId, Keeping, Name, NodeId, Placement, Reply, Timestamp, VolumeId, Waypoint,
+};
 
 use crate::cluster::{Cluster, patiently};
 use crate::{list, node_id, print};
 
-/// A volume's number fills the bits of an inode number that the inode leaves.
-const VOLUMES_MAX: u32 = 1 << (u64::BITS - InodeId::BITS);
 /// How many volumes start side by side.
 const BATCH: usize = 64;
 
@@ -43,19 +42,6 @@ pub struct Create {
     /// Passes over paths that are volumes already, as after an interruption
     #[arg(long)]
     resume: bool,
-}
-
-#[derive(Args)]
-pub struct Remove {
-    /// The top directories of volumes that are no longer in use
-    #[arg(value_name = "PATH", required = true)]
-    paths: Vec<PathBuf>,
-    /// Removes them even if they hold files, or cannot be reached. The files are lost for good
-    #[arg(long)]
-    destroy_files: bool,
-    /// Says what would be removed
-    #[arg(long)]
-    dry_run: bool,
 }
 
 /// What choosing a number and copies needs to know of the volumes that exist.
@@ -118,32 +104,22 @@ impl Create {
         }
         let covered = fs::symlink_metadata(path)?;
         ensure!(covered.is_dir(), "it is not a directory");
-        let is_empty = fs::read_dir(path)?.next().is_none();
-        ensure!(is_empty, "it is not empty; choose a new directory, and copy into it");
         let above = Path::new(&inside).ancestors().skip(1);
         let mut way = above.map(|dir| waypoint(&cluster.path(dir))).collect::<Result<Vec<_>>>()?;
         let name = Name::new(path.file_name().context("it has no name")?.as_encoded_bytes())?;
         let junction = Some((way[0].dir, name));
         way.reverse();
-        // The map must not name a directory that a crash could yet undo.
-        File::open(path)?.sync_all()?;
 
-        // Everyone takes the next number, so of two who race for one path, one sees the other.
-        loop {
-            let (volume, path) = (census.next, inside.clone());
-            ensure!(volume.0 < VOLUMES_MAX, "the cluster has had the most volumes that it can");
-            let copies = self.copies(cluster, fleet, census)?;
-            let (junction, way, primary) = (junction.clone(), way.clone(), copies[0]);
-            let placement =
-                Placement { volume, path, junction, way, primary, copies, ..Placement::default() };
-            // It may lose to an attempt of its own that seemed to fail.
-            let is_new = patiently(|| cluster.map.create(&placement))?;
-            let stored = if is_new { placement } else { cluster.placement(volume)? };
-            census.count(&stored);
-            if stored.path == inside && !stored.is_removed() {
-                return Ok(Some((covered, stored)));
-            }
-        }
+        let copies = self.copies(cluster, fleet, census)?;
+        let volume = number(cluster, census.next)?;
+        cover(cluster, FileId::from_number(covered.ino()), volume)?;
+        let (path, primary) = (inside, copies[0]);
+        let placement =
+            Placement { volume, path, junction, way, primary, copies, ..Placement::default() };
+        // The number is ours alone, so this can lose only to an attempt that seemed to fail.
+        patiently(|| cluster.map.create(&placement))?;
+        census.count(&placement);
+        Ok(Some((covered, placement)))
     }
 
     fn copies(&self, cluster: &Cluster, fleet: &Fleet, census: &Census) -> Result<Vec<NodeId>> {
@@ -162,6 +138,36 @@ impl Create {
             "a volume needs a primary and two replicas, all different and active: see `emberfs node list`"
         );
         Ok(copies)
+    }
+}
+
+/// A number that no volume has had, even one that a restored map has forgotten.
+fn number(cluster: &Cluster, at_least: VolumeId) -> Result<VolumeId> {
+    match cluster.keep(FileId::ROOT, Keeping::Number { at_least, count: 1 })? {
+        Ok(Reply::Numbered(volume)) => Ok(volume),
+        Err(Errno::ENOSPC) => bail!("the cluster has had the most volumes that it can"),
+        other => bail!("the root volume gives no number for it ({other:?}); see `emberfs status`"),
+    }
+}
+
+/// Closes the directory that a volume is to cover. Of two who race for one path, only one does.
+fn cover(cluster: &Cluster, dir: FileId, volume: VolumeId) -> Result<()> {
+    ensure!(dir != FileId::root_of(dir.volume), "it is one already");
+    let owner = match cluster.keep(dir, Keeping::Close(volume))? {
+        Ok(Reply::Found(_, closed)) => closed.closed_for().context("it has not been closed")?,
+        Err(Errno::ENOTEMPTY) => bail!("it is not empty; choose a new directory, and copy into it"),
+        other => bail!("it cannot be seen to be empty ({other:?}); try again"),
+    };
+    if owner == volume {
+        return Ok(());
+    }
+    match patiently(|| cluster.map.read(owner))? {
+        Some(found) if found.is_removed() => bail!("finish `emberfs volume remove` of it first"),
+        Some(_) => bail!("it is one already"),
+        None => bail!(
+            "it is volume {owner}, which the map does not have. If the map has been restored, \
+             start the nodes that hold it. If its creation was cut short, `rmdir` it and try again"
+        ),
     }
 }
 
@@ -204,52 +210,4 @@ fn inherit(path: &Path, covered: &Metadata, placement: &Placement) -> Result<()>
     chown(path, Some(covered.uid()), Some(covered.gid()))?;
     fs::set_permissions(path, Permissions::from_mode(covered.mode()))?;
     Ok(File::open(path)?.sync_all()?)
-}
-
-impl Remove {
-    pub fn run(&self) -> Result<()> {
-        let cluster = Cluster::behind(&self.paths[0])?;
-        let mut volumes: BTreeMap<_, _> =
-            cluster.volumes()?.into_iter().map(|found| (found.path, found.volume)).collect();
-        for path in &self.paths {
-            let removed = self.remove(&cluster, &mut volumes, &cluster.inside(path)?);
-            removed.with_context(|| format!("cannot remove {}", path.display()))?;
-        }
-        Ok(())
-    }
-
-    fn remove(
-        &self,
-        cluster: &Cluster,
-        volumes: &mut BTreeMap<String, VolumeId>,
-        inside: &str,
-    ) -> Result<()> {
-        let volume = volumes.remove(inside).context("it is not the top directory of a volume")?;
-        ensure!(volume != VolumeId::ROOT, "the root volume lasts as long as the cluster");
-        let below = volumes.range(format!("{inside}/")..format!("{inside}0")).next();
-        ensure!(below.is_none(), "it has volumes inside; remove those first");
-        if !self.destroy_files {
-            // A node that had not heard of the volume would show the empty directory under it.
-            let path = cluster.path(inside);
-            let is_reached = fs::metadata(&path)?.ino() == FileId::root_of(volume).number();
-            ensure!(is_reached, "this node has not heard of it yet; try again");
-            let is_empty = fs::read_dir(&path)?.next().is_none();
-            ensure!(is_empty, "it holds files; delete them, or give --destroy-files");
-        }
-        if self.dry_run {
-            print(&format!("Would remove volume {volume} ({inside})."));
-            return Ok(());
-        }
-        // The new epoch deposes the primary, and with no copies nobody can succeed it.
-        let mut old = cluster.placement(volume)?;
-        loop {
-            let new = Placement { epoch: old.epoch.next(), copies: Vec::new(), ..old.clone() };
-            match cluster.map.swap(&old, &new)? {
-                Swap::Won => break,
-                Swap::Lost(found) => old = found,
-            }
-        }
-        print(&format!("Removed volume {volume}. {inside} is an empty directory again."));
-        Ok(())
-    }
 }

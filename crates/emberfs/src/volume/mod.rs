@@ -1,6 +1,7 @@
 //! `emberfs locate` and `emberfs volume`.
 
 mod create;
+mod remove;
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -54,7 +55,10 @@ pub enum Command {
         dry_run: bool,
     },
     /// Removes empty volumes
-    Remove(create::Remove),
+    ///
+    /// A volume is closed in the step that finds it empty, so no file can slip in. If the command
+    /// is interrupted, give it again; `volume create` then makes a new one, if you want it back.
+    Remove(remove::Remove),
 }
 
 fn table(rows: &[Whereabouts]) -> String {

@@ -154,6 +154,7 @@ impl Route {
             self.return_leases_touched_by(call, shared);
             let durable = match &call.op {
                 Op::Write(write) => write.sync,
+                Op::Keep(_) => true,
                 op => shared.config.dirsync && op.changes_names(),
             };
             if self.is_leading() && !durable {

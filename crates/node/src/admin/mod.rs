@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use emberfs_fleet::Step;
-use emberfs_types::{NodeId, Placement, VolumeId};
+use emberfs_types::{Answer, FileId, Keeping, NodeId, Placement, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{Busiest, Histogram};
@@ -65,7 +65,12 @@ pub enum Request {
     },
     /// Gives [`Response::Findings`].
     Findings(u64),
-    /// Says that a node will never return (R13). It is passed on to those who shared its volumes.
+    /// Takes a step in making or removing a volume. Gives [`Response::Kept`].
+    Keep(FileId, Keeping),
+    /// Is refused if this node can be heard, here or by any that shares a volume with it.
+    RollCall(NodeId),
+    /// Says that a node will never return (R13). If a roll call does not find it, this is passed
+    /// on to those who shared its volumes.
     GiveUp(NodeId),
     /// Starts the daemon if it is down. The supervisor answers once the new pid is on file.
     Start,
@@ -99,6 +104,8 @@ pub enum Response {
     Status(Box<Status>),
     /// Where a path is kept.
     Located(Placement),
+    /// The volume's answer.
+    Kept(Answer),
     /// Who was busiest in the last second.
     Activity(Busiest),
     /// The latest that each copy has said of a survey.

@@ -7,9 +7,7 @@ use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use emberfs_net::Lane;
-use emberfs_types::{
-    Event, Instant, Journal, MapEvent, MapRequest, Name, NodeId, Placement, VolumeId,
-};
+use emberfs_types::{Event, Instant, Journal, MapEvent, MapRequest, Name, Placement, VolumeId};
 use tracing::warn;
 
 use super::{Core, Wire, now};
@@ -35,7 +33,13 @@ pub struct About {
 
 impl Core {
     pub(super) fn attend(&mut self, request: Request, reply: SyncSender<Outcome>, now: Instant) {
-        match self.administer(request) {
+        let outcome = match request {
+            Request::RollCall(node) => return self.begin_roll_call(node, false, reply, now),
+            Request::GiveUp(node) => return self.begin_roll_call(node, true, reply, now),
+            Request::Keep(file, op) => return self.begin_keeping(file, op, reply),
+            request => self.administer(request),
+        };
+        match outcome {
             Ok(Response::Located(Placement { volume, copies, .. }))
                 if !copies.contains(&self.about.config.node) =>
             {
@@ -77,10 +81,9 @@ impl Core {
                 self.begin_survey(id, volume, primary, mb_per_second);
             }
             Request::Findings(id) => return Ok(Response::Findings(self.surveys.findings(id))),
-            Request::GiveUp(node) => self.give_up_on(node)?,
             Request::Fault(fault) if self.about.config.faults => self.inject(fault),
             Request::Fault(_) => return Err("this node's configuration has `faults` off".into()),
-            Request::Start => {}
+            Request::Start | Request::Keep(..) | Request::RollCall(_) | Request::GiveUp(_) => {}
         }
         Ok(Response::Done)
     }
@@ -141,23 +144,6 @@ impl Core {
             path.iter().flat_map(|name| Name::new(name.as_encoded_bytes())).collect();
         let found = self.engine.locate(&names).cloned();
         found.ok_or_else(|| "the node has not heard from the map yet".into())
-    }
-
-    fn give_up_on(&mut self, lost: NodeId) -> Result<(), String> {
-        let me = self.about.config.node;
-        if lost == me {
-            return Err(format!("node {lost} is running: it is this one"));
-        }
-        let shared = self.engine.placements().filter(|found| found.copies.contains(&lost));
-        let concerned: BTreeSet<_> = shared.flat_map(|found| found.copies.clone()).collect();
-        if concerned.is_empty() {
-            return Err(format!("node {lost} holds no copy of any volume"));
-        }
-        for peer in concerned.into_iter().filter(|&peer| peer != me && peer != lost) {
-            self.net.send(peer, Lane::Data, Wire::GiveUp(lost));
-        }
-        self.engine.give_up_on(lost);
-        Ok(())
     }
 
     fn inject(&mut self, fault: Fault) {

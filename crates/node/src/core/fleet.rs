@@ -9,6 +9,7 @@ use emberfs_types::{Instant, Member, NodeId, VolumeId};
 use tracing::{debug, info};
 
 use super::Core;
+use super::roll_call::RollCall;
 use crate::Config;
 
 /// Heartbeats give the core a turn more often than this.
@@ -20,6 +21,7 @@ pub struct Peers {
     fleet: Fleet,
     planner: Planner,
     plan_at: Instant,
+    pub roll_calls: Vec<RollCall>,
 }
 
 impl Peers {
@@ -29,6 +31,7 @@ impl Peers {
             fleet: Fleet::default(),
             planner: Planner::new(config.node, Duration::from_secs(config.repair_after_s)),
             plan_at: Instant::default(),
+            roll_calls: Vec::new(),
         }
     }
 }
@@ -50,6 +53,7 @@ impl Core {
             return;
         }
         self.peers.plan_at = now + PLAN_EVERY;
+        self.continue_roll_calls(now);
         for order in self.peers.planner.decide(now, &self.peers.fleet, &self.engine.copies()) {
             match order {
                 Order::GiveUp(node) => self.engine.give_up_on(node),

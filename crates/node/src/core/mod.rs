@@ -15,7 +15,9 @@ mod admission;
 mod couriers;
 mod errands;
 mod fleet;
+mod keeping;
 mod polling;
+mod roll_call;
 mod stopping;
 mod surveys;
 mod wire;
@@ -48,6 +50,7 @@ use admission::Admission;
 use couriers::{Couriers, Delivery};
 pub use errands::Bell;
 use errands::{Errand, Errands};
+use keeping::Keeper;
 use polling::Poller;
 pub use polling::flusher_may_poll;
 use stopping::{LINGER, Stopping};
@@ -118,6 +121,7 @@ pub struct Core {
     activity: Activity,
     surveys: surveys::Surveys,
     inquiries: Vec<admin::Inquiry>,
+    keeper: Keeper,
     peers: fleet::Peers,
     flushed: JournalMark,
     jobs: Vec<StoreJob>,
@@ -173,6 +177,7 @@ impl Core {
             signals,
             about: admin::About { config: config.clone(), file, started },
             inquiries: Vec::new(),
+            keeper: Keeper::default(),
             peers: fleet::Peers::new(config),
             activity: Activity::default(),
             surveys: surveys::Surveys::default(),
@@ -274,6 +279,8 @@ impl Core {
                 Wire::Engine(message) => self.engine.handle_message(from, message),
                 Wire::Survey(word) => self.hear_of_survey(from, word),
                 Wire::GiveUp(node) => self.engine.give_up_on(node),
+                Wire::Missing(node) => self.answer_roll_call(from, node),
+                Wire::Heard(node) => self.handle_sighting(from, node, now),
                 Wire::Step(volume, step) => _ = self.take_step(volume, step),
             }
         }
@@ -336,6 +343,8 @@ impl Core {
                 self.activity.end(id, answer.is_err(), now);
                 if Server::owns(id) {
                     self.library.handle_answer(id, answer);
+                } else if Keeper::owns(id) {
+                    self.end_keeping(id, answer);
                 } else if let Some(call) = self.session.answer(id, answer) {
                     self.hand_in_from_mount(id, call);
                     called = true;

@@ -13,6 +13,10 @@ pub enum Wire {
     /// An operator's request, passed on to a node that it concerns.
     GiveUp(NodeId),
     Survey(super::surveys::Word),
+    /// Asks whether the receiver hears this node, which may be about to be given up.
+    Missing(NodeId),
+    /// It does.
+    Heard(NodeId),
 }
 
 #[cfg(test)]
