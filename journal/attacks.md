@@ -102,6 +102,10 @@ with the first and only run after.
    newcomer is invited by being asked for a promise, and none was asked of a node that had answered
    nothing for a second. Seed 664 of the random test found this, beyond the 300 that run by default.
 
+Four more stood open for a while, and [restoring.md](restoring.md) tells how each was closed: the fork
+of 6 itself, a volume's number given twice, a file made while `volume remove` ran, and giving up on a
+node that is alive.
+
 ## Open
 
 The first was reproduced. The others were found by reading.
@@ -112,15 +116,6 @@ The first was reproduced. The others were found by reading.
   name that it remembers, only *tries* for the mount's rename lock, and retries once. The comparison
   with a local file system met this once, while other tests used its mount, and can again. It has not
   been given an excuse.
-- **6 is closed only for the fork's first epoch**, and only if the true copy's epoch is lower and it
-  has digested beyond the fork. The verdict is not stored, so a copy that restarts asks again. Copy
-  the true copies' data directories away before anything else.
-- **A volume's number can be given twice** if the map is restored and a volume is created while all
-  the holders of a forgotten one are down. They would then take the new volume for theirs.
-- **`volume remove` looks for files and then removes.** A file that is made in between, or before the
-  primary hears of it, is destroyed without `--destroy-files`. Stop the mail first.
-- **`node forget --abandon-copies` does not check that the node is dead.** If it is alive, a recovery
-  may go on without its newer records.
 - **A channel survives a return to the same program.** A user whom `sudo` lets run some program as
   root could connect from that program first, and so be root on the mount while it runs.
 - **A hostile process can slow the core**, though not stop it: by connecting in a loop, or with a
@@ -142,5 +137,5 @@ The first was reproduced. The others were found by reading.
 | A descriptor's number is reused behind the library's back, as by `close_range` | Every call checks the inode and the tag of the open file. |
 | A signal handler makes a call in the middle of another | The library waits for none of its own locks, and gives the call to the kernel. |
 | A late verdict erases a copy that has been asked back | It must repeat a number that is dropped when the copy is wanted again. |
-| A newcomer is erased while the swap that names it is on its way | The primary gives no verdict on one of its own peers, and a claim makes that swap fail. |
+| A newcomer is erased while a roster that names it is on its way | The primary gives no verdict on one of its own peers, and its roster outranks any earlier. |
 | The planner replaces a good copy with a worse one | It only asks. The old copy counts until the new ones have everything. |

@@ -88,3 +88,10 @@ the node is back. So if a wrong listing of ours on that node gave the same line,
 the drill does not compare UIDs. Tying the excuse to an error logged by the same process would close
 most of that; it has not been done. The commit's other half is stricter: `synchronization error` now
 counts as damage.
+
+## Changed with the rosters, and not yet checked by another
+
+`former_copies_that_take_over_under_a_restored_map_do_not_dismiss_the_true_ones` asserted that the
+stream forks, and that the true copies then survive. `former_copies_do_not_take_over_under_a_restored_map`
+replaces it, and demands that there is no fork. The random test of replication and the simulator now
+restore maps that they used to avoid. That adds faults, and so changes what each seed does.

@@ -49,7 +49,7 @@ states. Three epochs have 4.2 million with two faults, and only 5.8 million with
   assumed, so the arithmetic of drift, and every five-second bound, is the simulator's to check.
 - **Progress.** Only safety is checked. Who claims is not modelled: anyone may, at any time.
 - **The map** never goes back, and the copies never change. A restored map and the replacement of a
-  copy rest on `crates/replication/tests` alone.
+  copy rest on `crates/replication/tests` and the simulator.
 - **The journal and the shared area.** A replica takes and flushes in one step, hears the latest
   commit index with each record, and digests at once. An import is a long `Append`.
 - **In the lease model**, there is one file, and the stream is what the volume model guarantees. A

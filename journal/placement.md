@@ -41,7 +41,7 @@ cures neither, and would have `stat` jump back in time. So those directories are
 the map, and what the map says of them cannot be changed. The price is that their times stand still.
 
 A node refuses such a change once it has heard of the volume, so one made in the moment of creation
-can slip through. `volume remove` has a like gap between finding a volume empty and removing it.
+can slip through.
 
 On the way we noticed that a starting node heard of the root before the volumes inside it, so a lookup
 could have found the directory that one covers. The deepest are now reported first.
@@ -52,9 +52,8 @@ Erasing when the map no longer names the node is the obvious rule, and loses dat
 and the only good copies are the ones that it does not name. A node erases only on the word of a
 primary that holds the lease and has three sound copies at least as advanced.
 
-A map from before a volume was made is put right by the nodes that hold it, but only by those that have
-run since before the restore. If all three restart first, the volume's data stays on their disks
-without an entry, and nothing yet brings it back or keeps its number from being reused.
+A map from before a volume was made is put right by the nodes that hold it, from their journals
+([restoring.md](restoring.md)).
 
 ## A hundred nodes at one door
 

@@ -102,13 +102,10 @@ to be catching up. Three ways out were weighed:
 
 ## Replacing a copy
 
-The map is the only record of which nodes hold the copies, and a claim swaps the same entry, so a
-claimant always knows whose votes it needs. The primary overlaps the old and new quorums until the
-new copies have everything, *including the lease*, and then swaps the map. No writer pauses.
-
-The alternative is to keep the list of copies in the stream, as Raft does. It is the stronger one,
-because it survives a map restored from an old backup. But digestion, snapshots and the journal
-would all have to carry it. We took the smaller change, and its limit is listed below.
+The primary overlaps the old and new quorums until the new copies have everything, *including the
+lease*, and then switches. No writer pauses. At first the map was the only record of which nodes hold
+the copies, as that was the smaller change. It did not survive a map restored from an old backup, and
+the copies now keep the record themselves: [restoring.md](restoring.md).
 
 The random test found that a node that had left kept its last undecided records for ever, and that
 they could fill its journal and stop its other volumes. It now drops them. That fix was too eager
@@ -144,12 +141,9 @@ copies, but a loss showed only if the primary also died in a window of milliseco
 
 ## What it does not promise
 
-The random test steers clear of the first three.
+The random test steers clear of the first two.
 
-- **A map restored from a backup while a node also has a lost disk.** Each is safe alone. Together,
-  nothing tells that node which epoch it had sealed.
-- **A map restored from before a volume's last change of copies.** The primary puts the map right as
-  soon as it sees this, but former copies that cannot reach it could take over first.
+- **A map restored from before a change of copies, if two former copies have lost their disks since.**
 - **Damage on one copy and a lost disk on another** count as two losses.
 - A copy further behind than the history in memory catches up by rounds of imports. That ends only
   if importing is faster than the volume is written.

@@ -141,6 +141,6 @@ thinly random seeds cover a narrow window: of 1,000, `SkipFlush` showed in 2, `S
 
 ## Not simulated
 
-The shell itself (FUSE, sockets, RocksDB, the library's rings), a full disk, a map restored from a
-backup, a crash between two writes to the ledger, shared and byte-range locks, `O_SYNC`, links, and
+The shell itself (FUSE, sockets, RocksDB, the library's rings), a full disk,
+a crash between two writes to the ledger, shared and byte-range locks, `O_SYNC`, links, and
 renames over a name that exists.
