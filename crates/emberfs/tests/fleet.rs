@@ -273,6 +273,13 @@ fn a_node_is_not_given_up_while_anyone_hears_it() {
     }
     cluster.kill(3).unwrap();
     run(&cluster, "node forget 3 @2 --abandon-copies").unwrap();
+
+    cluster.start(3).unwrap();
+    let is_refused = |log: &String| log.contains("node 3, which has been forgotten");
+    let refusal = || fs::read_to_string(cluster.node_dir(1).join("log")).ok().filter(is_refused);
+    let knock = || deliver(&cluster.mount(3).join("mail"), b"let me in");
+    assert!(knock().is_err());
+    wait_for("a refusal", refusal).unwrap();
 }
 
 #[test]

@@ -49,6 +49,8 @@ pub enum Refusal {
     Unexpected(NodeId),
     #[error("it claims to be node {0}, but its certificate does not say so")]
     Impostor(NodeId),
+    #[error("it is node {0}, which has been forgotten")]
+    Barred(NodeId),
 }
 
 /// Who this node is.

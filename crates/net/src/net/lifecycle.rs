@@ -157,6 +157,18 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         Ok(())
     }
 
+    /// Shuts a node out, whatever its certificate says, or lets it in again.
+    pub fn bar(&mut self, peer: NodeId, is_barred: bool, now: Instant) {
+        if !is_barred {
+            self.barred.remove(&peer);
+        } else if self.barred.insert(peer) {
+            let links = self.peers.get(&peer).into_iter().flat_map(|peer| &peer.links);
+            for token in links.filter_map(|link| link.connection).collect::<Vec<_>>() {
+                self.close(token, &Refusal::Barred(peer).into(), now);
+            }
+        }
+    }
+
     /// Ends the connections that have taken too long to open.
     pub(super) fn sweep(&mut self, now: Instant) {
         self.watch_listener(EventFlags::IN);
@@ -233,6 +245,8 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         let connection = &self.connections[&token];
         if connection.link.is_some_and(|dialed| dialed != (peer, lane)) {
             return Err(Refusal::Unexpected(peer));
+        } else if self.barred.contains(&peer) {
+            return Err(Refusal::Barred(peer));
         }
         match &connection.stream.tls {
             Some(session) if tls::proves(&session.lock(), &self.identity.cluster, peer) => Ok(()),

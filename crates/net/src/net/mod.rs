@@ -3,7 +3,7 @@
 
 mod lifecycle;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::OwnedFd;
@@ -60,6 +60,7 @@ pub struct Net<M> {
     last_token: u64,
     connections: FxHashMap<u64, Connection>,
     peers: FxHashMap<NodeId, Peer>,
+    barred: BTreeSet<NodeId>,
     /// Links with something to write, or to dial for.
     due: Vec<(NodeId, Lane)>,
     lookups: Vec<(NodeId, String)>,
@@ -88,6 +89,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             last_token: first_token,
             connections: FxHashMap::default(),
             peers: FxHashMap::default(),
+            barred: BTreeSet::new(),
             due: Vec::new(),
             lookups: Vec::new(),
             next_sweep: Instant::NEVER,

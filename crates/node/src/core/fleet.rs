@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use emberfs_engine::Refusal;
 use emberfs_fleet::{Fleet, Order, Planner, Step, heir};
-use emberfs_types::{Instant, Member, NodeId, VolumeId};
+use emberfs_types::{Instant, Member, MemberState, NodeId, VolumeId};
 use tracing::{debug, info};
 
 use super::Core;
@@ -37,11 +37,13 @@ impl Peers {
 }
 
 impl Core {
-    pub(super) fn learn_members(&mut self, members: Vec<Member>) {
+    pub(super) fn learn_members(&mut self, members: Vec<Member>, now: Instant) {
         for member in members {
             if !self.about.config.peers.contains_key(&member.node) {
                 self.net.introduce(member.node, &member.address);
             }
+            // Its certificate cannot be taken back, and its disk may be in anybody's hands.
+            self.net.bar(member.node, member.state == MemberState::Forgotten, now);
             self.peers.members.insert(member.node, member);
         }
         self.peers.fleet = Fleet::new(self.peers.members.values());

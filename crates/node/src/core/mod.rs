@@ -372,7 +372,7 @@ impl Core {
                     Errand::Admin(request, reply) => self.attend(request, reply, now),
                 }
             } else if let Some(members) = self.map.try_recv_members() {
-                self.learn_members(members);
+                self.learn_members(members, now);
             } else if let Some(event) = self.map.try_recv() {
                 self.herald.note(&event);
                 self.hear_map(event);
