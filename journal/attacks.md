@@ -106,6 +106,20 @@ Four more stood open for a while, and [restoring.md](restoring.md) tells how eac
 of 6 itself, a volume's number given twice, a file made while `volume remove` ran, and giving up on a
 node that is alive.
 
+## Closed later
+
+| hole | fix |
+| --- | --- |
+| A channel survived a return to the same program. A user whom `sudo` lets run some program as root could connect from that program first, and so be root on the mount. Reproduced: the test unlinked a file in a closed directory. | A channel speaks only for a process that has its *mark*, a POSIX timer that names it. `exec` deletes timers before it changes ids. This replaces the checks of 1 on the program and on who connected. |
+| One user could take all 1,024 channels. | A user may hold seven for each that is still free, so 1,120 of what are now 1,280. All other user namespaces count as one user, since there one can have thousands of ids. |
+| A process could slow the core with a huge mount table that it kept changing, or by connecting in a loop. | The table of another user namespace, whose paths were never served anyway, is not read. Greetings and other tables may take a tenth of the core's time for each user. Beyond that a connection is closed at once, which costs about what any call on the mount does. |
+| A log's generation wrapped (after 16,384 steps, not 65,536 as this list said), and a stale leave to log writes then came round again and fenced its process. | It has a word of its own, of 64 bits. The bits in the tail now only fail a swap that races with a step. |
+
+For the first we also weighed a ceiling: a channel never gets more than its process had when it
+connected. That misses a worker that connects as root, drops that unseen, and comes back by `sudo`.
+Files in `/proc` that are tied to the address space would tell of an `exec` too, but reading them
+takes a lock that a page fault on the mount can hold, while it waits for this very thread.
+
 ## Open
 
 The first was reproduced. The others were found by reading.
@@ -116,12 +130,6 @@ The first was reproduced. The others were found by reading.
   name that it remembers, only *tries* for the mount's rename lock, and retries once. The comparison
   with a local file system met this once, while other tests used its mount, and can again. It has not
   been given an excuse.
-- **A channel survives a return to the same program.** A user whom `sudo` lets run some program as
-  root could connect from that program first, and so be root on the mount while it runs.
-- **A hostile process can slow the core**, though not stop it: by connecting in a loop, or with a
-  mount namespace of very long paths that it keeps changing. One user can take all 1,024 channels.
-- **A log's generation has 16 bits**, and each close of a written file moves it on. A descriptor whose
-  copy was closed, and that is next written exactly 65,536 moves later, is fenced for no reason.
 - **A Dovecot lock file belongs to the session that last changed it.** If something on another machine
   touches or links it, it can be removed when *that* session ends, under a holder that is not fenced.
   Nor is a file counted as held if it gets such a name by `rename`. Dovecot does neither.

@@ -16,7 +16,7 @@ use rustix::net::{
 pub const SOCKET: &str = "channel.sock";
 
 /// Changes with the layout or the protocol. A library of another version uses the mount.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// What a node says to a process that connects. The process log and the board come with it.
 #[derive(Clone, Copy, Debug)]

@@ -12,8 +12,8 @@ use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 use std::time::Duration;
 
 use emberfs_channel::{
-    Binding, BoardView, FileCall, Generation, Greeting, Knock, Outcome, Published, Request, Sender,
-    Waiter, now,
+    Binding, BoardView, FileCall, Generation, Greeting, Knock, Mark, Outcome, Published, Request,
+    Sender, Waiter, now,
 };
 use emberfs_types::{CALL_DEADLINE, Errno, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -62,6 +62,8 @@ pub struct Link {
     channel: u32,
     pid: Pid,
     socket: Hidden,
+    /// Without one, the node takes no call on a path.
+    _mark: Option<Mark>,
     /// Whether the last fsync, and the last other call, outlasted polling by far. The next is then
     /// likely to, and hundreds of processes that poll in vain take every core from the rest.
     was_slow: [AtomicBool; 2],
@@ -140,6 +142,7 @@ impl Link {
             channel: greeting.channel,
             pid: getpid(),
             socket: Hidden::new(socket)?,
+            _mark: sys::keeping_errno(|| Mark::new(greeting.channel).ok()),
             was_slow: Default::default(),
         })
     }

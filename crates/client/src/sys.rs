@@ -12,15 +12,19 @@ use rustix::fs::{AtFlags, StatxFlags, fstat, statx};
 const SET_SIGNAL: c_int = 10;
 const GET_SIGNAL: c_int = 11;
 
-/// Makes a call and puts `errno` back.
-fn quietly(call: impl FnOnce() -> c_long) -> Option<c_long> {
+/// Does something and puts `errno` back.
+pub fn keeping_errno<T>(act: impl FnOnce() -> T) -> T {
     // SAFETY: the C library gives the address of this thread's own `errno`.
     unsafe {
         let errno = libc::__errno_location();
-        let (before, result) = (*errno, call());
+        let (before, result) = (*errno, act());
         *errno = before;
-        (result != -1).then_some(result)
+        result
     }
+}
+
+fn quietly(call: impl FnOnce() -> c_long) -> Option<c_long> {
+    Some(keeping_errno(call)).filter(|&result| result != -1)
 }
 
 fn fcntl(fd: BorrowedFd, command: c_int, argument: c_long) -> Option<c_long> {

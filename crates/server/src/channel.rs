@@ -11,6 +11,7 @@ use tracing::warn;
 
 use crate::Counts;
 use crate::logs::Log;
+use crate::shares::Tenant;
 use crate::walk::Conclusion;
 use crate::witness::Witness;
 
@@ -64,6 +65,8 @@ pub struct Ticket {
 
 pub struct Channel {
     pub process: ProcessId,
+    /// `None` if an earlier daemon left it.
+    pub tenant: Option<Tenant>,
     pub log: Log,
     /// `None` once the process has closed it.
     pub socket: Option<OwnedFd>,
@@ -89,6 +92,7 @@ impl Channel {
     pub fn new(process: ProcessId, log: Log, socket: Option<OwnedFd>, now: Instant) -> Self {
         Self {
             process,
+            tenant: None,
             log,
             socket,
             exited: false,

@@ -61,7 +61,7 @@ impl Server {
     fn knock_by_name(&mut self, knock: Knock, caller: &Caller) -> Option<Reply> {
         let channel = self.channels.get_mut(&self.knocked(knock, caller)?)?;
         if knock.binding == Knock::NO_FILE {
-            channel.witness.as_mut()?.admit(caller, &self.surroundings);
+            channel.witness.as_mut()?.admit(caller, &mut self.surroundings);
             return None;
         }
         let ticket = channel.tickets.iter_mut().rfind(|ticket| ticket.binding == knock.binding)?;

@@ -17,6 +17,7 @@ mod knocks;
 mod logs;
 mod paths;
 mod permits;
+mod shares;
 mod sockets;
 mod status;
 mod sys;
@@ -217,7 +218,7 @@ impl Server {
                 }
             }
             (Request::Path { start, call, uid }, Some(slot)) => {
-                match paths::job(channel, &self.surroundings, start, call, uid, payload) {
+                match paths::job(channel, &mut self.surroundings, start, call, uid, payload) {
                     Ok(job) => {
                         let call = self.advance(id, slot, job, None);
                         self.calls.extend(call);
@@ -305,6 +306,7 @@ impl Server {
         self.board.set_spin(self.spin * patience);
         if self.now >= self.tidy_at {
             self.tidy_at = self.now + TIDY_EVERY;
+            self.surroundings.shares.tidy(self.now);
             for id in std::mem::take(&mut self.awake) {
                 let now = self.now;
                 let channel = self.channel(id);
@@ -382,6 +384,9 @@ impl Server {
         }
         if let Some(socket) = &channel.socket {
             self.sockets.forget(socket);
+        }
+        if let Some(tenant) = channel.tenant {
+            self.surroundings.shares.return_channel(tenant);
         }
         self.past.add(channel.counts());
         self.logs.discard(channel.log);

@@ -18,7 +18,7 @@ use siphasher::sip::SipHasher13;
 use tracing::warn;
 
 use crate::channel::ChannelId;
-use crate::sockets::CHANNELS_MAX;
+use crate::shares::CHANNELS_MAX;
 
 const DIR: &str = "process-logs";
 /// Holds the key of the seals.

@@ -20,7 +20,7 @@ struct Place(Reached, Bytes);
 /// The job that makes a call, if the kernel vouches for the process.
 pub fn job(
     channel: &mut Channel,
-    around: &Surroundings,
+    around: &mut Surroundings,
     start: Start,
     call: PathCall,
     uid: u32,

@@ -20,8 +20,6 @@ use crate::Server;
 use crate::channel::{Channel, ChannelId};
 use crate::witness::Witness;
 
-/// Processes beyond this many use the mount. Their logs take half a gigabyte between them.
-pub const CHANNELS_MAX: usize = 1024;
 /// A process has one for each copy of the library in it, and for a moment those of its last `exec`.
 const PER_PROCESS_MAX: usize = 8;
 
@@ -89,19 +87,24 @@ impl Server {
             return Err(io::Error::other("it is gone, or outside the node's pid namespace"));
         }
         let siblings = self.by_process.get(&process).map_or(0, Vec::len);
-        if siblings >= PER_PROCESS_MAX || self.channels.len() >= CHANNELS_MAX {
+        let tenant = self.surroundings.tenant(process, peer.uid);
+        if siblings >= PER_PROCESS_MAX || !self.surroundings.shares.has_room(tenant) {
             return Err(io::Error::other("there are too many"));
         }
         let id = self.next_channel();
-        let (log, file) = self.logs.create(process, id)?;
-        let witness = Witness::new(process, (peer.uid, peer.gid));
+        let prepare = || Ok((self.logs.create(process, id)?, Witness::new(process, id, tenant)));
+        let too_often = || Err(io::Error::other("its user connects too often"));
+        let ((log, file), witness) =
+            self.surroundings.shares.spend(tenant, prepare).unwrap_or_else(too_often)?;
         let greeting = Greeting { channel: id.0, now: emberfs_channel::now() };
         let key = EventData::new_u64(id.0.into());
         let greeted = greeting.send(socket.as_fd(), file.as_fd(), self.board.as_fd());
         match greeted.and_then(|()| Ok(epoll::add(&self.sockets, &socket, key, EventFlags::IN)?)) {
             Ok(()) => {
-                self.add(id, Channel::new(process, log, Some(socket), greeting.now));
-                self.channel(id).witness = witness;
+                let mut channel = Channel::new(process, log, Some(socket), greeting.now);
+                (channel.tenant, channel.witness) = (Some(tenant), witness);
+                self.add(id, channel);
+                self.surroundings.shares.take_channel(tenant);
             }
             Err(error) => {
                 self.logs.discard(log);

@@ -35,7 +35,7 @@ pub fn ids(pidfd: BorrowedFd) -> io::Result<Ids> {
     Ok([0, 2, 4, 6, 1, 3, 5, 7].map(|at| info.ids[at]))
 }
 
-/// The process that connected a socket, and its effective ids then. The pid is 0 if it is outside
+/// The process that connected a socket, and its effective user then. The pid is 0 if it is outside
 /// this pid namespace.
 pub fn peer(socket: BorrowedFd) -> io::Result<libc::ucred> {
     let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };

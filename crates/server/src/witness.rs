@@ -5,8 +5,7 @@
 //! capabilities, root directory and mount table. All are checked for every call on a path, after
 //! the call was published, so a privilege that was dropped before it is never used for it.
 //!
-//! Nor may a channel *gain* a privilege. A process can leave its log to a child and then run a
-//! set-id program, so a channel speaks only for the program that connected, and never for such a one.
+//! Nor may a channel *gain* a privilege, so it speaks only for the image that has its [`Mark`].
 //!
 //! Reading `/proc/PID/status` costs more than the rest of such a call, and is the only way to learn
 //! a process's groups. So it is read only for those whose groups both matter and can change.
@@ -17,20 +16,20 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::rc::Rc;
 
-use emberfs_channel::{Outcome, Start, mount_table};
+use emberfs_channel::{Mark, Outcome, Start, mount_table};
 use emberfs_types::{Caller, FileId, ProcessId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, fstat, makedev, open, openat, statx};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use rustix::thread::{CapabilitySet, capabilities};
 
+use crate::channel::ChannelId;
+use crate::shares::{Shares, Tenant};
 use crate::sys::{self, Ids};
 
 /// A process that sees this many mounts is declined: reading its table would hold up the core.
 const MOUNTS_MAX: usize = 512;
 
-const EFFECTIVE_UID: usize = 1;
-const EFFECTIVE_GID: usize = 5;
 const FS_UID: usize = 3;
 const FS_GID: usize = 7;
 
@@ -38,13 +37,14 @@ const FS_GID: usize = 7;
 const ROOT_POWERS: CapabilitySet =
     CapabilitySet::DAC_OVERRIDE.union(CapabilitySet::FOWNER).union(CapabilitySet::FSETID);
 
-/// What the node compares a process's view with.
+/// What the node compares a process's view with, and what it may spend on looking.
 pub struct Surroundings {
     /// The `st_dev` of the mount. Its name would not do: anyone can give a mount any name.
     device: u64,
     user_namespace: Option<Spot>,
     /// Keeps the kernel from making the namespace's inode afresh for every look at it.
     _held: Option<OwnedFd>,
+    pub shares: Shares,
 }
 
 impl Surroundings {
@@ -54,7 +54,14 @@ impl Surroundings {
             device: Spot::of(CWD, mount)?.device,
             user_namespace: Spot::of(CWD, namespace).ok(),
             _held: open(namespace, OFlags::CLOEXEC, Mode::empty()).ok(),
+            shares: Shares::default(),
         })
+    }
+
+    /// Whom a process counts against, if it has connected as `uid`.
+    pub fn tenant(&self, process: ProcessId, uid: u32) -> Tenant {
+        let namespace = Spot::of(CWD, format!("/proc/{}/ns/user", process.pid)).ok();
+        if namespace == self.user_namespace { Tenant::User(uid) } else { Tenant::Contained }
     }
 }
 
@@ -69,22 +76,11 @@ struct Spot {
 impl Spot {
     /// Asks no file system anything: this very thread may be the one that would have to answer.
     fn of(dir: impl AsFd, path: impl rustix::path::Arg) -> rustix::io::Result<Self> {
-        Ok(Self::with_mode(dir, path)?.0)
-    }
-
-    fn with_mode(dir: impl AsFd, path: impl rustix::path::Arg) -> rustix::io::Result<(Self, Mode)> {
-        let wanted = StatxFlags::INO | StatxFlags::MNT_ID | StatxFlags::MODE;
+        let wanted = StatxFlags::INO | StatxFlags::MNT_ID;
         let found = statx(dir, path, AtFlags::STATX_DONT_SYNC, wanted)?;
         let device = makedev(found.stx_dev_major, found.stx_dev_minor);
-        let spot = Self { mount: found.stx_mnt_id, device, inode: found.stx_ino };
-        Ok((spot, Mode::from_raw_mode(found.stx_mode.into())))
+        Ok(Self { mount: found.stx_mnt_id, device, inode: found.stx_ino })
     }
-}
-
-/// The program of the process with this directory in `/proc`, unless it is set-id.
-fn plain_program(dir: &OwnedFd) -> Option<Spot> {
-    let (program, mode) = Spot::with_mode(dir, c"exe").ok()?;
-    (!mode.intersects(Mode::SUID | Mode::SGID)).then_some(program)
 }
 
 #[derive(PartialEq, Eq)]
@@ -121,11 +117,13 @@ pub struct Vouched {
 
 pub struct Witness {
     process: ProcessId,
+    channel: ChannelId,
+    tenant: Tenant,
     pid: Pid,
     pidfd: OwnedFd,
     dir: OwnedFd,
     status: OwnedFd,
-    program: Spot,
+    timers: OwnedFd,
     /// The view, and a mount table that reports any change since.
     view: Option<(View, OwnedFd)>,
     /// Who knocked, and whether its ids mean here what they mean to it.
@@ -133,29 +131,26 @@ pub struct Witness {
 }
 
 impl Witness {
-    /// `None` unless the process is still the user and group that it connected as.
-    pub fn new(process: ProcessId, connected_as: (u32, u32)) -> Option<Self> {
+    pub fn new(process: ProcessId, channel: ChannelId, tenant: Tenant) -> Option<Self> {
         let pid = Pid::from_raw(process.pid.cast_signed())?;
         let dir =
             open(format!("/proc/{pid}"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-        let status = openat(&dir, "status", OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let open = |name| openat(&dir, name, OFlags::CLOEXEC, Mode::empty()).ok();
+        let (status, timers) = (open("status")?, open("timers")?);
         let pidfd = pidfd_open(pid, PidfdFlags::empty()).ok()?;
         // If the pid still means this process, it did when the directory was opened.
-        let same = fstat(&pidfd).ok()?.st_ino == process.started;
-        let program = plain_program(&dir)?;
-        let this = Self { process, pid, pidfd, dir, status, program, view: None, standing: None };
-        let ids = this.read_status()?.0.ids;
-        (same && (ids[EFFECTIVE_UID], ids[EFFECTIVE_GID]) == connected_as).then_some(this)
+        (fstat(&pidfd).ok()?.st_ino == process.started).then_some(())?;
+        let (view, standing) = (None, None);
+        Some(Self { process, channel, tenant, pid, pidfd, dir, status, timers, view, standing })
     }
 
     /// Gives standing to a process that has reached the top of the mount as `caller`.
-    pub fn admit(&mut self, caller: &Caller, around: &Surroundings) {
+    pub fn admit(&mut self, caller: &Caller, around: &mut Surroundings) {
         self.update_view(around);
         self.standing = self.read_status().and_then(|(identity, _)| {
-            let native = Spot::of(&self.dir, "ns/user").ok() == around.user_namespace;
             let usual = identity.ids[FS_UID] != 0 || identity.effective.contains(ROOT_POWERS);
             let knocked = (identity.ids[FS_UID], identity.ids[FS_GID]) == (caller.uid, caller.gid);
-            knocked.then_some((identity, native && usual))
+            knocked.then_some((identity, usual && self.is_native(around)))
         });
     }
 
@@ -164,7 +159,7 @@ impl Witness {
         &mut self,
         uid: u32,
         umask: bool,
-        around: &Surroundings,
+        around: &mut Surroundings,
     ) -> Result<Vouched, Outcome> {
         let known_umask =
             self.update_view(around).then(|| self.is_unchanged(umask, around)).flatten();
@@ -172,12 +167,13 @@ impl Witness {
             (known_umask, &self.view, &self.standing)
         else {
             self.standing = None;
-            return Err(Outcome::Unproven);
+            // A knock is of no use while its mounts cannot be read.
+            return Err(if self.view.is_some() { Outcome::Unproven } else { Outcome::Declined });
         };
         let Identity { ids, groups, .. } = identity;
-        // An `exec` changes the program before the ids, so it is looked at after them.
-        let is_same_program = || plain_program(&self.dir) == Some(self.program);
-        if !usable || view.mounts.is_empty() || ids[FS_UID] != uid || !is_same_program() {
+        // An `exec` takes the mark away before it changes the ids, so it is looked for after them.
+        let is_marked = || Mark::is_among(self.timers.as_fd(), self.channel.0);
+        if !usable || view.mounts.is_empty() || ids[FS_UID] != uid || !is_marked() {
             return Err(Outcome::Declined);
         }
         let (gid, groups) = (ids[FS_GID], Some(if uid == 0 { Vec::new() } else { groups.clone() }));
@@ -206,7 +202,7 @@ impl Witness {
         let (known, usable) = self.standing.as_ref()?;
         let is_root = known.ids[FS_UID] == 0 && *usable;
         // In a user namespace of its own, root has every capability and none of them counts.
-        if is_root && Spot::of(&self.dir, c"ns/user").ok() != around.user_namespace {
+        if is_root && !self.is_native(around) {
             return None;
         }
         if !umask && (is_root || known.permitted.is_empty()) {
@@ -223,8 +219,12 @@ impl Witness {
         (identity == *known).then_some(umask)
     }
 
+    fn is_native(&self, around: &Surroundings) -> bool {
+        Spot::of(&self.dir, c"ns/user").ok() == around.user_namespace
+    }
+
     /// Returns whether the view is as it was. Mounts that come and go elsewhere do not change it.
-    fn update_view(&mut self, around: &Surroundings) -> bool {
+    fn update_view(&mut self, around: &mut Surroundings) -> bool {
         let is_current = |(view, table): &(View, OwnedFd)| {
             poll(&mut [PollFd::new(table, PollFlags::PRI)], Some(&Timespec::default())) == Ok(0)
                 && Spot::of(&self.dir, c"root") == Ok(view.root)
@@ -233,19 +233,23 @@ impl Witness {
             return true;
         }
         let old = self.view.take();
-        self.view = self.look(around);
+        let table = openat(&self.dir, "mountinfo", OFlags::CLOEXEC, Mode::empty());
+        // Anyone can fill the table of a namespace of their own, with lines of any length.
+        if let Some(table) = table.ok().filter(|_| self.is_native(around)) {
+            let device = around.device;
+            self.view = around.shares.spend(self.tenant, || self.look(table, device)).flatten();
+        }
         matches!((&old, &self.view), (Some((old, _)), Some((new, _))) if old == new)
     }
 
     /// The kernel lists only the mounts that are beneath the process's root directory.
-    fn look(&self, around: &Surroundings) -> Option<(View, OwnedFd)> {
+    fn look(&self, table: OwnedFd, device: u64) -> Option<(View, OwnedFd)> {
         let root = Spot::of(&self.dir, "root").ok()?;
-        let table = openat(&self.dir, "mountinfo", OFlags::CLOEXEC, Mode::empty()).ok()?;
         let (mut ours, mut all, mut plain) = (Vec::new(), Vec::new(), true);
         let mut allowance = MOUNTS_MAX;
         let visit = |line: mount_table::Line| {
             let point: Rc<[u8]> = line.point.bytes().collect();
-            if line.device == around.device && line.whole {
+            if line.device == device && line.whole {
                 ours.push((line.id, point.clone()));
                 plain &= line.plain;
             }

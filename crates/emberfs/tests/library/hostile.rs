@@ -10,10 +10,10 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
-use std::{ffi, thread};
+use std::{env, ffi, thread};
 
 use emberfs_channel::{
-    Binding, FileCall, Generation, Greeting, Knock, Outcome, PathCall, Request, SOCKET, Seal,
+    Binding, FileCall, Generation, Greeting, Knock, Mark, Outcome, PathCall, Request, SOCKET, Seal,
     Sender, Start,
 };
 use emberfs_harness::{Cluster, wait_for};
@@ -32,6 +32,7 @@ struct Liar {
     channel: u32,
     log: File,
     sender: Sender,
+    mark: Mark,
 }
 
 impl Liar {
@@ -42,8 +43,8 @@ impl Liar {
             Greeting::receive(socket.as_fd()).map(|greeting| (socket, greeting))
         };
         let (socket, (Greeting { channel, .. }, log, _)) = wait_for("a channel", greeted).unwrap();
-        let liar =
-            Self { socket, channel, sender: Sender::map(log.as_fd()).unwrap(), log: log.into() };
+        let (sender, mark) = (Sender::map(log.as_fd()).unwrap(), Mark::new(channel).unwrap());
+        let liar = Self { socket, channel, sender, log: log.into(), mark };
         let _ = rustix::fs::stat(liar.name(&scene.mount, Knock::NO_FILE));
         liar
     }
@@ -86,11 +87,13 @@ impl Liar {
     /// `act` and then writes to `report`.
     fn exec(self, shell: &Path, script: &str, mut report: impl Write, act: impl FnOnce(&Self)) {
         let ((mut ran, stdout), (stdin, _open)) = (io::pipe().unwrap(), io::pipe().unwrap());
-        let Self { socket, channel, log, sender } = self;
+        let Self { socket, channel, log, sender, mark } = self;
+        std::mem::forget(mark);
         drop(sender);
         Child::fork(|| {
             ran.read_exact(&mut [0]).unwrap();
-            act(&Self { socket, channel, sender: Sender::map(log.as_fd()).unwrap(), log });
+            let (sender, mark) = (Sender::map(log.as_fd()).unwrap(), Mark::new(channel).unwrap());
+            act(&Self { socket, channel, log, sender, mark });
             report.write_all(b"refused").unwrap();
         });
         // The child's copy of the socket keeps the channel open.
@@ -260,6 +263,34 @@ fn a_set_id_program_lends_nothing_to_a_channel_from_before_it_ran() {
             liar.exec(&shell, &format!("command exec 3<{}", closed.display()), report, |liar| {
                 let read = Request::File { file, binding, call: READ };
                 assert_eq!(liar.ask(read, b""), Outcome::Unproven);
+            });
+        });
+        scene.assert_untouched();
+    });
+}
+
+#[test]
+fn a_program_that_is_run_again_as_root_lends_nothing_to_a_channel_from_its_first_run() {
+    const THIS: &str = "a_program_that_is_run_again_as_root";
+    if let Some(name) = env::var_os("LOOK_AT") {
+        let _ = rustix::fs::stat(name);
+        io::stderr().write_all(b"\n").unwrap();
+        return drop(io::read_to_string(io::stdin()));
+    }
+    check_alone(|cluster| {
+        if !is_root() {
+            return;
+        }
+        let (scene, program) = (Scene::set(cluster), env::current_exe().unwrap());
+        let sudo = copy_shell(cluster.dir().join("sh"), 0o4755);
+        assert_refused(|report| {
+            let liar = Liar::connect(&scene);
+            let name = liar.name(&scene.mount, Knock::NO_FILE);
+            let (name, program) = (name.display(), program.display());
+            let script = format!("export LOOK_AT={name}; exec {program} {THIS} 2>&1 >/dev/null");
+            liar.exec(&sudo, &script, report, |liar| {
+                let unlink = Request::Path { start: Start::Mount, call: PathCall::Unlink, uid: 0 };
+                assert_eq!(liar.ask(unlink, b"vault/secret"), Outcome::Declined);
             });
         });
         scene.assert_untouched();

@@ -7,6 +7,7 @@
 
 mod descriptors;
 mod faults;
+mod greedy;
 mod hostile;
 mod paths;
 mod privileges;

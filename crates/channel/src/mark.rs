@@ -1,0 +1,76 @@
+//! How a node tells that a process still runs the code that connected (R16).
+//!
+//! A pid outlives `exec`. So a process could leave its log to a child, gain a privilege by running
+//! `sudo`, and have the child use it. Which program runs does not show this, as `sudo` may run the
+//! same one again. But `exec` deletes a process's timers before it changes its ids, and the kernel
+//! lists them in `/proc/PID/timers`. So the library makes one that names its channel and never runs.
+
+#![allow(unsafe_code)]
+
+use std::ffi::c_int;
+use std::os::fd::BorrowedFd;
+use std::{io, mem, ptr};
+
+/// The top half of the timer's value. No address has it, so no other timer does.
+const TAG: u64 = 0x7e3b_e4f5 << 32;
+
+/// Vouches for a channel until it is dropped or the process runs another image. No child has it.
+#[derive(Debug)]
+pub struct Mark(c_int);
+
+impl Mark {
+    /// Marks this process. It may set `errno`.
+    pub fn new(channel: u32) -> io::Result<Self> {
+        let mut timer: c_int = 0;
+        // SAFETY: all zeros is a valid event, and the kernel only reads it and writes one `int`.
+        let result = unsafe {
+            let mut event: libc::sigevent = mem::zeroed();
+            event.sigev_notify = libc::SIGEV_NONE;
+            event.sigev_value.sival_ptr = ptr::without_provenance_mut(value(channel) as usize);
+            let clock = libc::CLOCK_MONOTONIC;
+            libc::syscall(libc::SYS_timer_create, clock, &raw const event, &raw mut timer)
+        };
+        if result == 0 { Ok(Self(timer)) } else { Err(io::Error::last_os_error()) }
+    }
+
+    /// Whether a process has the mark, given its open `timers`. Only its newest few are read.
+    pub fn is_among(timers: BorrowedFd, channel: u32) -> bool {
+        let mut text = [0; 1024];
+        let len = rustix::io::pread(timers, &mut text, 0).unwrap_or(0);
+        let value_in = |line: &[u8]| {
+            let (_, digits) =
+                str::from_utf8(line.strip_prefix(b"signal:")?).ok()?.split_once('/')?;
+            u64::from_str_radix(digits, 16).ok()
+        };
+        text[..len].split(|&byte| byte == b'\n').any(|line| value_in(line) == Some(value(channel)))
+    }
+}
+
+const fn value(channel: u32) -> u64 {
+    TAG | channel as u64
+}
+
+impl Drop for Mark {
+    fn drop(&mut self) {
+        // SAFETY: the call takes only a number.
+        unsafe { libc::syscall(libc::SYS_timer_delete, self.0) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::os::fd::AsFd;
+
+    use super::*;
+
+    #[test]
+    fn a_mark_is_seen_for_its_own_channel_and_for_as_long_as_it_lasts() {
+        let timers = File::open("/proc/self/timers").unwrap();
+        let seen = || [7, 8].map(|channel| Mark::is_among(timers.as_fd(), channel));
+        let mark = Mark::new(7).unwrap();
+        assert_eq!(seen(), [true, false]);
+        drop(mark);
+        assert_eq!(seen(), [false, false]);
+    }
+}
