@@ -3,6 +3,7 @@
 //! ```text
 //!        0 ┌────────────────────────────────────────────┐
 //!          │ tail            the process publishes here │
+//!        8 │ generation      the node revokes here      │
 //!       64 │ taken, freed    the node's progress        │
 //!      128 │ served, passed  the process's own counts   │
 //!      256 │ 8 × slot: a state and an outcome         │
@@ -18,6 +19,7 @@
 use emberfs_types::Instant;
 
 pub const TAIL: usize = 0;
+pub const GENERATION: usize = 8;
 /// Records before this place may have been acted on.
 pub const TAKEN: usize = 64;
 /// Every logged write before this place has been answered, and the space can be used again.
@@ -83,19 +85,14 @@ impl Slot {
 
 /// Counts the times that the node has taken back its leave to log writes without waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Generation(pub u16);
-
-impl Generation {
-    /// How many bits of it count.
-    pub const BITS: u32 = 14;
-}
+pub struct Generation(pub u64);
 
 /// The end of the log, and the node's conditions for adding to it. They share a word so that one
 /// compare-and-swap both publishes a record and checks them (R9).
 ///
 /// ```text
 /// ┌───────────────┬────────┬────────┬──────────┐
-/// │ generation 14 │ closed │ dozing │ place 48 │
+/// │  revoked 14   │ closed │ dozing │ place 48 │
 /// └───────────────┴────────┴────────┴──────────┘
 /// ```
 #[derive(Clone, Copy, Debug)]
@@ -106,7 +103,8 @@ impl Tail {
     pub const DOZING: u64 = 1 << 48;
     /// Nothing more can be added.
     pub const CLOSED: u64 = 1 << 49;
-    pub const GENERATION: u64 = 1 << (64 - Generation::BITS);
+    /// Added just after each step of the [`Generation`], to fail a swap that checked the old one.
+    pub const REVOKED: u64 = 1 << 50;
 
     pub const fn place(self) -> u64 {
         self.0 % Self::DOZING
@@ -114,10 +112,6 @@ impl Tail {
 
     pub const fn has(self, flag: u64) -> bool {
         self.0 & flag != 0
-    }
-
-    pub const fn generation(self) -> Generation {
-        Generation((self.0 / Self::GENERATION) as u16)
     }
 }
 

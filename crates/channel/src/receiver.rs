@@ -15,8 +15,8 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex;
 
 use crate::layout::{
-    self, FREED, Header, LOG_BYTES, OUTCOME_MAX, PASSED, READ_MAX, RECORD_ALIGN, REQUEST_MAX,
-    RING_BYTES, SERVED, SLOTS, Slot, TAIL, TAKEN, Tail,
+    self, FREED, GENERATION, Header, LOG_BYTES, OUTCOME_MAX, PASSED, READ_MAX, RECORD_ALIGN,
+    REQUEST_MAX, RING_BYTES, SERVED, SLOTS, Slot, TAIL, TAKEN, Tail,
 };
 use crate::memory::Memory;
 use crate::truncation::Guard;
@@ -174,7 +174,8 @@ impl Receiver {
 
     /// Makes the next write to each of the process's files wait for its answer.
     pub fn revoke(&self) {
-        self.memory.u64(TAIL).fetch_add(Tail::GENERATION, SeqCst);
+        self.memory.u64(GENERATION).fetch_add(1, SeqCst);
+        self.memory.u64(TAIL).fetch_add(Tail::REVOKED, SeqCst);
     }
 
     /// Tries to stop polling the log. If it succeeds, no write can be logged until [`Self::wake`],

@@ -11,8 +11,8 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex::{self, Timespec};
 
 use crate::layout::{
-    self, FREED, Generation, Header, LOG_BYTES, OUTCOME_MAX, PASSED, REQUEST_MAX, RING_BYTES,
-    SERVED, SLOTS, Slot, TAIL, TAKEN, Tail, WRITE_MAX,
+    self, FREED, GENERATION, Generation, Header, LOG_BYTES, OUTCOME_MAX, PASSED, REQUEST_MAX,
+    RING_BYTES, SERVED, SLOTS, Slot, TAIL, TAKEN, Tail, WRITE_MAX,
 };
 use crate::memory::Memory;
 use crate::{Outcome, Request};
@@ -74,8 +74,8 @@ impl Sender {
         payload: &[IoSlice],
         generation: Generation,
     ) -> Result<Published, Refusal> {
-        self.publish(request, payload, None, |tail| {
-            tail.generation() == generation && !tail.has(Tail::DOZING)
+        self.publish(request, payload, None, |tail, current| {
+            current == generation && !tail.has(Tail::DOZING)
         })
     }
 
@@ -85,7 +85,7 @@ impl Sender {
         let used = self.slots.fetch_update(Acquire, Relaxed, claim).map_err(|_| Refusal::Busy)?;
         let claim = Claim { sender: self, slot: Slot(used.trailing_ones() as u8) };
         claim.state().store(Slot::WAITING, Relaxed);
-        let published = self.publish(request, payload, Some(claim.slot), |_| true)?;
+        let published = self.publish(request, payload, Some(claim.slot), |_, _| true)?;
         Ok(Waiter { claim, published })
     }
 
@@ -94,7 +94,7 @@ impl Sender {
         request: &Request,
         payload: &[IoSlice],
         slot: Option<Slot>,
-        allowed: impl Fn(Tail) -> bool,
+        allowed: impl Fn(Tail, Generation) -> bool,
     ) -> Result<Published, Refusal> {
         let mut encoded = [0; REQUEST_MAX];
         let encoded = postcard::to_slice(request, &mut encoded).expect("every request fits");
@@ -120,15 +120,17 @@ impl Sender {
             if tail.has(Tail::CLOSED) {
                 return Err(Refusal::Closed);
             }
-            if !allowed(tail) {
+            let generation = Generation(self.memory.u64(GENERATION).load(SeqCst));
+            if !allowed(tail, generation) {
                 return Err(Refusal::Revoked);
             }
             match word.compare_exchange(tail.0, tail.0 + header.span(), SeqCst, Acquire) {
-                Ok(_) => break,
+                Ok(_) => {
+                    return Ok(Published { dozing: tail.has(Tail::DOZING), generation, place });
+                }
                 Err(changed) => tail = Tail(changed),
             }
         }
-        Ok(Published { dozing: tail.has(Tail::DOZING), generation: tail.generation(), place })
     }
 
     fn take_turn(&self) -> Result<MutexGuard<'_, ()>, Refusal> {

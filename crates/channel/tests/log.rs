@@ -117,6 +117,15 @@ fn no_write_is_logged_after_the_node_has_revoked_dozed_or_closed() {
 }
 
 #[test]
+fn leave_that_was_taken_back_never_comes_round_again() {
+    let (_file, sender, receiver) = log();
+    for _ in 0..1 << 17 {
+        receiver.revoke();
+        assert_eq!(sender.log(&write(0), &[], FIRST).err(), Some(Refusal::Revoked));
+    }
+}
+
+#[test]
 fn a_record_stamped_after_the_cut_is_left_for_the_next_turn() {
     let (_file, sender, mut receiver) = log();
     let cut = Instant(now().0 - 1);

@@ -35,6 +35,7 @@ struct Entry {
     file: AtomicU64,
     /// Zero, or the [`Entry::grant`] under which writes may be logged.
     granted: AtomicU64,
+    generation: AtomicU64,
     seal: AtomicU64,
 }
 
@@ -43,6 +44,7 @@ static TABLE: [Entry; DESCRIPTORS_MAX] = [const {
         state: AtomicU64::new(UNKNOWN),
         file: AtomicU64::new(0),
         granted: AtomicU64::new(0),
+        generation: AtomicU64::new(0),
         seal: AtomicU64::new(0),
     }
 }; _];
@@ -64,9 +66,9 @@ impl Entry {
         u64::from(tag) << 32 | u64::from(binding.0)
     }
 
-    /// A grant is good for one binding, on one link, in one generation of its log.
-    fn grant(binding: Binding, link: &Link, generation: Generation) -> u64 {
-        u64::from(binding.0) << 32 | u64::from(link.serial) << 16 | u64::from(generation.0)
+    /// A grant is good for one binding, on one link.
+    fn grant(binding: Binding, link: &Link) -> u64 {
+        u64::from(binding.0) << 32 | u64::from(link.serial)
     }
 }
 
@@ -177,13 +179,14 @@ impl<'a> Descriptor<'a> {
     /// says otherwise, the next write need not wait.
     pub fn grant(&self, link: &Link, generation: Generation, seal: Seal) {
         self.entry.seal.store(seal.0, Relaxed);
-        self.entry.granted.store(Entry::grant(self.binding, link, generation), Release);
+        self.entry.generation.store(generation.0, Relaxed);
+        self.entry.granted.store(Entry::grant(self.binding, link), Release);
     }
 
     pub fn granted(&self, link: &Link) -> Option<(Generation, Seal)> {
         let granted = self.entry.granted.load(Acquire);
-        let generation = Generation(granted as u16);
+        let generation = Generation(self.entry.generation.load(Relaxed));
         let seal = Seal(self.entry.seal.load(Relaxed));
-        (granted == Entry::grant(self.binding, link, generation)).then_some((generation, seal))
+        (granted == Entry::grant(self.binding, link)).then_some((generation, seal))
     }
 }

@@ -8,7 +8,7 @@ use std::io::IoSlice;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::RwLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use emberfs_channel::{
@@ -44,7 +44,7 @@ const SOCKET_NUMBER: u64 = 512;
 /// These are not wiped by `fork`: a child closes the sockets that it inherits, and does not take
 /// what its parent was granted for its own.
 static SOCKETS: [AtomicU64; MOUNTS_MAX] = [const { AtomicU64::new(0) }; _];
-static SERIAL: AtomicU16 = AtomicU16::new(0);
+static SERIAL: AtomicU32 = AtomicU32::new(0);
 
 /// The way to one mount's node.
 #[derive(Default)]
@@ -57,7 +57,7 @@ pub struct Link {
     pub sender: Sender,
     pub board: BoardView,
     /// Tells this link from the process's earlier ones.
-    pub serial: u16,
+    pub serial: u32,
     pub mount: MountId,
     channel: u32,
     pid: Pid,
