@@ -16,13 +16,15 @@ use rustix::net::{
 pub const SOCKET: &str = "channel.sock";
 
 /// Changes with the layout or the protocol. A library of another version uses the mount.
-const VERSION: u32 = 2;
+const VERSION: u16 = 3;
 
 /// What a node says to a process that connects. The process log and the board come with it.
 #[derive(Clone, Copy, Debug)]
 pub struct Greeting {
     /// The node's name for the channel.
     pub channel: u32,
+    /// The process is to kill itself in place of returning `EIO`. A frozen node could not do it.
+    pub fail_stop: bool,
     /// The node's clock, by which a process can tell that it is in another time namespace.
     pub now: Instant,
 }
@@ -30,8 +32,10 @@ pub struct Greeting {
 impl Greeting {
     /// Sends the greeting without waiting.
     pub fn send(self, socket: BorrowedFd, log: BorrowedFd, board: BorrowedFd) -> io::Result<()> {
-        let bits =
-            u128::from(VERSION) | u128::from(self.channel) << 32 | u128::from(self.now.0) << 64;
+        let bits = u128::from(VERSION)
+            | u128::from(self.fail_stop) << 16
+            | u128::from(self.channel) << 32
+            | u128::from(self.now.0) << 64;
         let (files, mut space) = ([log, board], [MaybeUninit::uninit(); cmsg_space!(ScmRights(2))]);
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(&files));
@@ -50,7 +54,11 @@ impl Greeting {
             return None;
         };
         let bits = u128::from_le_bytes(bytes);
-        let greeting = Self { channel: (bits >> 32) as u32, now: Instant((bits >> 64) as u64) };
-        (bits as u32 == VERSION).then_some((greeting, files.next()?, files.next()?))
+        let greeting = Self {
+            channel: (bits >> 32) as u32,
+            fail_stop: bits >> 16 & 1 != 0,
+            now: Instant((bits >> 64) as u64),
+        };
+        (bits as u16 == VERSION).then_some((greeting, files.next()?, files.next()?))
     }
 }

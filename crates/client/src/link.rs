@@ -20,7 +20,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno as Raw, fcntl_dupfd_cloexec, retry_on_intr};
 use rustix::net::{AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::net::{connect, send, socket_with};
-use rustix::process::{Pid, Resource, geteuid, getpid, getppid, getrlimit};
+use rustix::process::{Pid, Resource, Signal, geteuid, getpid, getppid, getrlimit, kill_process};
 
 use crate::Served;
 use crate::mounts::{MOUNTS_MAX, MountId};
@@ -38,6 +38,7 @@ const SLOW: u32 = 3;
 const GREETING_MAX: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// How long the kernel is used after a failure to connect.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+const LAST_WORDS: &[u8] = b"emberfs: killed in place of getting EIO, as `fail_stop` asks\n";
 /// The socket is kept out of the way of the numbers that shells and programs choose by hand.
 const SOCKET_NUMBER: u64 = 512;
 
@@ -61,6 +62,7 @@ pub struct Link {
     pub mount: MountId,
     channel: u32,
     pid: Pid,
+    fail_stop: bool,
     socket: Hidden,
     /// Without one, the node takes no call on a path.
     _mark: Option<Mark>,
@@ -93,6 +95,11 @@ impl Process {
         }
         let link = guard.as_ref().filter(|link| link.pid == pid && link.mount == mount)?;
         let served = call(link);
+        if link.fail_stop && matches!(served, Some(Err(Errno::EIO))) {
+            // Dovecot logs what its workers print.
+            let _ = rustix::io::write(rustix::stdio::stderr(), LAST_WORDS);
+            let _ = kill_process(pid, Signal::KILL);
+        }
         link.sender.count(served.is_some());
         served
     }
@@ -141,6 +148,7 @@ impl Link {
             mount,
             channel: greeting.channel,
             pid: getpid(),
+            fail_stop: greeting.fail_stop,
             socket: Hidden::new(socket)?,
             _mark: sys::keeping_errno(|| Mark::new(greeting.channel).ok()),
             was_slow: Default::default(),

@@ -57,12 +57,6 @@ struct Place<'a> {
 }
 
 impl<'a> At<'a> {
-    /// Dovecot goes on without a lock file that it has failed to get. A node that gives it `EIO`
-    /// also fences it, but a frozen one cannot. So for these the kernel does the waiting.
-    fn may_be_lock_file(self) -> bool {
-        self.1.ends_with(b"-uidlist.lock")
-    }
-
     fn place(self) -> Option<Place<'a>> {
         let Self(dir, path) = self;
         if !(1..libc::PATH_MAX as usize).contains(&path.len()) || LEFT_TO_KERNEL.load(Relaxed) {
@@ -121,13 +115,12 @@ impl Place<'_> {
 
 /// `stat`, or unless `follow`, `lstat`.
 pub fn stat(at: At, follow: bool) -> Served<Stat> {
-    let served = at.place()?.serve(PathCall::Stat { follow }, b"", |link, heard| {
+    at.place()?.serve(PathCall::Stat { follow }, b"", |link, heard| {
         conclude(heard.outcome, |outcome| {
             let Outcome::Found(file, inode) = outcome else { return None };
             Some(Stat { device: link.mount.device, file, inode })
         })
-    });
-    served.filter(|result| *result != Err(Errno::EIO) || !at.may_be_lock_file())
+    })
 }
 
 /// `faccessat`.
@@ -154,7 +147,6 @@ pub fn readlink(at: At, buffer: &mut [u8]) -> Served<usize> {
 pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     let exclusive = flags & libc::O_EXCL != 0;
     let usual = flags & !USUAL_FLAGS == 0 && flags & libc::O_ACCMODE != libc::O_ACCMODE;
-    let usual = usual && !at.may_be_lock_file();
     let place = at.place().filter(|_| usual && (!exclusive || flags & libc::O_CREAT != 0))?;
     let binding = descriptors::new_binding();
     let ticket =

@@ -95,6 +95,9 @@ pub struct Tuning {
     /// Allows shared mappings of files, which cannot be fenced
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", action = ArgAction::Set)]
     shared_mappings: Option<bool>,
+    /// Also kills the programs whose paths begin so in place of giving them EIO, as for Dovecot's
+    #[arg(long, value_name = "PATH")]
+    fail_stop: Vec<String>,
     /// Lets the nodes talk in plain text, and believe whoever connects
     #[arg(long)]
     no_tls: bool,
@@ -107,6 +110,8 @@ impl Tuning {
         config.repair_after_s = self.repair_after.unwrap_or(config.repair_after_s);
         config.dirsync = self.dirsync.unwrap_or(config.dirsync);
         config.shared_mappings = self.shared_mappings.unwrap_or(config.shared_mappings);
+        config.fail_stop.retain(|path| !self.fail_stop.contains(path));
+        config.fail_stop.extend_from_slice(&self.fail_stop);
         config.plaintext = self.no_tls;
     }
 }

@@ -227,6 +227,10 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     /// Forgets a process that has exited.
     pub fn handle_exit(&mut self, process: ProcessId) {
         self.writers.forget(process);
+        for route in self.routes.values_mut() {
+            route.handle_exit(process, &mut self.writers, &mut self.shared);
+        }
+        self.deliver_loopback();
     }
 
     /// Takes a message from a peer.

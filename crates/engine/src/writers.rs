@@ -15,8 +15,6 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::primary::lock_files::{begins_delivery, guards_maildir, is_lock_file};
-
 /// An empty slot of the ledger, set aside for one fact.
 #[derive(Debug)]
 pub(crate) struct Slot(u32);
@@ -58,10 +56,6 @@ enum Scope {
     File(FileId),
     /// All use of a handle that lost its lock, also by those who inherited it.
     Handle(Handle),
-    /// Every change by a process that lost a Maildir's lock file, until it looks for the file or
-    /// begins a delivery. One error is not enough: Dovecot logs a failed rename, and goes on as if
-    /// it still had the lock.
-    Unaware(ProcessId, VolumeId),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -82,8 +76,6 @@ enum Fact {
     Leased(Unconfirmed),
     Lock(VolumeId, Locker),
     Fence(Scope, Fence),
-    /// With whether it guards a Maildir.
-    LockFile(VolumeId, ProcessId, bool),
 }
 
 /// The ledger, and its contents arranged for use.
@@ -99,11 +91,7 @@ pub(crate) struct Writers<L> {
     leased: BTreeMap<VolumeId, VecDeque<(Unconfirmed, Slot)>>,
     locks: BTreeMap<(FileId, LockOwner), (Locker, Slot)>,
     /// By directory and name.
-    lock_files: BTreeMap<(FileId, Name), (ProcessId, Slot)>,
-    /// Who has ever looked for a lock file, and where.
-    lock_seekers: BTreeSet<(ProcessId, VolumeId)>,
-    /// Who has had `EIO` since it was last fenced, though perhaps not for a change.
-    warned: BTreeSet<(ProcessId, VolumeId)>,
+    lock_files: BTreeMap<(FileId, Name), (ProcessId, FileId, Slot)>,
     fences: BTreeMap<Scope, (Fence, Option<Slot>)>,
 }
 
@@ -121,12 +109,9 @@ impl<L: Ledger> Writers<L> {
             leased: BTreeMap::new(),
             locks: BTreeMap::new(),
             lock_files: BTreeMap::new(),
-            lock_seekers: BTreeSet::new(),
-            warned: BTreeSet::new(),
             fences: BTreeMap::new(),
         };
         let (mut writes, mut locks, mut fences) = (Vec::new(), Vec::new(), Vec::new());
-        let mut lock_files = Vec::new();
         for slot in (0..this.ledger.slots()).rev() {
             let Some(entry) = this.ledger.get(slot) else {
                 this.free.push(slot);
@@ -141,9 +126,6 @@ impl<L: Ledger> Writers<L> {
                 }
                 Fact::Leased(change) => writes.push((change, slot)),
                 Fact::Lock(volume, locker) => locks.push((volume, locker, slot)),
-                Fact::LockFile(volume, process, maildir) => {
-                    lock_files.push((volume, process, maildir, slot));
-                }
                 Fact::Fence(scope, fence) => fences.push((scope, fence, slot)),
             }
         }
@@ -162,9 +144,6 @@ impl<L: Ledger> Writers<L> {
         }
         for (volume, locker, slot) in locks {
             this.lose_lock(volume, locker, slot);
-        }
-        for (volume, process, maildir, slot) in lock_files {
-            this.lose_lock_file(volume, process, maildir, slot);
         }
         this
     }
@@ -304,41 +283,25 @@ impl<L: Ledger> Writers<L> {
         self.free(held.map(|(_, slot)| slot));
     }
 
-    pub fn made_lock_file(&mut self, slot: Slot, call: &Call, name: &Name) {
+    pub fn made_lock_file(&mut self, slot: Slot, call: &Call, name: &Name, file: FileId) {
         let process = call.caller.process;
-        self.put(&slot, &Fact::LockFile(call.file.volume, process, guards_maildir(name)));
-        let older = self.lock_files.insert((call.file, name.clone()), (process, slot));
-        self.free(older.map(|(_, slot)| slot));
-    }
-
-    /// Fences a process that could not try for a lock file: Dovecot then goes on without it.
-    pub fn missed_lock_file(&mut self, process: ProcessId, volume: VolumeId) {
-        self.fence(Scope::Process(process, volume), false);
-        self.warned.insert((process, volume));
-    }
-
-    /// Notes how a step of a path has ended. One that fails does not say where the path led, so for
-    /// a process that uses lock files it counts as a [miss](Self::missed_lock_file).
-    pub fn walked(&mut self, call: &Call, failed: bool) {
-        let process = call.caller.process;
-        if matches!(&call.op, Op::Lookup(name) if is_lock_file(name)) {
-            self.lock_seekers.insert((process, call.file.volume));
-        }
-        if failed {
-            for (_, volume) in self.sought_by(process) {
-                self.missed_lock_file(process, volume);
-            }
-        }
-    }
-
-    fn sought_by(&self, process: ProcessId) -> Vec<(ProcessId, VolumeId)> {
-        let all = (process, VolumeId(0))..=(process, VolumeId(u32::MAX));
-        self.lock_seekers.range(all).copied().collect()
+        self.put(&slot, &Fact::Lock(file.volume, Locker { process: Some(process), handle: None }));
+        let older = self.lock_files.insert((call.file, name.clone()), (process, file, slot));
+        self.free(older.map(|(.., slot)| slot));
     }
 
     pub fn removed_lock_file(&mut self, dir: FileId, name: &Name) {
         let held = self.lock_files.remove(&(dir, name.clone()));
-        self.free(held.map(|(_, slot)| slot));
+        self.free(held.map(|(.., slot)| slot));
+    }
+
+    /// Takes the lock files that a process has left on a volume.
+    pub fn take_lock_files(&mut self, process: ProcessId, volume: VolumeId) -> Vec<FileId> {
+        let left = (self.lock_files)
+            .extract_if(.., |(dir, _), (holder, ..)| (*holder, dir.volume) == (process, volume));
+        let (files, slots): (_, Vec<_>) = left.map(|(_, (_, file, slot))| (file, slot)).unzip();
+        self.free(slots);
+        files
     }
 
     /// Whether the owner may hold any lock on the file.
@@ -370,8 +333,8 @@ impl<L: Ledger> Writers<L> {
         for (_, (locker, slot)) in locks {
             self.lose_lock(volume, locker, slot);
         }
-        for ((_, name), (process, slot)) in files {
-            self.lose_lock_file(volume, process, guards_maildir(&name), slot);
+        for (_, (process, _, slot)) in files {
+            self.lose_lock(volume, Locker { process: Some(process), handle: None }, slot);
         }
         lost as u64
     }
@@ -396,23 +359,12 @@ impl<L: Ledger> Writers<L> {
         self.free(Some(slot));
     }
 
-    fn lose_lock_file(&mut self, volume: VolumeId, process: ProcessId, maildir: bool, slot: Slot) {
-        self.fence(Scope::Process(process, volume), false);
-        if maildir {
-            self.fence(Scope::Unaware(process, volume), false);
-        }
-        self.free(Some(slot));
-    }
-
     /// Fences a process that is about to get `EIO` for a change that may or may not be made.
     pub fn doubt(&mut self, process: ProcessId, volume: VolumeId) {
         self.fence(Scope::Process(process, volume), true);
     }
 
     fn fence(&mut self, scope: Scope, told: bool) {
-        if let Scope::Process(process, volume) = scope {
-            self.warned.remove(&(process, volume));
-        }
         if !is_planted(Bug::SkipFence) {
             self.set_fence(scope, Fence { upto: self.newest, told });
         }
@@ -439,26 +391,13 @@ impl<L: Ledger> Writers<L> {
         }
         let writes = call.op.mutates() || call.op == Op::Sync;
         let process = Scope::Process(call.caller.process, call.file.volume);
-        let author = (call.caller.process, call.file.volume);
         let file = Scope::File(call.file);
-        let unaware = Scope::Unaware(call.caller.process, call.file.volume);
-        if matches!(&call.op, Op::Lookup(name) if is_lock_file(name)) {
-            self.lift(unaware);
-            // To fail its try for the lock as well would only make Dovecot go on without it.
-            if self.warned.remove(&author) {
-                self.tell(process);
-            }
-        } else if begins_delivery(&call.op) {
-            // It may have looked while no daemon was there to see it.
-            self.lift(unaware);
-        }
         let stops = |scope| {
             self.fences.get(&scope).is_some_and(|(fence, _)| {
                 call.handle.is_some_and(|handle| handle <= fence.upto) || (writes && !fence.told)
             })
         };
         let stopped = stops(process)
-            || stops(unaware)
             || (call.op == Op::Sync && stops(file))
             || call.handle.is_some_and(|handle| stops(Scope::Handle(handle)));
         if !stopped {
@@ -468,8 +407,6 @@ impl<L: Ledger> Writers<L> {
         if writes && !matches!(call.arrival, Arrival::Logged(_)) {
             self.tell(process);
             self.tell(file);
-        } else if !writes && call.op != Op::Release && self.fences.contains_key(&process) {
-            self.warned.insert(author);
         }
         Err(Errno::EIO)
     }
@@ -511,17 +448,7 @@ impl<L: Ledger> Writers<L> {
     pub fn forget(&mut self, process: ProcessId) {
         for scope in self.fences_of(process).collect::<Vec<_>>() {
             self.lift(scope);
-            if let Scope::Process(_, volume) = scope {
-                self.lift(Scope::Unaware(process, volume));
-                self.warned.remove(&(process, volume));
-            }
         }
-        for sought in self.sought_by(process) {
-            self.lock_seekers.remove(&sought);
-        }
-        let files = self.lock_files.extract_if(.., |_, (holder, _)| *holder == process);
-        let slots: Vec<_> = files.map(|(_, (_, slot))| slot).collect();
-        self.free(slots);
         let appended = self.appended.values_mut().flatten().map(|(_, it, _)| &mut it.process);
         let leased = self.leased.values_mut().flatten().map(|(it, _)| &mut it.process);
         let lockers = self.locks.values_mut().map(|(it, _)| &mut it.process);

@@ -14,6 +14,7 @@ mod abi;
 mod decode;
 mod device;
 mod encode;
+mod fail_stop;
 mod handles;
 mod mount;
 mod opening;
@@ -23,6 +24,7 @@ mod session;
 mod sys;
 
 pub use device::{DeviceError, Parcel};
+pub use fail_stop::FailStop;
 pub use handles::Handles;
 pub use mount::{MountError, Options, mount, unmount};
 pub use outage::Outage;

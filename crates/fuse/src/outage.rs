@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use emberfs_types::Errno;
 
+use crate::FailStop;
 use crate::abi::opcode;
 use crate::device::{Device, DeviceError};
 
@@ -21,13 +22,14 @@ pub struct Outage {
     device: Device,
     buffer: Box<[u8]>,
     keeps_releases: bool,
+    fail_stop: FailStop,
 }
 
 impl Outage {
     /// Takes over the mount, with whatever the last daemon left unanswered.
-    pub fn begin(device: BorrowedFd) -> io::Result<Self> {
+    pub fn begin(device: BorrowedFd, fail_stop: FailStop) -> io::Result<Self> {
         let device = Device::new(device.try_clone_to_owned()?)?;
-        Ok(Self { keeps_releases: device.resend()?, device, buffer: Device::buffer() })
+        Ok(Self { keeps_releases: device.resend()?, device, buffer: Device::buffer(), fail_stop })
     }
 
     /// Fails some of the calls that are waiting. Never waits.
@@ -37,7 +39,10 @@ impl Outage {
             match header.opcode {
                 opcode::FORGET | opcode::BATCH_FORGET | opcode::INTERRUPT => {}
                 opcode::RELEASE | opcode::RELEASEDIR if self.keeps_releases => {}
-                _ => self.device.reply(header.unique, Err(Errno::EIO)),
+                _ => {
+                    self.fail_stop.before_error(header.pid, Errno::EIO);
+                    self.device.reply(header.unique, Err(Errno::EIO));
+                }
             }
         }
         Ok(())

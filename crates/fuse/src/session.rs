@@ -17,7 +17,7 @@ use crate::decode::{Arguments, Decoded, decode};
 use crate::device::{Device, DeviceError, Parcel};
 use crate::encode::{Shape, encode};
 use crate::opening::Opening;
-use crate::{Handles, Processes, sys};
+use crate::{FailStop, Handles, Processes, sys};
 
 /// How many requests [`Session::receive`] settles by itself before it lets the core go on.
 const SETTLED_MAX: usize = 64;
@@ -54,6 +54,7 @@ pub struct Session {
     unanswered: Table,
     /// `None` unless replies are being held.
     parcels: Option<Vec<Parcel>>,
+    fail_stop: FailStop,
 }
 
 /// Bounded by the kernel: one for each waiting thread, and its limit on background requests.
@@ -63,6 +64,8 @@ type Table = FxHashMap<CallId, Unanswered>;
 struct Unanswered {
     /// The kernel's id for the request.
     unique: u64,
+    /// The thread that waits.
+    tid: u32,
     awaits: Awaits,
 }
 
@@ -95,7 +98,20 @@ impl Session {
 
     fn reading(device: Device) -> Self {
         let unanswered = FxHashMap::default();
-        Self { device, request: Device::buffer(), reply: Vec::new(), unanswered, parcels: None }
+        Self {
+            device,
+            request: Device::buffer(),
+            reply: Vec::new(),
+            unanswered,
+            parcels: None,
+            fail_stop: FailStop::default(),
+        }
+    }
+
+    /// Has these programs killed in place of giving them `EIO`.
+    #[must_use]
+    pub fn with_fail_stop(self, fail_stop: FailStop) -> Self {
+        Self { fail_stop, ..self }
     }
 
     /// The replies that have been held since the last call. From the first call on, whoever uses
@@ -126,15 +142,18 @@ impl Session {
     /// id, and its answer comes here too.
     #[must_use = "the caller waits for ever unless the further call is made"]
     pub fn answer(&mut self, id: CallId, answer: Answer) -> Option<Call> {
-        let Unanswered { unique, awaits } = self.take(id);
+        let Unanswered { unique, tid, awaits } = self.take(id);
         let (shape, answer) = match awaits {
             Awaits::Reply(shape) => (shape, answer),
             Awaits::Step(mut opening, caller) => match opening.advance(answer, caller.uid) {
                 Some(answer) => (opening.shape(), answer),
-                None => return Some(step(&mut self.unanswered, unique, opening, caller)),
+                None => return Some(step(&mut self.unanswered, unique, tid, opening, caller)),
             },
             Awaits::Space => panic!("request {id} is a statfs, not a call"),
         };
+        if let Err(errno) = answer {
+            self.fail_stop.before_error(tid, errno);
+        }
         let body = answer.as_ref().map(|reply| encode(shape, reply, &mut self.reply));
         let body = body.map_err(|&errno| errno);
         match &mut self.parcels {
@@ -190,7 +209,7 @@ fn admit(
     processes: &mut Processes,
     handles: &mut Handles,
 ) -> Result<Option<Request>, Errno> {
-    let (unique, file) = (header.unique, FileId::from_number(header.node));
+    let (unique, tid, file) = (header.unique, header.pid, FileId::from_number(header.node));
     let id = call_id(unique);
     let decoded = match header.opcode {
         opcode::FORGET | opcode::BATCH_FORGET => return Ok(None),
@@ -200,7 +219,7 @@ fn admit(
             return Ok(unanswered.contains_key(&id).then_some(Request::Interrupt(id)));
         }
         opcode::STATFS => {
-            unanswered.insert(id, Unanswered { unique, awaits: Awaits::Space });
+            unanswered.insert(id, Unanswered { unique, tid, awaits: Awaits::Space });
             return Ok(Some(Request::StatFs(id)));
         }
         opcode => decode(opcode, file, args, handles)?,
@@ -214,18 +233,18 @@ fn admit(
     let caller = Caller { process, uid: header.uid, gid: header.gid, groups: None };
     let call = match decoded {
         Decoded::Single(op, handle, shape) => {
-            unanswered.insert(id, Unanswered { unique, awaits: Awaits::Reply(shape) });
+            unanswered.insert(id, Unanswered { unique, tid, awaits: Awaits::Reply(shape) });
             Call { caller, file, handle, op, arrival: arrival(unique) }
         }
-        Decoded::Opening(opening) => step(unanswered, unique, opening, caller),
+        Decoded::Opening(opening) => step(unanswered, unique, tid, opening, caller),
     };
     Ok(Some(Request::Call(id, call)))
 }
 
-fn step(unanswered: &mut Table, unique: u64, opening: Opening, caller: Caller) -> Call {
+fn step(unanswered: &mut Table, unique: u64, tid: u32, opening: Opening, caller: Caller) -> Call {
     let (file, handle, op) = opening.call();
     let awaits = Awaits::Step(opening, caller.clone());
-    unanswered.insert(call_id(unique), Unanswered { unique, awaits });
+    unanswered.insert(call_id(unique), Unanswered { unique, tid, awaits });
     Call { caller, file, handle, op, arrival: arrival(unique) }
 }
 

@@ -9,6 +9,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use emberfs_fuse::FailStop;
 use emberfs_map::Location;
 use emberfs_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -62,6 +63,9 @@ pub struct Config {
     /// Allows shared mappings of files, although they cannot be fenced (R10).
     #[serde(default)]
     pub shared_mappings: bool,
+    /// Programs that are killed in place of being given `EIO`, by how their paths begin.
+    #[serde(default = "default_fail_stop")]
+    pub fail_stop: Vec<String>,
     /// When the core thread polls instead of sleeping.
     #[serde(default)]
     pub polling: Polling,
@@ -191,6 +195,10 @@ const fn default_repair_after_s() -> u64 {
     600
 }
 
+fn default_fail_stop() -> Vec<String> {
+    ["/usr/lib/dovecot/", "/usr/libexec/dovecot/", "/usr/bin/doveadm"].map(String::from).into()
+}
+
 const fn yes() -> bool {
     true
 }
@@ -228,6 +236,7 @@ impl Config {
             repair_after_s: default_repair_after_s(),
             dirsync: false,
             shared_mappings: false,
+            fail_stop: default_fail_stop(),
             polling: Polling::Auto,
             log_format: LogFormat::Text,
             restart: true,
@@ -255,6 +264,10 @@ impl Config {
     /// The text of a file that [`Self::load`] would turn into this.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a configuration with UTF-8 paths is valid TOML")
+    }
+
+    pub(crate) fn fail_stop(&self) -> FailStop {
+        FailStop::new(&self.fail_stop)
     }
 
     /// The runtime directory. By default it is in memory, and named after the data directory so

@@ -140,7 +140,8 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     };
     let recovered = Recovered { journal: recovery.copies, stored, started };
     let engine = Engine::new(settings, journal, area, ledger, recovered, now());
-    let session = Session::resume(io::stdin().as_fd().try_clone_to_owned()?)?;
+    let session = Session::resume(io::stdin().as_fd().try_clone_to_owned()?)?
+        .with_fail_stop(config.fail_stop());
     let (moves, herald) = Moves::start(config, map.curiosity())?;
     http::start(config, moves)?;
     let parts = Parts { engine, session, store, map, herald, tls, bell, signals, started };

@@ -127,7 +127,7 @@ impl Supervisor<'_> {
             State::Down { outage: Some(outage), .. } => Ok(outage.refuse()?),
             State::Down { since, outage, .. } if now >= *since + GRACE => {
                 warn!("the daemon is still down, so calls on the mount now fail with EIO");
-                *outage = Some(Outage::begin(self.device.as_fd())?);
+                *outage = Some(Outage::begin(self.device.as_fd(), self.config.fail_stop())?);
                 Ok(())
             }
             State::Down { .. } => Ok(()),

@@ -31,6 +31,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use emberfs_channel::{Binding, Board, Outcome, Received, Request, Slot, Wakeup};
+use emberfs_fuse::FailStop;
 use emberfs_types::{
     Answer, Call, CallId, Epoch, FileId, Handle, Instant, Op, ProcessId, VolumeId, Write,
 };
@@ -75,6 +76,7 @@ pub struct Server {
     logs: Logs,
     board: Board,
     spin: Duration,
+    fail_stop: FailStop,
     permits: Permits,
     surroundings: Surroundings,
 
@@ -102,12 +104,18 @@ pub struct Server {
 impl Server {
     /// Starts to serve the processes that use `mount`. They poll for an answer for `spin` before
     /// they sleep. The first calls fence whoever logged a write that the last daemon did not make.
-    pub fn start(runtime_dir: &Path, mount: &Path, spin: Duration) -> io::Result<Self> {
+    pub fn start(
+        runtime_dir: &Path,
+        mount: &Path,
+        spin: Duration,
+        fail_stop: FailStop,
+    ) -> io::Result<Self> {
         let mut server = Self {
             logs: Logs::open(runtime_dir)?,
             sockets: Sockets::listen(runtime_dir)?,
             board: Board::new(spin)?,
             spin,
+            fail_stop,
             permits: Permits::default(),
             surroundings: Surroundings::of(mount)?,
             channels: FxHashMap::default(),

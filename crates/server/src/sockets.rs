@@ -96,7 +96,8 @@ impl Server {
         let too_often = || Err(io::Error::other("its user connects too often"));
         let ((log, file), witness) =
             self.surroundings.shares.spend(tenant, prepare).unwrap_or_else(too_often)?;
-        let greeting = Greeting { channel: id.0, now: emberfs_channel::now() };
+        let fail_stop = self.fail_stop.covers(process.pid);
+        let greeting = Greeting { channel: id.0, fail_stop, now: emberfs_channel::now() };
         let key = EventData::new_u64(id.0.into());
         let greeted = greeting.send(socket.as_fd(), file.as_fd(), self.board.as_fd());
         match greeted.and_then(|()| Ok(epoll::add(&self.sockets, &socket, key, EventFlags::IN)?)) {

@@ -1,7 +1,7 @@
 //! The library, while its daemon freezes, dies or hands over.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
@@ -13,9 +13,13 @@ use std::time::Duration;
 use emberfs_channel::{BoardView, Greeting, SOCKET};
 use emberfs_harness::{Cluster, Signal, send_signal, wait_for};
 use emberfs_types::VolumeId;
+use rustix::fs::{FlockOperation, OFlags, flock};
 use rustix::io::Errno;
 
-use crate::{check, check_alone, create, errno, in_child, raw_contents, served, wait_until_served};
+use crate::{
+    Child, builder, check, check_alone, check_alone_on, create, errno, in_child, raw_contents,
+    raw_open, served, wait_until_served,
+};
 
 /// A file whose next write is logged without waiting, if the node has a permit out.
 fn primed(path: &Path) -> File {
@@ -56,7 +60,7 @@ fn a_write_under_a_permit_needs_no_daemon_and_outlives_its_process() {
         wait_for_permit(cluster);
         let (path, daemon) = (cluster.mount(1).join("file"), cluster.pid(1).unwrap());
         let (mut hear, mut tell) = std::io::pipe().unwrap();
-        let child = crate::Child::fork(|| {
+        let child = Child::fork(|| {
             let mut file = primed(&path);
             signal(daemon, Signal::STOP);
             file.write_all(b" logged").unwrap();
@@ -64,7 +68,7 @@ fn a_write_under_a_permit_needs_no_daemon_and_outlives_its_process() {
             thread::sleep(Duration::MAX);
         });
         drop(tell);
-        let returned = std::io::Read::read_exact(&mut hear, &mut [0]);
+        let returned = hear.read_exact(&mut [0]);
         signal(child.0.as_raw().cast_unsigned(), Signal::KILL);
         signal(daemon, Signal::CONT);
         returned.unwrap();
@@ -120,6 +124,38 @@ fn a_frozen_daemon_answers_nothing_and_calls_fail_in_the_end() {
         });
         signal(daemon, Signal::CONT);
         assert_eq!(outcomes.map(errno), [libc::EIO; 3]);
+    });
+}
+
+#[test]
+fn a_fail_stop_program_is_killed_whether_the_library_the_supervisor_or_the_daemon_fails_its_call() {
+    let option = format!("--fail-stop={}", std::env::current_exe().unwrap().display());
+    check_alone_on(builder().options([option]), |cluster| {
+        let (path, daemon) = (cluster.mount(1).join("file"), cluster.pid(1).unwrap());
+        fs::write(&path, "").and_then(|()| File::open(&path)?.sync_all()).unwrap();
+        let (mut ours, mut theirs) = UnixStream::pair().unwrap();
+        let locker = Child::fork(|| {
+            let file = raw_open(&path, OFlags::RDWR);
+            flock(&file, FlockOperation::LockExclusive).unwrap();
+            theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap();
+            _ = rustix::io::write(&file, b"its lock is gone");
+        });
+        drop(theirs);
+        ours.read_exact(&mut [0]).unwrap();
+
+        let through_library = Child::fork(|| {
+            assert_eq!(errno(fs::metadata(path.join("none"))), libc::ENOTDIR);
+            signal(daemon, Signal::STOP);
+            _ = fs::metadata(&path);
+        });
+        through_library.wait_for_kill();
+        cluster.kill(1).unwrap();
+        Child::fork(|| _ = rustix::fs::stat(&path)).wait_for_kill();
+        cluster.start(1).unwrap();
+        cluster.wait_until_healthy().unwrap();
+        ours.write_all(&[0]).unwrap();
+        locker.wait_for_kill();
+        in_child(|| assert_eq!(raw_contents(&path), b""));
     });
 }
 

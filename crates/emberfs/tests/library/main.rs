@@ -23,6 +23,7 @@ use std::{env, io, thread};
 use emberfs_harness::{Builder, Cluster, wait_for};
 use emberfs_node::admin::{self, Request, Response};
 use emberfs_server::Counts;
+use nix::sys::signal::SIGKILL;
 use nix::sys::wait::{WaitStatus, waitpid};
 use nix::unistd::{ForkResult, Pid, fork};
 
@@ -68,8 +69,12 @@ fn check(test: impl FnOnce(&Path, &Path)) {
 
 /// Runs a test that needs a cluster to itself.
 fn check_alone(test: impl FnOnce(&Cluster)) {
+    check_alone_on(builder(), test);
+}
+
+fn check_alone_on(builder: Builder, test: impl FnOnce(&Cluster)) {
     if is_preloaded(|_| Vec::new()) {
-        let cluster = open_to_all(builder());
+        let cluster = open_to_all(builder);
         cluster.wait_until_healthy().unwrap();
         // The library looks for new mounts only now and then.
         wait_until_served(&cluster.mount(1), || drop(fs::metadata(cluster.mount(1).join("none"))));
@@ -160,6 +165,11 @@ impl Child {
     #[track_caller]
     fn wait(self) {
         assert_eq!(waitpid(self.0, None), Ok(WaitStatus::Exited(self.0, 0)));
+    }
+
+    #[track_caller]
+    fn wait_for_kill(self) {
+        assert_eq!(waitpid(self.0, None), Ok(WaitStatus::Signaled(self.0, SIGKILL, false)));
     }
 }
 

@@ -1,39 +1,35 @@
-//! Lock files end with their holder's session, as other locks do.
+//! Lock files end with their holder or its session, as other locks do.
 //!
 //! Dovecot guards a Maildir with a file that it creates and removes, whatever `lock_method` says.
 //! One that a lost node leaves behind keeps everybody out for two minutes. To remove it from outside
 //! is unsafe, since the holder may only be paused. But its node fences the holder when the session
 //! ends (R6), so from then on the file guards nothing, and the next to look for it finds it gone.
+//! If the holder exits first, its node says so with [`DISOWNED`].
 
 use emberfs_fs::{Context, Miss, Plan};
 use emberfs_lease::Access;
-use emberfs_types::{Caller, Inode, Journal, Kind, Name, Op, SharedArea};
+use emberfs_types::{Caller, Inode, Journal, Kind, Name, Op, SharedArea, Timestamp};
 
 use super::{Env, Job, Primary};
+
+/// The access time that a route gives to a lock file whose holder has exited. Removing the name
+/// instead could take away another's lock, if someone had just overridden this one.
+pub(crate) const DISOWNED: Timestamp = Timestamp { seconds: -1, nanos: 0 };
 
 /// Whether a file of this name is a lock. Only names that can mean nothing else belong here.
 pub(crate) fn is_lock_file(name: &Name) -> bool {
     let bytes = name.as_bytes();
-    guards_maildir(name) || (bytes.starts_with(b"dovecot") && bytes.ends_with(b".log.newlock"))
-}
-
-/// Whether a lock file guards other files. The rest are only written, and renamed into place.
-pub(crate) fn guards_maildir(name: &Name) -> bool {
-    name.as_bytes() == b"dovecot-uidlist.lock"
-}
-
-/// Whether a call makes a message's file, which Dovecot does before it takes a Maildir's lock.
-/// Their names start with the time.
-pub(crate) fn begins_delivery(op: &Op) -> bool {
-    matches!(op, Op::Create(create) if create.name.as_bytes().first().is_some_and(u8::is_ascii_digit))
+    bytes == b"dovecot-uidlist.lock"
+        || (bytes.starts_with(b"dovecot") && bytes.ends_with(b".log.newlock"))
 }
 
 impl Primary {
-    /// Whether a file is a lock that was last changed in a session that has ended.
+    /// Whether a file is a lock that was disowned, or last changed in a session that has ended.
     pub(super) fn is_abandoned(&self, name: &Name, file: &Inode) -> bool {
         is_lock_file(name)
             && file.kind == Kind::File
-            && self.sessions.values().all(|session| session.id != file.writer)
+            && (file.atime == DISOWNED
+                || self.sessions.values().all(|session| session.id != file.writer))
     }
 
     /// Removes the name that a job is looking up. Returns false if that must wait.

@@ -1,8 +1,8 @@
 //! The life of a call: queued, sent, answered.
 
 use emberfs_types::{
-    Answer, Arrival, CALL_DEADLINE, Call, CallId, Create, Errno, FileId, Instant, Ledger, Lock,
-    LockMode, Op, Reply,
+    Answer, Arrival, CALL_DEADLINE, Call, CallId, Caller, Create, Errno, FileId, Instant, Ledger,
+    Lock, LockMode, Op, ProcessId, Reply, SetAttr, SetTime,
 };
 
 use super::barriers::{Barriers, count_down, is_unlock, lock_barrier};
@@ -10,7 +10,7 @@ use super::session::RENEW;
 use super::{Pending, Route, Sent};
 use crate::Shared;
 use crate::message::{Answered, Ask, InSession, Once, Ticket};
-use crate::primary::lock_files::is_lock_file;
+use crate::primary::lock_files::{DISOWNED, is_lock_file};
 use crate::writers::{Unconfirmed, Writers};
 
 impl Route {
@@ -50,6 +50,21 @@ impl Route {
             self.submit(None, unlocking(call, lock), writers, shared);
         }
         writers.closed(handle);
+    }
+
+    /// Gives up the lock files of a process that has exited, and any that it is still making.
+    pub fn handle_exit<L: Ledger>(
+        &mut self,
+        process: ProcessId,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        for pending in self.pending_mut().filter(|it| it.call.caller.process == process) {
+            pending.crossed |= makes_lock_file(&pending.call.op);
+        }
+        for file in writers.take_lock_files(process, self.volume) {
+            self.submit(None, disowning(process, file), writers, shared);
+        }
     }
 
     pub(super) fn pending_mut(&mut self) -> impl Iterator<Item = &mut Pending> {
@@ -155,6 +170,8 @@ impl Route {
             let durable = match &call.op {
                 Op::Write(write) => write.sync,
                 Op::Keep(_) => true,
+                // Nobody waits for a lock file to be disowned, or is there to be fenced.
+                Op::SetAttr(_) => pending.id.is_none(),
                 op => shared.config.dirsync && op.changes_names(),
             };
             if self.is_leading() && !durable {
@@ -259,9 +276,14 @@ impl Route {
                 answer = Err(Errno::EINTR);
             }
             (Op::Lock { .. }, Err(_)) if is_unlock(call) => self.end_session(writers, shared),
-            (Op::Create(Create { name, .. }) | Op::Link { name, .. }, Ok(_)) => {
-                if let Some(slot) = sent.lock.take() {
-                    writers.made_lock_file(slot, call, name);
+            (
+                Op::Create(Create { name, .. }) | Op::Link { name, .. },
+                &Ok(Reply::Found(file, _)),
+            ) => {
+                if sent.pending.crossed {
+                    undo = Some(disowning(call.caller.process, file));
+                } else if let Some(slot) = sent.lock.take() {
+                    writers.made_lock_file(slot, call, name, file);
                 }
             }
             (Op::Remove { name, .. } | Op::Rename { name, .. }, Ok(_)) if is_lock_file(name) => {
@@ -305,17 +327,11 @@ impl Route {
         if let Arrival::Logged(_) = call.arrival {
             count_down(&mut shared.logged, &call.file);
         }
-        if answer == Err(Errno::EIO) && makes_lock_file(&call.op) {
-            writers.missed_lock_file(call.caller.process, call.file.volume);
-        }
         match (&call.op, call.handle, &answer) {
             (Op::Create(_), Some(handle), &Ok(Reply::Found(file, _))) => {
                 writers.opened(handle, file);
             }
             (Op::Open { .. }, Some(handle), Err(_)) => writers.closed(handle),
-            (Op::Lookup(_), ..) | (Op::GetAttr, None, _) => {
-                writers.walked(&call, answer == Err(Errno::EIO));
-            }
             (_, _, Err(_)) if matches!(call.arrival, Arrival::Logged(_)) => {
                 writers.lose(Unconfirmed::of(&call));
                 shared.counters.fences += 1;
@@ -334,7 +350,7 @@ impl Route {
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
-        if !is_unlock(&pending.call) {
+        if pending.id.is_some() && !is_unlock(&pending.call) {
             writers.doubt(pending.call.caller.process, self.volume);
             shared.counters.fences += 1;
         }
@@ -473,6 +489,13 @@ impl Route {
 
 fn makes_lock_file(op: &Op) -> bool {
     matches!(op, Op::Create(Create { name, .. }) | Op::Link { name, .. } if is_lock_file(name))
+}
+
+/// The call that gives up a lock file. It is root's, as the holder's rights are no longer known.
+fn disowning(process: ProcessId, file: FileId) -> Call {
+    let op = Op::SetAttr(SetAttr { atime: Some(SetTime::At(DISOWNED)), ..SetAttr::default() });
+    let caller = Caller { process, ..Caller::default() };
+    Call { caller, file, handle: None, op, arrival: Arrival::Waiting }
 }
 
 /// A call like `call` that gives up `lock`.

@@ -1,13 +1,14 @@
-//! Lock files, whose holder's node is lost.
+//! Lock files, whose holder or its node is lost.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use emberfs_types::{Answer, Create, Errno, FileId, Handle, Kind, Name, NodeId, Op};
 
-use crate::rig::{A, B, D, Open, Rig, write};
+use crate::rig::{A, B, D, Open, Rig};
 
 const LOCK: &str = "dovecot-uidlist.lock";
+const SHORT: Duration = Duration::from_millis(200);
 const LONG: Duration = Duration::from_secs(7);
 
 fn name(text: &str) -> Name {
@@ -59,85 +60,42 @@ fn a_lock_file_lasts_while_its_node_does_and_then_goes_and_its_holder_is_fenced(
 
         rig.heal();
         rig.run(LONG);
-        // After any other fence it could go on at the second try, with a new handle.
         let holder = Open { handle: Handle(2000), ..holder };
-        for _ in 0..2 {
-            assert_eq!(rig.call(holder, create("late")), Err(Errno::EIO));
-        }
-        assert_eq!(rig.call(holder, Op::Lookup(name(LOCK))), Err(Errno::ENOENT));
-        rig.call(holder, create("late")).expect("it has seen that its lock is gone");
+        assert_eq!(rig.call(holder, create("late")), Err(Errno::EIO));
         rig.call(finished, create("fine")).expect("it held nothing");
         rig.call(bystander, remove("other.lock")).expect("it held nothing");
     }
 }
 
 #[test]
-fn a_process_that_cannot_look_for_a_lock_file_loses_its_open_files() {
-    for (text, is_fenced) in [(LOCK, true), ("other.lock", false)] {
+fn a_lock_file_goes_when_its_holder_exits_even_before_it_hears_that_it_has_it() {
+    for (node, has_heard) in [(A, true), (D, true), (D, false)] {
         let mut rig = Rig::new();
-        let index = rig.create(D);
-        rig.lose(|from, to, _| from == D || to == D);
-        assert_eq!(look_up(&mut rig, Open { file: FileId::ROOT, ..index }, text), Err(Errno::EIO));
-        rig.heal();
-        rig.run(LONG);
-        assert_eq!(rig.call(index, write("unlocked")).is_err(), is_fenced);
-    }
-}
-
-#[test]
-fn a_process_that_fails_on_the_way_to_a_lock_file_loses_its_open_files() {
-    for (text, is_fenced) in [(LOCK, true), ("other.lock", false)] {
-        let mut rig = Rig::new();
-        let index = rig.create(D);
-        let root = Open { file: FileId::ROOT, ..index };
-        assert_eq!(look_up(&mut rig, root, text), Err(Errno::ENOENT));
-        rig.lose(|from, to, _| from == D || to == D);
-        rig.run(LONG);
-        assert_eq!(look_up(&mut rig, root, "Maildir"), Err(Errno::EIO));
-        rig.heal();
-        rig.run(LONG);
-        assert_eq!(rig.call(index, write("unlocked")).is_err(), is_fenced);
-    }
-}
-
-#[test]
-fn a_fenced_process_may_take_a_lock_file_once_it_has_had_an_error() {
-    for has_read in [true, false] {
-        let mut rig = Rig::new();
-        let index = rig.create(D);
-        let root = Open { file: FileId::ROOT, handle: Handle(2000), ..index };
-        rig.call(root, create(LOCK)).unwrap();
-        rig.lose(|from, to, _| from == D || to == D);
-        rig.run(LONG);
-        rig.heal();
-        rig.run(LONG);
-        if has_read {
-            assert_eq!(rig.call(index, Op::GetAttr), Err(Errno::EIO));
+        let rival = Open { node: B, pid: 999, file: FileId::ROOT, handle: Handle(999) };
+        let bystander = make(&mut rig, node, "other.lock", 1000);
+        let holder = Open { pid: 1001, handle: Handle(1001), ..bystander };
+        let making = rig.begin(holder, create(LOCK));
+        if has_heard {
+            rig.finish(making).unwrap();
+            rig.exit(bystander);
+            rig.run(SHORT);
+            look_up(&mut rig, rival, LOCK).expect("its holder is well");
         }
-        let mut take = |handle| {
-            let root = Open { handle: Handle(handle), ..root };
-            assert_eq!(look_up(&mut rig, root, LOCK), Err(Errno::ENOENT));
-            rig.call(root, create(LOCK)).map(drop)
-        };
-        if !has_read {
-            assert_eq!(take(2001), Err(Errno::EIO));
-        }
-        assert_eq!(take(2002), Ok(()));
-        assert_eq!(rig.call(index, write("stale")), Err(Errno::EIO));
+        rig.exit(holder);
+        rig.finish(making).unwrap();
+        rig.run(SHORT);
+        assert_eq!(look_up(&mut rig, rival, LOCK), Err(Errno::ENOENT));
+        look_up(&mut rig, rival, "other.lock").expect("it is not known to be a lock");
     }
 }
 
 #[test]
-fn a_holder_that_is_never_seen_to_look_for_its_lock_file_can_deliver_again() {
-    for (lock, next) in [(LOCK, "1799085140.M871544P19676"), ("dovecot.index.log.newlock", "m.2")] {
-        let mut rig = Rig::new();
-        let holder = make(&mut rig, D, lock, 1001);
-        rig.lose(|from, to, _| from == D || to == D);
-        rig.run(LONG);
-        rig.heal();
-        rig.run(LONG);
-        let holder = Open { handle: Handle(2000), ..holder };
-        assert_eq!(rig.call(holder, create(next)), Err(Errno::EIO));
-        rig.call(holder, create(next)).expect("it has had its error");
-    }
+fn a_holder_that_exits_does_not_take_away_the_lock_file_that_has_overridden_its_own() {
+    let mut rig = Rig::new();
+    let holder = make(&mut rig, D, LOCK, 1000);
+    rig.call(Open { node: B, pid: 999, ..holder }, remove(LOCK)).unwrap();
+    let rival = make(&mut rig, B, LOCK, 999);
+    rig.exit(holder);
+    rig.run(SHORT);
+    look_up(&mut rig, rival, LOCK).expect("its holder is well");
 }

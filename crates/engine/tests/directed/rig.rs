@@ -166,6 +166,10 @@ impl Rig {
         open
     }
 
+    pub fn exit(&mut self, Open { node, pid, .. }: Open) {
+        self.nodes.get_mut(&node).unwrap().engine.handle_exit(ProcessId { pid, started: 0 });
+    }
+
     /// Begins a call, and lets no time pass.
     pub fn begin(&mut self, open: Open, op: Op) -> CallId {
         self.hand_in(open, op, Arrival::Waiting)

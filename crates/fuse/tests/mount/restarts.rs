@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::thread::{self, JoinHandle};
 
-use emberfs_fuse::{MountError, Options, Outage, mount, unmount};
+use emberfs_fuse::{FailStop, MountError, Options, Outage, mount, unmount};
 use emberfs_types::{Arrival, Call, Op};
 
 use crate::errno;
@@ -73,7 +73,7 @@ fn an_outage_fails_calls_and_keeps_releases_for_the_next_daemon() {
     let file = kept_open(&machine);
     let writer = kill_during_a_write(&mut machine, file);
 
-    let mut outage = Outage::begin(machine.device.as_fd()).unwrap();
+    let mut outage = Outage::begin(machine.device.as_fd(), FailStop::default()).unwrap();
     let path = machine.path("file");
     let caller = thread::spawn(move || {
         drop(closed);

@@ -137,7 +137,8 @@ impl Core {
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?);
         let processes = Processes::new()?;
         let spin = polling::waiters_poll_for(config.polling);
-        let library = Server::start(&config.runtime_dir(), &config.mount, spin)?;
+        let library =
+            Server::start(&config.runtime_dir(), &config.mount, spin, config.fail_stop())?;
         for (source, token) in [
             (library.as_fd(), token::LIBRARY),
             (session.as_fd(), token::MOUNT),

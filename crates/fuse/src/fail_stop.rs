@@ -1,0 +1,45 @@
+//! Programs that are killed in place of being given `EIO`.
+//!
+//! A local disk that fails stays failed. Here an error passes, and so shows what a program does
+//! next. Dovecot is careful about crashes, but after an error it goes on without its lock, or with
+//! half a listing, or with an index that only it can see, and damages the mailbox.
+
+use std::sync::Arc;
+
+use emberfs_types::Errno;
+use rustix::process::{Pid, Signal, kill_process};
+use tracing::warn;
+
+/// Which programs, by how their paths begin.
+#[derive(Clone, Debug, Default)]
+pub struct FailStop(Arc<[String]>);
+
+impl FailStop {
+    /// Covers every program whose path begins with one of these.
+    pub fn new(prefixes: &[String]) -> Self {
+        Self(prefixes.into())
+    }
+
+    /// Whether a thread runs such a program.
+    pub fn covers(&self, tid: u32) -> bool {
+        std::fs::read_link(format!("/proc/{tid}/exe")).is_ok_and(|program| {
+            let program = program.as_os_str().as_encoded_bytes();
+            self.0.iter().any(|prefix| program.starts_with(prefix.as_bytes()))
+        })
+    }
+
+    /// Must come before an error is given to a thread. Until then the thread cannot end, so its
+    /// number is still its own.
+    pub(crate) fn before_error(&self, tid: u32, errno: Errno) {
+        if errno == Errno::EIO
+            && self.covers(tid)
+            && let Some(pid) = Pid::from_raw(tid.cast_signed())
+        {
+            let killed = kill_process(pid, Signal::KILL).is_ok();
+            warn!(
+                pid = tid,
+                killed, "killing a program in place of giving it EIO, as `fail_stop` asks"
+            );
+        }
+    }
+}
