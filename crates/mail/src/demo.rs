@@ -34,13 +34,13 @@ pub fn run(&Options { fault, format, way, messages }: &Options) -> Result<()> {
     let mut site = Site::on(Cluster::builder(env::current_exe()?).start()?)?;
     site.start_dovecots(format, [way; 3], false)?;
     say(&format!("Three nodes run, each with a Dovecot that uses {format} through the {way}."));
-    let Report { accepted, found, doubled, refused, kept_anyway, reindexed, gap } =
+    let Report { accepted, found, refused, kept_anyway, reindexed, gap } =
         drill::run(&site, fault, messages, say)?;
     site.check_way(2, way, messages)?;
     println!(
         "
 accepted  {accepted} messages
-found     {found} intact on every node, {doubled} of them twice; Dovecot logged no index corruption
+found     {found} on every node, each once and intact; Dovecot logged no index corruption
 refused   {refused}, which a sender would try again ({kept_anyway} of them were stored)
 gap       {:.1} s with no delivery; the lost node's lease ran for up to 4 s of that",
         gap.as_secs_f64()

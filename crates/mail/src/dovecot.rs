@@ -74,6 +74,8 @@ pub(crate) struct Settings {
     /// As by default, LMTP stays root and takes the user's id for each delivery. That is the harder
     /// case for the library (R16), and the slower.
     pub switches_user: bool,
+    /// Lines that override the examples.
+    pub overrides: &'static str,
 }
 
 /// A running Dovecot. Any name is a user.
@@ -116,7 +118,7 @@ impl Dovecot {
 }
 
 fn site(settings: &Settings) -> String {
-    let Settings { format, imap, lmtp, .. } = settings;
+    let Settings { format, imap, lmtp, overrides, .. } = settings;
     let (dir, homes, (uid, gid)) = (settings.dir.display(), settings.homes.display(), mail_owner());
     let (address, imap, lmtp) = (imap.ip(), imap.port(), lmtp.port());
     let routing = settings.routing.as_ref().map_or_else(String::new, |variables| {
@@ -125,6 +127,7 @@ fn site(settings: &Settings) -> String {
     format!(
         "!include {format}.conf
 {routing}
+{overrides}
 base_dir = {dir}/run
 state_dir = {dir}/state
 log_path = {dir}/log

@@ -3,12 +3,8 @@
 //! Every node's Dovecot delivers to and reads from the same few inboxes, which is harder than any
 //! real site would make it. A letter is sent only once, so it may be stored only once: if it was
 //! accepted it must be, and if not it may be.
-//!
-//! There is one exception, which Dovecot makes on a local disk too. When it rebuilds an mdbox after
-//! an interrupted delivery, it also files the letters that others are just delivering. So there,
-//! and only there, a letter that is found twice is counted instead of failing the drill.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, MutexGuard};
@@ -46,8 +42,6 @@ pub struct Report {
     pub accepted: usize,
     /// Those of them that every node then gave back intact.
     pub found: usize,
-    /// Letters that are there twice, in the inboxes that were `reindexed`.
-    pub doubled: usize,
     /// Letters that a Dovecot did not accept, and that a real sender would send again.
     pub refused: usize,
     /// Those of them that were stored all the same.
@@ -74,10 +68,6 @@ struct Post {
 /// Runs a drill, with at least `letters` accepted by each working node in each of its three phases.
 /// It tells `say` what it is doing.
 pub fn run(site: &Site, fault: Fault, letters: usize, say: impl Fn(&str)) -> Result<Report> {
-    // Workers that race to make one mdbox take their locks in different orders, and deadlock.
-    for user in USERS {
-        Imap::open(site.dovecot(1).imap, user)?;
-    }
     let post = &Post::default();
     let conducted = thread::scope(|scope| {
         for node in site.cluster.nodes() {
@@ -94,7 +84,6 @@ pub fn run(site: &Site, fault: Fault, letters: usize, say: impl Fn(&str)) -> Res
     });
     let complaints = || {
         let mut lines = site.logged(Dovecot::complaints);
-        lines.retain(|line| !line.contains("Input/output error"));
         lines.truncate(100);
         format!("Dovecot logged:\n{}", lines.join("\n"))
     };
@@ -147,12 +136,11 @@ fn report(site: &Site, post: &Post) -> Result<Report> {
     }
     let complaints = Complaints(site.logged(Dovecot::complaints));
     complaints.judge()?;
-    let found = stored.keys().filter(|letter| accepted.contains(letter)).count();
+    let found = stored.intersection(&accepted).count();
     let receipts = post.receipts();
     Ok(Report {
         accepted: accepted.len(),
         found,
-        doubled: stored.values().filter(|&&copies| copies > 1).count(),
         refused: post.sent.load(Relaxed) as usize - accepted.len(),
         kept_anyway: stored.len() - found,
         reindexed: complaints.interrupted().len(),
@@ -160,28 +148,19 @@ fn report(site: &Site, post: &Post) -> Result<Report> {
     })
 }
 
-/// Counts each letter on a node. Fails if one is damaged, misplaced, there too often, or missing.
-fn audit(site: &Site, node: u32, accepted: &BTreeSet<Letter>) -> Result<BTreeMap<Letter, u32>> {
-    let mut stored = BTreeMap::new();
+/// The letters on a node. Fails if one is damaged, misplaced, there twice, or missing.
+fn audit(site: &Site, node: u32, accepted: &BTreeSet<Letter>) -> Result<BTreeSet<Letter>> {
+    let mut stored = BTreeSet::new();
     for user in USERS {
-        // If a reader died between moving a message to a Maildir's `cur` and numbering it, Dovecot
-        // can overlook that message the first time that it selects the inbox, on any file system.
-        let open = || Imap::open(site.dovecot(node).imap, user);
-        let letters = open().and_then(|_| open()?.letters());
+        let letters = Imap::open(site.dovecot(node).imap, user).and_then(|mut it| it.letters());
         for letter in
             letters.with_context(|| format!("cannot read {user}'s mail on node {node}"))?
         {
             ensure!(addressee(letter) == user, "{letter:?} is in {user}'s inbox on node {node}");
-            *stored.entry(letter).or_default() += 1;
+            ensure!(stored.insert(letter), "{letter:?} is there twice on node {node}");
         }
     }
-    let complaints = Complaints(site.logged(Dovecot::complaints));
-    let interrupted = complaints.interrupted();
-    for (&letter, &copies) in &stored {
-        let most = if interrupted.contains(addressee(letter)) { 2 } else { 1 };
-        ensure!(copies <= most, "{letter:?} is there {copies} times on node {node}");
-    }
-    let missing: Vec<_> = accepted.iter().filter(|letter| !stored.contains_key(letter)).collect();
+    let missing: Vec<_> = accepted.difference(&stored).collect();
     ensure!(missing.is_empty(), "accepted, but missing on node {node}: {missing:?}");
     Ok(stored)
 }

@@ -67,6 +67,9 @@ impl Site {
                 lmtp: address(node, &self.ports[1]),
                 routing: routed.then_some(routing),
                 switches_user: !routed,
+                // Until one worker has ended well, the master takes deaths for a broken set-up and
+                // backs off for up to a minute. On a real site one has; here the first visit ends one.
+                overrides: "service lmtp {\n  service_count = 1\n}",
             })?);
         }
         Ok(())
@@ -92,6 +95,8 @@ impl Site {
             lmtp,
             routing: None,
             switches_user: false,
+            // Dovecot's default, or nothing would share an mdbox's files or measure that.
+            overrides: "mdbox_rotate_size = 10M",
         })
     }
 

@@ -1,4 +1,4 @@
-//! `make demo`, with each fault. Between them, each format is lost with each way in.
+//! `make demo`, with each fault and format. Between them, each format is lost with each way in.
 
 use emberfs_mail::Format::{self, Maildir, Mdbox};
 use emberfs_mail::Way::{self, Library, Mount};
@@ -35,4 +35,14 @@ fn no_mail_in_a_maildir_is_lost_when_the_primary_is_paused() {
 #[test]
 fn no_mail_in_an_mdbox_is_lost_when_the_primary_is_cut_off() {
     check(Fault::Partition, Mdbox, [Mount, Mount, Library]);
+}
+
+#[test]
+fn no_mail_in_an_mdbox_is_lost_when_the_primary_is_paused() {
+    check(Fault::Pause, Mdbox, [Library, Mount, Library]);
+}
+
+#[test]
+fn no_mail_in_a_maildir_is_lost_when_the_primary_is_cut_off() {
+    check(Fault::Partition, Maildir, [Library, Mount, Library]);
 }
