@@ -11,9 +11,9 @@ use bytes::Bytes;
 use emberfs_fleet::{Fleet, Order, Planner, Step};
 use emberfs_replication::{Config, Message, Notice, Output, Replicator};
 use emberfs_types::{
-    Chunk, Event, ExportId, Incarnation, Index, Instant, Journal, JournalEntry, JournalFull,
-    JournalMark, MapEvent, MapRequest, Member, MemberState, NodeId, Placement, Position, Staged,
-    StoreEvent, StoreJob, StoredCopy, VolumeId,
+    Chunk, Event, ExportId, Incarnation, Instant, JournalMark, MapEvent, MapRequest, Member,
+    MemberState, NodeId, NullJournal, Placement, Position, Staged, StoreEvent, StoreJob,
+    StoredCopy, VolumeId,
 };
 
 const NETWORK: Duration = Duration::from_micros(200);
@@ -22,25 +22,6 @@ const MAP: Duration = Duration::from_millis(5);
 /// A node plans this often, and writes to one in ten of the volumes that it leads.
 const TICK: Duration = Duration::from_millis(200);
 const GRACE: Duration = Duration::from_secs(2);
-
-struct Sink(JournalMark);
-
-impl Journal for Sink {
-    fn append(&mut self, _: VolumeId, _: &JournalEntry) -> Result<JournalMark, JournalFull> {
-        self.0.0 += 1;
-        Ok(self.0)
-    }
-
-    fn release(&mut self, _: VolumeId, _: Index) {}
-
-    fn fill(&self) -> f64 {
-        0.0
-    }
-
-    fn room(&self) -> usize {
-        usize::MAX
-    }
-}
 
 enum Input {
     Message(NodeId, Box<Message>),
@@ -51,7 +32,7 @@ enum Input {
 }
 
 struct Node {
-    core: Replicator<Sink>,
+    core: Replicator<NullJournal>,
     planner: Planner,
     flushing: JournalMark,
     alarm: Instant,
@@ -88,7 +69,7 @@ impl World {
         let start = |node| {
             let config = Config { node, incarnation: Incarnation(1), log_bytes: 256 << 20 };
             let core =
-                Replicator::new(config, Sink(JournalMark(0)), [].into(), [].into(), now, now);
+                Replicator::new(config, NullJournal::default(), [].into(), [].into(), now, now);
             let (digested, exports, won, peers) = Default::default();
             let (planner, flushing, alarm) = (Planner::new(node, GRACE), JournalMark(0), now);
             (node, Node { core, planner, flushing, alarm, digested, exports, won, peers, sent: 0 })

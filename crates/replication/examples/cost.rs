@@ -9,32 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use emberfs_replication::{Config, Output, Replicator};
 use emberfs_types::{
-    Event, Incarnation, Index, Instant, Journal, JournalEntry, JournalFull, JournalMark, MapEvent,
-    MapRequest, NodeId, Placement, StoreEvent, StoreJob, VolumeId,
+    Event, Incarnation, Instant, MapEvent, MapRequest, NodeId, NullJournal, Placement, StoreEvent,
+    StoreJob, VolumeId,
 };
 
 const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 const ROUNDS: u32 = 1_000_000;
-
-/// A journal that keeps nothing.
-struct Sink(JournalMark);
-
-impl Journal for Sink {
-    fn append(&mut self, _: VolumeId, _: &JournalEntry) -> Result<JournalMark, JournalFull> {
-        self.0.0 += 1;
-        Ok(self.0)
-    }
-
-    fn release(&mut self, _: VolumeId, _: Index) {}
-
-    fn fill(&self) -> f64 {
-        0.0
-    }
-
-    fn room(&self) -> usize {
-        usize::MAX
-    }
-}
 
 fn placement(volume: VolumeId) -> Placement {
     let (path, copies) = (String::new(), NODES.to_vec());
@@ -42,7 +22,7 @@ fn placement(volume: VolumeId) -> Placement {
 }
 
 /// Runs the nodes until none has anything to say. Every disk answers at once.
-fn settle(cores: &mut [Replicator<Sink>; 3], map: &mut [Placement], now: Instant) {
+fn settle(cores: &mut [Replicator<NullJournal>; 3], map: &mut [Placement], now: Instant) {
     let mut is_busy = true;
     while std::mem::take(&mut is_busy) {
         for from in NODES {
@@ -84,7 +64,7 @@ fn main() {
         let mut map: Vec<_> = (0..volumes).map(VolumeId).map(placement).collect();
         let mut cores = NODES.map(|node| {
             let config = Config { node, incarnation: Incarnation(1), log_bytes: 256 << 20 };
-            let journal = Sink(JournalMark(0));
+            let journal = NullJournal::default();
             let mut core =
                 Replicator::new(config, journal, BTreeMap::new(), BTreeMap::new(), now, now);
             for entry in &map {

@@ -54,6 +54,28 @@ pub trait Journal {
     fn room(&self) -> usize;
 }
 
+/// A journal that keeps nothing and is never full, for measuring the protocol alone. It holds the
+/// mark of its last entry.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NullJournal(pub JournalMark);
+
+impl Journal for NullJournal {
+    fn append(&mut self, _: VolumeId, _: &JournalEntry) -> Result<JournalMark, JournalFull> {
+        self.0.0 += 1;
+        Ok(self.0)
+    }
+
+    fn release(&mut self, _: VolumeId, _: Index) {}
+
+    fn fill(&self) -> f64 {
+        0.0
+    }
+
+    fn room(&self) -> usize {
+        usize::MAX
+    }
+}
+
 /// What a journal held of one volume when its node started.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct JournalCopy {
