@@ -94,6 +94,10 @@ pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::
     table.set_partition_filters(true);
     table.set_bloom_filter(10.0, false);
     options.set_block_based_table_factory(&table);
+    // Otherwise a row would leave memory each time that it is flushed or compacted.
+    let mut options = options.get_options_from_string(
+        "block_based_table_factory={prepopulate_block_cache=kFlushAndCompaction}",
+    )?;
 
     // Every checkpoint makes a small table, several a second in a burst.
     options.set_level_zero_file_num_compaction_trigger(8);
