@@ -1,24 +1,24 @@
 //! What a Maildir delivery costs the engine: `cargo run --release -p emberfs-engine --example deliveries`.
 //!
-//! One node holds the only copy, its journal keeps nothing, and digestion is not timed. For a count
-//! that does not depend on the machine, run it under
-//! `valgrind --tool=callgrind --toggle-collect='*Node::call'`, and divide by the deliveries.
+//! Only the primary's engine is timed, and its journal keeps nothing. For a count that does not depend
+//! on the machine, run it under `valgrind --tool=callgrind --toggle-collect='*Cluster::deliver'
+//! --toggle-collect='*Cluster::carry_out'`, and divide by the deliveries.
 
 use std::time::{Duration, Instant as Clock};
 
 use bytes::Bytes;
-use emberfs_engine::{Config, Engine, Output, Recovered};
+use emberfs_engine::{Config, Engine, Message, Output, Recovered};
 use emberfs_log::MemoryLedger;
 use emberfs_store::{Memory, Reader, Worker};
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Caller, Create, Epoch, Event, FileId, Handle, Incarnation,
-    Index, Instant, Journal, JournalEntry, JournalFull, JournalMark, Kind, MapEvent, MapRequest,
-    Name, NodeId, Op, Placement, RenameMode, Reply, Timestamp, VolumeId, Write,
+    Answer, Arrival, Call, CallId, Caller, Create, Edition, Epoch, Event, FileId, Handle,
+    Incarnation, Index, Instant, Journal, JournalEntry, JournalFull, JournalMark, Kind, MapEvent,
+    MapRequest, Name, NodeId, Op, Placement, RenameMode, Reply, Timestamp, VolumeId, Write,
 };
 
 const MAILBOXES: usize = 256;
-const DELIVERIES: usize = 20_000;
-const NODE: NodeId = NodeId(1);
+const DELIVERIES: u32 = 5000;
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
 struct Counting(JournalMark);
 
@@ -42,84 +42,104 @@ impl Journal for Counting {
 struct Node {
     engine: Engine<Counting, Reader<Memory>, MemoryLedger>,
     worker: Worker,
-    now: Instant,
     events: Vec<Event>,
+    inbox: Vec<(NodeId, Message)>,
     flushed: JournalMark,
-    calls: u64,
-    spent: Duration,
 }
 
 impl Node {
-    fn new() -> Self {
-        let config = Config {
-            node: NODE,
-            incarnation: Incarnation(1),
-            dirsync: false,
-            cache_bytes: 256 << 20,
-            log_bytes: 256 << 20,
-        };
-        let placement = Placement {
-            volume: VolumeId::ROOT,
-            path: "/".into(),
-            junction: None,
-            way: Vec::new(),
-            edition: emberfs_types::Edition::default(),
-            epoch: Epoch(0),
-            primary: NODE,
-            copies: vec![NODE],
-        };
+    fn new(node: NodeId, map: &Placement, now: Instant) -> Self {
+        let incarnation = Incarnation(node.0.into());
+        let (cache_bytes, log_bytes) = (256 << 20, 256 << 20);
+        let config = Config { node, incarnation, dirsync: false, cache_bytes, log_bytes };
         let worker = Worker::open(Memory::new()).expect("an empty store opens");
-        let (now, flushed, ledger) = (Instant(1 << 30), JournalMark(0), MemoryLedger::new(1024));
-        let journal = Counting(flushed);
-        let engine =
-            Engine::new(config, journal, worker.reader(), ledger, Recovered::default(), now);
-        let events = vec![Event::Map(MapEvent::Seen(placement))];
-        let mut node =
-            Self { engine, worker, now, events, flushed, calls: 0, spent: Duration::ZERO };
-        for _ in 0..500 {
-            node.turn(Duration::from_millis(1));
-            node.carry_out();
-        }
-        node
+        let (flushed, ledger) = (JournalMark(0), MemoryLedger::new(1024));
+        let (journal, recovered) = (Counting(flushed), Recovered::default());
+        let engine = Engine::new(config, journal, worker.reader(), ledger, recovered, now);
+        let events = vec![Event::Map(MapEvent::Seen(map.clone()))];
+        Self { engine, worker, events, inbox: Vec::new(), flushed }
     }
 
-    fn turn(&mut self, after: Duration) {
-        self.now = self.now + after;
-        self.engine.set_time(self.now, Timestamp::default());
+    fn turn(&mut self, now: Instant) {
+        self.engine.set_time(now, Timestamp::default());
         let mark = self.engine.journal_mut().0;
         if std::mem::replace(&mut self.flushed, mark) != mark {
             self.engine.handle_event(Event::Flushed(mark));
         }
         self.events.drain(..).for_each(|event| self.engine.handle_event(event));
+        self.inbox.drain(..).for_each(|(from, message)| self.engine.handle_message(from, message));
         self.engine.turn();
     }
+}
 
+struct Cluster {
+    nodes: [Node; 3],
+    map: Placement,
+    now: Instant,
+    calls: u64,
+    /// Spent on everything but the primary's engine.
+    elsewhere: Duration,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let now = Instant(1 << 30);
+        let map = Placement {
+            volume: VolumeId::ROOT,
+            path: "/".into(),
+            junction: None,
+            way: Vec::new(),
+            epoch: Epoch(0),
+            primary: NODES[0],
+            copies: NODES.into(),
+            edition: Edition::default(),
+        };
+        let nodes = NODES.map(|node| Node::new(node, &map, now));
+        Self { nodes, map, now, calls: 0, elsewhere: Duration::ZERO }
+    }
+
+    /// Does what the shells would, and gives the replicas a turn.
+    #[inline(never)]
     fn carry_out(&mut self) {
-        while let Some(output) = self.engine.poll() {
-            match output {
-                Output::Store(job) => {
-                    self.events.extend(self.worker.run(job).into_iter().map(Event::Store));
+        let started = Clock::now();
+        for (at, id) in NODES.into_iter().enumerate() {
+            if at > 0 {
+                self.nodes[at].turn(self.now);
+            }
+            while let Some(output) = self.nodes[at].engine.poll() {
+                let Node { worker, events, .. } = &mut self.nodes[at];
+                match output {
+                    Output::Send(to, message) => {
+                        self.nodes[to.0 as usize - 1].inbox.push((id, message));
+                    }
+                    Output::Store(job) => {
+                        events.extend(worker.run(job).into_iter().map(Event::Store));
+                    }
+                    Output::Map(MapRequest::Swap { new, .. }) => {
+                        self.map = *new;
+                        events.push(Event::Map(MapEvent::Swapped(self.map.clone())));
+                    }
+                    Output::Map(_) => events.push(Event::Map(MapEvent::Read(self.map.clone()))),
+                    Output::StoreDamaged => unreachable!("nothing damages a store here"),
                 }
-                Output::Map(MapRequest::Swap { new, .. }) => {
-                    self.events.push(Event::Map(MapEvent::Swapped(*new)));
-                }
-                _ => {}
             }
         }
+        self.elsewhere += started.elapsed();
     }
 
     /// Only a change is followed by a turn, as the steps of a path are handed in together.
-    #[inline(never)]
     fn call(&mut self, file: FileId, handle: Option<Handle>, op: Op) -> Answer {
         self.calls += 1;
         let mut turns = op.mutates();
         let call = Call { caller: Caller::default(), file, handle, op, arrival: Arrival::Waiting };
-        self.engine.handle_call(CallId(self.calls), call);
+        self.nodes[0].engine.handle_call(CallId(self.calls), call);
         loop {
             if turns {
-                self.turn(Duration::from_micros(20));
+                self.now = self.now + Duration::from_micros(20);
+                self.nodes[0].turn(self.now);
+                self.carry_out();
             }
-            if let Some((_, answer)) = self.engine.pop_answer() {
+            if let Some((_, answer)) = self.nodes[0].engine.pop_answer() {
                 return answer;
             }
             turns = true;
@@ -140,9 +160,9 @@ impl Node {
 
     /// The calls that the library's `open`, `write`, `fsync`, `close` and `rename` come to, and then
     /// an `open`, `fsync` and `close` of the directory.
+    #[inline(never)]
     fn deliver(&mut self, maildir: &[Name], message: Name, data: Bytes) -> Answer {
         let (tmp, new, handle) = (name("tmp"), name("new"), Some(Handle(self.calls)));
-        let started = Clock::now();
         let dir = self.walk(maildir, &tmp);
         self.call(dir, None, Op::Lookup(message.clone())).expect_err("the name is new");
         let file = self.find(dir, None, create(message.clone(), Kind::File));
@@ -158,7 +178,6 @@ impl Node {
         for op in [Op::Open { access: 4 }, Op::Sync, Op::Release] {
             self.call(dir, handle, op)?;
         }
-        self.spent += started.elapsed();
         Ok(Reply::Done)
     }
 }
@@ -172,8 +191,8 @@ fn create(name: Name, kind: Kind) -> Op {
 }
 
 fn main() {
-    let mut node = Node::new();
-    let mut mkdir = |dir, name| node.find(dir, None, create(name, Kind::Directory));
+    let mut cluster = Cluster::new();
+    let mut mkdir = |dir, name| cluster.find(dir, None, create(name, Kind::Directory));
     let above = ["maildir", "3", "17"].map(name);
     let leaf = above.iter().cloned().fold(FileId::ROOT, &mut mkdir);
     let make = |number: usize| {
@@ -185,12 +204,13 @@ fn main() {
     };
     let maildirs: Vec<_> = (0..MAILBOXES).map(make).collect();
 
-    let (data, before) = (Bytes::from(vec![1; 4500]), node.calls);
-    for (number, maildir) in maildirs.iter().cycle().take(DELIVERIES).enumerate() {
+    let (data, started) = (Bytes::from(vec![1; 4500]), Clock::now());
+    (cluster.calls, cluster.elsewhere) = (0, Duration::ZERO);
+    for (number, maildir) in maildirs.iter().cycle().take(DELIVERIES as usize).enumerate() {
         let message = name(&format!("1700000000.M{number}P1234.mail"));
-        node.deliver(maildir, message, data.clone()).expect("it is delivered");
-        node.carry_out();
+        cluster.deliver(maildir, message, data.clone()).expect("it is delivered");
     }
-    let (each, calls) = (node.spent / DELIVERIES as u32, (node.calls - before) / DELIVERIES as u64);
+    let each = started.elapsed().saturating_sub(cluster.elsewhere) / DELIVERIES;
+    let calls = cluster.calls / u64::from(DELIVERIES);
     println!("{DELIVERIES} deliveries of {calls} calls: {each:.1?} each");
 }
