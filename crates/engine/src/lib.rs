@@ -199,16 +199,20 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     }
 
     /// Takes a call by a local process. It gets exactly one answer, often at once.
-    pub fn handle_call(&mut self, id: CallId, mut call: Call) {
+    pub fn handle_call(&mut self, id: CallId, call: Call) {
         self.shared.counters.calls += 1;
+        self.route_call(id, call);
+    }
+
+    fn route_call(&mut self, id: CallId, mut call: Call) {
         if let Some(answer) = self.namespace.answer(&mut call) {
             return self.shared.answers.push_back((id, answer));
         }
         let volume = call.file.volume;
         let route = self.routes.entry(volume).or_insert_with(|| {
             let mut route = Route::new(volume, self.shared.now);
-            if let Some(placement) = self.namespace.placement(volume) {
-                route.follow(placement.primary, placement.epoch, &mut self.shared);
+            if let Some(row) = self.namespace.row(volume) {
+                route.follow(row.primary, row.epoch, &mut self.shared);
             }
             route
         });
@@ -248,10 +252,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     pub fn handle_event(&mut self, event: Event) {
         match &event {
             Event::Map(MapEvent::Seen(seen) | MapEvent::Read(seen) | MapEvent::Swapped(seen)) => {
-                self.namespace.learn(seen);
-                if let Some(route) = self.routes.get_mut(&seen.volume) {
-                    route.follow(seen.primary, seen.epoch, &mut self.shared);
-                }
+                self.learn(seen);
             }
             Event::Store(StoreEvent::Fetched(fetch, found)) => {
                 self.handle_fetched(fetch, (**found).clone());
@@ -263,6 +264,20 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         }
         self.replicator.handle_event(self.shared.now, event);
         self.settle();
+    }
+
+    fn learn(&mut self, placement: &Placement) {
+        let is_first = self.namespace.row(placement.volume).is_none();
+        self.namespace.learn(placement);
+        let Some(route) = self.routes.get_mut(&placement.volume) else { return };
+        route.follow(placement.primary, placement.epoch, &mut self.shared);
+        // The junctions inside a volume are heard of before it, but calls may have come earlier still.
+        if is_first {
+            let is_misrouted = |call: &Call| self.namespace.concerns(call);
+            for (id, call) in route.withdraw(is_misrouted, &mut self.shared) {
+                self.route_call(id, call);
+            }
+        }
     }
 
     /// Starts to hand a volume that this node leads to another.
@@ -368,18 +383,18 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         self.writers.processes()
     }
 
-    /// The map, as far as this node knows it.
-    pub fn placements(&self) -> impl Iterator<Item = &Placement> {
-        self.namespace.placements()
+    /// Every volume, and who holds it as far as this node knows.
+    pub fn holders(&self) -> impl Iterator<Item = (VolumeId, &[NodeId])> {
+        self.namespace.rows().map(|(volume, row)| (volume, &*row.copies))
     }
 
     /// One volume's entry in the map, as far as this node knows it.
-    pub fn placement(&self, volume: VolumeId) -> Option<&Placement> {
+    pub fn placement(&self, volume: VolumeId) -> Option<Placement> {
         self.namespace.placement(volume)
     }
 
     /// The entry of the volume that holds the file at the end of these names.
-    pub fn locate(&self, path: &[Name]) -> Option<&Placement> {
+    pub fn locate(&self, path: &[Name]) -> Option<Placement> {
         self.namespace.locate(path)
     }
 
@@ -497,8 +512,15 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                     let moved = Response::Moved { primary: self.shared.config.node };
                     self.shared.send(from, volume, led, Body::Response(moved));
                 }
-                // The sender keeps asking until it finds a primary that is ready.
-                _ => {}
+                // The map tells only a volume's holders where it has gone, so they pass that on. If
+                // there is no news, the sender keeps asking until it finds a primary that is ready.
+                _ => {
+                    let news = self.namespace.row(volume);
+                    if let Some(row) = news.filter(|row| row.epoch > epoch && !row.is_removed()) {
+                        let moved = Response::Moved { primary: row.primary };
+                        self.shared.send(from, volume, row.epoch, Body::Response(moved));
+                    }
+                }
             },
         }
     }

@@ -72,7 +72,7 @@ pub(crate) enum Request {
         replaces: Option<SessionId>,
     },
     In(SessionId, InSession),
-    /// Asks nothing. Like any request, it has the primary of a later epoch make itself known.
+    /// Asks nothing. Like any request, it is answered by whoever knows of a later epoch.
     Search,
 }
 
@@ -144,7 +144,7 @@ pub(crate) enum Once {
 /// From a primary to a route.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Response {
-    /// The volume is served by this node, in the epoch of this message.
+    /// The volume is served by this node, or soon will be, in the epoch of this message.
     Moved {
         primary: NodeId,
     },

@@ -4,6 +4,11 @@
 //! primary. So the directories above a junction are *fixed*: the map has their names and
 //! attributes, every node answers for them by itself, and whatever would make the map wrong is
 //! refused. What else is in them is their own volume's business, as in any directory.
+//!
+//! Every node is told of every path, but of who leads and holds a volume only if it has a copy. For
+//! the rest, what it knows is where to start asking.
+
+mod table;
 
 use std::collections::BTreeMap;
 
@@ -12,11 +17,14 @@ use emberfs_types::{
     SetAttr, VolumeId, Waypoint,
 };
 
+pub(crate) use table::Row;
+use table::Table;
+
 /// The map as this node has heard it.
 #[derive(Default)]
 pub(crate) struct Namespace {
-    placements: BTreeMap<VolumeId, Placement>,
-    /// The names that lead to fixed directories, and to the roots of volumes.
+    volumes: Table,
+    /// The names that lead to fixed directories.
     names: BTreeMap<FileId, BTreeMap<Name, FileId>>,
     fixed: BTreeMap<FileId, Fixed>,
 }
@@ -29,7 +37,7 @@ struct Fixed {
 
 impl Namespace {
     pub fn learn(&mut self, placement: &Placement) {
-        let known = self.placement(placement.volume);
+        let known = self.row(placement.volume);
         if known.is_some_and(|known| known.epoch > placement.epoch || known.is_removed()) {
             return;
         }
@@ -38,7 +46,7 @@ impl Namespace {
             (true, true) => self.detach(placement),
             _ => {}
         }
-        self.placements.insert(placement.volume, placement.clone());
+        self.volumes.store(placement);
     }
 
     fn attach(&mut self, placement: &Placement) {
@@ -62,26 +70,35 @@ impl Namespace {
                 }
             }
         }
-        for (dir, name, target) in steps(placement) {
+        let root = FileId::root_of(placement.volume);
+        let junction = placement.junction.clone().map(|(dir, name)| (dir, name, root));
+        for (dir, name, target) in steps(placement).chain(junction) {
             let is_needed = target.volume != placement.volume
                 && (target.inode == InodeId::ROOT || self.fixed.contains_key(&target));
             // Another volume may have been made at the same path, and heard of first.
-            if !is_needed && self.target(dir, &name) == Some(target) {
-                self.names.entry(dir).or_default().remove(&name);
+            if let Some(names) = self.names.get_mut(&dir)
+                && !is_needed
+                && names.get(&name) == Some(&target)
+            {
+                names.remove(&name);
             }
         }
     }
 
-    pub fn placement(&self, volume: VolumeId) -> Option<&Placement> {
-        self.placements.get(&volume)
+    pub fn row(&self, volume: VolumeId) -> Option<&Row> {
+        self.volumes.row(volume)
     }
 
-    pub fn placements(&self) -> impl Iterator<Item = &Placement> {
-        self.placements.values()
+    pub fn rows(&self) -> impl Iterator<Item = (VolumeId, &Row)> {
+        self.volumes.rows()
+    }
+
+    pub fn placement(&self, volume: VolumeId) -> Option<Placement> {
+        self.volumes.placement(volume)
     }
 
     /// The volume that holds the file at the end of these names.
-    pub fn locate(&self, path: &[Name]) -> Option<&Placement> {
+    pub fn locate(&self, path: &[Name]) -> Option<Placement> {
         let mut dir = FileId::ROOT;
         for name in path {
             let Some(next) = self.target(dir, name) else { break };
@@ -91,7 +108,14 @@ impl Namespace {
     }
 
     fn target(&self, dir: FileId, name: &Name) -> Option<FileId> {
-        self.names.get(&dir)?.get(name).copied()
+        let junction = self.volumes.beyond(dir, name).map(FileId::root_of);
+        junction.or_else(|| self.names.get(&dir)?.get(name).copied())
+    }
+
+    /// Whether [`Self::answer`] has anything to say to a call.
+    pub fn concerns(&self, call: &Call) -> bool {
+        let mut redirected = call.clone();
+        self.answer(&mut redirected).is_some() || redirected.file != call.file
     }
 
     /// Answers a call if the map can. A lookup of a junction becomes a call on the volume beyond it.
@@ -115,13 +139,11 @@ impl Namespace {
     }
 }
 
-/// Each step from `/` to a volume's root: the directory, the name in it, and where that leads.
+/// Each step from `/` to a volume's directory: the directory, the name in it, and where that leads.
 fn steps(placement: &Placement) -> impl Iterator<Item = (FileId, Name, FileId)> {
     let names = placement.path.split('/').flat_map(|name| Name::new(name.as_bytes()));
     let way = placement.way.windows(2).zip(names);
-    let root = FileId::root_of(placement.volume);
     way.map(|(pair, name)| (pair[0].dir, name, pair[1].dir))
-        .chain(placement.junction.clone().map(|(dir, name)| (dir, name, root)))
 }
 
 /// A count of one link tells `find` that the number of subdirectories is not known.

@@ -48,7 +48,8 @@ impl Curiosity {
         self.0.store(true, Relaxed);
     }
 
-    fn is_aroused(&self) -> bool {
+    /// Whether it is on.
+    pub fn is_aroused(&self) -> bool {
         self.0.load(Relaxed)
     }
 }

@@ -10,7 +10,6 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use emberfs_types::NodeId;
 use percent_encoding::percent_decode_str;
 use tracing::warn;
 
@@ -25,7 +24,6 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 /// What the routes draw on.
 struct Site {
-    node: NodeId,
     runtime_dir: PathBuf,
     moves: Moves,
 }
@@ -33,7 +31,7 @@ struct Site {
 pub fn start(config: &Config, moves: Moves) -> io::Result<()> {
     match TcpListener::bind(config.http) {
         Ok(listener) => {
-            let site = Site { node: config.node, runtime_dir: config.runtime_dir(), moves };
+            let site = Site { runtime_dir: config.runtime_dir(), moves };
             visitors::receive("http", move || listener.accept(), move |to| site.serve(&to))?;
         }
         Err(error) => warn!("no HTTP on {}: {error}; give `http` a free port", config.http),
@@ -96,14 +94,10 @@ impl Site {
         if path.components().any(|part| part == Component::ParentDir) {
             return refuse(client, "400 Bad Request", "give a path with no `..` in it");
         }
-        // A node need not hear of the takeovers of a volume that it has no copy of.
-        let found = match self.moves.locate(path).filter(|it| it.copies.contains(&self.node)) {
-            Some(found) => found,
-            None => match admin::ask_at(&self.runtime_dir, &Request::Locate(path.into())) {
-                Ok(Response::Located(found)) => found,
-                Ok(_) => unreachable!("a node answers what it is asked"),
-                Err(error) => return refuse(client, "503 Service Unavailable", &error.to_string()),
-            },
+        let found = match admin::ask_at(&self.runtime_dir, &Request::Locate(path.into())) {
+            Ok(Response::Located(found)) => found,
+            Ok(_) => unreachable!("a node answers what it is asked"),
+            Err(error) => return refuse(client, "503 Service Unavailable", &error.to_string()),
         };
         let found = Whereabouts::from(&found);
         respond(client, "200 OK", "application/json", Some(&serde_json::to_string(&found)?))

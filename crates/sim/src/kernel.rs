@@ -103,7 +103,7 @@ impl Kernel {
         }
         let permit = |volume| Some((volume, engine.permit(volume)?));
         Notices {
-            permits: engine.placements().filter_map(|it| permit(it.volume)).collect(),
+            permits: engine.holders().filter_map(|(volume, _)| permit(volume)).collect(),
             fenced: self.loggers.iter().copied().filter(|&it| engine.is_fenced(it)).collect(),
         }
     }

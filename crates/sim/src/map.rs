@@ -125,12 +125,11 @@ impl World {
             let is_claim = new.epoch > entry.epoch.max(Epoch(1));
             self.coverage[Path::Claims] += u64::from(is_claim);
             self.coverage[Path::Replacements] += u64::from(new.copies != entry.copies);
-            // As in etcd, only the copies hear of a claim.
-            let is_for_all = entry.copies != new.copies;
+            let audience = new.audience(entry);
             entry.clone_from(&new);
             let Placement { epoch, primary, copies, .. } = &new;
             trace!(self, "map: volume {volume} epoch {epoch} primary {primary} of {copies:?}");
-            let audience = self.nodes().filter(|node| is_for_all || copies.contains(node));
+            let audience = audience.unwrap_or_else(|| self.nodes().collect()).into_iter();
             for watcher in audience.filter_map(|node| self.life(node)).collect::<Vec<_>>() {
                 let delay = self.about(LATENCY);
                 self.agenda.after(delay, Event::MapWatched(watcher));

@@ -1,5 +1,7 @@
 //! The map: which volume is where, and in which epoch. It is never on the path of a call.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Edition, Epoch, FileId, Name, NodeId, Timestamp, VolumeId};
@@ -31,6 +33,15 @@ impl Placement {
     /// Whether the volume has been removed. Its entry stays, so that its number is never reused.
     pub fn is_removed(&self) -> bool {
         self.copies.is_empty()
+    }
+
+    /// The only nodes that need hear of this taking the place of `old`, unless everyone must, as
+    /// when a path changes. The others find a volume by asking those that they know to have held it.
+    pub fn audience(&self, old: &Self) -> Option<BTreeSet<NodeId>> {
+        let (&Self { epoch, primary, edition, .. }, copies) = (self, self.copies.clone());
+        let has_only_moved = *self == Self { epoch, primary, copies, edition, ..old.clone() };
+        (has_only_moved && self.is_removed() == old.is_removed())
+            .then(|| self.copies.iter().chain(&old.copies).copied().collect())
     }
 }
 

@@ -67,6 +67,25 @@ impl Route {
         }
     }
 
+    /// Gives back the queued calls that should never have come here. They keep their deadlines.
+    pub fn withdraw(
+        &mut self,
+        is_misrouted: impl Fn(&Call) -> bool,
+        shared: &mut Shared,
+    ) -> Vec<(CallId, Call)> {
+        let mut withdrawn = Vec::new();
+        for pending in std::mem::take(&mut self.queued) {
+            if let Some(id) = pending.id.filter(|_| is_misrouted(&pending.call)) {
+                self.barriers.lower(&pending.call);
+                shared.walks.note_answer(&pending.call, pending.arrived, shared.now);
+                withdrawn.push((id, pending.call));
+            } else {
+                self.queued.push_back(pending);
+            }
+        }
+        withdrawn
+    }
+
     pub(super) fn pending_mut(&mut self) -> impl Iterator<Item = &mut Pending> {
         self.queued.iter_mut().chain(self.sent.values_mut().map(|sent| &mut sent.pending))
     }

@@ -21,7 +21,7 @@ use crate::writers::Slot;
 use crate::{Shared, VolumeUse};
 use barriers::Barriers;
 use cache::Cache;
-use session::Session;
+use session::{Search, Session};
 
 /// A call that has not been answered.
 #[derive(Debug)]
@@ -65,8 +65,7 @@ pub(crate) struct Route {
     renew_at: Instant,
     /// Since when the primary has owed the present step of opening the session.
     asking_since: Instant,
-    /// When the other copies are next asked who leads, while the primary is silent.
-    search_at: Option<Instant>,
+    search: Option<Search>,
     used: Instant,
     /// When the primary was last asked for a sign of life, and since when it has given none. A
     /// call's deadline runs from then, since one system call may be several calls (R11).
@@ -111,7 +110,7 @@ impl Route {
             heard: Instant::default(),
             renew_at: now,
             asking_since: now,
-            search_at: None,
+            search: None,
             used: now,
             asked: now,
             silent_since: None,

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Epoch, Index, Instant, LEASE_TERM, Ledger, NodeId, SessionId, less_drift};
+use emberfs_types::{
+    Epoch, Index, Instant, LEASE_TERM, Ledger, MapRequest, NodeId, SessionId, less_drift,
+};
 
 use super::Route;
 use super::cache::Cache;
 use crate::message::{Attempt, Backlog, Body, InSession, Request, Response, ToSession};
 use crate::namespace::Namespace;
 use crate::writers::Writers;
-use crate::{Shared, TICK};
+use crate::{Output, Shared, TICK};
 
 /// How often a session is renewed. Lost calls are sent again at the same pace.
 pub(super) const RENEW: Duration = Duration::from_millis(250);
@@ -28,6 +30,10 @@ const ISOLATION: Duration = Duration::from_millis(150);
 /// After about this long without a renewal, a volume's other copies are asked who leads, this often.
 const SILENCE: Duration = Duration::from_secs(1);
 const SEARCH: Duration = Duration::from_millis(100);
+
+/// The map is asked too in this round of a search, and once in so many.
+const MAP_FIRST: u64 = 3;
+const MAP_EVERY: u64 = 10;
 
 /// An unused session is left to expire after this long.
 const IDLE: Duration = Duration::from_secs(30);
@@ -48,6 +54,12 @@ pub(super) enum Session {
     /// Open, but the primary of the present epoch has yet to say so.
     Unconfirmed(SessionId),
     Ready(SessionId),
+}
+
+/// The search for a primary that is silent.
+pub(super) struct Search {
+    ask_at: Instant,
+    rounds: u64,
 }
 
 impl Session {
@@ -145,18 +157,26 @@ impl Route {
     }
 
     /// Asks the other copies while the primary is silent. The map tells only them of a takeover,
-    /// and a new primary's word to the sessions may be lost, or this node may have none yet.
+    /// and a new primary's word to the sessions may be lost, or this node may have none yet. In the
+    /// end it asks the map, since all whom it knows to have held the volume may be gone.
     pub fn search(&mut self, namespace: &Namespace, shared: &mut Shared) {
         if self.valid_until - shared.now > LEASE_TERM.saturating_sub(SILENCE)
             || self.renew_at == Instant::NEVER
         {
-            self.search_at = None;
-        } else if shared.now >= *self.search_at.get_or_insert(shared.now + SEARCH) {
-            self.search_at = Some(shared.now + SEARCH);
-            let copies = namespace.placement(self.volume).into_iter().flat_map(|it| &it.copies);
-            for &node in copies.filter(|&&node| Some(node) != self.primary) {
-                shared.send(node, self.volume, self.epoch, Body::Request(Request::Search));
-            }
+            self.search = None;
+            return;
+        }
+        let Self { volume, epoch, primary, .. } = *self;
+        let now = shared.now;
+        let search = self.search.get_or_insert(Search { ask_at: now + SEARCH, rounds: 0 });
+        let Some(row) = namespace.row(volume).filter(|_| now >= search.ask_at) else { return };
+        *search = Search { ask_at: now + SEARCH, rounds: search.rounds + 1 };
+        for &node in row.copies.iter().filter(|&&node| Some(node) != primary) {
+            shared.send(node, volume, epoch, Body::Request(Request::Search));
+        }
+        let is_told = row.copies.contains(&shared.config.node) || row.is_removed();
+        if search.rounds % MAP_EVERY == MAP_FIRST && !is_told {
+            shared.outputs.push_back(Output::Map(MapRequest::Read(volume)));
         }
     }
 

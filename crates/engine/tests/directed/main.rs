@@ -6,5 +6,6 @@ mod fetches;
 mod leases;
 mod lock_files;
 mod locks;
+mod map;
 mod orphans;
 mod rig;

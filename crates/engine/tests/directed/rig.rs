@@ -63,6 +63,8 @@ pub struct Rig {
     pub is_cold: Rc<Cell<bool>>,
     /// The nodes whose fetches do not end.
     pub unreadable: Vec<NodeId>,
+    /// While this is false, every request to the map fails.
+    pub map_is_up: bool,
     now: Instant,
     nodes: BTreeMap<NodeId, Node>,
     map: Placement,
@@ -79,6 +81,15 @@ impl Rig {
     }
 
     pub fn with_cache(cache_bytes: usize) -> Self {
+        Self::start(cache_bytes, &[A, B, C, D])
+    }
+
+    /// The other nodes have yet to be [told](Self::tell) of any volume.
+    pub fn with_map_known_to(informed: &[NodeId]) -> Self {
+        Self::start(1 << 20, informed)
+    }
+
+    fn start(cache_bytes: usize, informed: &[NodeId]) -> Self {
         let is_cold = Rc::new(Cell::new(false));
         let now = Instant(1_000_000_000);
         let map = Placement {
@@ -104,15 +115,7 @@ impl Rig {
             let (ledger, recovered) = (MemoryLedger::new(64), Recovered::default());
             let area = Area(worker.reader(), Rc::clone(&is_cold));
             let engine = Engine::new(config, log, area, ledger, recovered, now);
-            (
-                node,
-                Node {
-                    engine,
-                    worker,
-                    jobs: Vec::new(),
-                    events: vec![Event::Map(MapEvent::Seen(map.clone()))],
-                },
-            )
+            (node, Node { engine, worker, jobs: Vec::new(), events: Vec::new() })
         };
         let nodes = [A, B, C, D].map(start).into();
         let (mail, answers) = Default::default();
@@ -121,6 +124,7 @@ impl Rig {
             hung: Vec::new(),
             is_cold,
             unreadable: Vec::new(),
+            map_is_up: true,
             now,
             nodes,
             map,
@@ -129,8 +133,28 @@ impl Rig {
             answers,
             serial: 0,
         };
+        for &node in informed {
+            rig.tell(node, rig.entry());
+        }
         rig.run(Duration::from_millis(500));
         rig
+    }
+
+    /// The root volume's entry.
+    pub fn entry(&self) -> Placement {
+        self.map.clone()
+    }
+
+    /// Gives a node news from its watch of the map.
+    pub fn tell(&mut self, node: NodeId, seen: Placement) {
+        self.nodes.get_mut(&node).unwrap().events.push(Event::Map(MapEvent::Seen(seen)));
+    }
+
+    /// Has `from` hand the root volume over.
+    pub fn hand_over(&mut self, from: NodeId, to: NodeId) {
+        self.nodes.get_mut(&from).unwrap().engine.move_volume(VolumeId::ROOT, to).unwrap();
+        self.run(Duration::from_secs(1));
+        assert_eq!(self.map.primary, to);
     }
 
     pub fn lose(&mut self, loss: impl Fn(NodeId, NodeId, &str) -> bool + 'static) {
@@ -233,6 +257,9 @@ impl Rig {
                 match output {
                     Output::Send(to, message) => self.mail.push((id, to, message)),
                     Output::Store(job) => jobs.push(job),
+                    Output::Map(_) if !self.map_is_up => {
+                        events.push(Event::Map(MapEvent::Failed(VolumeId::ROOT)));
+                    }
                     Output::Map(request) => events.push(Event::Map(ask(&mut self.map, request))),
                     Output::StoreDamaged => panic!("nothing damages a store here"),
                 }
@@ -252,8 +279,10 @@ impl Rig {
             }
             self.answers.extend(std::iter::from_fn(|| engine.pop_answer()));
         }
-        for node in self.nodes.values_mut().filter(|_| self.map != before) {
-            node.events.push(Event::Map(MapEvent::Seen(self.map.clone())));
+        if self.map != before {
+            for node in self.map.audience(&before).expect("no path changes") {
+                self.tell(node, self.entry());
+            }
         }
     }
 }

@@ -62,7 +62,7 @@ impl Core {
     pub(super) fn expire_inquiries(&mut self, now: Instant) {
         for Inquiry { volume, reply, .. } in self.inquiries.extract_if(.., |it| it.until <= now) {
             let placement = self.engine.placement(volume).expect("no entry is ever deleted");
-            _ = reply.send(Ok(Response::Located(placement.clone())));
+            _ = reply.send(Ok(Response::Located(placement)));
         }
     }
 
@@ -128,11 +128,7 @@ impl Core {
             fsyncs: self.activity.fsyncs.clone(),
             failed_fsyncs: self.activity.failed_fsyncs,
             peers: peers.collect(),
-            placements: volumes
-                .into_iter()
-                .filter_map(|it| self.engine.placement(it))
-                .cloned()
-                .collect(),
+            placements: volumes.into_iter().filter_map(|it| self.engine.placement(it)).collect(),
             store: self.store.counters(),
             library: self.library.status(),
             engine,
@@ -142,7 +138,7 @@ impl Core {
     fn locate(&self, path: &Path) -> Result<Placement, String> {
         let names: Vec<_> =
             path.iter().flat_map(|name| Name::new(name.as_encoded_bytes())).collect();
-        let found = self.engine.locate(&names).cloned();
+        let found = self.engine.locate(&names);
         found.ok_or_else(|| "the node has not heard from the map yet".into())
     }
 

@@ -34,6 +34,12 @@ impl Peers {
             roll_calls: Vec::new(),
         }
     }
+
+    /// A node and the peers among whom its copies are placed.
+    pub fn group_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let group = self.fleet.group(node);
+        self.members.keys().copied().filter(move |&peer| self.fleet.group(peer) == group)
+    }
 }
 
 impl Core {

@@ -21,7 +21,7 @@ const LISTEN_UNTIL: Duration = Duration::from_secs(2);
 
 pub struct RollCall {
     missing: NodeId,
-    /// Those who share a volume with it.
+    /// Those who may share a volume with it.
     concerned: BTreeSet<NodeId>,
     /// Whether they are to give it up if nobody hears it.
     gives_up: bool,
@@ -38,8 +38,10 @@ impl Core {
         now: Instant,
     ) {
         let me = self.about.config.node;
-        let shared = self.engine.placements().filter(|found| found.copies.contains(&missing));
-        let mut concerned: BTreeSet<_> = shared.flat_map(|found| found.copies.clone()).collect();
+        // What this node knows of other nodes' volumes may be old, but copies stay within a group.
+        let shared = self.engine.holders().filter(|(_, copies)| copies.contains(&missing));
+        let known = shared.flat_map(|(_, copies)| copies).copied();
+        let mut concerned: BTreeSet<_> = known.chain(self.peers.group_of(missing)).collect();
         if missing == me {
             _ = reply.send(Err(format!("node {missing} is running: it is this one")));
         } else if concerned.is_empty() {

@@ -37,7 +37,7 @@ impl Core {
 
     pub(super) fn has_stopped(&mut self, now: Instant) -> bool {
         let Some(stopping) = &mut self.stopping else { return false };
-        let is_ours = |found: &Placement| found.primary == self.about.config.node;
+        let is_ours = |found: Placement| found.primary == self.about.config.node;
         stopping.leaving.retain(|&volume| self.engine.placement(volume).is_some_and(is_ours));
         let is_settled = self.engine.is_settled() && self.library.is_settled();
         if !is_settled || self.session.owes_answers() || !stopping.leaving.is_empty() {

@@ -1,7 +1,8 @@
-//! Tells the mail tier where its mailboxes are: by a lookup, as a stream, and by running a command.
+//! Tells the mail tier where its mailboxes are: as a stream, and by running a command.
 //!
-//! All three read a copy of the map that is kept apart from the engine's, so nobody who asks can
-//! delay the core. They are told *states*, not changes: whoever falls behind skips to the newest,
+//! Both read entries that are kept apart from the engine's, so nobody who listens can delay the
+//! core: those of the node's own volumes, and of all once a stream has been asked for.
+//! They are told *states*, not changes: whoever falls behind skips to the newest,
 //! so no queue grows. What they hear is advice, since any node serves any path.
 
 mod command;
@@ -11,7 +12,6 @@ use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixListener;
-use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 use std::time::Duration;
 use std::{fs, thread};
@@ -81,8 +81,8 @@ impl Moves {
     pub fn start(config: &Config, curiosity: Curiosity) -> Result<(Self, Herald), Error> {
         let moves = Self(Arc::default(), curiosity);
         let (herald, news) = mpsc::channel();
-        let keeper = moves.clone();
-        let keep = move || news.into_iter().for_each(|placement| keeper.record(placement));
+        let (keeper, node) = (moves.clone(), config.node);
+        let keep = move || news.into_iter().for_each(|placement| keeper.record(placement, node));
         thread::Builder::new().name("moves".into()).spawn(keep)?;
 
         let path = config.runtime_dir().join(SOCKET);
@@ -94,14 +94,6 @@ impl Moves {
 
         command::start(config, moves.clone())?;
         Ok((moves, Herald(herald)))
-    }
-
-    /// The volume that holds a path of the cluster's namespace, once the map has been heard.
-    pub fn locate(&self, path: &Path) -> Option<Placement> {
-        let known = self.known();
-        let all = known.volumes.values().map(|(_, placement)| placement);
-        let holders = all.filter(|it| !it.copies.is_empty() && path.starts_with(&it.path));
-        holders.max_by_key(|it| it.path.len()).cloned()
     }
 
     /// Writes a line for each volume, and then for each move, until the reader has gone.
@@ -120,10 +112,14 @@ impl Moves {
         Ok(())
     }
 
-    fn record(&self, placement: Placement) {
+    fn record(&self, placement: Placement, node: NodeId) {
         let mut known = self.known();
         let old = known.volumes.get(&placement.volume).map(|(_, old)| old);
-        if old.is_none_or(|old| old.epoch <= placement.epoch && *old != placement) {
+        let is_news = match old {
+            Some(old) => old.epoch <= placement.epoch && *old != placement,
+            None => placement.copies.contains(&node) || self.1.is_aroused(),
+        };
+        if is_news {
             known.version += 1;
             let version = known.version;
             known.volumes.insert(placement.volume, (version, placement));

@@ -1,0 +1,115 @@
+//! Every volume's entry, in about a hundred bytes.
+//!
+//! This is the one thing in a node whose size grows with the fleet. Most of an entry is the way to
+//! its directory, so that is kept once for all the volumes there, and the rest needs no allocation.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use emberfs_types::{Edition, Epoch, FileId, Name, NodeId, Placement, VolumeId, Waypoint};
+use hashbrown::HashTable;
+use indexmap::IndexMap;
+use rustc_hash::{FxBuildHasher, FxHashSet};
+use smallvec::SmallVec;
+
+#[derive(Default)]
+pub(super) struct Table {
+    rows: IndexMap<VolumeId, Row, FxBuildHasher>,
+    /// The volumes that have not been removed, by directory and name.
+    junctions: HashTable<VolumeId>,
+    sites: FxHashSet<Arc<Site>>,
+}
+
+/// A volume's entry.
+pub(crate) struct Row {
+    site: Arc<Site>,
+    name: SmallVec<[u8; 16]>,
+    pub epoch: Epoch,
+    pub primary: NodeId,
+    pub copies: SmallVec<[NodeId; 4]>,
+}
+
+/// What the volumes in one directory have in common.
+#[derive(PartialEq, Eq, Hash)]
+struct Site {
+    /// With its last `/`.
+    path: String,
+    dir: Option<FileId>,
+    way: Vec<Waypoint>,
+}
+
+impl Row {
+    pub fn is_removed(&self) -> bool {
+        self.copies.is_empty()
+    }
+
+    fn junction(&self) -> (Option<FileId>, &[u8]) {
+        (self.site.dir, &self.name)
+    }
+}
+
+impl Table {
+    pub fn row(&self, volume: VolumeId) -> Option<&Row> {
+        self.rows.get(&volume)
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = (VolumeId, &Row)> {
+        self.rows.iter().map(|(&volume, row)| (volume, row))
+    }
+
+    /// Without its edition, which matters only to the copies.
+    pub fn placement(&self, volume: VolumeId) -> Option<Placement> {
+        let Row { site, name, epoch, primary, copies } = self.row(volume)?;
+        Some(Placement {
+            volume,
+            path: site.path.clone() + &String::from_utf8_lossy(name),
+            junction: site.dir.zip(Name::new(name).ok()),
+            way: site.way.clone(),
+            epoch: *epoch,
+            primary: *primary,
+            copies: copies.to_vec(),
+            edition: Edition::default(),
+        })
+    }
+
+    /// The volume that appears under a name.
+    pub fn beyond(&self, dir: FileId, name: &Name) -> Option<VolumeId> {
+        let wanted = (Some(dir), name.as_bytes());
+        let is_there = |volume: &VolumeId| self.rows[volume].junction() == wanted;
+        self.junctions.find(FxBuildHasher.hash_one(wanted), is_there).copied()
+    }
+
+    /// Stores an entry. Of two volumes at one path, the one that was heard of later appears there.
+    pub fn store(&mut self, placement: &Placement) {
+        let &Placement { volume, epoch, primary, .. } = placement;
+        let copies = placement.copies.as_slice().into();
+        let is_new = if let Some(row) = self.rows.get_mut(&volume) {
+            (row.epoch, row.primary, row.copies) = (epoch, primary, copies);
+            false
+        } else {
+            let (site, name) = self.split(placement);
+            self.rows.insert(volume, Row { site, name, epoch, primary, copies });
+            true
+        };
+        let junction = |volume: &VolumeId| self.rows[volume].junction();
+        let hash = |volume: &VolumeId| FxBuildHasher.hash_one(junction(volume));
+        if placement.is_removed() {
+            if let Ok(entry) = self.junctions.find_entry(hash(&volume), |&it| it == volume) {
+                entry.remove();
+            }
+        } else if is_new {
+            let is_there = |other: &VolumeId| junction(other) == junction(&volume);
+            self.junctions.entry(hash(&volume), is_there, hash).insert(volume);
+        }
+    }
+
+    fn split(&mut self, placement: &Placement) -> (Arc<Site>, SmallVec<[u8; 16]>) {
+        let Placement { path, junction, way, .. } = placement;
+        let (path, name) = path.split_at(path.rfind('/').map_or(0, |slash| slash + 1));
+        let dir = junction.as_ref().map(|&(dir, _)| dir);
+        let site = Site { path: path.into(), dir, way: way.clone() };
+        let site = self.sites.get(&site).cloned().unwrap_or_else(|| Arc::new(site));
+        self.sites.insert(Arc::clone(&site));
+        (site, name.as_bytes().into())
+    }
+}

@@ -1,0 +1,56 @@
+//! A node whose knowledge of the map is old, or has yet to arrive.
+
+use std::time::Duration;
+
+use emberfs_types::{
+    Epoch, FileId, Handle, InodeId, Name, NodeId, Op, Placement, Reply, Timestamp, VolumeId,
+    Waypoint,
+};
+
+use crate::rig::{A, B, C, D, Open, Rig};
+
+const TOP: Open = Open { node: D, pid: 1, file: FileId::ROOT, handle: Handle(1) };
+/// Nodes that no longer exist.
+const GONE: [NodeId; 3] = [NodeId(7), NodeId(8), NodeId(9)];
+
+/// `D` last heard of the root volume when these held it.
+fn last_heard_of_at(copies: [NodeId; 3]) -> Rig {
+    let mut rig = Rig::with_map_known_to(&[A, B, C]);
+    let (primary, copies) = (copies[0], copies.into());
+    rig.tell(D, Placement { epoch: Epoch(0), primary, copies, ..rig.entry() });
+    rig.hand_over(A, B);
+    rig
+}
+
+#[test]
+fn with_the_map_down_a_volume_that_has_moved_is_found_through_any_node_that_held_it() {
+    let mut rig = last_heard_of_at([GONE[0], GONE[1], A]);
+    rig.map_is_up = false;
+    rig.call(TOP, Op::GetAttr).unwrap();
+}
+
+#[test]
+fn a_volume_whose_known_holders_are_all_gone_is_found_in_the_map() {
+    last_heard_of_at(GONE).call(TOP, Op::GetAttr).unwrap();
+}
+
+#[test]
+fn a_lookup_that_came_before_the_map_is_answered_by_the_map() {
+    let mut rig = Rig::with_map_known_to(&[A, B, C]);
+    let name = |text: &str| Name::new(text.as_bytes()).unwrap();
+    let lookup = rig.begin(TOP, Op::Lookup(name("mail")));
+    rig.run(Duration::from_millis(100));
+
+    let mail = FileId { inode: InodeId(99), ..FileId::ROOT };
+    let waypoint = |dir| Waypoint { dir, mode: 0o755, uid: 0, gid: 0, time: Timestamp::default() };
+    let inner = Placement {
+        volume: VolumeId(1),
+        path: "/mail/ada".into(),
+        junction: Some((mail, name("ada"))),
+        way: [FileId::ROOT, mail].map(waypoint).into(),
+        ..rig.entry()
+    };
+    rig.tell(D, inner);
+    rig.tell(D, rig.entry());
+    assert!(matches!(rig.finish(lookup), Ok(Reply::Found(found, _)) if found == mail));
+}
