@@ -7,7 +7,7 @@ use std::{env, error, thread};
 
 use emberfs_harness::EtcdCluster;
 use emberfs_map::{EtcdSettings, Location, Service};
-use emberfs_types::{MapEvent, MapRequest, NodeId, Placement, VolumeId};
+use emberfs_types::{LEASE_TERM, MapEvent, MapRequest, NodeId, Placement, VolumeId};
 
 type Result<T> = std::result::Result<T, Box<dyn error::Error>>;
 
@@ -61,30 +61,37 @@ fn main() -> Result<()> {
     }))?;
     report("etcd", &service);
     // A member that fails with the node has been gone for a lease's term when the claims are made.
-    // The worst case is one that fails just as they are.
-    for head_start in [emberfs_types::LEASE_TERM, Duration::ZERO] {
+    // The worst cases are those that fail just before them, and among them.
+    for (when, head_start, lag) in [
+        ("4 s before", LEASE_TERM, 0),
+        ("just before", Duration::ZERO, 0),
+        ("among", Duration::ZERO, 2),
+    ] {
         for member in 0..EtcdCluster::MEMBERS {
-            etcd.pause(member)?;
-            thread::sleep(head_start);
-            let frozen = claim(&service, VOLUMES);
+            let role = if is_leader(&etcd.endpoints()[member])? { "leader" } else { "follower" };
+            let took = thread::scope(|scope| {
+                let freezing = scope.spawn(|| {
+                    thread::sleep(Duration::from_millis(lag));
+                    etcd.pause(member).unwrap();
+                });
+                if lag == 0 {
+                    freezing.join().unwrap();
+                }
+                thread::sleep(head_start);
+                claim(&service, VOLUMES)
+            });
             etcd.kill(member)?;
             etcd.restart(member)?;
-            println!("member {member} frozen {head_start:?} before: {frozen:.1?}");
-            thread::sleep(Duration::from_secs(3));
+            println!("{role} frozen {when} the claims: {} ms", took.as_millis());
+            thread::sleep(Duration::from_secs(2));
         }
     }
-    for member in 0..EtcdCluster::MEMBERS {
-        let frozen = thread::scope(|scope| {
-            scope.spawn(|| {
-                thread::sleep(Duration::from_millis(8));
-                etcd.pause(member)
-            });
-            claim(&service, VOLUMES)
-        });
-        etcd.kill(member)?;
-        etcd.restart(member)?;
-        println!("member {member} frozen among the claims: {frozen:.1?}");
-        thread::sleep(Duration::from_secs(3));
-    }
     Ok(())
+}
+
+fn is_leader(url: &str) -> Result<bool> {
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let status = etcd_client::Client::connect([url], None).await?.status().await?;
+        Ok(status.header().is_some_and(|header| header.member_id() == status.leader()))
+    })
 }

@@ -1,49 +1,55 @@
-//! The map in etcd: one key for each volume, swapped by a transaction on its revision.
+//! The map in etcd: one key for each volume, swapped by a transaction on its value.
 //!
 //! ```text
 //! PREFIX/node/N     a node
 //! PREFIX/volume/V   a volume
-//! PREFIX/news/N     the latest claim of any volume of which node N holds a copy
-//! PREFIX/news/all   the latest change of any other kind
+//! PREFIX/news/N     the latest change to a volume of which node N holds a copy, or did until then
+//! PREFIX/news/all   the latest change to the nodes or to the paths of volumes
 //! ```
 //!
 //! A change writes its news in the same transaction. A watch is told every value that a key takes,
-//! so a node follows two keys, and a claim costs three notifications however large the fleet is.
+//! so a node follows two keys, and a claim or a repair costs three or four notifications however
+//! large the fleet is.
 //!
 //! Each member of etcd has a connection of its own, because a balancer would keep sending a share of the
 //! calls to a member that is frozen. A read goes to the member that answered last, and if that one
-//! is slow, to the others as well. So does a swap, since only one of its copies can find the revision
-//! unchanged. Any other write is sent once, to the member that has just answered a read.
+//! is slow, to the others as well. A write that meets a frozen leader is lost without a word, whichever
+//! member took it. So a slow swap is followed by a read, which returns as soon as there is a leader
+//! again, and is sent anew if the entry is still the old one.
+
+mod watch;
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
 use std::time::Duration;
 
 use emberfs_types::{NodeId, Placement, VolumeId};
 use etcd_client::{
-    Certificate, Client, Compare, CompareOp, ConnectOptions, EventType, GetOptions, GetResponse,
-    Identity, KeyValue, TlsOptions, Txn, TxnOp, WatchOptions, WatchStream,
+    Certificate, Client, Compare, CompareOp, ConnectOptions, GetOptions, GetResponse, Identity,
+    TlsOptions, Txn, TxnOp,
 };
 use tokio::runtime::{self, Runtime};
-use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{Entry, Error, EtcdSettings, Map, Swap, Watch, format};
 
-/// How long a member may take over a read, or a swap, before the next one is asked too.
+/// How long a member may take over a read before the next one is asked too.
 const HEDGE_READ: Duration = Duration::from_millis(50);
-const HEDGE_WRITE: Duration = Duration::from_millis(300);
+/// How long each sending of a swap may take before a read asks what has become of it.
+const HEDGE_WRITE: [Duration; 3] =
+    [Duration::from_millis(150), Duration::from_millis(300), CALL_TIMEOUT];
 /// How soon a member that has failed is asked again.
-const ASK_AGAIN: Duration = Duration::from_millis(100);
-/// How long one call may take. A write that meets an election is simply lost, so it must be short.
+const ASK_AGAIN: Duration = Duration::from_millis(50);
+/// How long one call may take.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The interval of pings, which etcd will not have below five seconds, and the wait for each.
 const KEEP_ALIVE: (Duration, Duration) = (Duration::from_secs(6), Duration::from_secs(1));
 /// Entries in one reply, which must stay below gRPC's four megabytes.
-const PAGE: i64 = 1000;
+const PAGE: u32 = 250;
 
 const NODES: &str = "node";
 const VOLUMES: &str = "volume";
@@ -81,13 +87,22 @@ impl Member {
         };
         let problem = match Box::pin(timeout(CALL_TIMEOUT, attempt)).await {
             Ok(Ok(reply)) => return Ok(reply),
-            Ok(Err(etcd_client::Error::GRpcStatus(status))) => status.message().to_owned(),
+            Ok(Err(etcd_client::Error::GRpcStatus(status))) => match status.message() {
+                said if said.contains("required revision") => return Err(Error::NoHistory),
+                // Nothing is wrong with the connection, and making another takes a leader.
+                said if said.contains("leader") => return Err(self.failed(said)),
+                said => said.to_owned(),
+            },
             Ok(Err(error)) => error.to_string(),
             Err(_) => "timed out".to_owned(),
         };
         // A fresh connection also brings a fresh token.
         self.cache(None);
-        Err(Error::Unreachable(format!("{}: {problem}", self.url)))
+        Err(self.failed(&problem))
+    }
+
+    fn failed(&self, problem: &str) -> Error {
+        Error::Unreachable(format!("{}: {problem}", self.url))
     }
 
     fn cached(&self) -> Option<Client> {
@@ -124,6 +139,10 @@ impl Etcd {
         })
     }
 
+    fn table(&self, table: &str) -> String {
+        format!("{}/{table}/", self.prefix)
+    }
+
     /// Padded, so that keys sort as their numbers do.
     fn key(&self, table: &str, number: u32) -> String {
         format!("{}/{table}/{number:010}", self.prefix)
@@ -133,27 +152,30 @@ impl Etcd {
         format!("{}/{NEWS}/{EVERYONE}", self.prefix)
     }
 
-    /// Asks the member that answered last, and one more after each `hedge`, until one answers. One
-    /// that fails is asked again meanwhile, since an election may end while a frozen one is awaited.
-    fn hedged<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send>(
-        &self,
-        hedge: Duration,
-        ask: impl Fn(Arc<Member>) -> F + Clone + Send + 'static,
-    ) -> Result<(T, &Member), Error> {
+    fn last_to_answer(&self) -> &Arc<Member> {
+        &self.members[self.answered_last.load(Relaxed)]
+    }
+
+    /// A linearizable read. It goes to the member that answered last, and to one more after each
+    /// [`HEDGE_READ`]. One that fails is asked again meanwhile, since an election may end while a
+    /// frozen one is awaited.
+    fn get(&self, key: &[u8], options: &GetOptions) -> Result<GetResponse, Error> {
         self.runtime.block_on(async {
             let first = self.answered_last.load(Relaxed);
-            let (replies, mut inbox) = mpsc::unbounded_channel();
+            let (replies, mut inbox) = tokio::sync::mpsc::unbounded_channel();
             let mut attempts = JoinSet::new();
             for turn in 0..self.members.len() {
                 let index = (first + turn) % self.members.len();
-                let (member, ask, replies) =
-                    (Arc::clone(&self.members[index]), ask.clone(), replies.clone());
+                let (member, replies) = (Arc::clone(&self.members[index]), replies.clone());
+                let (key, options) = (key.to_vec(), options.clone());
                 attempts.spawn(async move {
                     if turn > 0 {
-                        sleep(hedge * turn as u32).await;
+                        sleep(HEDGE_READ * turn as u32).await;
                     }
                     loop {
-                        let reply = ask(Arc::clone(&member)).await;
+                        let (key, options) = (key.clone(), Some(options.clone()));
+                        let get = async move |mut client: Client| client.get(key, options).await;
+                        let reply = member.call(get).await;
                         let _ = replies.send((index, reply));
                         sleep(ASK_AGAIN).await;
                     }
@@ -165,7 +187,7 @@ impl Etcd {
                 match reply {
                     Ok(reply) => {
                         self.answered_last.store(index, Relaxed);
-                        return Ok((reply, &*self.members[index]));
+                        return Ok(reply);
                     }
                     Err(Error::Unreachable(problem)) => drop(problems.insert(index, problem)),
                     Err(error) => return Err(error),
@@ -175,66 +197,97 @@ impl Etcd {
         })
     }
 
-    /// A linearizable read, and the member that answered it first.
-    fn get(&self, key: &[u8], options: &GetOptions) -> Result<(GetResponse, &Member), Error> {
-        let (key, options) = (key.to_vec(), options.clone());
-        self.hedged(HEDGE_READ, move |member| {
-            let (key, options) = (key.clone(), Some(options.clone()));
-            async move { member.call(async move |mut client| client.get(key, options).await).await }
-        })
-    }
-
-    /// A volume's entry and its revision, which is zero if it has none.
-    fn current(&self, volume: VolumeId) -> Result<(Option<Placement>, i64), Error> {
-        let (reply, _) = self.get(self.key(VOLUMES, volume.0).as_bytes(), &GetOptions::new())?;
-        let entry = reply.kvs().first();
-        let found = entry.map(|entry| format::decode_as(entry.value(), Entry::placement));
-        Ok((found.transpose()?, entry.map_or(0, KeyValue::mod_revision)))
-    }
-
-    fn put_if_at(
-        &self,
-        revision: i64,
-        new: &Placement,
-        audience: Vec<String>,
-    ) -> Result<bool, Error> {
-        let key = self.key(VOLUMES, new.volume.0);
-        let unchanged = Compare::mod_revision(key.clone(), CompareOp::Equal, revision);
-        let puts = puts([key].into_iter().chain(audience), &format::encode(new));
-        let txn = Txn::new().when([unchanged]).and_then(puts);
-        let sent = Arc::new(AtomicUsize::new(0));
-        let put = move |member: Arc<Member>| {
-            let (txn, sent) = (txn.clone(), Arc::clone(&sent));
-            async move {
-                sent.fetch_add(1, Relaxed);
-                let reply = member.call(async move |mut client| client.txn(txn).await).await?;
-                // It may have lost to another copy of itself, whose answer is worth waiting for.
-                if !reply.succeeded() && sent.load(Relaxed) > 1 {
-                    return Err(Error::Unreachable(format!("{}: a write is in doubt", member.url)));
-                }
-                Ok(reply.succeeded())
-            }
+    /// A volume's entry, and the bytes in which it is stored.
+    fn current(&self, volume: VolumeId) -> Result<Option<(Placement, Vec<u8>)>, Error> {
+        let reply = self.get(self.key(VOLUMES, volume.0).as_bytes(), &GetOptions::new())?;
+        let Some(bytes) = reply.kvs().first().map(etcd_client::KeyValue::value) else {
+            return Ok(None);
         };
-        Ok(self.hedged(HEDGE_WRITE, put)?.0)
+        Ok(Some((format::decode_as(bytes, Entry::placement)?, bytes.into())))
     }
 
-    /// A table as of a revision, that revision, and a member that is up. Zero asks for the latest.
-    fn scan(&self, table: &str, mut revision: i64) -> Result<(Vec<Entry>, i64, &Member), Error> {
-        let (mut entries, mut from) = (Vec::new(), self.key(table, 0).into_bytes());
+    /// Stores `new`, with its news, if the volume's entry is `old`.
+    fn replace(&self, old: Option<&Placement>, new: &Placement) -> Result<Swap, Error> {
+        let key = self.key(VOLUMES, new.volume.0);
+        let news = match old.and_then(|old| new.audience(old)) {
+            Some(nodes) => nodes.into_iter().map(|node| self.key(NEWS, node.0)).collect(),
+            None => vec![self.news_for_all()],
+        };
+        let puts = puts([key.clone()].into_iter().chain(news), &format::encode(new));
+        let mut expected = old.map(format::encode);
+        let (sender, answers) = mpsc::channel();
+        // How many sendings may have taken effect.
+        let mut in_doubt = 0;
+        let mut problem = self.last_to_answer().failed("a write is in doubt");
+        for patience in HEDGE_WRITE {
+            let unchanged = match expected {
+                Some(bytes) => Compare::value(key.clone(), CompareOp::Equal, bytes),
+                None => Compare::version(key.clone(), CompareOp::Equal, 0),
+            };
+            self.send(Txn::new().when([unchanged]).and_then(puts.clone()), sender.clone());
+            match answers.recv_timeout(patience) {
+                Ok(Ok(true)) => return Ok(Swap::Won),
+                Ok(Ok(false)) => {}
+                Ok(Err(error)) => {
+                    (in_doubt, problem) = (in_doubt + 1, error);
+                    thread::sleep(ASK_AGAIN);
+                }
+                Err(_) => in_doubt += 1,
+            }
+            // Another version of emberfs may have spelled the same entry differently.
+            let found;
+            (found, expected) = self.current(new.volume)?.unzip();
+            if found.as_ref() == old {
+                continue;
+            }
+            let found = found.ok_or(Error::NoVolume(new.volume))?;
+            if in_doubt > 0 && found == *new {
+                return Ok(Swap::Won);
+            }
+            // It may have won, and been replaced already.
+            drop(sender);
+            for has_won in answers.into_iter().flatten() {
+                if has_won {
+                    return Ok(Swap::Won);
+                }
+                in_doubt -= 1;
+            }
+            return if in_doubt == 0 { Ok(Swap::Lost(found)) } else { Err(problem) };
+        }
+        Err(problem)
+    }
+
+    /// Sends a transaction to the member that answered last, and tells whether its condition held.
+    fn send(&self, txn: Txn, tell: mpsc::Sender<Result<bool, Error>>) {
+        let member = Arc::clone(self.last_to_answer());
+        self.runtime.spawn(async move {
+            let reply = member.call(async move |mut client| client.txn(txn).await).await;
+            _ = tell.send(reply.map(|reply| reply.succeeded()));
+        });
+    }
+
+    /// A table's entries with numbers in a range, as of a revision. Zero asks for the latest.
+    fn scan(
+        &self,
+        table: &str,
+        from: u32,
+        below: Option<u32>,
+        mut revision: i64,
+    ) -> Result<Vec<Entry>, Error> {
+        let end = below.map_or_else(|| self.table(table) + "~", |below| self.key(table, below));
+        let (mut entries, mut from) = (Vec::new(), self.key(table, from).into_bytes());
         loop {
-            let end = format!("{}/{table}/~", self.prefix);
-            let options =
-                GetOptions::new().with_range(end).with_limit(PAGE).with_revision(revision);
-            let (page, member) = self.get(&from, &options)?;
+            let options = GetOptions::new().with_range(end.clone()).with_limit(PAGE.into());
+            let page = self.get(&from, &options.with_revision(revision))?;
             if revision == 0 {
-                revision = page.header().map_or(0, etcd_client::ResponseHeader::revision);
+                revision = revision_of(&page);
             }
             for entry in page.kvs() {
                 entries.push(format::decode(entry.value())?);
             }
             match page.kvs().last() {
                 Some(last) if page.more() => from = [last.key(), &[0]].concat(),
-                _ => return Ok((entries, revision, member)),
+                _ => return Ok(entries),
             }
         }
     }
@@ -242,111 +295,41 @@ impl Etcd {
 
 impl Map for Etcd {
     fn read(&self, volume: VolumeId) -> Result<Option<Placement>, Error> {
-        Ok(self.current(volume)?.0)
+        Ok(self.current(volume)?.map(|(placement, _)| placement))
     }
 
     fn swap(&self, old: &Placement, new: &Placement) -> Result<Swap, Error> {
-        // Each further round means that another swap has won.
-        loop {
-            let (found, revision) = self.current(old.volume)?;
-            let found = found.ok_or(Error::NoVolume(old.volume))?;
-            if found != *old {
-                return Ok(Swap::Lost(found));
-            }
-            let audience = if old.copies == new.copies {
-                new.copies.iter().map(|node| self.key(NEWS, node.0)).collect()
-            } else {
-                vec![self.news_for_all()]
-            };
-            if self.put_if_at(revision, new, audience)? {
-                return Ok(Swap::Won);
-            }
-        }
+        self.replace(Some(old), new)
     }
 
     fn create(&self, placement: &Placement) -> Result<bool, Error> {
-        let (found, _) = self.current(placement.volume)?;
-        Ok(found.is_none() && self.put_if_at(0, placement, vec![self.news_for_all()])?)
+        Ok(self.replace(None, placement)? == Swap::Won)
     }
 
     fn list(&self) -> Result<Vec<Placement>, Error> {
-        Ok(self.scan(VOLUMES, 0)?.0.into_iter().filter_map(Entry::placement).collect())
+        Ok(self.scan(VOLUMES, 0, None, 0)?.into_iter().filter_map(Entry::placement).collect())
     }
 
     fn set_member(&self, node: &emberfs_types::Member) -> Result<(), Error> {
         let key = self.key(NODES, node.node.0);
-        let (_, member) = self.get(key.as_bytes(), &GetOptions::new())?;
+        // This finds a member that is up.
+        self.get(key.as_bytes(), &GetOptions::new())?;
         let txn = Txn::new().and_then(puts([key, self.news_for_all()], &format::encode(node)));
-        self.runtime.block_on(member.call(async |mut client| client.txn(txn).await)).map(drop)
+        let put = self.last_to_answer().call(async |mut client| client.txn(txn).await);
+        self.runtime.block_on(put).map(drop)
     }
 
     fn members(&self) -> Result<Vec<emberfs_types::Member>, Error> {
-        Ok(self.scan(NODES, 0)?.0.into_iter().filter_map(Entry::member).collect())
+        Ok(self.scan(NODES, 0, None, 0)?.into_iter().filter_map(Entry::member).collect())
     }
 
     fn watch(&self, node: Option<NodeId>) -> Result<Box<dyn Watch>, Error> {
-        let (mut snapshot, revision, _) = self.scan(NODES, 0)?;
-        let (volumes, _, member) = self.scan(VOLUMES, revision)?;
-        snapshot.extend(volumes);
-        let options = WatchOptions::new().with_start_revision(revision + 1);
-        let claims = match node {
-            Some(node) => (self.key(NEWS, node.0), options.clone()),
-            None => (format!("{}/{VOLUMES}/", self.prefix), options.clone().with_prefix()),
-        };
-        let watch = async |mut client: Client| {
-            let mut stream = client.watch(self.news_for_all(), Some(options)).await?;
-            stream.watch(claims.0, Some(claims.1)).await?;
-            Ok(stream)
-        };
-        Ok(Box::new(Watcher {
-            snapshot: Some(snapshot),
-            stream: self.runtime.block_on(member.call(watch))?,
-            latest: BTreeMap::new(),
-            runtime: Arc::clone(&self.runtime),
-        }))
+        Ok(Box::new(watch::Watcher::start(self, node)?))
     }
 }
 
-struct Watcher {
-    snapshot: Option<Vec<Entry>>,
-    stream: WatchStream,
-    /// The revision last reported of each volume. News on one key can overtake that on the other.
-    latest: BTreeMap<VolumeId, i64>,
-    runtime: Arc<Runtime>,
-}
-
-impl Watcher {
-    fn unless_overtaken(&mut self, news: &KeyValue) -> Result<Option<Entry>, Error> {
-        let entry = format::decode(news.value())?;
-        if let Entry::Placement(placement) = &entry {
-            let latest = self.latest.entry(placement.volume).or_default();
-            if *latest > news.mod_revision() {
-                return Ok(None);
-            }
-            *latest = news.mod_revision();
-        }
-        Ok(Some(entry))
-    }
-}
-
-impl Watch for Watcher {
-    fn next(&mut self, patience: Duration) -> Result<Vec<Entry>, Error> {
-        if let Some(snapshot) = self.snapshot.take() {
-            return Ok(snapshot);
-        }
-        let ended = |why: &str| Error::Unreachable(format!("the watch has ended: {why}"));
-        match self.runtime.block_on(async { timeout(patience, self.stream.message()).await }) {
-            Err(_) => Ok(Vec::new()),
-            Ok(Err(error)) => Err(ended(&error.to_string())),
-            Ok(Ok(None)) => Err(ended("the member closed it")),
-            Ok(Ok(Some(news))) if news.canceled() => Err(ended(news.cancel_reason())),
-            Ok(Ok(Some(news))) => {
-                let puts = news.events().iter().filter(|e| e.event_type() == EventType::Put);
-                let puts = puts.filter_map(etcd_client::Event::kv);
-                puts.filter_map(|put| self.unless_overtaken(put).transpose()).collect()
-            }
-        }
-    }
+fn revision_of(reply: &GetResponse) -> i64 {
+    reply.header().map_or(0, etcd_client::ResponseHeader::revision)
 }
 
 fn puts(keys: impl IntoIterator<Item = String>, value: &[u8]) -> Vec<TxnOp> {

@@ -33,6 +33,9 @@ pub enum Error {
     /// No member of the etcd cluster answered.
     #[error("etcd does not answer: {0}")]
     Unreachable(String),
+    /// etcd has compacted its history, or been restored, since a listing began.
+    #[error("etcd no longer has the revision that was being read")]
+    NoHistory,
     /// The settings cannot work, whatever the map does.
     #[error("the map's settings are wrong: {0}")]
     Settings(String),
@@ -109,16 +112,28 @@ pub trait Map: Send + Sync {
     /// Every member, in order of node.
     fn members(&self) -> Result<Vec<Member>, Error>;
 
-    /// Starts to follow the map. A `node` may be spared the claims of volumes of which it holds no
-    /// copy: a lost rack makes a thousand at once, and few concern any one node.
+    /// Starts to follow the map. A `node` may be spared the changes that have an
+    /// [audience](Placement::audience) without it: a lost rack makes thousands, and few concern any
+    /// one node.
     fn watch(&self, node: Option<NodeId>) -> Result<Box<dyn Watch>, Error>;
 }
 
-/// News of a map. After an error it may have missed some: start another.
+/// News of a map. After an error, resume it or start another.
 pub trait Watch: Send {
     /// At first every entry, and then those that have changed, or none once `timeout` has passed.
     /// An entry that was soon replaced may be skipped.
     fn next(&mut self, timeout: Duration) -> Result<Vec<Entry>, Error>;
+
+    /// Whether the listing of every entry has more pages. No volume is on a later page than the one
+    /// that holds its junction, as that was made first.
+    fn is_listing(&self) -> bool {
+        false
+    }
+
+    /// Carries on after an error. Returns false if it would miss news by doing so.
+    fn resume(&mut self) -> Result<bool, Error> {
+        Ok(false)
+    }
 }
 
 /// Where a cluster's map is, as a node's configuration gives it.

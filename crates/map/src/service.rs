@@ -19,7 +19,7 @@ use std::{io, thread};
 use emberfs_types::{MapEvent, MapRequest, Member, NodeId, Placement, VolumeId};
 use tracing::{info, warn};
 
-use crate::{Entry, Error, Map, Swap};
+use crate::{Entry, Error, Map, Swap, Watch};
 
 /// How long a request may take before it is answered with [`MapEvent::Failed`].
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -83,7 +83,7 @@ struct Requests {
 }
 
 /// The entries that name this node, as last heard.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Own {
     member: Option<Member>,
     placements: BTreeMap<VolumeId, Placement>,
@@ -228,6 +228,7 @@ impl Shared {
             MapRequest::Swap { old, new } => match self.map.swap(old, new)? {
                 Swap::Won => MapEvent::Swapped((**new).clone()),
                 // It may have lost to its own earlier attempt.
+                Swap::Lost(found) if in_doubt && found == **new => MapEvent::Swapped(found),
                 Swap::Lost(_) if in_doubt => MapEvent::Failed(old.volume),
                 Swap::Lost(found) => MapEvent::Read(found),
             },
@@ -255,9 +256,9 @@ impl Shared {
 
     fn follow(&self, held: Vec<Placement>) {
         let placements = held.into_iter().map(|held| (held.volume, held)).collect();
-        let mut own = Own { member: None, placements };
+        let (mut own, mut watch) = (Own { member: None, placements }, None);
         while !self.lock().stopped {
-            let Err(error) = self.relay_news(&mut own) else { continue };
+            let Err(error) = self.relay_news(&mut watch, &mut own) else { continue };
             if !self.is_down.swap(true, Relaxed) {
                 warn!("{error}; reads and fsyncs go on, but takeovers and moves wait for the map");
             }
@@ -265,13 +266,16 @@ impl Shared {
         }
     }
 
-    /// Passes on what one watch reports, until it fails or is no longer the one wanted.
-    fn relay_news(&self, own: &mut Own) -> Result<(), Error> {
+    /// Passes on what a watch reports, until it fails or is no longer the one wanted.
+    fn relay_news(&self, last: &mut Option<Box<dyn Watch>>, own: &mut Own) -> Result<(), Error> {
         let is_curious = self.curiosity.is_aroused();
-        let mut watch = self.map.watch((!is_curious).then_some(self.node))?;
-        let everything = watch.next(WATCH_SLICE)?;
-        self.put_back(own, &everything)?;
-        self.relay(everything, own);
+        if is_curious || !last.as_mut().map_or(Ok(false), |watch| watch.resume())? {
+            *last = None;
+        }
+        let watch = match last {
+            Some(resumed) => resumed,
+            None => last.insert(self.list((!is_curious).then_some(self.node), own)?),
+        };
         self.lock().open = true;
         self.submitted.notify_all();
         if self.is_down.swap(false, Relaxed) {
@@ -281,6 +285,19 @@ impl Shared {
             self.relay(watch.next(WATCH_SLICE)?, own);
         }
         Ok(())
+    }
+
+    /// Starts a watch, and passes on its listing. That comes in pages, and is never whole in memory.
+    fn list(&self, node: Option<NodeId>, own: &mut Own) -> Result<Box<dyn Watch>, Error> {
+        let (mut watch, mut missing) = (self.map.watch(node)?, own.clone());
+        loop {
+            let page = watch.next(WATCH_SLICE)?;
+            missing.strike_out(&page);
+            self.relay(page, own);
+            if !watch.is_listing() {
+                return self.put_back(&missing).map(|()| watch);
+            }
+        }
     }
 
     fn relay(&self, entries: Vec<Entry>, own: &mut Own) {
@@ -309,19 +326,23 @@ impl Shared {
     }
 
     /// An entry that is merely old is put right by the volume's primary.
-    fn put_back(&self, own: &Own, everything: &[Entry]) -> Result<(), Error> {
-        let (mut member, mut placements) = (own.member.as_ref(), own.placements.clone());
-        for entry in everything {
-            match entry {
-                Entry::Member(found) => member = member.filter(|own| own.node != found.node),
-                Entry::Placement(found) => drop(placements.remove(&found.volume)),
-            }
-        }
-        for (volume, placement) in &placements {
+    fn put_back(&self, missing: &Own) -> Result<(), Error> {
+        for (volume, placement) in &missing.placements {
             warn!(%volume, "the map has lost a volume that this node holds; putting it back");
             self.map.create(placement)?;
         }
-        member.map_or(Ok(()), |member| self.map.set_member(member))
+        missing.member.as_ref().map_or(Ok(()), |member| self.map.set_member(member))
+    }
+}
+
+impl Own {
+    fn strike_out(&mut self, listed: &[Entry]) {
+        for entry in listed {
+            match entry {
+                Entry::Member(found) => drop(self.member.take_if(|own| own.node == found.node)),
+                Entry::Placement(found) => drop(self.placements.remove(&found.volume)),
+            }
+        }
     }
 }
 

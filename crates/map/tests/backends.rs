@@ -125,11 +125,44 @@ fn the_map_in_etcd_swaps_lists_and_watches() {
             scope.spawn(move || (batch * 50..(batch + 1) * 50).for_each(create));
         }
     });
-    assert_eq!(map.list().unwrap().len(), 3 + 21 * 50);
+    let listed = map.list().unwrap();
+    assert_eq!(listed.len(), 3 + 21 * 50);
+    let (mut watch, mut pages) = (map.watch(Some(NodeId(1))).unwrap(), Vec::new());
+    while watch.is_listing() {
+        pages.push(watch.next(Duration::ZERO).unwrap());
+    }
+    assert!(pages.len() > 1);
+    assert!(pages.into_iter().rev().flatten().filter_map(Entry::placement).eq(listed));
 }
 
 #[test]
-fn in_etcd_a_node_without_a_copy_hears_of_new_copies_and_of_claims_only_if_curious() {
+fn a_broken_watch_is_resumed_unless_etcd_has_been_restored() {
+    let mut etcd = EtcdCluster::start(&[]).unwrap();
+    let map = Location::Etcd(settings(&etcd)).open().unwrap();
+    let create = |volume| _ = patiently(|| map.create(&placement(volume, 0, 1)));
+    let news = |watch: &mut dyn Watch| {
+        wait_for("news", || watch.next(Duration::ZERO).unwrap().pop()).unwrap().placement()
+    };
+    create(0);
+    let backup = etcd.back_up().unwrap();
+    let mut watch = patiently(|| map.watch(Some(NodeId(1))));
+    assert_eq!(news(&mut *watch), Some(placement(0, 0, 1)));
+
+    (0..EtcdCluster::MEMBERS).for_each(|member| etcd.kill(member).unwrap());
+    (0..EtcdCluster::MEMBERS).for_each(|member| etcd.restart(member).unwrap());
+    create(1);
+    assert!(patiently(|| watch.resume()));
+    assert_eq!(news(&mut *watch), Some(placement(1, 0, 1)));
+
+    // Before and after another volume has taken the revision that it last heard of.
+    etcd.restore(&backup).unwrap();
+    assert!(!patiently(|| watch.resume()));
+    create(2);
+    assert!(!patiently(|| watch.resume()));
+}
+
+#[test]
+fn in_etcd_a_node_hears_of_other_nodes_volumes_only_if_curious() {
     let etcd = EtcdCluster::start(&[]).unwrap();
     let map = Location::Etcd(settings(&etcd)).open().unwrap();
     let (first, claimed) = (placement(0, 0, 1), placement(0, 1, 2));
@@ -143,7 +176,11 @@ fn in_etcd_a_node_without_a_copy_hears_of_new_copies_and_of_claims_only_if_curio
     assert_eq!(news(), [Entry::from(&first)]);
     map.swap(&first, &claimed).unwrap();
     map.swap(&claimed, &moved).unwrap();
-    assert_eq!(news(), [Entry::from(&moved)]);
+    let joined = Placement { copies: [2, 3, 9].map(NodeId).into(), ..claimed.clone() };
+    for (old, new) in [(&moved, &joined), (&joined, &moved)] {
+        map.swap(old, new).unwrap();
+        assert_eq!(news(), [Entry::from(new)]);
+    }
 
     let curious = Service::start(map.clone(), NodeId(9), Vec::new(), || ()).unwrap();
     wait_to_see(&curious, &moved);

@@ -1,0 +1,169 @@
+//! Following the map in etcd: a listing, and then the news on two keys.
+//!
+//! The listing is the one thing whose cost grows with the fleet, and 1,200 at once would keep etcd
+//! from the takeovers. So a watch that breaks is taken up where it left off, provided that etcd still
+//! has the history which it had been following. After a restore it may not, although the revisions
+//! have the same numbers: so the last news heard on each key is looked for again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use emberfs_types::{NodeId, VolumeId};
+use etcd_client::{Client, EventType, GetOptions, KeyValue, WatchOptions, WatchStream};
+use tokio::time::timeout;
+
+use super::{Etcd, NEWS, NODES, PAGE, VOLUMES, revision_of};
+use crate::{Entry, Error, Watch, format};
+
+pub(super) struct Watcher {
+    map: Etcd,
+    /// The revision of the listing.
+    listed_at: i64,
+    unlisted: Option<Unlisted>,
+    /// The news for everyone, and then that for the node. With no node, every volume is watched.
+    bookmarks: Vec<Bookmark>,
+    stream: WatchStream,
+    /// The revision last reported of each volume. News on one key can overtake that on the other.
+    latest: BTreeMap<VolumeId, i64>,
+}
+
+/// What the listing has yet to report: the members, and the volumes from the greatest number down.
+struct Unlisted {
+    members: Vec<Entry>,
+    from: u32,
+    below: Option<u32>,
+}
+
+/// All news on a key has been reported up to a revision, and this was the last.
+struct Bookmark {
+    key: String,
+    revision: i64,
+    last: Option<(i64, Vec<u8>)>,
+}
+
+impl Bookmark {
+    /// The key as it was at a revision. Zero asks for the latest.
+    fn read(map: &Etcd, key: &str, revision: i64) -> Result<Self, Error> {
+        let reply = map.get(key.as_bytes(), &GetOptions::new().with_revision(revision))?;
+        Ok(Self {
+            key: key.into(),
+            revision: if revision == 0 { revision_of(&reply) } else { revision },
+            last: reply.kvs().first().map(|news| (news.mod_revision(), news.value().into())),
+        })
+    }
+
+    /// Whether etcd can still tell all that has happened to the key since.
+    fn find_again(&mut self, map: &Etcd) -> Result<bool, Error> {
+        let now = Self::read(map, &self.key, 0)?;
+        if now.last == self.last {
+            *self = now;
+            return Ok(true);
+        }
+        match Self::read(map, &self.key, self.revision) {
+            Err(Error::NoHistory) => Ok(false),
+            then => Ok(then?.last == self.last),
+        }
+    }
+}
+
+impl Watcher {
+    pub fn start(map: &Etcd, node: Option<NodeId>) -> Result<Self, Error> {
+        let everyone = Bookmark::read(map, &map.news_for_all(), 0)?;
+        let listed_at = everyone.revision;
+        let own = node.map(|node| Bookmark::read(map, &map.key(NEWS, node.0), listed_at));
+        let bookmarks: Vec<_> = [everyone].into_iter().chain(own.transpose()?).collect();
+        let members = map.scan(NODES, 0, None, listed_at)?;
+        // Numbers are given in turn, so the count is about the greatest.
+        let counting = GetOptions::new().with_prefix().with_count_only().with_revision(listed_at);
+        let count = map.get(map.table(VOLUMES).as_bytes(), &counting)?.count();
+        let from = u32::try_from(count).unwrap_or(0).saturating_sub(PAGE);
+        Ok(Self {
+            stream: subscribe(map, &bookmarks)?,
+            map: map.clone(),
+            listed_at,
+            unlisted: Some(Unlisted { members, from, below: None }),
+            bookmarks,
+            latest: BTreeMap::new(),
+        })
+    }
+
+    fn list_more(&mut self) -> Result<Option<Vec<Entry>>, Error> {
+        let Some(Unlisted { members, from, below }) = &mut self.unlisted else { return Ok(None) };
+        let volumes = self.map.scan(VOLUMES, *from, *below, self.listed_at)?;
+        let page = members.drain(..).chain(volumes).collect();
+        (*from, *below) = (from.saturating_sub(PAGE), Some(*from));
+        self.unlisted.take_if(|it| it.below == Some(0));
+        Ok(Some(page))
+    }
+
+    fn unless_overtaken(&mut self, news: &KeyValue) -> Result<Option<Entry>, Error> {
+        let (entry, revision) = (format::decode(news.value())?, news.mod_revision());
+        if let Some(mark) = self.bookmarks.iter_mut().find(|it| it.key.as_bytes() == news.key()) {
+            (mark.revision, mark.last) = (revision, Some((revision, news.value().into())));
+        }
+        if let Entry::Placement(placement) = &entry {
+            let latest = self.latest.entry(placement.volume).or_default();
+            if *latest > revision {
+                return Ok(None);
+            }
+            *latest = revision;
+        }
+        Ok(Some(entry))
+    }
+}
+
+impl Watch for Watcher {
+    fn next(&mut self, patience: Duration) -> Result<Vec<Entry>, Error> {
+        if let Some(page) = self.list_more()? {
+            return Ok(page);
+        }
+        let ended = |why: &str| Error::Unreachable(format!("the watch has ended: {why}"));
+        match self.map.runtime.block_on(async { timeout(patience, self.stream.message()).await }) {
+            Err(_) => Ok(Vec::new()),
+            Ok(Err(error)) => Err(ended(&error.to_string())),
+            Ok(Ok(None)) => Err(ended("the member closed it")),
+            Ok(Ok(Some(news))) if news.canceled() => Err(ended(news.cancel_reason())),
+            Ok(Ok(Some(news))) => {
+                let puts = news.events().iter().filter(|e| e.event_type() == EventType::Put);
+                let puts = puts.filter_map(etcd_client::Event::kv);
+                puts.filter_map(|put| self.unless_overtaken(put).transpose()).collect()
+            }
+        }
+    }
+
+    fn is_listing(&self) -> bool {
+        self.unlisted.is_some()
+    }
+
+    fn resume(&mut self) -> Result<bool, Error> {
+        if self.is_listing() || is_for_no_node(&self.bookmarks) {
+            return Ok(false);
+        }
+        for bookmark in &mut self.bookmarks {
+            if !bookmark.find_again(&self.map)? {
+                return Ok(false);
+            }
+        }
+        self.stream = subscribe(&self.map, &self.bookmarks)?;
+        Ok(true)
+    }
+}
+
+fn is_for_no_node(bookmarks: &[Bookmark]) -> bool {
+    bookmarks.len() == 1
+}
+
+/// Asks the member that answered last for all that follows the bookmarks.
+fn subscribe(map: &Etcd, bookmarks: &[Bookmark]) -> Result<WatchStream, Error> {
+    let after = |mark: &Bookmark| WatchOptions::new().with_start_revision(mark.revision + 1);
+    let everyone = &bookmarks[0];
+    let (key, options) = match bookmarks.get(1) {
+        Some(own) => (own.key.clone(), after(own)),
+        None => (map.table(VOLUMES), after(everyone).with_prefix()),
+    };
+    map.runtime.block_on(map.last_to_answer().call(async |mut client: Client| {
+        let mut stream = client.watch(everyone.key.clone(), Some(after(everyone))).await?;
+        stream.watch(key, Some(options)).await?;
+        Ok(stream)
+    }))
+}
