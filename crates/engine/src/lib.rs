@@ -103,6 +103,8 @@ struct Shared {
     walks: Walks,
     /// When timers are next looked at.
     wake: Instant,
+    /// When the engine started, from which beats are counted.
+    origin: Instant,
     answers: VecDeque<(CallId, Answer)>,
     outputs: VecDeque<Output>,
     /// Mail from this node to itself.
@@ -122,6 +124,13 @@ impl Shared {
 
     fn wake_at(&mut self, at: Instant) {
         self.wake = self.wake.min(at);
+    }
+
+    /// When to repeat what is done once in each `period`. Every wake looks at every volume, so they
+    /// all keep one beat: with a phase each, the work would grow with the square of their number.
+    fn next_beat(&self, period: Duration) -> Instant {
+        let beats = (self.now - self.origin).as_nanos() / period.as_nanos() + 1;
+        self.origin + Duration::from_nanos((beats * period.as_nanos()) as u64)
     }
 
     fn wake_soon(&mut self) {
@@ -168,6 +177,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 logged: FxHashMap::default(),
                 walks: Walks::default(),
                 wake: now,
+                origin: now,
                 answers: VecDeque::new(),
                 outputs: VecDeque::new(),
                 loopback: VecDeque::new(),

@@ -287,7 +287,7 @@ impl Primary {
         self.expire_sessions(env);
         self.reap(env);
         if now >= self.chores_at {
-            self.chores_at = now + CHORES;
+            self.chores_at = env.shared.next_beat(CHORES);
             self.leases.cool(now);
             self.withdrawal.take_if(|it| now >= it.until && !self.leases.has_writers());
             self.leases.repeat_recalls();

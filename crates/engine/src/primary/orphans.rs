@@ -58,7 +58,7 @@ impl Primary {
     pub(super) fn reap<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         let now = env.shared.now;
         if now >= self.reaper.ask_at {
-            self.reaper.ask_at = now + IDLE;
+            self.reaper.ask_at = env.shared.next_beat(IDLE);
             self.ask_about_orphans(env.shared);
         }
         env.shared.wake_at(self.reaper.ask_at);

@@ -127,7 +127,7 @@ impl Route {
     }
 
     fn can_send(&self, call: &Call) -> bool {
-        self.is_ready() && !(call.op.mutates() && self.free_slots.is_empty())
+        self.is_ready() && !(call.op.mutates() && self.slots.is_full())
     }
 
     /// Sends the queued calls that nothing stands before any more.
@@ -184,7 +184,7 @@ impl Route {
         let mut once = Once::Harmless;
         let mut unconfirmed = None;
         if call.op.mutates() {
-            once = Once::Slot(self.free_slots.pop().expect("`can_send` saw a slot"));
+            once = Once::Slot(self.slots.take());
             self.return_leases_touched_by(call, shared);
             let durable = match &call.op {
                 Op::Write(write) => write.sync,
@@ -327,7 +327,7 @@ impl Route {
     /// Frees what a sent call held.
     fn retire<L: Ledger>(&mut self, sent: Sent, writers: &mut Writers<L>) -> Pending {
         if let Once::Slot(slot) = sent.once {
-            self.free_slots.push(slot);
+            self.slots.free.push(slot);
         }
         writers.free(sent.unconfirmed);
         writers.free(sent.lock);

@@ -52,6 +52,27 @@ struct Sent {
     lock: Option<Slot>,
 }
 
+/// The slots through which changes are made. A route that makes few keeps few.
+#[derive(Default)]
+struct Slots {
+    ever_used: u16,
+    free: Vec<u16>,
+}
+
+impl Slots {
+    fn is_full(&self) -> bool {
+        self.free.is_empty() && self.ever_used == SLOTS
+    }
+
+    fn take(&mut self) -> u16 {
+        assert!(!self.is_full(), "a change is sent only when there is a slot for it");
+        self.free.pop().unwrap_or_else(|| {
+            self.ever_used += 1;
+            self.ever_used - 1
+        })
+    }
+}
+
 /// This node's dealings with one volume.
 pub(crate) struct Route {
     volume: VolumeId,
@@ -80,7 +101,7 @@ pub(crate) struct Route {
     queued: VecDeque<Pending>,
     sent: BTreeMap<Ticket, Sent>,
     next_ticket: Ticket,
-    free_slots: Vec<u16>,
+    slots: Slots,
     barriers: Barriers,
     /// Answers kept back to pace their callers.
     paused: BTreeMap<(Instant, CallId), Answer>,
@@ -119,7 +140,7 @@ impl Route {
             queued: VecDeque::new(),
             sent: BTreeMap::new(),
             next_ticket: 1,
-            free_slots: (0..SLOTS).rev().collect(),
+            slots: Slots::default(),
             barriers: Barriers::default(),
             paused: BTreeMap::new(),
             cache: Cache::default(),

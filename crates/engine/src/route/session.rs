@@ -214,13 +214,14 @@ impl Route {
             let (sent, heard, backlog) = (shared.now, self.heard, self.backlog);
             self.tell(InSession::Renew { sent, heard, history, backlog }, shared);
         }
-        self.renew_at = shared.now
-            + match (self.unreachable, self.is_ready()) {
-                (true, _) => PROBE_MAX,
-                (false, true) if self.sent.is_empty() => RENEW,
-                (false, true) => RENEW_BUSY,
-                (false, false) => ((shared.now - self.asking_since) / 2).clamp(PROBE, PROBE_MAX),
-            };
+        self.renew_at = match (self.unreachable, self.is_ready()) {
+            (true, _) => shared.next_beat(PROBE_MAX),
+            (false, true) if self.sent.is_empty() => shared.next_beat(RENEW),
+            (false, true) => shared.next_beat(RENEW_BUSY),
+            (false, false) => {
+                shared.now + ((shared.now - self.asking_since) / 2).clamp(PROBE, PROBE_MAX)
+            }
+        };
     }
 
     pub fn handle_response<L: Ledger>(
