@@ -49,6 +49,9 @@ pub struct Options {
     /// How many mailboxes there are; those that do not exist yet are made first
     #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u32).range(1..))]
     mailboxes: u32,
+    /// Make each new mailbox with a message in it, and so many files of 1 KiB beside it, like indexes
+    #[arg(long, default_value_t = 0, value_name = "FILES")]
+    companions: u32,
     /// The exponent of the Zipf skew among mailboxes; 0 is uniform
     #[arg(long, default_value_t = 0.99)]
     zipf: f64,

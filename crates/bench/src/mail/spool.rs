@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! DIR/mbox/3/17/53504              a mailbox that is appended to, among 256 in its directory
+//! DIR/mbox/3/17/53504.0            the first of its companions, if it has any
 //! DIR/maildir/3/17/53504/{tmp,new} a Maildir
 //! DIR/own-RUN-WRITER               the file of a process that keeps one open
 //! ```
@@ -121,6 +122,7 @@ impl Spool {
                         fs::create_dir_all(path.parent().expect("a mailbox is in a leaf"))?;
                     }
                     make_mailbox(&path, *style)
+                        .and_then(|()| self.furnish(&path, number))
                         .with_context(|| format!("cannot make {}", path.display()))
                 },
             )
@@ -130,6 +132,21 @@ impl Spool {
             rustix::fs::syncfs(File::open(dir)?)?;
             fs::write(counter(at), mailboxes.to_string())?;
             File::open(counter(at))?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// Gives a new mailbox its companions, and a message that counts as an earlier run's.
+    fn furnish(&self, mailbox: &Path, number: u32) -> std::io::Result<()> {
+        let mut bytes = Vec::new();
+        for companion in 0..self.options.companions {
+            let id = Id { run: !self.run, writer: companion, sequence: number.into() };
+            if companion == 0 && self.options.style != Style::Maildir {
+                id.compose(self.len(id), &mut bytes);
+                fs::write(mailbox, &bytes)?;
+            }
+            id.compose(LEN_MIN, &mut bytes);
+            fs::write(mailbox.with_extension(companion.to_string()), &bytes)?;
         }
         Ok(())
     }
