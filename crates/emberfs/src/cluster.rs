@@ -25,6 +25,8 @@ const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
 const REMIND_EVERY: Duration = Duration::from_secs(30);
 const MAP_PATIENCE: Duration = Duration::from_secs(15);
 const UNDER_WAY_MAX: usize = 256;
+/// A node takes in copies at a fixed rate however many there are, but small ones mostly wait.
+const COPIES_TO_ONE_NODE_MAX: usize = 16;
 
 pub struct Cluster {
     pub config: Config,
@@ -34,8 +36,9 @@ pub struct Cluster {
 /// A volume on its way to a target.
 struct Journey {
     target: Target,
-    /// The nodes whose disks it keeps busy.
-    copying: Vec<NodeId>,
+    /// The node that is copied from, and those that are copied to, if any.
+    source: NodeId,
+    newcomers: Vec<NodeId>,
     step: Option<Step>,
     since: Instant,
     ask_at: Instant,
@@ -90,8 +93,8 @@ impl Cluster {
         self.config.mount.components().chain(inside.as_ref().components().skip(1)).collect()
     }
 
-    /// Takes each volume to its target, and says so as they arrive. No node is given or gives more
-    /// than one copy at a time. It can be interrupted at any point, and run again.
+    /// Takes each volume to its target, and says so as they arrive. A node gives copies to one other at a
+    /// time. It can be interrupted at any point, and run again.
     pub fn carry_out(&self, targets: Vec<(Placement, Target)>, is_dry_run: bool) -> Result<()> {
         let total = targets.len();
         if is_dry_run {
@@ -106,8 +109,7 @@ impl Cluster {
         while arrived < total {
             for _ in 0..waiting.len() {
                 let next = waiting.pop_front().expect("it has been counted");
-                let is_busy = |node| under_way.iter().any(|other| other.copying.contains(node));
-                if under_way.len() < UNDER_WAY_MAX && !next.copying.iter().any(is_busy) {
+                if under_way.len() < UNDER_WAY_MAX && next.can_join(&under_way) {
                     under_way.push(next);
                 } else {
                     waiting.push_back(next);
@@ -169,12 +171,21 @@ impl Cluster {
 impl Journey {
     fn new((from, target): (Placement, Target)) -> Self {
         let new = target.copies.iter().copied().filter(|node| !from.copies.contains(node));
-        let mut copying: Vec<_> = new.collect();
-        if !copying.is_empty() {
-            copying.push(from.primary);
-        }
-        let now = Instant::now();
-        Self { target, copying, step: None, since: now, ask_at: now, remind_at: now }
+        let (source, newcomers, now) = (from.primary, new.collect(), Instant::now());
+        Self { target, source, newcomers, step: None, since: now, ask_at: now, remind_at: now }
+    }
+
+    /// Whether it can start without any node sending faster than one node takes in.
+    fn can_join(&self, under_way: &[Self]) -> bool {
+        let copying = || under_way.iter().filter(|other| !other.newcomers.is_empty());
+        let has_room = |node| {
+            copying().filter(|other| other.newcomers.contains(node)).count()
+                < COPIES_TO_ONE_NODE_MAX
+        };
+        let is_rival =
+            |other: &Self| other.source == self.source && other.newcomers != self.newcomers;
+        self.newcomers.is_empty()
+            || (self.newcomers.iter().all(has_room) && !copying().any(is_rival))
     }
 }
 

@@ -39,6 +39,8 @@ pub(crate) struct Context<J: ?Sized> {
     pub history: u64,
     /// The exports that the shared area is running.
     pub exports: BTreeMap<ExportId, VolumeId>,
+    /// Until when the pieces that newcomers here have had use up the rate that they are allowed.
+    pub intake_until: Instant,
     pub given_up: BTreeSet<NodeId>,
     pub space_low: bool,
     serial: u64,
@@ -65,6 +67,7 @@ impl<J> Context<J> {
             fetches: Jobs::default(),
             history: 0,
             exports: BTreeMap::new(),
+            intake_until: now,
             given_up: BTreeSet::new(),
             space_low: false,
             serial: 0,

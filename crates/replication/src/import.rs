@@ -14,7 +14,7 @@
 //! that they are not, a copy that must catch up *salvages*: it takes damaged bytes as damaged, so
 //! that one bad block costs one file and not the volume.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use emberfs_types::{
@@ -40,7 +40,7 @@ const SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_MIN: Duration = Duration::from_millis(25);
 const RETRY_MAX: Duration = Duration::from_secs(4);
 
-/// Bytes a second for a copy that is not yet one of the three. Each piece takes up the source's core
+/// Bytes a second for all the copies that are not yet one of their volume's three. Each piece takes up the source's core
 /// for a moment, and that of this node, and both have mail to serve.
 const JOINING_RATE: f64 = 32e6;
 
@@ -83,8 +83,8 @@ struct Import {
     is_whole: bool,
     /// What the source was last told had been applied.
     reported: u32,
-    /// It is told of no more until then, which holds it back.
-    rest_until: Instant,
+    /// When it may be told of each of the latest pieces, which holds it back.
+    held_until: VecDeque<Instant>,
     heard: Instant,
     ask_at: Instant,
     ask_wait: Duration,
@@ -184,9 +184,8 @@ impl VolumeCopy {
         }
 
         let Some(import) = &mut self.imports.current else { return Instant::NEVER };
-        let is_resting = now < import.rest_until;
-        let applied =
-            if is_resting { import.reported } else { import.received - self.imports.jobs };
+        while import.held_until.pop_front_if(|until| *until <= now).is_some() {}
+        let applied = import.received - self.imports.jobs.max(import.held_until.len() as u32);
         let again = import.ask_at <= now;
         if again {
             import.ask_at = now + import.ask_wait;
@@ -196,7 +195,7 @@ impl VolumeCopy {
             import.reported = applied;
             cx.send(import.source, self.volume, import.fetch(self.epoch, applied, again));
         }
-        if is_resting { import.ask_at.min(import.rest_until) } else { import.ask_at }
+        import.held_until.front().map_or(import.ask_at, |&until| until.min(import.ask_at))
     }
 
     /// A repair can wait, and the node's other work cannot. It must fill neither the disk with what
@@ -235,7 +234,7 @@ impl VolumeCopy {
             staged_bytes: 0,
             is_whole: false,
             reported: 0,
-            rest_until: cx.now,
+            held_until: VecDeque::new(),
             heard: cx.now,
             ask_at: cx.now,
             ask_wait: ASK_MIN,
@@ -260,9 +259,10 @@ impl VolumeCopy {
             (import.heard, import.ask_wait) = (cx.now, ASK_MIN);
             if is_joining {
                 let rest = Duration::from_secs_f64(chunk.body.len() as f64 / JOINING_RATE);
-                import.rest_until = import.rest_until.max(cx.now) + rest;
+                cx.intake_until = cx.intake_until.max(cx.now) + rest;
+                import.held_until.push_back(cx.intake_until);
             }
-            import.ask_at = import.rest_until.max(cx.now) + ASK_MIN;
+            import.ask_at = *import.held_until.back().unwrap_or(&cx.now) + ASK_MIN;
             self.imports.bytes += chunk.body.len() as u64;
             let room = DAMAGED_MAX.saturating_sub(self.imports.damaged.len());
             self.imports.damaged.extend(chunk.damaged.iter().take(room));
