@@ -232,6 +232,22 @@ impl Scenario {
         self
     }
 
+    /// Adds a primary that is heard again just as it has been replaced, and is kept from the news by
+    /// the loss of the map and of one peer. By chance that comes once in some thousand runs.
+    #[must_use]
+    pub fn with_unwitting_primary(mut self) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(self.setup.plan.seed.rotate_left(37));
+        let (at, term) = (Duration::from_secs(1), LEASE_TERM.as_millis() as u64);
+        let script = [
+            (LEASE_TERM * 3 / 2, Victim::Primary, Trouble::MapCut),
+            (LEASE_TERM * 3 / 2, Victim::Same, Trouble::Cut(Cut::FromOnePeer)),
+            (millis(rng, &[(term - 50, term + 250)]), Victim::Same, Trouble::Cut(Cut::Outgoing)),
+        ];
+        let mishaps = script.map(|(lasts, victim, trouble)| Mishap { at, lasts, victim, trouble });
+        self.mishaps.splice(..0, mishaps);
+        self
+    }
+
     /// A scenario with only these kinds of trouble.
     pub fn of(seed: u64, troubles: &[Trouble]) -> Self {
         let rng = &mut SmallRng::seed_from_u64(seed.rotate_left(17));

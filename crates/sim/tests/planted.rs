@@ -32,6 +32,9 @@ fn every_planted_bug_is_caught() {
             // With one volume, the mishaps are all aimed where the calls are.
             let mut scenario = Scenario::of(seed, troubles);
             scenario.setup.plan.volumes = 1;
+            if bug == Bug::SkipEpochCheck {
+                scenario = scenario.with_unwitting_primary();
+            }
             scenario
         };
         let breaks_the_rule = |(_, failure): &&(u64, Failure)| matches!(failure, Failure::Wrong(report) if report.count(rule) > 0);
