@@ -41,7 +41,7 @@ impl Core {
         };
         match outcome {
             Ok(Response::Located(Placement { volume, copies, .. }))
-                if !copies.contains(&self.about.config.node) =>
+                if !copies.contains(&self.about.config.node) && !self.map.is_down() =>
             {
                 self.map.submit(MapRequest::Read(volume));
                 self.inquiries.push(Inquiry { volume, until: now + MAP_PATIENCE, reply });
