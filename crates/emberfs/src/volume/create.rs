@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
-use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -19,11 +19,9 @@ use emberfs_types::{
     Errno, FileId, Keeping, Name, NodeId, Placement, Reply, Timestamp, VolumeId, Waypoint,
 };
 
+use super::batch::{BATCH, Batch};
 use crate::cluster::{Cluster, patiently};
-use crate::{list, node_id, print};
-
-/// How many volumes start side by side.
-const BATCH: usize = 64;
+use crate::{list, node_id};
 
 #[derive(Args)]
 pub struct Create {
@@ -48,6 +46,9 @@ pub struct Create {
 #[derive(Default)]
 struct Census {
     next: VolumeId,
+    /// The numbers that this command has been given and has not used, and how many more it may need.
+    reserved: Range<u32>,
+    wanted: usize,
     paths: BTreeSet<String>,
     led: BTreeMap<NodeId, usize>,
     held: BTreeMap<NodeId, usize>,
@@ -62,6 +63,24 @@ impl Census {
             placement.copies.iter().for_each(|&node| *self.held.entry(node).or_default() += 1);
         }
     }
+
+    /// A number that no volume has had, even one that a restored map has forgotten. It is greater
+    /// than that of the volume around it, since nodes list the map from the greatest down.
+    fn number(&mut self, cluster: &Cluster, around: VolumeId) -> Result<VolumeId> {
+        if self.reserved.is_empty() || self.reserved.start <= around.0 {
+            let (at_least, count) = (self.next, self.wanted.min(BATCH) as u32);
+            self.reserved = match cluster.keep(FileId::ROOT, Keeping::Number { at_least, count })? {
+                Ok(Reply::Numbered(first)) => first.0..first.0 + count,
+                Err(Errno::ENOSPC) => bail!("the cluster has had the most volumes that it can"),
+                other => {
+                    bail!(
+                        "the root volume gives no number for it ({other:?}); see `emberfs status`"
+                    )
+                }
+            };
+        }
+        Ok(VolumeId(self.reserved.next().expect("some have been reserved")))
+    }
 }
 
 impl Create {
@@ -69,24 +88,25 @@ impl Create {
         let cluster = Cluster::behind(&self.paths[0])?;
         let (fleet, mut census) = (cluster.fleet()?, Census::default());
         cluster.map.list()?.iter().for_each(|placement| census.count(placement));
-        let mut starting: Vec<(PathBuf, Metadata, Placement)> = Vec::new();
-        let entered = self.paths.iter().try_for_each(|path| {
+        let mut batch = Batch::default();
+        let begun = self.paths.iter().enumerate().try_for_each(|(done, path)| {
             let path = cluster.path(&cluster.inside(path)?);
-            if starting.len() == BATCH || starting.iter().any(|(above, ..)| path.starts_with(above))
-            {
-                finish(&mut starting)?;
+            batch.make_way_for(&path)?;
+            census.wanted = self.paths.len() - done;
+            let failure = format!("cannot make {} a volume", path.display());
+            let planned =
+                self.plan(&cluster, &fleet, &mut census, &path).context(failure.clone())?;
+            if let Some((covered, placement)) = planned {
+                let cluster = &cluster;
+                batch.add(path, move || start(cluster, &covered, &placement).context(failure));
             }
-            let entered = self.enter(&cluster, &fleet, &mut census, &path);
-            let entered =
-                entered.with_context(|| format!("cannot make {} a volume", path.display()))?;
-            starting.extend(entered.map(|(covered, placement)| (path, covered, placement)));
             Ok(())
         });
-        finish(&mut starting).and(entered)
+        batch.finish().and(begun)
     }
 
-    /// Puts a volume in the map. Returns the directory that it covers, and its entry.
-    fn enter(
+    /// Returns the directory that a volume is to cover, and its entry.
+    fn plan(
         &self,
         cluster: &Cluster,
         fleet: &Fleet,
@@ -111,13 +131,10 @@ impl Create {
         way.reverse();
 
         let copies = self.copies(cluster, fleet, census)?;
-        let volume = number(cluster, census.next)?;
-        cover(cluster, FileId::from_number(covered.ino()), volume)?;
+        let volume = census.number(cluster, FileId::from_number(covered.ino()).volume)?;
         let (path, primary) = (inside, copies[0]);
         let placement =
             Placement { volume, path, junction, way, primary, copies, ..Placement::default() };
-        // The number is ours alone, so this can lose only to an attempt that seemed to fail.
-        patiently(|| cluster.map.create(&placement))?;
         census.count(&placement);
         Ok(Some((covered, placement)))
     }
@@ -138,15 +155,6 @@ impl Create {
             "a volume needs a primary and two replicas, all different and active: see `emberfs node list`"
         );
         Ok(copies)
-    }
-}
-
-/// A number that no volume has had, even one that a restored map has forgotten.
-fn number(cluster: &Cluster, at_least: VolumeId) -> Result<VolumeId> {
-    match cluster.keep(FileId::ROOT, Keeping::Number { at_least, count: 1 })? {
-        Ok(Reply::Numbered(volume)) => Ok(volume),
-        Err(Errno::ENOSPC) => bail!("the cluster has had the most volumes that it can"),
-        other => bail!("the root volume gives no number for it ({other:?}); see `emberfs status`"),
     }
 }
 
@@ -183,20 +191,15 @@ fn waypoint(dir: &Path) -> Result<Waypoint> {
     })
 }
 
-/// Finishes a batch side by side, since each volume waits for other nodes.
-fn finish(starting: &mut Vec<(PathBuf, Metadata, Placement)>) -> Result<()> {
-    thread::scope(|scope| {
-        let begin = |(path, covered, placement): (PathBuf, _, _)| {
-            scope.spawn(move || inherit(&path, &covered, &placement).map(|()| placement))
-        };
-        for finishing in starting.drain(..).map(begin).collect::<Vec<_>>() {
-            let placement = finishing.join().expect("it does not panic")?;
-            let Whereabouts { volume, path, primary, replicas, .. } = (&placement).into();
-            let copies = format!("led by node {primary} with replicas on {}", list(replicas));
-            print(&format!("{path} is volume {volume}, {copies}."));
-        }
-        Ok(())
-    })
+/// Puts a volume in the map, and waits until it can be used.
+fn start(cluster: &Cluster, covered: &Metadata, placement: &Placement) -> Result<String> {
+    cover(cluster, FileId::from_number(covered.ino()), placement.volume)?;
+    // The number is ours alone, so this can lose only to an attempt that seemed to fail.
+    patiently(|| cluster.map.create(placement))?;
+    inherit(&cluster.path(&placement.path), covered, placement)?;
+    let Whereabouts { volume, path, primary, replicas, .. } = placement.into();
+    let copies = format!("led by node {primary} with replicas on {}", list(replicas));
+    Ok(format!("{path} is volume {volume}, {copies}."))
 }
 
 /// Waits for a volume to answer, and gives its root the owner and mode of what it covers.

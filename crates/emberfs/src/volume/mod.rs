@@ -1,5 +1,6 @@
 //! `emberfs locate` and `emberfs volume`.
 
+mod batch;
 mod create;
 mod remove;
 

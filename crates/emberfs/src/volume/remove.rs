@@ -14,8 +14,8 @@ use emberfs_harness::wait_for;
 use emberfs_map::Swap;
 use emberfs_types::{Errno, FileId, Keeping, Placement, VolumeId};
 
+use super::batch::Batch;
 use crate::cluster::{Cluster, patiently};
-use crate::print;
 
 const HOLDS_FILES: &str = "it holds files; delete them, or give --destroy-files";
 
@@ -40,34 +40,36 @@ impl Remove {
             if found.is_removed() { &mut removed } else { &mut volumes }
                 .insert(found.path, found.volume);
         }
-        for path in &self.paths {
-            let inside = cluster.inside(path)?;
-            let outcome = match (volumes.remove(&inside), removed.get(&inside)) {
-                (Some(volume), _) => self.remove(&cluster, &volumes, &inside, volume),
-                (None, Some(_)) if self.dry_run => Ok(()),
-                (None, Some(&volume)) => uncover(&cluster, &inside, volume),
-                (None, None) => Err(anyhow::anyhow!("it is not the top directory of a volume")),
-            };
-            outcome.with_context(|| format!("cannot remove {}", path.display()))?;
-        }
-        Ok(())
+        let mut batch = Batch::default();
+        let begun = self.paths.iter().try_for_each(|path| {
+            let (cluster, inside) = (&cluster, cluster.inside(path)?);
+            let (place, failure) =
+                (PathBuf::from(&inside), format!("cannot remove {}", path.display()));
+            batch.make_way_for(&place)?;
+            let below = volumes.range(format!("{inside}/")..format!("{inside}0")).next();
+            ensure!(below.is_none(), "{failure}: it has volumes inside; remove those first");
+            match (volumes.remove(&inside), removed.get(&inside)) {
+                (Some(volume), _) => {
+                    batch
+                        .add(place, move || self.remove(cluster, &inside, volume).context(failure));
+                }
+                (None, Some(_)) if self.dry_run => {}
+                (None, Some(&volume)) => {
+                    batch.add(place, move || uncover(cluster, &inside, volume).context(failure));
+                }
+                (None, None) => bail!("{failure}: it is not the top directory of a volume"),
+            }
+            Ok(())
+        });
+        batch.finish().and(begun)
     }
 
-    fn remove(
-        &self,
-        cluster: &Cluster,
-        others: &BTreeMap<String, VolumeId>,
-        inside: &str,
-        volume: VolumeId,
-    ) -> Result<()> {
+    fn remove(&self, cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<String> {
         ensure!(volume != VolumeId::ROOT, "the root volume lasts as long as the cluster");
-        let below = others.range(format!("{inside}/")..format!("{inside}0")).next();
-        ensure!(below.is_none(), "it has volumes inside; remove those first");
         if self.dry_run {
             let is_empty = || anyhow::Ok(fs::read_dir(cluster.path(inside))?.next().is_none());
             ensure!(self.destroy_files || is_empty()?, HOLDS_FILES);
-            print(&format!("Would remove volume {volume} ({inside})."));
-            return Ok(());
+            return Ok(format!("Would remove volume {volume} ({inside})."));
         }
         if !self.destroy_files {
             match cluster.keep(FileId::root_of(volume), Keeping::Close(volume))? {
@@ -94,7 +96,7 @@ fn unlist(cluster: &Cluster, volume: VolumeId) -> Result<()> {
     Ok(())
 }
 
-fn uncover(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<()> {
+fn uncover(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<String> {
     let reopen = || {
         let covered = FileId::from_number(fs::symlink_metadata(cluster.path(inside)).ok()?.ino());
         let is_heard = covered.volume != volume;
@@ -103,6 +105,5 @@ fn uncover(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<()> {
     wait_for("the directory under it", reopen).context(
         "the volume is gone, but its directory is still closed; give this command again",
     )?;
-    print(&format!("Removed volume {volume}. {inside} is an empty directory again."));
-    Ok(())
+    Ok(format!("Removed volume {volume}. {inside} is an empty directory again."))
 }
