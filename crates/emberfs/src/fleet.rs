@@ -105,7 +105,7 @@ impl Node {
 }
 
 fn list(cluster: &Cluster, json: bool) -> Result<()> {
-    let members = cluster.map.members()?;
+    let members = patiently(|| cluster.map.members())?;
     let fleet = Fleet::new(&members);
     let shown = |member: Member| {
         let (node, group) = (member.node, fleet.group(member.node).expect("it is a member"));
@@ -136,7 +136,7 @@ impl Subject {
     /// Changes the node's state, and follows the copies that this sets moving.
     fn set(&self, state: MemberState, may_hold_copies: bool) -> Result<()> {
         let (node, cluster) = (self.node, Cluster::behind(&self.mount)?);
-        let members = cluster.map.members()?;
+        let members = patiently(|| cluster.map.members())?;
         let member = members.iter().find(|member| member.node == node);
         let member =
             member.with_context(|| format!("there is no node {node}: see `emberfs node list`"))?;

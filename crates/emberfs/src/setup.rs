@@ -11,6 +11,7 @@ use emberfs_node::Config;
 use emberfs_types::{Member, MemberState, NodeId};
 
 use crate::blueprint::{self, Blueprint};
+use crate::cluster::patiently;
 use crate::files::{self, SECRET};
 use crate::node_id;
 
@@ -220,7 +221,7 @@ fn admit(
     rack: Option<String>,
 ) -> Result<String> {
     let map = map.open()?;
-    let members = map.members()?;
+    let members = patiently(|| map.members())?;
     let known = members.iter().find(|member| member.node == node);
     let state = known.map_or(MemberState::Active, |known| known.state);
     ensure!(state != MemberState::Forgotten, "node {node} has been forgotten; choose a new number");
@@ -233,7 +234,7 @@ fn admit(
     );
     let member = Member { node, address, rack, state };
     if known != Some(&member) {
-        map.set_member(&member)?;
+        patiently(|| map.set_member(&member))?;
     }
     Ok(member.address)
 }
