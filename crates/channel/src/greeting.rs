@@ -1,22 +1,19 @@
-//! The one message on a channel's socket. After it, the process sends a byte now and then as a
-//! doorbell, and each side learns from the socket's closing that the other is gone.
+//! The first message on a channel's socket. After it come only blanks, the process sends a byte now
+//! and then as a doorbell, and each side learns from the socket's closing that the other is gone.
 
-use std::io::{self, IoSlice, IoSliceMut};
-use std::mem::MaybeUninit;
+use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 
 use emberfs_types::Instant;
-use rustix::cmsg_space;
-use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
-};
+use rustix::net::RecvFlags;
+
+use crate::post;
 
 /// The name of the socket in a node's runtime directory.
 pub const SOCKET: &str = "channel.sock";
 
 /// Changes with the layout or the protocol. A library of another version uses the mount.
-const VERSION: u16 = 3;
+const VERSION: u16 = 4;
 
 /// What a node says to a process that connects. The process log and the board come with it.
 #[derive(Clone, Copy, Debug)]
@@ -36,29 +33,19 @@ impl Greeting {
             | u128::from(self.fail_stop) << 16
             | u128::from(self.channel) << 32
             | u128::from(self.now.0) << 64;
-        let (files, mut space) = ([log, board], [MaybeUninit::uninit(); cmsg_space!(ScmRights(2))]);
-        let mut control = SendAncillaryBuffer::new(&mut space);
-        control.push(SendAncillaryMessage::ScmRights(&files));
-        let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-        sendmsg(socket, &[IoSlice::new(&bits.to_le_bytes())], &mut control, flags)?;
-        Ok(())
+        post::send(socket, &bits.to_le_bytes(), [log, board])
     }
 
     /// The greeting, the log and the board, if a node of this version has sent them.
     pub fn receive(socket: BorrowedFd) -> Option<(Self, OwnedFd, OwnedFd)> {
-        let (mut bytes, mut space) = ([0; 16], [MaybeUninit::uninit(); cmsg_space!(ScmRights(2))]);
-        let mut control = RecvAncillaryBuffer::new(&mut space);
-        let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
-        recvmsg(socket, &mut [IoSliceMut::new(&mut bytes)], &mut control, flags).ok()?;
-        let RecvAncillaryMessage::ScmRights(mut files) = control.drain().next()? else {
-            return None;
-        };
+        let (bytes, [log, board]) =
+            post::receive(socket, RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC)?;
         let bits = u128::from_le_bytes(bytes);
         let greeting = Self {
             channel: (bits >> 32) as u32,
             fail_stop: bits >> 16 & 1 != 0,
             now: Instant((bits >> 64) as u64),
         };
-        (bits as u16 == VERSION).then_some((greeting, files.next()?, files.next()?))
+        (bits as u16 == VERSION).then_some((greeting, log, board))
     }
 }

@@ -4,7 +4,7 @@
 //!  process ── Sender ──▶ process log (a ring) ──▶ Receiver ── node
 //!          ◀──────────── answer slots ◀──────────
 //!          ◀──────────── board (read-only, one for all processes): permits, "asleep"
-//!          ── socket ──▶ hands over the two mappings, then serves as a doorbell
+//!          ── socket ──▶ hands over the two mappings and blanks, and serves as a doorbell
 //!          ── mount  ──▶ knocks: what only the kernel can vouch for (R16)
 //! ```
 //!
@@ -21,6 +21,7 @@ mod layout;
 mod mark;
 mod memory;
 pub mod mount_table;
+pub mod post;
 mod protocol;
 mod receiver;
 mod sender;

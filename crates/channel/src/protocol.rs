@@ -82,8 +82,9 @@ pub enum PathCall {
     Access { mask: u8, follow: bool, effective: bool },
     /// Gives [`Outcome::Data`].
     ReadLink,
-    /// Finds or creates a regular file, and gives [`Outcome::Ticket`].
-    Open { flags: i32, mode: u16, binding: Binding },
+    /// Finds or creates a regular file, and gives [`Outcome::Ticket`], or if `takes_blank` perhaps
+    /// [`Outcome::Blank`].
+    Open { flags: i32, mode: u16, binding: Binding, takes_blank: bool },
     /// `mkdir`.
     MakeDirectory { mode: u16 },
     /// `symlink`. The second path is the target.
@@ -133,4 +134,7 @@ pub enum Outcome {
     Written { end: u64, seal: Seal },
     /// The file can now be opened by its [`crate::Knock::name`].
     Ticket { file: FileId, created: bool },
+    /// The file is open, as the descriptor that waits in the socket with the number of `blank`.
+    /// Any before that one are of no use.
+    Blank { file: FileId, created: bool, blank: FileId },
 }

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use emberfs_channel::{Binding, Generation, Seal};
-use emberfs_types::FileId;
+use emberfs_types::{FileId, VolumeId};
 use rustix::fs::{AtFlags, Statx, StatxFlags, makedev, statx};
 
 use crate::link::Link;
@@ -33,6 +33,8 @@ struct Entry {
     state: AtomicU64,
     /// The [`FileId::number`].
     file: AtomicU64,
+    /// The number of the blank that it was opened as, if it was.
+    blank: AtomicU64,
     /// Zero, or the [`Entry::grant`] under which writes may be logged.
     granted: AtomicU64,
     generation: AtomicU64,
@@ -43,6 +45,7 @@ static TABLE: [Entry; DESCRIPTORS_MAX] = [const {
     Entry {
         state: AtomicU64::new(UNKNOWN),
         file: AtomicU64::new(0),
+        blank: AtomicU64::new(0),
         granted: AtomicU64::new(0),
         generation: AtomicU64::new(0),
         seal: AtomicU64::new(0),
@@ -56,8 +59,9 @@ fn entry(fd: RawFd) -> Option<&'static Entry> {
 }
 
 impl Entry {
-    fn set(&self, file: u64, state: u64) {
+    fn set(&self, file: u64, blank: u64, state: u64) {
         self.granted.store(0, Relaxed);
+        self.blank.store(blank, Relaxed);
         self.file.store(file, Relaxed);
         self.state.store(state, Release);
     }
@@ -82,11 +86,11 @@ fn tag(fd: BorrowedFd, binding: Binding) -> Option<u8> {
     sys::set_signal(fd, tag).map(|()| tag)
 }
 
-/// Notes a descriptor that has just been opened with a ticket.
-pub fn opened(fd: BorrowedFd, file: FileId, binding: Binding) {
+/// Notes a descriptor that has just been opened, with a ticket or as a blank.
+pub fn opened(fd: BorrowedFd, file: FileId, blank: Option<FileId>, binding: Binding) {
     if let Some(entry) = entry(fd.as_raw_fd()) {
-        entry
-            .set(file.number(), tag(fd, binding).map_or(UNKNOWN, |tag| Entry::state(binding, tag)));
+        let state = tag(fd, binding).map_or(UNKNOWN, |tag| Entry::state(binding, tag));
+        entry.set(file.number(), blank.map_or(0, FileId::number), state);
     }
 }
 
@@ -100,7 +104,9 @@ pub fn forget(fd: RawFd) {
 /// Says that `new` has been made a copy of `old`, which saves it a knock.
 pub fn duplicated(old: RawFd, new: RawFd) {
     match (entry(old), entry(new)) {
-        (Some(old), Some(new)) => new.set(old.file.load(Relaxed), old.state.load(Acquire)),
+        (Some(old), Some(new)) => {
+            new.set(old.file.load(Relaxed), old.blank.load(Relaxed), old.state.load(Acquire));
+        }
         _ => forget(new),
     }
 }
@@ -130,11 +136,17 @@ pub fn look(fd: BorrowedFd) -> Option<(&'static Process, MountId, Statx)> {
         return None;
     }
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let cached = statx(fd, c"", flags, StatxFlags::TYPE | StatxFlags::INO).ok()?;
+    let mut cached = statx(fd, c"", flags, StatxFlags::TYPE | StatxFlags::INO).ok()?;
     let kind = u32::from(cached.stx_mode) & libc::S_IFMT;
     if cached.stx_dev_major == 0 && matches!(kind, libc::S_IFREG | libc::S_IFDIR) {
         let process = Process::get()?;
         if let Some(mount) = process.mounts.by_device(makedev(0, cached.stx_dev_minor)) {
+            // The kernel learns which file a blank stands for only when it is made to ask.
+            if let Some(entry) = entry.filter(|it| it.blank.load(Relaxed) == cached.stx_ino) {
+                cached.stx_ino = entry.file.load(Relaxed);
+            } else if FileId::from_number(cached.stx_ino).volume == VolumeId::BLANKS {
+                cached = statx(fd, c"", AtFlags::EMPTY_PATH, StatxFlags::BASIC_STATS).ok()?;
+            }
             return Some((process, mount, cached));
         }
     }
@@ -170,7 +182,7 @@ impl<'a> Descriptor<'a> {
                 // Another process that shares the open file has tagged it.
                 signal => signal,
             };
-            entry.set(cached.stx_ino, Entry::state(binding, signal));
+            entry.set(cached.stx_ino, 0, Entry::state(binding, signal));
         }
         Some(Self { fd, file: FileId::from_number(cached.stx_ino), binding, cached, entry })
     }

@@ -5,20 +5,21 @@
 //! old log is found by the next daemon, which fences the process (R6).
 
 use std::io::IoSlice;
-use std::os::fd::{AsFd, OwnedFd};
-use std::sync::RwLock;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::{Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
 use emberfs_channel::{
     Binding, BoardView, FileCall, Generation, Greeting, Knock, Mark, Outcome, Published, Request,
-    Sender, Waiter, now,
+    Sender, Waiter, now, post,
 };
-use emberfs_types::{CALL_DEADLINE, Errno, Instant};
+use emberfs_types::{CALL_DEADLINE, Errno, FileId, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::{Errno as Raw, fcntl_dupfd_cloexec, retry_on_intr};
-use rustix::net::{AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::net::{connect, send, socket_with};
 use rustix::process::{Pid, Resource, Signal, geteuid, getpid, getppid, getrlimit, kill_process};
 
@@ -42,8 +43,8 @@ const LAST_WORDS: &[u8] = b"emberfs: killed in place of getting EIO, as `fail_st
 /// The socket is kept out of the way of the numbers that shells and programs choose by hand.
 const SOCKET_NUMBER: u64 = 512;
 
-/// These are not wiped by `fork`: a child closes the sockets that it inherits, and does not take
-/// what its parent was granted for its own.
+/// These are not wiped by `fork`: a child [closes](close_sockets) the sockets that it inherits, and
+/// does not take what its parent was granted for its own.
 static SOCKETS: [AtomicU64; MOUNTS_MAX] = [const { AtomicU64::new(0) }; _];
 static SERIAL: AtomicU32 = AtomicU32::new(0);
 
@@ -66,6 +67,8 @@ pub struct Link {
     socket: Hidden,
     /// Without one, the node takes no call on a path.
     _mark: Option<Mark>,
+    /// Blanks are taken in the order in which they are bound, so by one thread at a time.
+    blanks: Mutex<()>,
     /// Whether the last fsync, and the last other call, outlasted polling by far. The next is then
     /// likely to, and hundreds of processes that poll in vain take every core from the rest.
     was_slow: [AtomicBool; 2],
@@ -116,9 +119,7 @@ impl Process {
             // The device's number may have passed to another mount.
             self.mounts.scan();
         }
-        if let Some(old) = Hidden::from_bits(SOCKETS[mount.index].swap(0, Relaxed)) {
-            old.close();
-        }
+        close_socket(&SOCKETS[mount.index]);
         *link = self.mounts.socket(mount).and_then(|path| Link::connect(mount, path.as_bytes()));
         if link.is_none() {
             node.retry_at.store((now() + RETRY_AFTER).0, Relaxed);
@@ -151,12 +152,18 @@ impl Link {
             fail_stop: greeting.fail_stop,
             socket: Hidden::new(socket)?,
             _mark: sys::keeping_errno(|| Mark::new(greeting.channel).ok()),
+            blanks: Mutex::new(()),
             was_slow: Default::default(),
         })
     }
 
     pub const fn knock(&self, binding: Binding) -> Knock {
         Knock { channel: self.channel, binding }
+    }
+
+    pub fn blanks(&self) -> Option<Blanks<'_>> {
+        sys::forks_are_watched().then_some(())?;
+        Some(Blanks { _turn: self.blanks.try_lock().ok()?, socket: self.socket.get()? })
     }
 
     /// Publishes a write that nobody will wait for. Returns whether it did.
@@ -244,6 +251,40 @@ impl Link {
                 return Outcome::Failed(Errno::EIO);
             }
         }
+    }
+}
+
+fn close_socket(kept: &AtomicU64) {
+    if let Some(socket) = Hidden::from_bits(kept.swap(0, Relaxed)) {
+        socket.close();
+    }
+}
+
+/// For a child that has just been forked. If it kept a socket it could copy its parent's blanks, and
+/// so write to files that the parent opens after the child has dropped its privileges (R16).
+pub extern "C" fn close_sockets() {
+    SOCKETS.iter().for_each(close_socket);
+}
+
+/// The right to take the next blank from a link's socket.
+pub struct Blanks<'a> {
+    socket: BorrowedFd<'a>,
+    _turn: MutexGuard<'a, ()>,
+}
+
+impl Blanks<'_> {
+    /// Takes a blank that the node has bound, as the lowest free descriptor.
+    pub fn take(self, blank: FileId, flags: OFlags) -> Option<OwnedFd> {
+        let mut how = RecvFlags::DONTWAIT;
+        how.set(RecvFlags::CMSG_CLOEXEC, flags.contains(OFlags::CLOEXEC));
+        let fd = loop {
+            let (number, [fd]) = post::receive(self.socket, how)?;
+            if u64::from_le_bytes(number) == blank.number() {
+                break fd;
+            }
+        };
+        let status = flags & (OFlags::APPEND | OFlags::NONBLOCK);
+        (status.is_empty() || fcntl_setfl(&fd, status).is_ok()).then_some(fd)
     }
 }
 

@@ -76,24 +76,24 @@ impl<'a> At<'a> {
 }
 
 impl Place<'_> {
-    /// Makes a call, after a knock if the node does not know the process as it now is.
     fn serve<T>(
         &self,
         call: PathCall,
         second: &[u8],
         finish: impl FnOnce(&Link, Heard) -> Served<T>,
     ) -> Served<T> {
+        self.process.serve(self.mount, |link| finish(link, self.ask(link, call, second)?))
+    }
+
+    /// Makes a call, after a knock if the node does not know the process as it now is.
+    fn ask<'l>(&self, link: &'l Link, call: PathCall, second: &[u8]) -> Option<Heard<'l>> {
         let request = Request::Path { start: self.start, call, uid: geteuid().as_raw() };
-        let payload = [self.path, b"\0", second].map(IoSlice::new);
-        self.process.serve(self.mount, |link| {
-            let heard = link.ask(&request, &payload)?;
-            if heard.outcome != Outcome::Unproven {
-                return finish(link, heard);
-            }
-            drop(heard);
-            self.knock(link)?;
-            finish(link, link.ask(&request, &payload)?)
-        })
+        let ask = || link.ask(&request, &[self.path, b"\0", second].map(IoSlice::new));
+        if let heard @ Some(_) = Some(ask()?).filter(|heard| heard.outcome != Outcome::Unproven) {
+            return heard;
+        }
+        self.knock(link)?;
+        ask()
     }
 
     #[cold]
@@ -142,8 +142,9 @@ pub fn readlink(at: At, buffer: &mut [u8]) -> Served<usize> {
     })
 }
 
-/// `openat`. The node walks the path, and the kernel then opens the file by a ticket: a name in the
-/// top directory that works once. That takes the same few requests however long the path is.
+/// `openat`. The node walks the path. Then either it binds a blank to the file, or the kernel opens
+/// the file by a ticket: a name in the top directory that works once. That takes the same few
+/// requests however long the path is.
 pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     let exclusive = flags & libc::O_EXCL != 0;
     let usual = flags & !USUAL_FLAGS == 0 && flags & libc::O_ACCMODE != libc::O_ACCMODE;
@@ -151,20 +152,30 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     let binding = descriptors::new_binding();
     let ticket =
         |link: &Link| place.process.mounts.path_of(place.mount, &link.knock(binding).name());
-    place.serve(PathCall::Open { flags, mode: mode as u16, binding }, b"", |link, heard| {
-        let Outcome::Ticket { file, created } = heard.outcome else {
-            return conclude(heard.outcome, |_| None);
+    // A blank's mode and its being synchronous were settled when it was made.
+    let suits_blank = flags & (libc::O_ACCMODE | libc::O_SYNC) == libc::O_WRONLY;
+    place.process.serve(place.mount, |link| {
+        let blanks = suits_blank.then(|| link.blanks()).flatten();
+        let call =
+            PathCall::Open { flags, mode: mode as u16, binding, takes_blank: blanks.is_some() };
+        let outcome = place.ask(link, call, b"")?.outcome;
+        let (file, created, blank) = match outcome {
+            Outcome::Ticket { file, created } => (file, created, None),
+            Outcome::Blank { file, created, blank } => (file, created, Some(blank)),
+            _ => return conclude(outcome, |_| None),
         };
-        drop(heard);
         let settled = libc::O_CREAT | libc::O_EXCL | if created { libc::O_TRUNC } else { 0 };
         let flags = OFlags::from_bits_retain((flags & !settled).cast_unsigned());
-        let opened = ticket(link).and_then(|path| {
-            let path = CStr::from_bytes_with_nul(path.as_bytes()).ok()?;
-            Some(rustix::fs::open(path, flags, Mode::empty()).map_err(errno))
-        });
+        let opened = match blank {
+            Some(blank) => blanks.and_then(|blanks| blanks.take(blank, flags)).map(Ok),
+            None => ticket(link).and_then(|path| {
+                let path = CStr::from_bytes_with_nul(path.as_bytes()).ok()?;
+                Some(rustix::fs::open(path, flags, Mode::empty()).map_err(errno))
+            }),
+        };
         match opened {
             Some(Ok(fd)) => {
-                descriptors::opened(fd.as_fd(), file, binding);
+                descriptors::opened(fd.as_fd(), file, blank, binding);
                 Some(Ok(fd))
             }
             // These are about the file and not the ticket, and a second try could hide them.
@@ -175,7 +186,7 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     })
 }
 
-/// Opens by its own name a file that has been created, and whose ticket has failed.
+/// Opens by its own name a file that has been created, and whose ticket or blank has failed.
 #[cold]
 fn open_created(At(dir, path): At, flags: OFlags) -> Served<OwnedFd> {
     let path = ShortPath::<{ libc::PATH_MAX as usize }>::collect(path.iter().copied().chain([0]))?;

@@ -5,6 +5,8 @@
 
 use std::ffi::{c_int, c_long};
 use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::fs::{AtFlags, StatxFlags, fstat, statx};
 
@@ -77,6 +79,25 @@ pub fn peer_uid(socket: BorrowedFd) -> Option<u32> {
         .into()
     })?;
     Some(peer.uid)
+}
+
+static FORKS_ARE_WATCHED: AtomicBool = AtomicBool::new(false);
+
+/// Runs as the library is loaded. Later, the C library's lock on its handlers might be held.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static WATCH_FORKS: extern "C" fn() = {
+    extern "C" fn watch_forks() {
+        // SAFETY: the handler makes only system calls, as a forked child may.
+        let error = unsafe { libc::pthread_atfork(None, None, Some(crate::link::close_sockets)) };
+        FORKS_ARE_WATCHED.store(error == 0, Relaxed);
+    }
+    watch_forks
+};
+
+/// Whether a child of `fork` closes the library's sockets.
+pub fn forks_are_watched() -> bool {
+    FORKS_ARE_WATCHED.load(Relaxed)
 }
 
 /// A descriptor of the library's own, which the program knows nothing of and so may have closed,

@@ -14,6 +14,10 @@ pub const MINOR_MIN: u32 = 33;
 pub const RESENT: u64 = 1 << 63;
 /// In the place of an error, with no id: send again whatever has been read and not answered.
 pub const NOTIFY_RESEND: i32 = 7;
+/// Likewise: drop some of a file's pages.
+pub const NOTIFY_INVAL_INODE: i32 = 2;
+/// Likewise: take these bytes of a file, which is at least as long as to hold them.
+pub const NOTIFY_STORE: i32 = 4;
 
 pub mod opcode {
     pub const LOOKUP: u32 = 1;
@@ -48,6 +52,7 @@ pub mod opcode {
     pub const BATCH_FORGET: u32 = 42;
     pub const FALLOCATE: u32 = 43;
     pub const RENAME2: u32 = 45;
+    pub const TMPFILE: u32 = 51;
 }
 
 /// Features, offered by the kernel and chosen by the daemon.
@@ -144,6 +149,9 @@ layouts! {
 
     FileLock { start: u64, end: u64, kind: i32, pid: u32 }
     LockIn { fh: u64, owner: u64, lock: FileLock, flags: u32, padding: u32 }
+
+    InvalInodeOut { node: u64, offset: i64, len: i64 }
+    StoreOut { node: u64, offset: u64, size: u32, padding: u32 }
 
     StatFsOut {
         blocks: u64, blocks_free: u64, blocks_available: u64, files: u64, files_free: u64,

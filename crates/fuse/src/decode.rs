@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use emberfs_types::{
     Create, Errno, FileId, Handle, InodeId, Kind, Lock, LockMode, LockOwner, Name, Op, RenameMode,
-    SetAttr, SetTime, Timestamp, Write,
+    SetAttr, SetTime, Timestamp, VolumeId, Write,
 };
 use zerocopy::FromBytes;
 
@@ -97,6 +97,11 @@ pub fn decode(
             let request = args.take()?;
             Decoded::Opening(Opening::named(file, args.name()?, request, handles.allocate()))
         }
+        opcode::TMPFILE if file.volume == VolumeId::BLANKS => {
+            let name = Name::new(b"blank")?;
+            Decoded::Opening(Opening::named(file, name, args.take()?, handles.allocate()))
+        }
+        opcode::TMPFILE => return Err(Errno::EOPNOTSUPP),
         opcode::OPENDIR => {
             let handle = handles.allocate();
             through(handle.0, Op::Open { access: libc::R_OK as u8 }, Shape::OpenDirectory(handle))

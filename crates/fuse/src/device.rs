@@ -4,13 +4,13 @@ use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
-use emberfs_types::{Errno, IO_MAX};
+use emberfs_types::{Errno, FileId, IO_MAX};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno as Os;
 use zerocopy::IntoBytes;
 
-use crate::abi;
 use crate::decode::Arguments;
+use crate::{abi, sys};
 
 /// Why no more requests will come.
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +40,23 @@ impl Parcel {
     /// Ends the request.
     pub fn deliver(self) {
         self.device.reply(self.unique, self.body.as_deref().map_err(|&errno| errno));
+    }
+}
+
+/// Tells the kernel things that it has not asked. Never waits, for a file that nobody is reading.
+#[derive(Debug)]
+pub struct Notifier(pub(crate) Device);
+
+impl Notifier {
+    /// Has the kernel believe that a file is at least this long.
+    pub fn raise_size(&self, file: FileId, size: u64) {
+        self.0.raise_size(file.number(), size);
+    }
+
+    /// Has the kernel ask for a file's attributes from now on. False if it does not know the file.
+    pub fn forget_attributes(&self, file: FileId) -> bool {
+        let no_pages = abi::InvalInodeOut { node: file.number(), offset: -1, len: 0 };
+        self.0.send(0, abi::NOTIFY_INVAL_INODE, no_pages.as_bytes()).is_ok()
     }
 }
 
@@ -100,6 +117,19 @@ impl Device {
             Err(Os::INVAL) => Ok(false),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Has the kernel believe that a file is at least this long. Waits for the daemon, if the page
+    /// that holds its last byte is being read.
+    ///
+    /// The kernel makes room for what it is told to store before it copies that. So it is told to
+    /// store the last byte, from an address that cannot be read.
+    pub fn raise_size(&self, node: u64, size: u64) {
+        let Some(offset) = size.checked_sub(1) else { return };
+        let store = abi::StoreOut { node, offset, size: 1, padding: 0 };
+        let len = (size_of::<abi::OutHeader>() + size_of_val(&store) + 1) as u32;
+        let header = abi::OutHeader { len, error: abi::NOTIFY_STORE, unique: 0 };
+        sys::write_and_fault(self.as_fd(), [header.as_bytes(), store.as_bytes()]);
     }
 
     fn send(&self, unique: u64, error: i32, body: &[u8]) -> Result<(), Os> {

@@ -1,7 +1,7 @@
-//! From replies to the bytes that the kernel expects. Every timeout in them is zero (R10).
+//! From replies to the bytes that the kernel expects. Every timeout for a file is zero (R10).
 
 use emberfs_types::{Cookie, Entry, FileId, Handle, Inode, InodeId, Kind, Lock, LockMode};
-use emberfs_types::{Name, Reply};
+use emberfs_types::{Name, Reply, VolumeId};
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::abi;
@@ -75,7 +75,14 @@ fn attributes(file: FileId, inode: &Inode) -> abi::Attr {
 }
 
 fn entry(file: FileId, inode: &Inode) -> abi::EntryOut {
-    abi::EntryOut { node: file.number(), attr: attributes(file, inode), ..Default::default() }
+    // A blank has nothing to be wrong about, and is made to forget before it stands for a file.
+    let attr_valid = if file.volume == VolumeId::BLANKS { u32::MAX.into() } else { 0 };
+    abi::EntryOut {
+        node: file.number(),
+        attr_valid,
+        attr: attributes(file, inode),
+        ..Default::default()
+    }
 }
 
 const fn open_file(handle: Handle) -> abi::OpenOut {

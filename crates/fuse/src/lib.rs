@@ -23,7 +23,7 @@ mod processes;
 mod session;
 mod sys;
 
-pub use device::{DeviceError, Parcel};
+pub use device::{DeviceError, Notifier, Parcel};
 pub use fail_stop::FailStop;
 pub use handles::Handles;
 pub use mount::{MountError, Options, mount, unmount};

@@ -14,7 +14,7 @@ use zerocopy::IntoBytes;
 
 use crate::abi::{self, opcode};
 use crate::decode::{Arguments, Decoded, decode};
-use crate::device::{Device, DeviceError, Parcel};
+use crate::device::{Device, DeviceError, Notifier, Parcel};
 use crate::encode::{Shape, encode};
 use crate::opening::Opening;
 use crate::{FailStop, Handles, Processes, sys};
@@ -163,6 +163,11 @@ impl Session {
             _ => self.device.reply(unique, body),
         }
         None
+    }
+
+    /// The way to tell this mount's kernel things.
+    pub fn notifier(&self) -> Notifier {
+        Notifier(self.device.clone())
     }
 
     /// Whether any request has been received and not yet answered.

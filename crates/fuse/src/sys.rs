@@ -1,4 +1,4 @@
-//! The two system calls that rustix does not wrap.
+//! The system calls that rustix does not wrap.
 
 #![allow(unsafe_code)]
 
@@ -14,6 +14,15 @@ pub fn attach(fresh: BorrowedFd, mounted: BorrowedFd) -> io::Result<()> {
     // SAFETY: this request reads one `u32`, which outlives the call, and writes nothing.
     let result = unsafe { libc::ioctl(fresh.as_raw_fd(), FUSE_DEV_IOC_CLONE, &raw const mounted) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Writes `parts`, and then one byte from an address that has none.
+pub fn write_and_fault(fd: BorrowedFd, parts: [&[u8]; 2]) {
+    let [first, second] = parts
+        .map(|part| libc::iovec { iov_base: part.as_ptr().cast_mut().cast(), iov_len: part.len() });
+    let all = [first, second, libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 }];
+    // SAFETY: only the kernel follows these pointers, to read, and it checks them as it does.
+    unsafe { libc::writev(fd.as_raw_fd(), all.as_ptr(), 3) };
 }
 
 /// Whether `tid` is now a thread of the process `pid`.

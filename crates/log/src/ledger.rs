@@ -25,20 +25,24 @@ const LEDGER: &str = "ledger";
 const MAGIC: &[u8; 16] = b"emberfs ledger\n\0";
 const SLOT: usize = 1 + LEDGER_ENTRY_MAX;
 const SLOTS: u32 = 131_072;
-const SIZE: u64 = (1 + SLOTS as u64) * SLOT as u64;
 
-/// A ledger in a mapped file of 16 MB.
+/// A ledger in a mapped file.
 #[derive(Debug)]
 pub struct MappedLedger(Mapping);
 
 impl MappedLedger {
-    /// Opens the ledger in `dir`. It is empty if it is new, or from before the last boot.
+    /// Opens a ledger of 16 MB in `dir`. It is empty if it is new, or from before the last boot.
     ///
     /// `dir` belongs on tmpfs, under `/run` or `/dev/shm`. A disk is just as correct, but there the
     /// kernel writes dirty pages back now and then, and the next store to each waits for the file
     /// system.
     pub fn open(dir: &Path) -> Result<Self, OpenError> {
-        Self::open_in_boot(dir, fs::read("/proc/sys/kernel/random/boot_id")?.trim_ascii())
+        Self::with_slots(dir, SLOTS)
+    }
+
+    /// As [`Self::open`], for a ledger of another size.
+    pub fn with_slots(dir: &Path, slots: u32) -> Result<Self, OpenError> {
+        Self::open_in_boot(dir, slots, fs::read("/proc/sys/kernel/random/boot_id")?.trim_ascii())
     }
 
     /// Removes the ledger in `dir`, if there is one.
@@ -46,7 +50,7 @@ impl MappedLedger {
         Ok(crate::file::remove_if_present(&dir.join(LEDGER))?)
     }
 
-    fn open_in_boot(dir: &Path, boot: &[u8]) -> Result<Self, OpenError> {
+    fn open_in_boot(dir: &Path, slots: u32, boot: &[u8]) -> Result<Self, OpenError> {
         fs::create_dir_all(dir)?;
         let file = lock(read_write().create(true).open(dir.join(LEDGER))?)?;
         let label = [MAGIC, &VERSION.to_le_bytes()[..], boot].concat();
@@ -56,10 +60,10 @@ impl MappedLedger {
         if found.starts_with(MAGIC) && found.ends_with(boot) && version != VERSION {
             return Err(OpenError::UnknownVersion(version));
         }
-        if found != label || file.metadata()?.len() != SIZE {
+        if found != label || file.metadata()?.len() != offset(slots) {
             file.set_len(0)?;
             // A store to a hole would be SIGBUS on a full file system.
-            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, SIZE)
+            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, offset(slots))
                 .map_err(io::Error::from)?;
             file.write_all_at(&label, 0)?;
         }
@@ -73,7 +77,7 @@ fn offset(slot: u32) -> u64 {
 
 impl Ledger for MappedLedger {
     fn slots(&self) -> u32 {
-        SLOTS
+        (self.0.size() / SLOT as u64 - 1) as u32
     }
 
     fn get(&self, slot: u32) -> Option<Vec<u8>> {
@@ -135,7 +139,7 @@ mod tests {
     #[test]
     fn a_ledger_outlives_its_daemon_but_not_a_reboot() {
         let dir = tempfile::tempdir().unwrap();
-        let mut ledger = MappedLedger::open_in_boot(dir.path(), b"first").unwrap();
+        let mut ledger = MappedLedger::open_in_boot(dir.path(), SLOTS, b"first").unwrap();
         ledger.put(0, b"kept");
         ledger.put(1, b"cleared");
         ledger.put(SLOTS - 1, &[7; LEDGER_ENTRY_MAX]);
@@ -143,13 +147,13 @@ mod tests {
         assert!(matches!(MappedLedger::open(dir.path()), Err(OpenError::InUse)));
         drop(ledger);
 
-        let ledger = MappedLedger::open_in_boot(dir.path(), b"first").unwrap();
+        let ledger = MappedLedger::open_in_boot(dir.path(), SLOTS, b"first").unwrap();
         assert_eq!(ledger.get(0).unwrap(), b"kept");
         assert_eq!(ledger.get(1), None);
         assert_eq!(ledger.get(SLOTS - 1).unwrap(), [7; LEDGER_ENTRY_MAX]);
         drop(ledger);
 
-        let ledger = MappedLedger::open_in_boot(dir.path(), b"later").unwrap();
+        let ledger = MappedLedger::open_in_boot(dir.path(), SLOTS, b"later").unwrap();
         assert!((0..SLOTS).all(|slot| ledger.get(slot).is_none()));
     }
 }

@@ -13,6 +13,7 @@ use emberfs_engine::{Engine, Recovered};
 use emberfs_fuse::{DeviceError, Session};
 use emberfs_log::{FileJournal, MappedLedger};
 use emberfs_net::{Credentials, Tls};
+use emberfs_server::opener::Opener;
 use emberfs_types::Incarnation;
 use emberfs_types::planted::{self, Bug};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
@@ -21,11 +22,13 @@ use tracing::{error, info, warn};
 
 use crate::core::{self, Bell, Core, Parts};
 use crate::moves::Moves;
-use crate::process::{StopSignals, start_logging};
+use crate::process::{StopSignals, again, start_logging};
 use crate::{Config, ConfigError, Error, dirs, http};
 
 /// Holds the supervisor's pid, in the environment of a daemon. Its standard input is `/dev/fuse`.
 pub const SUPERVISOR_VARIABLE: &str = "EMBERFS_SUPERVISOR";
+/// Holds the mount's path, in the environment of the process that opens blanks for a daemon.
+pub const OPENER_VARIABLE: &str = "EMBERFS_OPENER";
 /// Names a [`Bug`] to plant, in a build that can have them.
 const PLANT_VARIABLE: &str = "EMBERFS_PLANT";
 /// The engine's part of the caches is one in this many. The shared area has the rest.
@@ -91,6 +94,10 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     let signals = StopSignals::catch()?;
     plant_bug();
     let tls = load_tls(config)?;
+    let opener =
+        Opener::start(again(Path::new("/proc/self/exe")).env(OPENER_VARIABLE, &config.mount))
+            .inspect_err(|error| warn!("the library's opens will be slower: {error}"))
+            .ok();
     let bell = Bell::new()?;
 
     let options = emberfs_log::Options {
@@ -128,7 +135,7 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
             emberfs_rocks::set_aside(&dir).map_err(Error::file(&dir))?;
             start_store()?
         }
-        opened => opened?,
+        store => store?,
     };
 
     let settings = emberfs_engine::Config {
@@ -144,7 +151,7 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
         .with_fail_stop(config.fail_stop());
     let (moves, herald) = Moves::start(config, map.curiosity())?;
     http::start(config, moves)?;
-    let parts = Parts { engine, session, store, map, herald, tls, bell, signals, started };
+    let parts = Parts { engine, session, opener, store, map, herald, tls, bell, signals, started };
     let core = Core::new(config, fs::canonicalize(path)?, parts)?;
     info!(listen = %config.listen, took = ?(now() - started), "running");
     Ok(core)

@@ -59,3 +59,11 @@ impl AsFd for StopSignals {
         self.0.as_fd()
     }
 }
+
+/// A command that runs `program` with this process's own arguments.
+pub fn again(program: &std::path::Path) -> std::process::Command {
+    let (mut command, mut arguments) = (std::process::Command::new(program), std::env::args_os());
+    std::os::unix::process::CommandExt::arg0(&mut command, arguments.next().unwrap_or_default())
+        .args(arguments);
+    command
+}

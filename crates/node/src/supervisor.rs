@@ -5,9 +5,8 @@
 //! the mount itself, nor holds anything in the data directory, which may be replaced meanwhile.
 
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus};
+use std::process::{Child, ExitStatus};
 use std::time::{Duration, Instant};
 use std::{env, fs};
 
@@ -20,7 +19,7 @@ use tracing::{error, info, warn};
 
 use crate::admin::{self, Outcome, Request, Response, Server};
 use crate::daemon::{self, Exit};
-use crate::process::{StopSignals, start_logging};
+use crate::process::{StopSignals, again, start_logging};
 use crate::{Config, Error, dirs};
 
 /// How long calls wait for a daemon that is down.
@@ -51,7 +50,9 @@ fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Err
     daemon::load_tls(config)?;
     let mut server = Server::bind(&config.runtime_dir().join(admin::SUPERVISOR_SOCKET))?;
     // What an old ledger says of open files and fences is about a mount that is gone.
-    MappedLedger::discard(&config.runtime_dir()).map_err(|error| Error::Log("ledger", error))?;
+    MappedLedger::discard(&config.runtime_dir())
+        .and_then(|()| emberfs_server::discard_aliases(&config.runtime_dir()))
+        .map_err(|error| Error::Log("ledger", error))?;
     let source = config.runtime_dir().to_string_lossy().into_owned();
     let program = env::current_exe()?;
     let options = Options { source, shared_mappings: config.shared_mappings };
@@ -157,10 +158,7 @@ impl Supervisor<'_> {
         }
         let program =
             if self.program.exists() { &self.program } else { Path::new("/proc/self/exe") };
-        let mut arguments = env::args_os();
-        let child = Command::new(program)
-            .arg0(arguments.next().unwrap_or_default())
-            .args(arguments)
+        let child = again(program)
             .env(daemon::SUPERVISOR_VARIABLE, std::process::id().to_string())
             .stdin(self.device.try_clone()?)
             .spawn()

@@ -93,6 +93,12 @@ hook!(fcntl | fcntl64(fd: c_int, command: c_int, argument: *mut libc::flock) -> 
     match command {
         libc::F_SETLK | libc::F_SETLKW | libc::F_GETLK => status(|| lock_range(fd, command, argument), next),
         libc::F_DUPFD | libc::F_DUPFD_CLOEXEC => duplicated(fd, next()),
+        // The kernel remembers how a blank was made. No other file on a mount is made so.
+        libc::F_GETFL => match next() {
+            flags @ 0.. if flags & libc::O_TMPFILE == libc::O_TMPFILE
+                && descriptor(fd).and_then(calls::offset).is_some() => flags & !libc::O_TMPFILE,
+            flags => flags,
+        },
         libc::F_SETLEASE => {
             descriptor(fd).map(calls::untag);
             next()

@@ -4,15 +4,15 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::os::fd::OwnedFd;
 
-use emberfs_channel::{Binding, Outcome, Received, SLOTS, Slot, Wakeup};
+use emberfs_channel::{Binding, Outcome, Received, SLOTS};
 use emberfs_types::{FileId, Handle, Inode, Instant, LockOwner, ProcessId};
 use rustix::rand::{GetRandomFlags, getrandom};
 use tracing::warn;
 
 use crate::Counts;
+use crate::blanks::Stock;
 use crate::logs::Log;
 use crate::shares::Tenant;
-use crate::walk::Conclusion;
 use crate::witness::Witness;
 
 /// Tickets that have not been used are forgotten beyond this many.
@@ -57,6 +57,7 @@ pub struct Ticket {
     pub binding: Binding,
     pub file: FileId,
     pub inode: Inode,
+    pub created: bool,
     /// Who made the walk. Nobody else gets the benefit of it.
     pub user: (u32, u32),
     /// The kernel has looked its name up, and will open the file next.
@@ -78,6 +79,7 @@ pub struct Channel {
     /// The process chooses the keys, hence the standard hasher.
     pub bound: HashMap<Binding, Bound>,
     pub tickets: VecDeque<Ticket>,
+    pub stock: Stock,
     /// Bindings made from a ticket, and not used since.
     pub fresh: VecDeque<Binding>,
     /// The kernel's token for the process as an owner of `fcntl` locks.
@@ -100,6 +102,7 @@ impl Channel {
             dozing: false,
             bound: HashMap::new(),
             tickets: VecDeque::new(),
+            stock: Stock::default(),
             fresh: VecDeque::new(),
             lock_owner: None,
             witness: None,
@@ -130,22 +133,13 @@ impl Channel {
         std::mem::take(&mut self.dozing)
     }
 
-    /// Answers a call on a path.
-    pub fn conclude(&mut self, slot: Slot, conclusion: Conclusion) -> Option<Wakeup> {
-        let receiver = &mut self.log.receiver;
-        match conclusion {
-            Conclusion::Outcome(outcome) => receiver.answer(slot, &outcome, &[]),
-            Conclusion::Data(data) => {
-                receiver.answer(slot, &Outcome::Data(data.len() as u32), &data)
-            }
-            Conclusion::Ticket { ticket, created } => {
-                if self.tickets.len() == TICKETS_MAX {
-                    self.tickets.pop_front();
-                }
-                self.tickets.push_back(ticket);
-                receiver.answer(slot, &Outcome::Ticket { file: ticket.file, created }, &[])
-            }
+    /// Keeps a ticket for the kernel's `open`.
+    pub fn issue(&mut self, ticket: Ticket) -> Outcome {
+        if self.tickets.len() == TICKETS_MAX {
+            self.tickets.pop_front();
         }
+        self.tickets.push_back(ticket);
+        Outcome::Ticket { file: ticket.file, created: ticket.created }
     }
 
     pub fn bindings(&self) -> impl Iterator<Item = (Binding, Handle)> {

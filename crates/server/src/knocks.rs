@@ -2,7 +2,8 @@
 
 use emberfs_channel::{Binding, Knock, SLOTS};
 use emberfs_types::{
-    Answer, Call, Caller, Errno, FileId, Handle, Lock, LockMode, LockOwner, Op, ProcessId, Reply,
+    Answer, Call, CallId, Caller, Errno, FileId, Handle, Lock, LockMode, LockOwner, Op, ProcessId,
+    Reply,
 };
 
 use crate::Server;
@@ -15,8 +16,12 @@ const SHARERS_MAX: usize = 1 << 10;
 
 impl Server {
     /// Must be shown every call through the mount, after the records that came before it have been
-    /// handed to the engine. Answers the call if it is a knock.
-    pub fn intercept(&mut self, call: &Call) -> Option<Answer> {
+    /// handed to the engine. Answers the call if it is a knock, and changes it if it is about a
+    /// blank.
+    pub fn intercept(&mut self, id: CallId, call: &mut Call) -> Option<Answer> {
+        if let answer @ Some(_) = self.translate(id, call) {
+            return answer;
+        }
         let newest = self.by_process.get(&call.caller.process).and_then(|ids| ids.last().copied());
         if let Some(id) = newest {
             self.channel(id).kernel_requests += 1;
@@ -131,7 +136,7 @@ impl Server {
         }
     }
 
-    fn bind(&mut self, id: ChannelId, binding: Binding, mut new: Bound) -> bool {
+    pub(crate) fn bind(&mut self, id: ChannelId, binding: Binding, mut new: Bound) -> bool {
         if let Some(old) = self.unbind(id, binding).filter(|old| old.handle == new.handle) {
             new.access |= old.access;
             new.is_written = old.is_written;

@@ -11,6 +11,7 @@
 //! - *Whatever is in doubt is declined*, and the process then asks the kernel. So is every refusal
 //!   of permission: only the kernel knows all the ways in which one can be granted.
 
+mod blanks;
 mod channel;
 mod files;
 mod knocks;
@@ -31,19 +32,21 @@ use std::path::Path;
 use std::time::Duration;
 
 use emberfs_channel::{Binding, Board, Outcome, Received, Request, Slot, Wakeup};
-use emberfs_fuse::FailStop;
+use emberfs_fuse::{FailStop, Handles, Notifier};
 use emberfs_types::{
-    Answer, Call, CallId, Epoch, FileId, Handle, Instant, Op, ProcessId, VolumeId, Write,
+    Answer, Call, CallId, Epoch, FileId, Handle, Instant, Op, ProcessId, Reply, VolumeId, Write,
 };
 use rustc_hash::FxHashMap;
 use tracing::warn;
 
+use blanks::Blanks;
+pub use blanks::{discard as discard_aliases, opener};
 use channel::{Channel, ChannelId};
 use logs::Logs;
 use permits::Permits;
 use sockets::Sockets;
 pub use status::{Counts, ProcessStatus, Status};
-use walk::{Job, Progress};
+use walk::{Conclusion, Job, Progress};
 use witness::Surroundings;
 
 /// Set in the id of every call from here.
@@ -63,10 +66,11 @@ const PATIENCE: u32 = 5;
 enum Awaited {
     /// Frees the space of a logged write.
     Logged(ChannelId, u64),
-    /// Answers a call on an open file.
-    File(ChannelId, Slot, FileId),
+    /// Answers a call on an open file, and says whether that is an append.
+    File(ChannelId, Slot, FileId, bool),
     /// Takes a call on a path one step further.
     Path(ChannelId, Slot, Job),
+    Nobody,
 }
 
 /// Serves the processes of one machine. As a descriptor, it is readable when
@@ -78,6 +82,7 @@ pub struct Server {
     spin: Duration,
     fail_stop: FailStop,
     permits: Permits,
+    blanks: Blanks,
     surroundings: Surroundings,
 
     channels: FxHashMap<ChannelId, Channel>,
@@ -109,6 +114,8 @@ impl Server {
         mount: &Path,
         spin: Duration,
         fail_stop: FailStop,
+        kernel: Notifier,
+        opener: Option<opener::Opener>,
     ) -> io::Result<Self> {
         let mut server = Self {
             logs: Logs::open(runtime_dir)?,
@@ -117,6 +124,7 @@ impl Server {
             spin,
             fail_stop,
             permits: Permits::default(),
+            blanks: Blanks::new(runtime_dir, kernel, opener)?,
             surroundings: Surroundings::of(mount)?,
             channels: FxHashMap::default(),
             awake: Vec::new(),
@@ -175,7 +183,7 @@ impl Server {
     ///
     /// A later record must be left even if it is there already: one that came before it, in a log
     /// that has just been passed, would be missed.
-    pub fn gather(&mut self, now: Instant) -> bool {
+    pub fn gather(&mut self, now: Instant, handles: &mut Handles) -> bool {
         self.now = now;
         self.board.set_pulse(now);
         let mut gathered = std::mem::take(&mut self.gathered);
@@ -188,13 +196,14 @@ impl Server {
         let any = !gathered.is_empty();
         gathered.sort_by_key(|(_, record)| record.stamp);
         for (id, record) in gathered.drain(..) {
-            self.begin(id, record);
+            self.begin(id, record, handles);
         }
         self.gathered = gathered;
         any
     }
 
-    fn begin(&mut self, id: ChannelId, Received { place, slot, request, payload, .. }: Received) {
+    fn begin(&mut self, id: ChannelId, record: Received, handles: &mut Handles) {
+        let Received { place, slot, request, payload, .. } = record;
         let channel = self.channels.get_mut(&id).expect("a channel outlives its records");
         match (request, slot) {
             (Request::Logged { file, binding, offset, epoch, seal }, _) => {
@@ -217,7 +226,8 @@ impl Server {
                         if let Op::Write(Write { offset: Some(_), sync: false, .. }) = call.op {
                             self.permits.want(file.volume, self.now);
                         }
-                        let call_id = self.register(Awaited::File(id, slot, file));
+                        let appends = matches!(call.op, Op::Write(Write { offset: None, .. }));
+                        let call_id = self.register(Awaited::File(id, slot, file, appends));
                         self.calls.push_back((call_id, call));
                     }
                     Err(outcome) => {
@@ -226,7 +236,15 @@ impl Server {
                 }
             }
             (Request::Path { start, call, uid }, Some(slot)) => {
-                match paths::job(channel, &mut self.surroundings, start, call, uid, payload) {
+                match paths::job(
+                    channel,
+                    &mut self.surroundings,
+                    handles,
+                    start,
+                    call,
+                    uid,
+                    payload,
+                ) {
                     Ok(job) => {
                         let call = self.advance(id, slot, job, None);
                         self.calls.extend(call);
@@ -262,7 +280,10 @@ impl Server {
                     receiver.revoke();
                 }
             }
-            Awaited::File(id, slot, file) => {
+            Awaited::File(id, slot, file, appends) => {
+                if let (true, Ok(Reply::Written { end })) = (appends, &answer) {
+                    self.blanks.appended(file, *end);
+                }
                 let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
                 let process = channel.process;
                 let (outcome, data) = files::outcome(&answer, || self.logs.seal(process, file));
@@ -276,6 +297,7 @@ impl Server {
                     self.calls.push_back(call);
                 }
             }
+            Awaited::Nobody => {}
         }
     }
 
@@ -286,16 +308,27 @@ impl Server {
         mut job: Job,
         answer: Option<Answer>,
     ) -> Option<(CallId, Call)> {
-        let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
-        match job.advance(answer) {
+        let conclusion = match job.advance(answer) {
             // The engine has forgotten the process, and would never forget it a second time.
-            _ if channel.exited => {
-                self.wakeups.extend(channel.log.receiver.answer(slot, &Outcome::Declined, &[]));
-            }
+            Progress::Ask(_) if self.channel(id).exited => Conclusion::Outcome(Outcome::Declined),
             Progress::Ask(call) => {
                 return Some((self.register(Awaited::Path(id, slot, job)), call));
             }
-            Progress::Done(conclusion) => self.wakeups.extend(channel.conclude(slot, conclusion)),
+            Progress::Done(conclusion) => conclusion,
+        };
+        let (outcome, data) = match &conclusion {
+            &Conclusion::Outcome(outcome) => (outcome, &[][..]),
+            Conclusion::Data(data) => (Outcome::Data(data.len() as u32), &data[..]),
+            &Conclusion::Ticket(ticket) => (self.channel(id).issue(ticket), &[][..]),
+            &Conclusion::Plain(ticket, handle) => {
+                let bound = handle.and_then(|handle| self.bind_blank(id, ticket, handle));
+                (bound.unwrap_or_else(|| self.channel(id).issue(ticket)), &[][..])
+            }
+        };
+        let wakeup = self.channel(id).log.receiver.answer(slot, &outcome, data);
+        self.wakeups.extend(wakeup);
+        if let Conclusion::Plain(ticket, _) = conclusion {
+            self.restock(id, &ticket.inode);
         }
         None
     }

@@ -5,14 +5,20 @@
 
 use bytes::Bytes;
 use emberfs_channel::{Binding, Outcome, PathCall, Start};
-use emberfs_types::{Create, Errno, FileId, Inode, Kind, Name, Op, RenameMode};
+use emberfs_fuse::Handles;
+use emberfs_types::{Create, Errno, FileId, Handle, Inode, Kind, Name, Op, RenameMode};
 
+use crate::blanks::Owner;
 use crate::channel::{Channel, Ticket};
 use crate::walk::{Conclusion, Job, Reached, Stop, Walker, decline_unless};
 use crate::witness::Surroundings;
 
 const SET_ID: u16 = 0o6000;
+const WRITE: u8 = libc::W_OK as u8;
 const DONE: Conclusion = Conclusion::Outcome(Outcome::Done);
+
+/// The owner whose files the process has a blank for, if it has one, and a handle for it.
+type Offer = Option<(Owner, Handle)>;
 
 /// A path and where it starts.
 struct Place(Reached, Bytes);
@@ -21,6 +27,7 @@ struct Place(Reached, Bytes);
 pub fn job(
     channel: &mut Channel,
     around: &mut Surroundings,
+    handles: &mut Handles,
     start: Start,
     call: PathCall,
     uid: u32,
@@ -47,11 +54,19 @@ pub fn job(
         _ => Start::Mount,
     };
     let (first, second) = (place(start, first)?, place(to, second)?);
-    Ok(Job::new(vouched, move |walker| async move { walker.run(call, first, second).await }))
+    let takes_blank = matches!(call, PathCall::Open { takes_blank: true, .. });
+    let offer = channel.stock.fits().filter(|_| takes_blank).map(|it| (it, handles.allocate()));
+    Ok(Job::new(vouched, move |it| async move { it.run(call, first, second, offer).await }))
 }
 
 impl Walker {
-    async fn run(&self, call: PathCall, place: Place, other: Place) -> Result<Conclusion, Stop> {
+    async fn run(
+        &self,
+        call: PathCall,
+        place: Place,
+        other: Place,
+        offer: Offer,
+    ) -> Result<Conclusion, Stop> {
         match call {
             PathCall::Stat { follow } => {
                 let (file, inode) = self.reach(place, follow).await?;
@@ -69,7 +84,9 @@ impl Walker {
                 }
                 self.target(file).await.map(Conclusion::Data)
             }
-            PathCall::Open { flags, mode, binding } => self.open(place, flags, mode, binding).await,
+            PathCall::Open { flags, mode, binding, takes_blank } => {
+                self.open(place, flags, mode, binding, takes_blank.then_some(offer)).await
+            }
             PathCall::MakeDirectory { mode } => {
                 let (dir, name) = self.vacancy(place).await?;
                 let mode = mode & 0o1777 & !self.vouched.umask;
@@ -124,13 +141,15 @@ impl Walker {
         self.find(dir, Op::Create(Create { name, kind, mode, device: 0, target })).await
     }
 
-    /// Finds or makes the file. The kernel checks the right to open it, when it is shown the ticket.
+    /// Finds or makes the file, and opens it for a blank if it can. Otherwise the kernel checks the
+    /// right to open it, when it is shown the ticket.
     async fn open(
         &self,
         place: Place,
         flags: i32,
         mode: u16,
         binding: Binding,
+        offer: Option<Offer>,
     ) -> Result<Conclusion, Stop> {
         let ((file, inode), created) = if flags & libc::O_CREAT == 0 {
             (self.reach(place, flags & libc::O_NOFOLLOW == 0).await?, false)
@@ -139,10 +158,20 @@ impl Walker {
         };
         decline_unless(inode.kind == Kind::File)?;
         let user = (self.vouched.caller.uid, self.vouched.caller.gid);
-        Ok(Conclusion::Ticket {
-            ticket: Ticket { binding, file, inode, user, shown: false },
-            created,
-        })
+        let ticket = Ticket { binding, file, inode, created, user, shown: false };
+        // The kernel keeps a running program from being written, and judges set-id bits.
+        let is_plain = inode.mode & (SET_ID | 0o111) == 0
+            && (created || (flags & libc::O_TRUNC == 0 && self.permits(&inode, WRITE)));
+        let Some(offer) = offer.filter(|_| is_plain) else { return Ok(Conclusion::Ticket(ticket)) };
+        let mut handle = offer.filter(|&(owner, _)| owner == (inode.uid, inode.gid)).map(|it| it.1);
+        if handle.is_some() {
+            match self.ask_through(file, handle, Op::Open { access: WRITE }).await {
+                Ok(_) => {}
+                Err(failed @ Stop::Fail(Errno::EIO)) => return Err(failed),
+                Err(_) => handle = None,
+            }
+        }
+        Ok(Conclusion::Plain(ticket, handle))
     }
 
     async fn find_or_create(

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use emberfs_channel::Outcome;
-use emberfs_types::{Answer, Arrival, Call, Errno, FileId, Inode, Kind, Name, Op, Reply};
+use emberfs_types::{Answer, Arrival, Call, Errno, FileId, Handle, Inode, Kind, Name, Op, Reply};
 
 use crate::channel::Ticket;
 use crate::witness::Vouched;
@@ -26,7 +26,10 @@ pub const STICKY: u16 = 0o1000;
 pub enum Conclusion {
     Outcome(Outcome),
     Data(Bytes),
-    Ticket { ticket: Ticket, created: bool },
+    /// A file that is the kernel's to open.
+    Ticket(Ticket),
+    /// A file that a blank could stand for. If it has a handle, the engine has opened it for one.
+    Plain(Ticket, Option<Handle>),
 }
 
 /// Why it ends early.
@@ -83,15 +86,10 @@ impl Job {
             Poll::Ready(Err(Stop::Decline)) => Outcome::Declined,
             Poll::Ready(Err(Stop::Fail(errno))) => Outcome::Failed(errno),
             Poll::Pending => {
-                let (file, op) = self.walker.question.take().expect("a job yields only to ask");
+                let (file, handle, op) =
+                    self.walker.question.take().expect("a job yields only to ask");
                 let caller = self.walker.vouched.caller.clone();
-                return Progress::Ask(Call {
-                    caller,
-                    file,
-                    handle: None,
-                    op,
-                    arrival: Arrival::Waiting,
-                });
+                return Progress::Ask(Call { caller, file, handle, op, arrival: Arrival::Waiting });
             }
         };
         Progress::Done(Conclusion::Outcome(outcome))
@@ -114,7 +112,7 @@ impl Reached {
 /// Makes calls on behalf of one process.
 pub struct Walker {
     pub vouched: Vouched,
-    question: Cell<Option<(FileId, Op)>>,
+    question: Cell<Option<(FileId, Option<Handle>, Op)>>,
     answer: Cell<Option<Answer>>,
     steps: Cell<u32>,
 }
@@ -122,9 +120,18 @@ pub struct Walker {
 impl Walker {
     /// A change must be a job's last call, as a job that has made one cannot decline.
     pub async fn ask(&self, file: FileId, op: Op) -> Result<Reply, Stop> {
+        self.ask_through(file, None, op).await
+    }
+
+    pub async fn ask_through(
+        &self,
+        file: FileId,
+        handle: Option<Handle>,
+        op: Op,
+    ) -> Result<Reply, Stop> {
         self.steps.update(|steps| steps + 1);
         decline_unless(self.steps.get() <= STEPS_MAX)?;
-        self.question.set(Some((file, op)));
+        self.question.set(Some((file, handle, op)));
         Ok(poll_fn(|_| self.answer.take().map_or(Poll::Pending, Poll::Ready)).await?)
     }
 

@@ -48,7 +48,7 @@ fn signal(daemon: u32, signal: Signal) {
     }
 }
 
-fn restart(cluster: &Cluster) {
+pub fn restart(cluster: &Cluster) {
     cluster.kill(1).unwrap();
     cluster.start(1).unwrap();
     cluster.wait_until_healthy().unwrap();

@@ -76,7 +76,7 @@ impl Liar {
     }
 
     fn ticket(&self, path: &str, binding: Binding) -> FileId {
-        let call = PathCall::Open { flags: libc::O_RDONLY, mode: 0, binding };
+        let call = PathCall::Open { flags: libc::O_RDONLY, mode: 0, binding, takes_blank: false };
         match self.ask(Request::Path { start: Start::Mount, call, uid: NOBODY }, path.as_bytes()) {
             Outcome::Ticket { file, .. } => file,
             other => panic!("{other:?} in place of a ticket"),
@@ -177,7 +177,12 @@ fn forged_requests_reach_nothing_that_the_kernel_would_deny() {
             assert_eq!(at(Start::Descriptor(fd, scene.secret), NOBODY, ""), Outcome::Declined);
 
             // A ticket saves the walk, and none of the kernel's checks on the file.
-            let call = PathCall::Open { flags: libc::O_RDWR, mode: 0, binding: Binding(2) };
+            let call = PathCall::Open {
+                flags: libc::O_RDWR,
+                mode: 0,
+                binding: Binding(2),
+                takes_blank: false,
+            };
             let ticket =
                 liar.ask(Request::Path { start: Start::Mount, call, uid: NOBODY }, b"notice");
             assert!(matches!(ticket, Outcome::Ticket { .. }));
@@ -357,7 +362,12 @@ fn random_request(scene: &Scene, own: FileId, rng: &mut SmallRng) -> (Request, V
         PathCall::Stat { follow },
         PathCall::Access { mask: rng.random(), follow, effective: rng.random() },
         PathCall::ReadLink,
-        PathCall::Open { flags: rng.random(), mode: rng.random(), binding },
+        PathCall::Open {
+            flags: rng.random(),
+            mode: rng.random(),
+            binding,
+            takes_blank: rng.random(),
+        },
         PathCall::MakeDirectory { mode: rng.random() },
         PathCall::Symlink,
         PathCall::Unlink,

@@ -5,6 +5,7 @@
 
 #![allow(unsafe_code, clippy::undocumented_unsafe_blocks)]
 
+mod blanks;
 mod descriptors;
 mod faults;
 mod greedy;

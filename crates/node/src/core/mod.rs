@@ -33,8 +33,9 @@ use emberfs_fuse::{Handles, Processes, Request, Session, Space};
 use emberfs_log::{FileJournal, MappedLedger};
 use emberfs_net::{Lane, Net, Settings, Tls};
 use emberfs_server::Server;
+use emberfs_server::opener::Opener;
 use emberfs_types::{
-    Call, CallId, Event, Instant, JournalMark, NodeId, ProcessId, StoreJob, Timestamp,
+    Answer, Call, CallId, Event, Instant, JournalMark, NodeId, ProcessId, StoreJob, Timestamp,
 };
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -79,6 +80,7 @@ type Engine = emberfs_engine::Engine<FileJournal, emberfs_rocks::Reader, MappedL
 pub struct Parts {
     pub engine: Engine,
     pub session: Session,
+    pub opener: Option<Opener>,
     pub store: emberfs_rocks::Service,
     pub map: emberfs_map::Service,
     pub herald: Herald,
@@ -133,12 +135,14 @@ pub struct Core {
 
 impl Core {
     pub fn new(config: &Config, file: PathBuf, parts: Parts) -> Result<Self, Error> {
-        let Parts { mut engine, session, store, map, herald, tls, bell, signals, started } = parts;
+        let Parts { mut engine, session, opener, store, map, herald, tls, bell, signals, started } =
+            parts;
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?);
         let processes = Processes::new()?;
         let spin = polling::waiters_poll_for(config.polling);
+        let (runtime_dir, kernel) = (config.runtime_dir(), session.notifier());
         let library =
-            Server::start(&config.runtime_dir(), &config.mount, spin, config.fail_stop())?;
+            Server::start(&runtime_dir, &config.mount, spin, config.fail_stop(), kernel, opener)?;
         for (source, token) in [
             (library.as_fd(), token::LIBRARY),
             (session.as_fd(), token::MOUNT),
@@ -269,7 +273,7 @@ impl Core {
             Wire::Engine(message) => !message.is_heartbeat(),
             _ => false,
         };
-        let has_records = self.library.gather(now);
+        let has_records = self.library.gather(now, &mut self.handles);
         if has_records || !inputs.requests.is_empty() || inputs.messages.iter().any(is_traffic) {
             self.poller.note_traffic(now);
         }
@@ -318,9 +322,16 @@ impl Core {
     }
 
     /// The library's knocks are answered here, and never reach the engine.
-    fn hand_in_from_mount(&mut self, id: CallId, call: Call) {
-        let Some(answer) = self.library.intercept(&call) else { return self.admit(id, call) };
+    fn hand_in_from_mount(&mut self, id: CallId, mut call: Call) {
+        let Some(answer) = self.library.intercept(id, &mut call) else {
+            return self.admit(id, call);
+        };
         assert!(self.session.answer(id, answer).is_none(), "a knock is a single call");
+    }
+
+    fn answer_mount(&mut self, id: CallId, answer: Answer) -> Option<Call> {
+        self.library.observe(id, &answer);
+        self.session.answer(id, answer)
     }
 
     fn admit(&mut self, id: CallId, call: Call) {
@@ -346,7 +357,7 @@ impl Core {
                     self.library.handle_answer(id, answer);
                 } else if Keeper::owns(id) {
                     self.end_keeping(id, answer);
-                } else if let Some(call) = self.session.answer(id, answer) {
+                } else if let Some(call) = self.answer_mount(id, answer) {
                     self.hand_in_from_mount(id, call);
                     called = true;
                 }

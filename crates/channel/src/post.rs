@@ -1,0 +1,42 @@
+//! Short messages that carry descriptors over a Unix socket.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{BorrowedFd, OwnedFd};
+
+use rustix::cmsg_space;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+};
+
+/// Room for two descriptors.
+const SPACE: usize = cmsg_space!(ScmRights(2));
+
+/// Sends a message without waiting.
+pub fn send<const N: usize>(
+    socket: BorrowedFd,
+    bytes: &[u8],
+    files: [BorrowedFd; N],
+) -> io::Result<()> {
+    let mut space = [MaybeUninit::uninit(); SPACE];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    assert!(control.push(SendAncillaryMessage::ScmRights(&files)));
+    let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+    sendmsg(socket, &[IoSlice::new(bytes)], &mut control, flags)?;
+    Ok(())
+}
+
+/// Takes the next message, which must have so many bytes and descriptors. If the process has no
+/// room for those, they are closed.
+pub fn receive<const BYTES: usize, const N: usize>(
+    socket: BorrowedFd,
+    flags: RecvFlags,
+) -> Option<([u8; BYTES], [OwnedFd; N])> {
+    let (mut bytes, mut space) = ([0; BYTES], [MaybeUninit::uninit(); SPACE]);
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let got = recvmsg(socket, &mut [IoSliceMut::new(&mut bytes)], &mut control, flags).ok()?;
+    let RecvAncillaryMessage::ScmRights(mut files) = control.drain().next()? else { return None };
+    let is_whole = got.bytes == BYTES && files.len() == N;
+    is_whole.then(|| (bytes, [(); N].map(|()| files.next().expect("they were counted"))))
+}

@@ -1,0 +1,163 @@
+//! A descriptor that was opened ahead of time behaves as any other (R15, R16).
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::unix::fs::{MetadataExt, chown};
+use std::path::Path;
+use std::process::Command;
+
+use emberfs_harness::wait_for;
+use rustix::fs::{FlockOperation, Mode, OFlags, fchmod, fcntl_getfl, fcntl_lock, fstat, tell};
+use rustix::io::Errno;
+use rustix::process::{Resource, Rlimit, setrlimit};
+
+use crate::{
+    NOBODY, check, check_alone, chmod, counts, errno, in_child, is_root, raw_contents, raw_open,
+};
+
+fn append(path: &Path) -> std::io::Result<File> {
+    File::options().append(true).create(true).open(path)
+}
+
+/// Opens a file until that takes no request of the kernel's.
+fn blank(path: &Path) -> File {
+    let requests = || counts(path.parent().unwrap(), std::process::id()).kernel_requests;
+    drop(append(path).unwrap());
+    let attempt = || {
+        let (before, file) = (requests(), append(path).unwrap());
+        (requests() == before).then_some(file)
+    };
+    wait_for("an open without the kernel", attempt).unwrap()
+}
+
+fn raw_write(file: &File, text: &str) -> u64 {
+    assert_eq!(rustix::io::write(file, text.as_bytes()), Ok(text.len()));
+    tell(file).unwrap()
+}
+
+#[test]
+fn raw_calls_on_a_blank_reach_its_file_with_the_right_offsets() {
+    check(|dir, other| {
+        for (dir, name) in [(dir, "near"), (other, "far")] {
+            let path = dir.join(name);
+            fs::write(&path, "old ").unwrap();
+            let (mut first, second) = (blank(&path), blank(&path));
+            assert_eq!(raw_write(&first, "a"), 5);
+            first.write_all(b"b").unwrap();
+            assert_eq!(raw_write(&first, "c"), 7);
+            assert_eq!(raw_write(&second, "d"), 8);
+            rustix::io::write(raw_open(&path, OFlags::WRONLY | OFlags::APPEND), b"e").unwrap();
+            assert_eq!(raw_write(&first, "f"), 10);
+            rustix::fs::fsync(&second).unwrap();
+            assert_eq!(raw_contents(&other.join(name)), b"old abcdef");
+
+            let (seen, named) = (fstat(&second).unwrap(), fs::metadata(&path).unwrap());
+            assert_eq!((seen.st_dev, seen.st_ino), (named.dev(), named.ino()));
+            assert_eq!((seen.st_size, seen.st_mode), (10, named.mode()));
+            let flags = fcntl_getfl(&second).unwrap();
+            assert_eq!(flags & (OFlags::ACCMODE | OFlags::APPEND), OFlags::WRONLY | OFlags::APPEND);
+            assert_eq!(
+                unsafe { libc::fcntl(second.as_raw_fd(), libc::F_GETFL) } & libc::O_TMPFILE,
+                0
+            );
+            assert_eq!(rustix::io::read(&second, &mut [0]), Err(Errno::BADF));
+        }
+    });
+}
+
+#[test]
+fn a_blank_goes_through_exec_and_proc_and_outlives_its_name() {
+    check(|dir, _| {
+        let path = dir.join("file");
+        let mut file = blank(&path);
+        let script = "printf a; printf b >> /dev/stdout; printf c";
+        let mut shell = Command::new(env!("CARGO_BIN_EXE_emberfs"));
+        shell.args(["exec", "--", "sh", "-c", script]).stdout(file.try_clone().unwrap());
+        assert!(shell.status().unwrap().success());
+        fs::remove_file(&path).unwrap();
+        file.write_all(b"d").and_then(|()| file.sync_all()).unwrap();
+        assert_eq!(fs::read(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap(), b"abcd");
+    });
+}
+
+#[test]
+fn a_raw_close_of_any_copy_of_a_blank_drops_the_lock() {
+    check(|dir, other| {
+        let file = blank(&dir.join("file"));
+        let rival = raw_open(&other.join("file"), OFlags::WRONLY);
+        let take = || fcntl_lock(&rival, FlockOperation::NonBlockingLockExclusive);
+        assert_eq!(unsafe { libc::lockf(file.as_raw_fd(), libc::F_LOCK, 0) }, 0);
+        assert_eq!(take(), Err(Errno::AGAIN));
+        assert_eq!(unsafe { libc::syscall(libc::SYS_close, libc::dup(file.as_raw_fd())) }, 0);
+        assert_eq!(take(), Ok(()));
+    });
+}
+
+#[test]
+fn a_blank_is_the_lowest_free_descriptor_and_none_is_emfile() {
+    check(|dir, _| {
+        let path = dir.join("file");
+        let number = blank(&path).as_raw_fd();
+        let lowest = File::open("/dev/null").unwrap().as_raw_fd();
+        assert_eq!(number, lowest);
+        let limit = Some(lowest.cast_unsigned().into());
+        setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit }).unwrap();
+        assert_eq!(errno(append(&path)), libc::EMFILE);
+        assert_eq!(errno(append(&dir.join("new"))), libc::EMFILE);
+        assert_eq!(errno(fs::metadata(dir.join("new"))), libc::ENOENT);
+    });
+}
+
+#[test]
+fn a_blank_gives_a_user_what_the_kernel_would_and_no_more() {
+    check(|dir, _| {
+        if !is_root() {
+            return;
+        }
+        let [own, sealed, shared] = ["own", "sealed", "shared"].map(|name| dir.join(name));
+        for (path, owner, mode) in
+            [(&own, NOBODY, 0o600), (&sealed, NOBODY, 0o400), (&shared, 0, 0o666)]
+        {
+            fs::write(path, "").unwrap();
+            chown(path, Some(owner), Some(owner)).unwrap();
+            chmod(path, mode);
+        }
+        in_child(|| {
+            assert_eq!(unsafe { libc::setgid(NOBODY) | libc::setuid(NOBODY) }, 0);
+            assert_eq!(fchmod(blank(&own), Mode::from_raw_mode(0o640)), Ok(()));
+            assert_eq!(errno(append(&sealed)), libc::EACCES);
+            assert_eq!(fchmod(blank(&shared), Mode::from_raw_mode(0o640)), Err(Errno::PERM));
+        });
+    });
+}
+
+#[test]
+fn a_forked_child_cannot_copy_its_parent_s_blanks() {
+    check(|dir, _| {
+        let sockets = || {
+            let is_socket = |&fd: &i32| {
+                let found = fstat(unsafe { BorrowedFd::borrow_raw(fd) });
+                found.is_ok_and(|found| found.st_mode & libc::S_IFMT == libc::S_IFSOCK)
+            };
+            (3..1024).filter(is_socket).count()
+        };
+        drop(blank(&dir.join("file")));
+        assert_ne!(sockets(), 0);
+        in_child(|| assert_eq!(sockets(), 0));
+    });
+}
+
+#[test]
+fn a_blank_keeps_its_file_when_the_daemon_restarts() {
+    check_alone(|cluster| {
+        let path = cluster.mount(1).join("file");
+        let mut file = blank(&path);
+        file.write_all(b"one ").and_then(|()| file.sync_all()).unwrap();
+        crate::faults::restart(cluster);
+        assert_eq!(raw_write(&file, "two "), 8);
+        file.write_all(b"three ").unwrap();
+        blank(&path).write_all(b"four").and_then(|()| file.sync_all()).unwrap();
+        assert_eq!(raw_contents(&cluster.mount(2).join("file")), b"one two three four");
+    });
+}

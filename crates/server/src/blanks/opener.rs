@@ -1,0 +1,72 @@
+//! The process that opens blanks, and sends them to those who will use them.
+//!
+//! It cannot be a thread of the daemon. One that waits for an answer from the mount cannot be
+//! killed, so a daemon that died just then would never be gone, and no other would come to answer.
+//! It holds nothing but its orders, and ends when they do.
+
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use emberfs_channel::{Knock, post};
+use emberfs_types::ProcessId;
+use rustix::fs::{Mode, OFlags, fstat, open, openat};
+use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType, socketpair};
+
+/// So many blanks for a channel. Its socket comes with this.
+#[derive(Clone, Copy)]
+pub(crate) struct Order {
+    pub channel: u32,
+    pub count: usize,
+}
+
+/// The daemon's end.
+pub struct Opener {
+    /// It is never waited for, so its pid stays its own.
+    child: Child,
+    orders: OwnedFd,
+}
+
+impl Opener {
+    /// Starts a program that will call [`main`].
+    pub fn start(program: &mut Command) -> io::Result<Self> {
+        let (orders, theirs) =
+            socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        let child = program.stdin(theirs).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        Ok(Self { child, orders })
+    }
+
+    pub(crate) fn is(&self, process: ProcessId) -> bool {
+        process.pid == self.child.id()
+    }
+
+    /// Never waits. An order that finds no room is dropped.
+    pub(crate) fn order(&self, Order { channel, count }: Order, socket: BorrowedFd) {
+        let bits = u64::from(channel) << 32 | count as u64;
+        _ = post::send(self.orders.as_fd(), &bits.to_le_bytes(), [socket]);
+    }
+}
+
+/// Fills the orders on standard input, until the daemon is gone.
+pub fn main(mount: &Path) {
+    while let Some((bits, [socket])) = post::receive(io::stdin().as_fd(), RecvFlags::CMSG_CLOEXEC) {
+        let bits = u64::from_le_bytes(bits);
+        let order = Order { channel: (bits >> 32) as u32, count: bits as u32 as usize };
+        // Before Linux 6.1 there are no blanks. Any other failure costs only this order.
+        if fill(mount, order, socket.as_fd()).is_err_and(|it| it.kind() == ErrorKind::Unsupported) {
+            return;
+        }
+    }
+}
+
+fn fill(mount: &Path, Order { channel, count }: Order, socket: BorrowedFd) -> io::Result<()> {
+    let name = Knock { channel, binding: Knock::NO_FILE }.name();
+    let press = open(mount.join(std::ffi::OsStr::from_bytes(&name)), OFlags::PATH, Mode::empty())?;
+    for _ in 0..count {
+        let blank = openat(&press, c".", OFlags::TMPFILE | OFlags::WRONLY, Mode::empty())?;
+        post::send(socket, &fstat(&blank)?.st_ino.to_le_bytes(), [blank.as_fd()])?;
+    }
+    Ok(())
+}
