@@ -9,11 +9,9 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::hash::{BuildHasher, Hash};
 use std::rc::Rc;
 
-use emberfs_types::{Entry, Inode, InodeId};
-use quick_cache::{Weighter, unsync};
+use emberfs_types::{Entry, Inode, InodeId, Name};
+use quick_cache::{Equivalent, Weighter, unsync};
 use rustc_hash::FxBuildHasher;
-
-use crate::tail::Place;
 
 /// What an item costs beyond its key and value: links, a table slot, and room for both to grow.
 const OVERHEAD: usize = 64;
@@ -29,7 +27,18 @@ pub struct Cache(Rc<Tables>);
 struct Tables {
     sections: Cell<u64>,
     inodes: Table<(u64, InodeId), Option<Inode>>,
-    entries: Table<(u64, Place), Option<Entry>>,
+    entries: Table<Named<Box<[u8]>>, Option<Entry>>,
+}
+
+/// A section, a directory and a name. The name is a copy, as a call's may share a whole path's
+/// memory. Its hash is weak, but names that are made to collide can fill only one small table.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Named<N>(u64, InodeId, N);
+
+impl Equivalent<Named<Box<[u8]>>> for Named<&[u8]> {
+    fn equivalent(&self, Named(section, dir, name): &Named<Box<[u8]>>) -> bool {
+        *self == Named(*section, *dir, &**name)
+    }
 }
 
 impl Cache {
@@ -59,16 +68,16 @@ impl Section {
     }
 
     #[expect(clippy::option_option, reason = "that there is no such name is cached too")]
-    pub fn entry(&self, place: &Place) -> Option<Option<Entry>> {
-        self.tables.entries.get(&(self.id, place.clone()))
+    pub fn entry(&self, dir: InodeId, name: &Name) -> Option<Option<Entry>> {
+        self.tables.entries.get(&Named(self.id, dir, name.as_bytes()))
     }
 
     pub fn put_inode(&self, id: InodeId, inode: Option<Inode>) {
         self.tables.inodes.put((self.id, id), inode);
     }
 
-    pub fn put_entry(&self, place: Place, entry: Option<Entry>) {
-        self.tables.entries.put((self.id, place), entry);
+    pub fn put_entry(&self, dir: InodeId, name: &Name, entry: Option<Entry>) {
+        self.tables.entries.put(Named(self.id, dir, name.as_bytes().into()), entry);
     }
 }
 
@@ -92,12 +101,12 @@ where
     }
 
     /// Chosen by bits of the hash that the shard itself does not use.
-    fn shard(&self, key: &K) -> RefMut<'_, Shard<K, V>> {
+    fn shard(&self, key: &impl Hash) -> RefMut<'_, Shard<K, V>> {
         let middle = (FxBuildHasher.hash_one(key) >> 24) as u32;
-        self.0[middle as usize % self.0.len()].borrow_mut()
+        self.0[(middle as usize * self.0.len()) >> 32].borrow_mut()
     }
 
-    fn get(&self, key: &K) -> Option<V> {
+    fn get(&self, key: &(impl Hash + Equivalent<K>)) -> Option<V> {
         self.shard(key).get(key).copied()
     }
 
@@ -115,8 +124,8 @@ impl Weighter<(u64, InodeId), Option<Inode>> for Size {
     }
 }
 
-impl Weighter<(u64, Place), Option<Entry>> for Size {
-    fn weight(&self, key: &(u64, Place), entry: &Option<Entry>) -> u64 {
-        (size_of_val(key) + size_of_val(entry) + OVERHEAD + key.1.name.as_bytes().len()) as u64
+impl Weighter<Named<Box<[u8]>>, Option<Entry>> for Size {
+    fn weight(&self, key: &Named<Box<[u8]>>, entry: &Option<Entry>) -> u64 {
+        (size_of_val(key) + size_of_val(entry) + OVERHEAD + key.2.len()) as u64
     }
 }

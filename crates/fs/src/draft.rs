@@ -9,8 +9,11 @@ use emberfs_types::{
 };
 use smallvec::SmallVec;
 
-use crate::tail::{History, Place};
+use crate::tail::History;
 use crate::{Context, Miss, Plan, Volume};
+
+/// Enough for a create or a rename, and a receipt added later.
+const CHANGES_USUAL: usize = 6;
 
 /// Why an operation stopped.
 pub(crate) enum Stop {
@@ -110,21 +113,20 @@ impl<'a, A: SharedArea> Draft<'a, A> {
 
     /// Reads what a name leads to. The answer now depends on both.
     pub fn child(&mut self, dir: &File, name: &Name) -> Outcome<Option<File>> {
-        let place = Place::new(dir.id, name);
-        let entry = if let Some(changed) = self.volume.tail.name(&place) {
+        let entry = if let Some(changed) = self.volume.tail.name(dir.id, name) {
             let entry = changed.entry;
             self.depend_on(changed.history);
             entry
         } else if dir.inode.size == 0 || self.volume.tail.holds_all_of(dir.id) {
             None
-        } else if let Some(cached) = self.volume.cache.entry(&place) {
+        } else if let Some(cached) = self.volume.cache.entry(dir.id, name) {
             cached
         } else {
             let query = Query::Entry { dir: dir.id, name: name.clone() };
             let Reading::Entry(stored) = self.volume.read(self.area, query)? else {
                 unreachable!()
             };
-            self.volume.cache.put_entry(place, stored);
+            self.volume.cache.put_entry(dir.id, name, stored);
             stored
         };
         entry.map(|entry| self.file(entry.inode)).transpose()
@@ -172,6 +174,9 @@ impl<'a, A: SharedArea> Draft<'a, A> {
     }
 
     pub fn push(&mut self, change: Change) {
+        if self.edit.changes.is_empty() {
+            self.edit.changes.reserve_exact(CHANGES_USUAL);
+        }
         self.edit.changes.push(change);
     }
 

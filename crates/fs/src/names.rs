@@ -36,8 +36,6 @@ impl<A: SharedArea> Draft<'_, A> {
         self.shows = self.shows.max(Numbers::safe_after(self.volume.applied.next()));
 
         let file = File { id, inode: self.new_inode(dir, create) };
-        // Both inodes, the name and the note; and a target, or a receipt added later.
-        self.edit.changes.reserve_exact(5);
         self.attach(dir, &create.name, &file)?;
         if create.kind == Kind::Symlink {
             self.store(&file, 0, create.target.clone());

@@ -5,7 +5,6 @@
 //! kept here. A value may leave once the record that set it is digested, and not before.
 
 use std::collections::{BTreeMap, VecDeque, btree_map, hash_map};
-use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -30,13 +29,6 @@ pub(crate) struct Place {
 impl Place {
     pub fn new(dir: InodeId, name: &Name) -> Self {
         Self { dir, cookie: name.cookie(), name: name.clone() }
-    }
-}
-
-impl Hash for Place {
-    /// The cookie is already a strong hash of the name.
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.dir, self.cookie).hash(state);
     }
 }
 
@@ -113,8 +105,10 @@ impl Tail {
         self.files.get(&inode)
     }
 
-    pub fn name(&self, place: &Place) -> Option<&TailName> {
-        self.names.get(place)
+    /// A directory is here for as long as any of its names is, and most on a path are not.
+    pub fn name(&self, dir: InodeId, name: &Name) -> Option<&TailName> {
+        self.file(dir)?;
+        self.names.get(&Place::new(dir, name))
     }
 
     /// The changed names of a directory whose cookies are greater than `after`, in order.
@@ -221,17 +215,14 @@ impl Tail {
         self.digested = self.digested.max(index);
     }
 
-    /// Lets go of at most `budget` digested changes, and says whether more are left.
+    /// Lets go of about `budget` digested changes, in whole records, and says whether more are left.
     pub fn retire(&mut self, budget: usize, cache: &Section) -> bool {
-        let digested = self.digested;
-        for _ in 0..budget {
-            let Some((index, key)) = self.changes.pop_front_if(|(index, _)| *index <= digested)
-            else {
-                return false;
-            };
+        let upto = self.changes.get(budget).map_or(self.digested, |&(index, _)| index);
+        let upto = upto.min(self.digested);
+        while let Some((index, key)) = self.changes.pop_front_if(|(index, _)| *index <= upto) {
             self.retire_change(index, key, cache);
         }
-        self.changes.front().is_some_and(|(index, _)| *index <= digested)
+        self.changes.front().is_some_and(|(index, _)| *index <= self.digested)
     }
 
     /// Gives back the room that a burst took, once little of it is in use.
@@ -258,7 +249,7 @@ impl Tail {
                     && name.get().history.last == index
                 {
                     let (place, name) = name.remove_entry();
-                    cache.put_entry(place, name.entry);
+                    cache.put_entry(place.dir, &place.name, name.entry);
                 }
             }
             Key::Bytes(id, range) => {

@@ -7,7 +7,6 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use smallvec::{SmallVec, smallvec};
 
 use crate::{Entry, Epoch, Inode, InodeId, Name, NodeId, Position};
 
@@ -31,7 +30,7 @@ impl Record {
     /// later ask which of its records survived.
     pub fn opening(position: Position) -> Self {
         let note = Change::put_note(NoteKey::EpochStart(position.epoch), &position.index);
-        Self { position, body: Edit { changes: smallvec![note], data: Bytes::new() }.encode() }
+        Self { position, body: Edit { changes: vec![note], data: Bytes::new() }.encode() }
     }
 }
 
@@ -45,7 +44,7 @@ impl Record {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Edit {
     /// At most one of them is a [`Change::Write`].
-    pub changes: SmallVec<[Change; 2]>,
+    pub changes: Vec<Change>,
     /// The bytes of that write. They lie outside the changes so that decoding need not copy them.
     pub data: Bytes,
 }
@@ -53,7 +52,7 @@ pub struct Edit {
 impl Edit {
     /// The body of a record.
     pub fn encode(&self) -> Bytes {
-        let body = Vec::with_capacity(self.data.len() + 128);
+        let body = Vec::with_capacity(self.data.len() + 96 * self.changes.len());
         let mut body = postcard::to_extend(&self.changes, body).expect("a vector grows");
         body.extend_from_slice(&self.data);
         body.into()

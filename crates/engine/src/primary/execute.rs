@@ -172,12 +172,11 @@ impl Primary {
             return Ok(Some(Outcome::plain(Err(Errno::ESTALE), Index(0))));
         }
 
-        let space_low = env.replicator.space_low(self.volume);
         let context = Context {
             caller: &ask.caller,
             session,
             now: env.shared.wall,
-            space_low: space_low && !leased,
+            space_low: ask.op.mutates() && !leased && env.replicator.space_low(self.volume),
         };
         let Plan { answer, edit, mut shows, touches } =
             self.fs.plan(env.area, &context, ask.inode, &ask.op)?;

@@ -25,10 +25,12 @@ pub(super) struct Hints {
 impl Hints {
     pub fn note(&mut self, op: &Op, inodes: &[InodeId]) {
         let (offset, len) = if let Op::Read { offset, len } = *op { (offset, len) } else { (0, 0) };
-        for &inode in inodes {
-            if self.batch.len() < BATCH_MAX && self.mentioned.insert((inode, offset, len)) {
-                self.batch.push((inode, offset, len));
-            }
+        // The directory of a lookup was mentioned when it was itself looked up.
+        if let Some(&inode) = inodes.last()
+            && self.batch.len() < BATCH_MAX
+            && self.mentioned.insert((inode, offset, len))
+        {
+            self.batch.push((inode, offset, len));
         }
     }
 
