@@ -4,7 +4,8 @@
 //! A node plays two parts for a volume. Its `route` carries the calls of local processes to
 //! whoever is primary, and its `primary`, if it has that role, executes everyone's. They talk
 //! through the same messages whether or not they are on the same node, so a handover or takeover is
-//! just a route sending to another address.
+//! just a route sending to another address. Only a question that nothing stands in the way of goes
+//! straight to a primary on its own node: most calls are steps of a path.
 //!
 //! ```text
 //!  call ─▶ writers ─▶ route ── Request ──▶ primary ─▶ fs ─▶ replication ─▶ journal, replicas
@@ -226,6 +227,15 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             }
             route
         });
+        if let Some(session) = route.needs_no_message(&call, &mut self.writers, &mut self.shared)
+            && let Some(primary) = self.primaries.get_mut(&volume)
+        {
+            let Self { shared, replicator, area, .. } = self;
+            let env = &mut primary::Env { shared, replicator, area };
+            if let Some(answer) = primary.answer_at_once(session, &mut call, env) {
+                return self.shared.answers.push_back((id, answer));
+            }
+        }
         route.handle_call(id, call, &mut self.writers, &mut self.shared);
         self.deliver_loopback();
     }

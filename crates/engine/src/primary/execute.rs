@@ -6,8 +6,8 @@ use emberfs_fs::{Author, Context, Miss, Plan};
 use emberfs_lease::{Access, Occasion};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, CALL_DEADLINE, Change, Edit, Errno, FileId, Index, Inode, InodeId, Journal, Op, Reply,
-    SharedArea,
+    Answer, CALL_DEADLINE, Call, Change, Edit, Errno, FileId, Index, Inode, InodeId, Journal, Op,
+    Reply, SessionId, SharedArea,
 };
 
 use super::{Env, Job, Primary, Withdrawal, sessions};
@@ -73,6 +73,39 @@ impl Primary {
         }
         self.fs.forget_fetched(!self.parked.is_empty());
         self.send_recalls(env.shared);
+    }
+
+    /// Answers a question from this node, unless it or its answer would have to wait. The call is
+    /// then as it was, and must come the usual way.
+    pub fn answer_at_once<J: Journal, S: SharedArea>(
+        &mut self,
+        session: SessionId,
+        call: &mut Call,
+        env: &mut Env<'_, J, S>,
+    ) -> Option<Answer> {
+        let node = env.shared.config.node;
+        if self.session_mut(node, session).is_none() || !self.holds_lease(env) {
+            return None;
+        }
+        let ask = Ask {
+            ticket: 0,
+            after: 0,
+            once: Once::Harmless,
+            caller: std::mem::take(&mut call.caller),
+            inode: call.file.inode,
+            op: std::mem::replace(&mut call.op, Op::GetAttr),
+            hurry: false,
+            told: false,
+        };
+        let job = Job { node, session, ask, arrived: env.shared.now };
+        if let Ok(Some(Outcome { answer, shows, .. })) = self.plan(&job, env)
+            && shows.max(self.last_ending) <= self.committed
+        {
+            env.shared.counters.executed += 1;
+            return Some(answer);
+        }
+        (call.caller, call.op) = (job.ask.caller, job.ask.op);
+        None
     }
 
     /// Gives the job back if it must wait.

@@ -2,7 +2,7 @@
 
 use emberfs_types::{
     Answer, Arrival, CALL_DEADLINE, Call, CallId, Caller, Create, Errno, FileId, Instant, Ledger,
-    Lock, LockMode, Op, ProcessId, Reply, SetAttr, SetTime,
+    Lock, LockMode, Op, ProcessId, Reply, SessionId, SetAttr, SetTime,
 };
 
 use super::barriers::{Barriers, count_down, is_unlock, lock_barrier};
@@ -32,6 +32,25 @@ impl Route {
             _ => {}
         }
         self.submit(Some(id), call, writers, shared);
+    }
+
+    /// The session in which this node's own primary may be asked directly: if the call would be sent
+    /// at once, and its answer would leave nothing to do here.
+    pub fn needs_no_message<L: Ledger>(
+        &mut self,
+        call: &Call,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) -> Option<SessionId> {
+        let only_asks =
+            matches!(call.op, Op::Lookup(_) | Op::GetAttr | Op::Read { .. } | Op::List { .. });
+        self.keep_session(shared);
+        let is_clear = only_asks
+            && self.permit().is_some()
+            && self.leased.is_empty()
+            && !self.barriers.block(call)
+            && writers.admit(call).is_ok();
+        self.session.id().filter(|_| is_clear)
     }
 
     fn release<L: Ledger>(&mut self, call: &Call, writers: &mut Writers<L>, shared: &mut Shared) {
