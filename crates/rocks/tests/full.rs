@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 
-use emberfs_types::{InodeId, Kind, StoreEvent, StoreJob};
+use emberfs_types::{InodeId, Kind, StoreEvent, StoreJob, Wanted};
 use rig::support::{History, VOLUME};
 use rig::{MIB, Mounted, Store, eventually};
 
@@ -107,4 +107,21 @@ fn jobs_wait_out_a_disk_with_no_room_at_all_and_lose_nothing() {
     let store = Store::start(&disk.path());
     assert_eq!(store.submitted, 3);
     store.check(&history);
+}
+
+#[test]
+fn a_copy_with_no_room_for_both_states_catches_up_by_forfeiting_the_old() {
+    let (disk, other) = (Mounted::tmpfs(48 * MIB), tempfile::tempdir().unwrap());
+    let (mut behind, mut history) = (Store::start(&disk.path()), History::default());
+    let files = fill(&mut behind, &mut history, 50_000);
+    let since = history.end();
+    for file in files {
+        history.remove(file);
+        let file = history.create(Kind::File);
+        history.append(file, 50_000);
+    }
+    let mut source = Store::start(other.path());
+    source.digest(&history);
+    behind.import_from(&mut source, Wanted { since, ..Wanted::default() });
+    behind.check(&history);
 }

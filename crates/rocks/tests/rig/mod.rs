@@ -75,6 +75,9 @@ impl Store {
             source.service.submit(StoreJob::Export(id));
             let event = source.wait(|event| matches!(event, StoreEvent::Exported(..)));
             let StoreEvent::Exported(_, chunk) = event else { unreachable!() };
+            if self.service.space().low {
+                self.service.submit(StoreJob::Forfeit(VOLUME));
+            }
             self.service.submit(StoreJob::Import(VOLUME, chunk.clone()));
             self.wait(|event| matches!(event, StoreEvent::Imported(..)));
             if chunk.last {
