@@ -17,6 +17,9 @@ pub(crate) const PIECES_IN_FLIGHT: u32 = 4;
 /// A snapshot pins disk space, so one whose importer has been silent this long is let go.
 const IMPORTER_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Bytes a second that may be sent again. On a slow link, what seems lost may be on its way.
+const RESEND_RATE: f64 = 2.5e6;
+
 #[derive(Default)]
 pub(crate) struct Exports {
     /// By importer.
@@ -33,6 +36,7 @@ struct Export {
     /// Whether the shared area is making a piece, and whether it has made the last.
     is_reading: bool,
     is_whole: bool,
+    resend_at: Instant,
     expires: Instant,
 }
 
@@ -70,9 +74,14 @@ impl VolumeCopy {
                 while export.applied < fetch.applied && export.pieces.pop_front().is_some() {
                     export.applied += 1;
                 }
-                let is_missed = |piece: &&Piece| fetch.again && piece.number >= fetch.received;
-                for piece in export.pieces.iter().filter(is_missed) {
-                    self.exports.bytes += piece.chunk.body.len() as u64;
+                let resends = fetch.again && cx.now >= export.resend_at;
+                for piece in
+                    export.pieces.iter().filter(|it| resends && it.number >= fetch.received)
+                {
+                    let bytes = piece.chunk.body.len();
+                    self.exports.bytes += bytes as u64;
+                    export.resend_at = export.resend_at.max(cx.now)
+                        + Duration::from_secs_f64(bytes as f64 / RESEND_RATE);
                     cx.send(from, self.volume, Topic::Piece(piece.clone()));
                 }
             }
@@ -103,6 +112,7 @@ impl VolumeCopy {
             pieces: VecDeque::new(),
             is_reading: false,
             is_whole: false,
+            resend_at: cx.now,
             expires: cx.now + IMPORTER_TIMEOUT,
         };
         self.exports.running.insert(importer, export);

@@ -28,9 +28,8 @@ use crate::export::PIECES_IN_FLIGHT;
 use crate::message::{Excuse, Fetch, Piece, Topic, TransferId};
 use crate::pacing::FILL_EASY;
 
-/// How long to wait for a piece before asking again. Each time in vain doubles it.
-const ASK_MIN: Duration = Duration::from_millis(100);
-const ASK_MAX: Duration = Duration::from_millis(1600);
+/// How long to wait for a piece before asking again.
+const ASK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A source that answers heartbeats but has sent nothing for this long is given up.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -87,7 +86,6 @@ struct Import {
     held_until: VecDeque<Instant>,
     heard: Instant,
     ask_at: Instant,
-    ask_wait: Duration,
 }
 
 impl Imports {
@@ -179,7 +177,7 @@ impl VolumeCopy {
                 return retry_at;
             }
             if !self.begin_import(cx, is_urgent) {
-                return now + ASK_MIN;
+                return now + ASK_INTERVAL;
             }
         }
 
@@ -188,8 +186,7 @@ impl VolumeCopy {
         let applied = import.received - self.imports.jobs.max(import.held_until.len() as u32);
         let again = import.ask_at <= now;
         if again {
-            import.ask_at = now + import.ask_wait;
-            import.ask_wait = (2 * import.ask_wait).min(ASK_MAX);
+            import.ask_at = now + ASK_INTERVAL;
         }
         if again || applied > import.reported {
             import.reported = applied;
@@ -237,7 +234,6 @@ impl VolumeCopy {
             held_until: VecDeque::new(),
             heard: cx.now,
             ask_at: cx.now,
-            ask_wait: ASK_MIN,
         });
         true
     }
@@ -256,13 +252,13 @@ impl VolumeCopy {
         while let Some(chunk) = import.early.remove(&import.received) {
             import.received += 1;
             import.is_whole = chunk.last;
-            (import.heard, import.ask_wait) = (cx.now, ASK_MIN);
+            import.heard = cx.now;
             if is_joining {
                 let rest = Duration::from_secs_f64(chunk.body.len() as f64 / JOINING_RATE);
                 cx.intake_until = cx.intake_until.max(cx.now) + rest;
                 import.held_until.push_back(cx.intake_until);
             }
-            import.ask_at = *import.held_until.back().unwrap_or(&cx.now) + ASK_MIN;
+            import.ask_at = *import.held_until.back().unwrap_or(&cx.now) + ASK_INTERVAL;
             self.imports.bytes += chunk.body.len() as u64;
             let room = DAMAGED_MAX.saturating_sub(self.imports.damaged.len());
             self.imports.damaged.extend(chunk.damaged.iter().take(room));

@@ -248,3 +248,13 @@ fn a_repair_whose_source_hangs_does_not_stop_commits() {
     assert!(longest_stall(&mut world, ms(20_000)) < ms(100));
     assert_eq!(status(&world, B).damaged_files, 1);
 }
+
+#[test]
+fn an_import_goes_on_as_soon_as_its_pieces_get_through_again() {
+    let mut world = catching_up(false);
+    world.choked.insert(C);
+    world.run(ms(1700));
+    let before = status(&world, C).bytes_imported;
+    world.choked.clear();
+    world.run_until(ms(150), |world| status(world, C).bytes_imported > before).unwrap();
+}
