@@ -37,7 +37,8 @@ const COMPLAINT_AGE_MAX: Duration = Duration::from_secs(1);
 const PRECEDENCE: Duration = Duration::from_millis(150);
 const PATIENCE: Duration = Duration::from_millis(400);
 
-/// Having agreed to a takeover, a copy renews no promise for this long (R7).
+/// Having sought a takeover, a copy renews no promise for this long (R7). It cannot know whether
+/// another has taken it at its word.
 const AGREEMENT: Duration = Duration::from_millis(250);
 
 /// How long a primary that has shown a sign of life has to get its promise renewed.
@@ -256,6 +257,7 @@ impl VolumeCopy {
         }
         takeover.heard.retain(|_, (_, heard)| now - *heard < STANDING_LIFE);
         takeover.lapsed = Some(self.promise.until);
+        takeover.agreed_until = now + AGREEMENT;
         let since = *takeover.seeking_since.get_or_insert(now);
         // If this takes long, it may be because the copies have changed.
         self.map.read_by(now + RECHECK);
@@ -277,7 +279,6 @@ impl VolumeCopy {
     }
 
     fn consider_claiming(&mut self, cx: &mut Cx<'_>, own: &Standing) -> Instant {
-        let is_agreed = self.is_agreed(cx, own);
         // A copy whose disk hangs would only get in the way of one that can finish.
         let is_able = self.log.is_seal_flushed() && !cx.is_stalled();
         let is_eligible = is_able
@@ -285,9 +286,6 @@ impl VolumeCopy {
         let wait = PRECEDENCE * self.better_candidates(cx, own);
 
         let takeover = &mut self.takeover;
-        if is_agreed {
-            takeover.agreed_until = cx.now + AGREEMENT;
-        }
         if !is_eligible || cx.now < takeover.defer_until {
             takeover.eligible_since = None;
             return if is_eligible { takeover.defer_until } else { Instant::NEVER };

@@ -238,3 +238,19 @@ fn a_claim_that_can_win_is_not_withdrawn_for_a_copy_that_is_further_on() {
     expect_primary(&mut world, &[B, C], ms(300));
     assert_eq!(world.map[&V].epoch, Epoch(2), "one claim was enough");
 }
+
+#[test]
+fn a_primary_that_returns_just_as_the_promises_end_costs_no_second_term() {
+    for seed in 0..300 {
+        let mut world = World::unstarted(seed, Setup { has_drift: true, ..Setup::default() });
+        world.write_interval = None;
+        world.each(World::start);
+        world.weather.delay = ms(10);
+        world.run(ms(1000));
+        world.cuts.extend([(A, B), (A, C)]);
+        world.run(LEASE_TERM.saturating_sub(ms(seed % 150)));
+        world.cuts.clear();
+        world.run(ms(800));
+        assert!(world.primary(V).is_some(), "seed {seed}");
+    }
+}
