@@ -36,7 +36,11 @@ These stood open for a while. Each now has a test that was seen to fail before i
 
 | hole | fix |
 | --- | --- |
-| A repair of one file made a copy unusable until it ended. With the other replica catching up, the loss of the primary's disk lost the volume. | A repair is gathered in memory first ([replication.md](replication.md)). |
+| A repair of one file made a copy unusable until it ended. With the other replica catching up, the loss of the primary's disk lost the volume. | A repair was gathered in memory first. |
+| That left two ways to the same loss: a repair too large to gather, and a crash while one was applied. | Every import is staged beside the copy ([imports.md](imports.md)). |
+| One bad block in the last copy that had it kept any other from being made, so the volume never committed again. | The rest is salvaged. |
+| With two journals full after a power cut and the third node given up, there was no room for an opening, for ever. | A copy that has been given up is not waited for. |
+| A repair whose source hung kept its replica from digesting for 30 s, and stopped commits if that was the only one. | The repair gives way. |
 | A newcomer that was cut off dropped its undigested records, and a late swap of the map then left confirmed records on one disk. | It keeps them until the primary has it erased. |
 | A lock outlived its owner's close, if a wait for it was granted after the close, or its grant overtook the answer to an earlier unlock. | The route gives back the first, and remembers the second. |
 | With replicas that answered heartbeats and could not flush, each call got its own five seconds. | A primary that has committed nothing for 2.5 s says so, and counts as silent from when that began. |
@@ -44,12 +48,11 @@ These stood open for a while. Each now has a test that was seen to fail before i
 
 ## Open
 
-Found by reading, and not reproduced. Each needs one copy's disk lost while *both* others are in the
-middle of an import, and then loses the volume.
+Found by reading, and not reproduced. None loses data or gives a wrong answer.
 
-- A repair larger than a quarter of the journal is applied as it comes. It begins only while two other
-  copies are complete, but the second replica may begin an import just afterwards.
-- A node that crashes while it applies a gathered repair is left incomplete until it imports again.
+- A primary repairs itself by handing over to a sound replica. While some file is damaged on all three
+  there is none, so later damage on the primary gives `EIO` until that file is removed or the volume moved.
+- A repair that takes longer than its volume takes to write half a journal waits for a quieter time.
 
 ## Tried, and judged safe
 

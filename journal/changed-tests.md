@@ -95,3 +95,14 @@ counts as damage.
 stream forks, and that the true copies then survive. `former_copies_do_not_take_over_under_a_restored_map`
 replaces it, and demands that there is no fork. The random test of replication and the simulator now
 restore maps that they used to avoid. That adds faults, and so changes what each seed does.
+
+## Changed with staged imports, and not yet checked by another
+
+- `a_half_imported_copy_passes_on…` is now `a_copy_that_cannot_be_read_passes_on…`. A repair no longer
+  leaves a copy half imported, so it hangs the shared area while one is put in place. The primary is due
+  at the same time. It now also asserts that this copy is ahead, and is still unreadable afterwards.
+- `a_repair_leaves_a_source…` waits for something to be staged, where it waited for a copy to be
+  incomplete. It fails if imports are applied as they come.
+- The store's tests unstage after an import, and forfeit where they are about an incomplete copy.
+- The simulator compares copies only once none is unpacking: 5 of 5,000 seeds had compared one that was.
+  A quarter of its seeds, and two fifths of the random test's, have faults added. None was taken away.

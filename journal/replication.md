@@ -64,6 +64,9 @@ That has one hole: an old disk can bring back a rival log that had been truncate
 seeks a primary also says what it knows to be committed, and an untrusted copy that contradicts
 this drops its tail. Both cases are now named tests in `scenarios/recovery.rs`.
 
+And "all" left the deadlock in place when one node was gone for good. A copy that the operator has given
+up is no longer waited for here either.
+
 ## Importing without losing a vote
 
 A half-imported copy cannot be read, yet it may be the only survivor with some confirmed records.
@@ -86,19 +89,25 @@ new as the one that it began with. Its source had crashed and lost that part of 
 not digest again without a commit, and could not commit without an importer. But the importer's need
 is itself proof that the stream is committed that far, and a new primary now takes it as such.
 
-### A repair must not cost the last source
+Imports are now staged beside the copy, and it is unreadable only while one is put in place.
+[imports.md](imports.md) tells why.
 
-A copy is incomplete from an import's first chunk to its last, and a repair is an import. So one
-damaged file could turn the loss of one disk into the loss of the volume, if the third copy happened
-to be catching up. Three ways out were weighed:
+## Claims that come to nothing
 
-- *No repair while another copy is behind.* That leaves the damaged file on one good disk for as long
-  as the catching up takes, and does nothing if the catching up begins second.
-- *Repairs that leave the copy readable.* The file must then be fetched as of the importer's own
-  position, which no source keeps.
-- *Chosen:* gather the pieces in memory, and apply them once the last has come. The source can die at
-  any moment and leave the copy as it was. Memory is bounded by a quarter of the journal; beyond that
-  the first rule applies, on the source's word that a third copy is complete.
+A claim is made on what the others said a moment before, and two things could make that untrue.
+
+*Late records put another copy ahead.* The claimant pressed on for 750 ms, or up to eight times that,
+and the better copy made way for 400 ms after each message of it, however late. Letting that copy simply
+claim over it would be unsafe for time: the first may yet win with the third, and deposing a winner costs
+a term. Only the claimant can tell. It now withdraws once a voter is ahead and no vote that may still
+come could make up for that, and every standing passes the news on. The test allows the better copy
+50 ms (virtual) from the start of the bad claim. A claimant that *dies* still costs 400 ms after the last
+message from it.
+
+*A replica promised again just after it had said that it was seeking.* It held back only if it knew that
+a quorum agreed, and it need not know. The other's claim then deposed the primary, and could not win for
+a whole term. One seed in 8,000 met this. Having sought is now enough to hold back for 250 ms, which is
+also the price: a replica that was cut off alone is that much later with its first promise.
 
 ## Replacing a copy
 
@@ -144,6 +153,7 @@ copies, but a loss showed only if the primary also died in a window of milliseco
 The random test steers clear of the first two.
 
 - **A map restored from before a change of copies, if two former copies have lost their disks since.**
-- **Damage on one copy and a lost disk on another** count as two losses.
+- **Damage on one copy and a lost disk on another** count as two losses. They may cost the damaged
+  file, but not the volume.
 - A copy further behind than the history in memory catches up by rounds of imports. That ends only
   if importing is faster than the volume is written.

@@ -61,7 +61,8 @@ In 90347 the volume then had no primary for 6.4 s. We had taken the start of tha
 it was not. A message from the *previous* takeover arrived late, a replica that had no promise yet took
 it for agreement, and its claim deposed a healthy primary, whose lease had then to run out. Such a
 message is now ignored. The last 2 s of the gap went on that replica's claim, which could not win, and
-on late copies of it, for each of which the others made way. That part is as it was.
+on late copies of it, for each of which the others made way. Such a claim is now withdrawn
+([replication.md](replication.md#claims-that-come-to-nothing)).
 
 Further sweeps while these were being closed found two more delays, both as a call that failed after the
 cluster had seemed whole again:
