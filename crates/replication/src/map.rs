@@ -57,7 +57,9 @@ impl VolumeCopy {
         match event {
             // Probably just late, but only a read can tell.
             MapEvent::Seen(seen) if seen.epoch <= self.placement.epoch => {
-                if seen != self.placement {
+                // If it is wrong, the answer to a swap that put it right may still be on its way.
+                let is_wrong = seen.epoch < self.epoch || seen.copies != self.roster.copies;
+                if is_wrong || seen != self.placement {
                     self.map.read_by(cx.now);
                 }
             }
@@ -83,9 +85,8 @@ impl VolumeCopy {
             }
             MapEvent::Failed(_) => {
                 self.takeover.end_swap(cx.now + MAP_RETRY);
-                if let Some(until) = &mut self.map.awaited_until {
-                    *until = cx.now + MAP_RETRY;
-                }
+                // Even if none is awaited: a late answer may have been taken for this one.
+                self.map.awaited_until = Some(cx.now + MAP_RETRY);
             }
         }
     }
