@@ -73,3 +73,16 @@ Unpaced, 600 MB were copied in 0.6 to 1.2 s, and in the two runs that began quie
 from 0.1 ms to 1.7 and to 60 ms. So a newcomer takes 32 MB/s. We expected that pieces of 64 KB, evenly
 spaced, would do better than pieces of 1 MB, and built that too. Over seven alternating runs its p99
 was 0.1 to 46 times that at rest, against 0.5 to 3.7. That is noise, not a result; the simpler stayed.
+
+## Trying the promises on six nodes
+
+We set up six nodes in three racks by `init` and `enroll`, on an etcd with TLS and client certificates,
+and tried each thing that is promised of a fleet. Restarting every node in turn, draining and
+rebalancing failed none of 3,876 rounds of create, fsync, rename, read and unlink over 60 volumes.
+Garbage, a missing certificate, an expired one and another cluster's node were each refused and logged.
+A snapshot from before a drain, restored with `etcdctl`, was put right to the last entry.
+
+What fell short was a node that is down. It leads nothing, so `volume create --spread` gave it every
+new volume. `rebalance` stopped at the first move to it, and `volume move` waited for ever. The map
+does not know who is down, so the commands now try to connect: they place nothing there, and make the
+other moves. Draining a forgotten node used to take it back without a word.

@@ -1,6 +1,6 @@
 //! A running cluster as an operator's command reaches it: through one node, and that node's map.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use emberfs_node::admin::{self, Request, Response};
 use emberfs_node::{Config, mounts};
 use emberfs_types::{Answer, FileId, Keeping, NodeId, Placement, VolumeId};
 
+use crate::presence::absent;
 use crate::{list, print, status};
 
 /// A request can be lost, or given up by a primary whose replica lags.
@@ -23,6 +24,8 @@ const POLL: Duration = Duration::from_millis(20);
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
 /// Nothing tells a slow copy from a stuck one, so the operator is only reminded.
 const REMIND_EVERY: Duration = Duration::from_secs(30);
+/// How long a node that is waited for has to start, before it is looked for.
+const START_PATIENCE: Duration = Duration::from_secs(10);
 const MAP_PATIENCE: Duration = Duration::from_secs(15);
 const UNDER_WAY_MAX: usize = 256;
 /// A node takes in copies at a fixed rate however many there are, but small ones mostly wait.
@@ -43,6 +46,7 @@ struct Journey {
     since: Instant,
     ask_at: Instant,
     remind_at: Instant,
+    knock_at: Instant,
 }
 
 impl Cluster {
@@ -94,7 +98,8 @@ impl Cluster {
     }
 
     /// Takes each volume to its target, and says so as they arrive. A node gives copies to one other at a
-    /// time. It can be interrupted at any point, and run again.
+    /// time. Moves to a node that is down are passed over, and reported at the end. It can be
+    /// interrupted at any point, and run again.
     pub fn carry_out(&self, targets: Vec<(Placement, Target)>, is_dry_run: bool) -> Result<()> {
         let total = targets.len();
         if is_dry_run {
@@ -106,7 +111,8 @@ impl Cluster {
         }
         let mut waiting: VecDeque<_> = targets.into_iter().map(Journey::new).collect();
         let (mut under_way, mut arrived) = (Vec::<Journey>::new(), 0);
-        while arrived < total {
+        let mut down = BTreeSet::new();
+        while !waiting.is_empty() || !under_way.is_empty() {
             for _ in 0..waiting.len() {
                 let next = waiting.pop_front().expect("it has been counted");
                 if under_way.len() < UNDER_WAY_MAX && next.can_join(&under_way) {
@@ -128,9 +134,33 @@ impl Cluster {
                     under_way.push(journey);
                 }
             }
+            down.extend(self.absent_destinations(&mut under_way)?);
+            let can_arrive = |it: &Journey| it.destinations().all(|node| !down.contains(&node));
+            under_way.retain(can_arrive);
+            waiting.retain(can_arrive);
             thread::sleep(if under_way.is_empty() { Duration::ZERO } else { POLL });
         }
+        ensure!(
+            arrived == total,
+            "{} of {total} moves were passed over, as these nodes are down: {}. Start or drain them",
+            total - arrived,
+            list(down)
+        );
         Ok(())
+    }
+
+    /// The nodes that are down, of those that have been waited for a while.
+    fn absent_destinations(&self, under_way: &mut [Journey]) -> Result<BTreeSet<NodeId>> {
+        let (now, mut awaited) = (Instant::now(), BTreeSet::new());
+        for journey in under_way.iter_mut().filter(|journey| journey.knock_at <= now) {
+            journey.knock_at = now + START_PATIENCE;
+            awaited.extend(journey.destinations());
+        }
+        if awaited.is_empty() {
+            return Ok(awaited);
+        }
+        let members = patiently(|| self.map.members())?;
+        Ok(absent(members.iter().filter(|member| awaited.contains(&member.node))))
     }
 
     /// Asks for the next step if it is time to. Returns whether the volume has arrived.
@@ -139,6 +169,7 @@ impl Cluster {
         let Some(step) = journey.target.next_step(placement) else { return Ok(true) };
         let now = Instant::now();
         if journey.step.replace(step) != Some(step) {
+            journey.knock_at = now + START_PATIENCE;
             (journey.since, journey.ask_at, journey.remind_at) = (now, now, now + REMIND_EVERY);
         }
         match step {
@@ -172,7 +203,21 @@ impl Journey {
     fn new((from, target): (Placement, Target)) -> Self {
         let new = target.copies.iter().copied().filter(|node| !from.copies.contains(node));
         let (source, newcomers, now) = (from.primary, new.collect(), Instant::now());
-        Self { target, source, newcomers, step: None, since: now, ask_at: now, remind_at: now }
+        Self {
+            target,
+            source,
+            newcomers,
+            step: None,
+            since: now,
+            ask_at: now,
+            remind_at: now,
+            knock_at: now + START_PATIENCE,
+        }
+    }
+
+    /// The nodes that must be up for it to arrive.
+    fn destinations(&self) -> impl Iterator<Item = NodeId> {
+        self.newcomers.iter().copied().chain([self.target.copies[0]])
     }
 
     /// Whether it can start without any node sending faster than one node takes in.

@@ -140,6 +140,10 @@ impl Subject {
         let member = members.iter().find(|member| member.node == node);
         let member =
             member.with_context(|| format!("there is no node {node}: see `emberfs node list`"))?;
+        ensure!(
+            (member.state, state) != (MemberState::Forgotten, MemberState::Draining),
+            "node {node} has been forgotten; `drain --undo` takes it back"
+        );
         let mut held = Vec::new();
         if state != MemberState::Active {
             held = cluster.volumes()?;

@@ -13,6 +13,7 @@ mod files;
 mod fleet;
 mod fsck;
 mod manual;
+mod presence;
 mod setup;
 mod show;
 mod status;

@@ -131,6 +131,22 @@ fn a_dead_nodes_copies_are_rebuilt_so_that_a_second_may_die() {
 }
 
 #[test]
+fn a_node_that_is_down_is_given_no_volume_and_holds_up_no_other_move() {
+    let cluster = racked(5).start().unwrap();
+    cluster.kill(5).unwrap();
+    let paths: Vec<_> = (0..10).map(|name| format!("@1/{name}")).collect();
+    run(&cluster, &format!("volume create --spread {}", paths[..5].join(" "))).unwrap();
+    run(&cluster, &format!("volume create {}", paths[5..].join(" "))).unwrap();
+    let led_by =
+        |node| volumes(&cluster, 1).unwrap().iter().filter(|it| it.primary == node).count();
+    assert!(volumes(&cluster, 1).unwrap().iter().all(|it| it.copies().all(|node| node != 5)));
+
+    let before = led_by(1);
+    assert!(run(&cluster, "rebalance @1").unwrap_err().contains("these nodes are down: 5"));
+    assert!(led_by(1) < before);
+}
+
+#[test]
 fn a_volume_is_reached_while_the_one_above_it_is_down_and_the_way_to_it_is_fixed() {
     let cluster = racked(5).start().unwrap();
     let (spool, users) = (cluster.mount(4).join("spool"), cluster.mount(4).join("spool/users"));
@@ -274,6 +290,7 @@ fn a_node_is_not_given_up_while_anyone_hears_it() {
     cluster.kill(3).unwrap();
     run(&cluster, "node forget 3 @2 --abandon-copies").unwrap();
 
+    assert!(run(&cluster, "node drain 3 @2").unwrap_err().contains("forgotten"));
     cluster.start(3).unwrap();
     let is_refused = |log: &String| log.contains("node 3, which has been forgotten");
     let refusal = || fs::read_to_string(cluster.node_dir(1).join("log")).ok().filter(is_refused);

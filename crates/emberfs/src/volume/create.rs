@@ -16,11 +16,13 @@ use emberfs_fleet::{COPIES, Fleet};
 use emberfs_harness::wait_for;
 use emberfs_node::moves::Whereabouts;
 use emberfs_types::{
-    Errno, FileId, Keeping, Name, NodeId, Placement, Reply, Timestamp, VolumeId, Waypoint,
+    Errno, FileId, Keeping, MemberState, Name, NodeId, Placement, Reply, Timestamp, VolumeId,
+    Waypoint,
 };
 
 use super::batch::{BATCH, Batch};
 use crate::cluster::{Cluster, patiently};
+use crate::presence::absent;
 use crate::{list, node_id};
 
 #[derive(Args)]
@@ -86,7 +88,7 @@ impl Census {
 impl Create {
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.paths[0])?;
-        let (fleet, mut census) = (cluster.fleet()?, Census::default());
+        let (fleet, mut census) = (self.candidates(&cluster)?, Census::default());
         cluster.map.list()?.iter().for_each(|placement| census.count(placement));
         let mut batch = Batch::default();
         let begun = self.paths.iter().enumerate().try_for_each(|(done, path)| {
@@ -103,6 +105,22 @@ impl Create {
             Ok(())
         });
         batch.finish().and(begun)
+    }
+
+    /// The fleet, with the nodes that are down left out of the choice if enough others are up.
+    fn candidates(&self, cluster: &Cluster) -> Result<Fleet> {
+        let mut members = patiently(|| cluster.map.members())?;
+        let all = Fleet::new(&members);
+        if !self.replicas.is_empty() {
+            return Ok(all);
+        }
+        let absent = absent(members.iter().filter(|member| all.is_active(member.node)));
+        for member in &mut members {
+            if absent.contains(&member.node) && self.primary != Some(member.node) {
+                member.state = MemberState::Draining;
+            }
+        }
+        Ok(Some(Fleet::new(&members)).filter(|up| up.active().count() >= COPIES).unwrap_or(all))
     }
 
     /// Returns the directory that a volume is to cover, and its entry.
@@ -131,6 +149,11 @@ impl Create {
         way.reverse();
 
         let copies = self.copies(cluster, fleet, census)?;
+        let mut pairs = copies.iter().flat_map(|&one| copies.iter().map(move |&two| (one, two)));
+        if let Some((one, two)) = pairs.find(|&(one, two)| one < two && fleet.share_rack(one, two))
+        {
+            eprintln!("Warning: {inside} has two copies in one rack, on nodes {one} and {two}.");
+        }
         let volume = census.number(cluster, FileId::from_number(covered.ino()).volume)?;
         let (path, primary) = (inside, copies[0]);
         let placement =
