@@ -144,6 +144,7 @@ passdb {{
 }}
 userdb {{
   driver = static
+  default_fields = chdir=/
 }}
 service imap-login {{
   inet_listener imap {{
