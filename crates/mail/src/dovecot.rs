@@ -81,6 +81,7 @@ pub(crate) struct Settings {
 /// A running Dovecot. Any name is a user.
 pub struct Dovecot {
     server: Server,
+    pub(crate) format: Format,
     /// Where it serves IMAP.
     pub imap: SocketAddr,
     /// Where it serves LMTP.
@@ -102,7 +103,7 @@ impl Dovecot {
         command.env("DOVECOT_HOSTNAME", dir.file_name().context("the directory has no name")?);
         command.args([PROGRAM, "-F", "-c"]).arg(dir.join("dovecot.conf"));
         let server = Server::start(&command, &dir.join("log"), *lmtp)?;
-        Ok(Self { server, imap: *imap, lmtp: *lmtp })
+        Ok(Self { server, format: settings.format, imap: *imap, lmtp: *lmtp })
     }
 
     /// All that it has logged.

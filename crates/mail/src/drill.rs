@@ -16,7 +16,7 @@ use clap::ValueEnum;
 use emberfs_harness::{Direction, wait_for};
 
 use crate::logs::Complaints;
-use crate::{Dovecot, Imap, Letter, Sender, Site};
+use crate::{Dovecot, Format, Imap, Letter, Sender, Site};
 
 const USERS: [&str; 4] = ["ada", "grace", "edsger", "barbara"];
 const SENDERS_PER_NODE: usize = 2;
@@ -68,6 +68,12 @@ struct Post {
 /// Runs a drill, with at least `letters` accepted by each working node in each of its three phases.
 /// It tells `say` what it is doing.
 pub fn run(site: &Site, fault: Fault, letters: usize, say: impl Fn(&str)) -> Result<Report> {
+    // On any file system, workers that race to make an mdbox can each give its map an identity.
+    if site.dovecot(1).format == Format::Mdbox {
+        for user in USERS {
+            Imap::open(site.dovecot(1).imap, user)?;
+        }
+    }
     let post = &Post::default();
     let conducted = thread::scope(|scope| {
         for node in site.cluster.nodes() {
