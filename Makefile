@@ -16,8 +16,10 @@ export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 PURE := $(notdir $(wildcard $(addprefix crates/,types fs lease replication fleet store engine history sim model)))
 RELEASE := --release --locked --workspace
 
-.NOTPARALLEL:
-.PHONY: run demo build test lint test-pure test-shell planted tools deb
+# Cargo would take the two jobs of `test` for its own limit.
+unexport MAKEFLAGS
+
+.PHONY: run demo build test lint test-pure test-pure-aside test-shell planted tools deb
 
 run: build
 	target/release/emberfs dev --dir $(DIR)
@@ -32,7 +34,11 @@ build:
 		echo "The first build compiles RocksDB, which takes about 26 minutes of one core."
 	cargo build $(RELEASE)
 
-test: lint test-pure test-shell
+# Clusters mostly wait for leases to run out, and the pure tests only compute. So those run meanwhile,
+# at a lower priority.
+test:
+	$(MAKE) lint build
+	$(MAKE) --jobs=2 --keep-going --assume-old=tools --assume-old=build test-pure-aside test-shell
 
 tools:
 	@scripts/install test
@@ -45,6 +51,10 @@ lint: tools
 
 test-pure: tools
 	cargo test --locked --no-fail-fast $(PURE:%=-p emberfs-%)
+
+test-pure-aside:
+	@printed=$$(nice $(MAKE) --assume-old=tools test-pure 2>&1); status=$$?; \
+		printf '%s\n' "$$printed"; exit $$status
 
 test-shell: tools build
 	cargo test $(RELEASE) --no-fail-fast $(PURE:%=--exclude emberfs-%)
