@@ -37,6 +37,10 @@ impl<A: SharedArea> Draft<'_, A> {
                 require(dir.id != InodeId::ROOT, Errno::EBUSY)?;
                 self.change(dir).device = 0;
             }
+            Keeping::Inherit { uid, gid, mode } => {
+                let top = self.change(dir);
+                (top.uid, top.gid, top.mode) = (uid, gid, mode & 0o7777);
+            }
             Keeping::Close(_) | Keeping::Reopen(_) => {}
         }
         Ok(self.found(dir))

@@ -100,6 +100,9 @@ pub enum Keeping {
     Close(VolumeId),
     /// Opens a directory again, if it is closed for this volume. Gives [`Reply::Found`].
     Reopen(VolumeId),
+    /// Gives a new volume's top its owner and mode. Gives [`Reply::Found`]. The kernel would let only
+    /// root do that, and a cluster may be run by any user.
+    Inherit { uid: u32, gid: u32, mode: u16 },
 }
 
 impl Op {

@@ -4,10 +4,10 @@
 //! listing. It takes over that directory's owner and mode.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, DirBuilder, File, Metadata, Permissions};
+use std::fs::{self, DirBuilder, Metadata};
 use std::io::ErrorKind;
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -219,21 +219,21 @@ fn start(cluster: &Cluster, covered: &Metadata, placement: &Placement) -> Result
     cover(cluster, FileId::from_number(covered.ino()), placement.volume)?;
     // The number is ours alone, so this can lose only to an attempt that seemed to fail.
     patiently(|| cluster.map.create(placement))?;
-    inherit(&cluster.path(&placement.path), covered, placement)?;
+    inherit(cluster, covered, placement)?;
     let Whereabouts { volume, path, primary, replicas, .. } = placement.into();
     let copies = format!("led by node {primary} with replicas on {}", list(replicas));
     Ok(format!("{path} is volume {volume}, {copies}."))
 }
 
 /// Waits for a volume to answer, and gives its root the owner and mode of what it covers.
-fn inherit(path: &Path, covered: &Metadata, placement: &Placement) -> Result<()> {
-    let root = FileId::root_of(placement.volume).number();
-    let answers = || fs::metadata(path).ok().filter(|found| found.ino() == root);
+fn inherit(cluster: &Cluster, covered: &Metadata, placement: &Placement) -> Result<()> {
+    let (path, root) = (cluster.path(&placement.path), FileId::root_of(placement.volume));
+    let answers = || fs::metadata(&path).ok().filter(|found| found.ino() == root.number());
     wait_for("the new volume to answer", answers).with_context(|| {
         let (path, nodes) = (&placement.path, list(&placement.copies));
         format!("{path} is in the map, but are the nodes {nodes} all up?")
     })?;
-    chown(path, Some(covered.uid()), Some(covered.gid()))?;
-    fs::set_permissions(path, Permissions::from_mode(covered.mode()))?;
-    Ok(File::open(path)?.sync_all()?)
+    let (uid, gid, mode) = (covered.uid(), covered.gid(), covered.mode() as u16);
+    let inherited = cluster.keep(root, Keeping::Inherit { uid, gid, mode })?;
+    inherited.map(drop).context("its top is still root's; give it its owner and mode by hand")
 }
