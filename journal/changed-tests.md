@@ -106,3 +106,15 @@ restore maps that they used to avoid. That adds faults, and so changes what each
 - The store's tests unstage after an import, and forfeit where they are about an incomplete copy.
 - The simulator compares copies only once none is unpacking: 5 of 5,000 seeds had compared one that was.
   A quarter of its seeds, and two fifths of the random test's, have faults added. None was taken away.
+
+## The mail drill, made stricter; not yet checked by another
+
+The excuses above for a second `SELECT`, a doubled letter, a half-written message, `Duplicate file
+entry` and crashes are gone ([mail.md](mail.md#taking-the-excuses-out)), and so is the silence about
+lines that named no damage. Its mdboxes are still made first, and their recovery is still allowed.
+Three things are new and could hide something. A worker may be killed on any node, where before it
+could get `EIO` on any. Each LMTP worker serves one connection. And the example now gives each mdbox
+delivery its own file, so only the benchmark's test shares one, and it injects no fault.
+
+Four directed tests of the fences for Dovecot's lock files went with those fences, as did the end of
+a fifth, which demanded a second error. A test of `fail_stop` on real nodes takes their place.

@@ -91,6 +91,40 @@ One more thing passes the drill. In three runs a worker on the lost node logged 
 reappeared`, and gave a message a new UID. In the one that I read, its write to the index had just
 failed. The message is there once, but a client would fetch it again. I did not try this on ext4.
 
+## Taking the excuses out
+
+All of the above treats symptoms. Reading Dovecot's source (2.3.19) gave four causes. None is a wrong
+listing or a stale read of ours. But the first is something that no local disk shows: an error that passes.
+
+| cause | what it explains | now |
+| --- | --- | --- |
+| Dovecot goes on after `EIO`. It syncs without the lock (`maildir_sync_context`), keeps half a listing, and moves an index that it cannot write into its own memory (`log_buffer_move_to_memory`). | `Append with UID`, `Duplicate file entry` and the crashes. Also `Expunged message reappeared`, we believe: it followed a failed write of the index, and needs an index that disagrees with the list of UIDs. | The worker is killed in the call that would fail (`fail_stop`). |
+| A delivery only *tries* for a Maildir's lock, and otherwise leaves its message without a UID. If a reader moves that to `cur` and dies, the next delivery records the time of `cur` without listing it. | The second `SELECT` | The `mail_log` plugin makes a delivery wait for the lock. |
+| A rebuild of an mdbox reads every file, but holds only the map's lock, which a delivery takes *after* it has appended. | Letters stored twice, and `Corrupted dbox file` | `mdbox_rotate_size = 1B`: a new file gets its name under that lock. |
+| `mdbox_map_generate_uid_validity` takes the lock, and then checks a view from before it. | `map uidvalidity mismatch`, with no fault | Not avoidable. The drill still makes its mdboxes first. |
+
+For the first we had been adding a fence for each path that a soak found: one for a holder that had
+not looked for its lock file, one for a failed try, one for a failed step on the way to it, and two
+rules for lifting them. Killing needs none of them, so they are gone, with their four tests, and the
+library no longer leaves the lock file to the kernel. The price is a surprising default, which
+`fail_stop = []` turns off, and that a lock file must now end when its holder exits, as other locks do.
+To fail every later call of the process instead would leave an LMTP worker that refuses mail for good.
+
+*A wrong guess:* I took out the making of mdboxes as well, thinking that the list index had been its
+only cause. That is the fourth row. I did not reproduce it on ext4, though a staged race to make an
+mdbox there gave another error, `Invalid dbox header size`. *A surprise:* the master backs off from a
+service whose workers die, until one has ended well. In the drill none had, so now one does.
+
+The drill now allows no second copy, selects once, and fails on *any* warning or error but two: that
+a worker was killed, and Dovecot's recovery of an mdbox whose delivery was cut between two writes.
+No file system can avoid that one, as an fsync lies between them. Each fault meets each format.
+`emberfs demo --messages 15`, by turns with each fault and way in, four at once on a very busy machine:
+
+| | runs | failed |
+| --- | --- | --- |
+| Maildir | 63 | 0 |
+| mdbox, made in the race | 78 | 2, both from the fourth cause and before the fault |
+
 ## IDLE
 
 inotify cannot be told of another machine's changes from user space, and the library goes around it
@@ -124,5 +158,25 @@ Two settings helped, and ext4 gets them too. Three alternating runs, deliveries 
 | LMTP runs as the mail's owner, so `access` is served and `/proc` is seldom read | 275, 584, 360 | 78 to 83 |
 | and `mailbox_list_index = no` | 331, 572, 870 | 56 to 61 |
 
-What is left needs opens that cost no trips through the kernel
-([client-library.md](client-library.md)), or `stat`s answered in the process.
+### What one delivery still asks of the kernel
+
+From `perf record -e fuse:fuse_request_send -e raw_syscalls:sys_enter`, with the home three names deep:
+
+| call | requests each | Maildir | mdbox | since then |
+| --- | --- | --- | --- | --- |
+| `chdir` to the home | 7 | 1 | 1 | Gone: `chdir=/` in the example. ext4 gets that too. |
+| `open` of a file | 4 | 5 | 4 | A blank can serve one of these nine. The rest are for reading too. |
+| `close` of a file | 2 | 5 | 4 | |
+| `open` of a directory, its `fdatasync` and `close` | 2 a name, and 4 | 1, five deep | 1, seven deep | |
+| `lseek` from the end | 1 | 2 | | Stays: see below. |
+| requests in all | | 53 | 49 | 7 fewer for each |
+
+There is no `chmod`, `utime` or listing in a delivery. With 50 ms added to every flush, one took 414 ms
+in a Maildir and 342 ms in an mdbox: about 8 and 7 commits in a row, where Dovecot syncs 3 and 4 times.
+
+*Tried and taken back:* the library served `lseek` from the end, and fsx failed at once. The kernel's
+own `lseek` also tells it the file's size, on which fsx's raw `copy_file_range` relied.
+
+The directory is the largest single cost, and stays. A ticket or a blank would give the descriptor
+another place in the kernel's tree, and so break `fchdir` and `..` for raw calls. Keeping descriptors
+of directories would help a benchmark with 32 inboxes, and not a server with 750,000.

@@ -42,6 +42,17 @@ Each of these had passed the tests, and showed when the faults were done by hand
 - After an upgrade that added a field to the status, the new command could not read the old daemon.
   `doctor` would have failed on that, and so barred the reload that ends the mismatch.
 
-Not rehearsed: enlarging a mounted ext4, which the test machine did not permit, and the units under
-systemd itself, which it does not run. The units pass `systemd-analyze verify`, and a test runs
-their `ExecStart` and `ExecReload`.
+Not rehearsed: enlarging a mounted ext4, which the test machine did not permit.
+
+## Under systemd, and as an ordinary user
+
+The package was installed under systemd 252, run as the first process of namespaces of its own, and
+`docs/deploy.md` was followed by hand. Starting alone, reloading with a file open, a killed daemon, a
+killed supervisor, the fsck unit and its timer, stopping and removal all worked. So did Debian's own
+`dovecot.service` with the library, also across a restart of the node. A real boot was not tried, and
+no test repeats this: one runs the unit's `ExecStart` and `ExecReload`. One fault was found. With a
+bad configuration `systemctl start` hung, as `ExecStartPost` waited for a node that had exited.
+
+Run by an ordinary user, through `fusermount3`, everything that we tried worked but `volume create`,
+and so `emberfs demo`: a new volume's top is root's, and the command tried to `chown` it. A test now
+covers that.

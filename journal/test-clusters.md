@@ -40,3 +40,11 @@ A clean `make build` took 34 minutes of CPU, most of it RocksDB. Cargo compiles 
 features of anything under its build script change. Comparing cargo's unit graphs showed that every
 command in the Makefile agrees on them, and so does `-p emberfs`. `-p emberfs-rocks` does not: alone,
 it gives fewer features to six crates under bindgen.
+
+## Waiting and computing at once
+
+Tests on clusters mostly wait for leases to run out, and the simulator and the model only compute.
+`make test` ran one kind after the other. Now the second runs beside the first, under `nice`.
+The scheduler's idle class was tried first, and on a busy machine it had not compiled them after eight
+minutes. No test has changed, and the gain has not been measured on an idle machine. More clusters at once would
+gain more on two cores, but would change the load under which the fault tests must meet their limits.
