@@ -162,9 +162,9 @@ impl VolumeCopy {
 
     /// Does whatever has become possible, and sets the deadline.
     pub fn advance(&mut self, cx: &mut Cx<'_>) {
-        let mut deadline = Instant::NEVER;
+        let mut deadline = self.linger(cx);
         if self.has_read_map && !self.is_stranded() {
-            deadline = self.take_over(cx).min(self.claim(cx));
+            deadline = deadline.min(self.take_over(cx)).min(self.claim(cx));
         }
         deadline = deadline.min(self.erase(cx));
         // A checkpoint may be reported ahead of the import that it covers.

@@ -18,6 +18,7 @@ use crate::Notice;
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 use crate::handover::Handover;
+use crate::linger::Lingering;
 use crate::log::Log;
 use crate::membership::Replacement;
 use crate::message::{Ack, Mismatch, Trust};
@@ -35,6 +36,7 @@ pub(crate) struct Leading {
     given_up: Vec<NodeId>,
     /// Whether [`Notice::Promoted`] has been given.
     pub is_serving: bool,
+    pub lingering: Lingering,
     pub handover: Option<Handover>,
     pub replacement: Option<Replacement>,
     pub vigil: Vigil,
@@ -145,6 +147,7 @@ impl VolumeCopy {
             succession,
             given_up,
             is_serving: false,
+            lingering: Lingering::default(),
             handover: None,
             replacement: self.roster.exchange.map(|it| Replacement::inherit(it, opening.index)),
             vigil: Vigil::new(succession.claimed),

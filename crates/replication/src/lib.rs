@@ -35,6 +35,7 @@ mod handover;
 mod heartbeat;
 mod import;
 mod lead;
+mod linger;
 mod log;
 mod map;
 mod membership;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use emberfs_types::{
     Damage, Event, Fetch, Index, InodeId, Instant, Journal, JournalCopy, MapEvent, MapRequest,
-    NodeId, Placement, Position, RECORD_MAX, Record, StoreEvent, StoreJob, StoredCopy, VolumeId,
+    NodeId, Placement, Position, RECORD_MAX, StoreEvent, StoreJob, StoredCopy, VolumeId,
 };
 
 use crate::context::Context;
@@ -358,14 +358,26 @@ impl<J: Journal> Replicator<J> {
     /// If this node does not serve the volume. [`Self::can_append`] is what bounds the memory, but
     /// a few small records beyond its word do no harm.
     pub fn append(&mut self, volume: VolumeId, body: Bytes) -> Position {
+        self.add_record(volume, body, false)
+    }
+
+    /// As [`Self::append`], but a small record waits a moment for others to share its flush, unless
+    /// it is [urged](Self::urge).
+    pub fn append_lingering(&mut self, volume: VolumeId, body: Bytes) -> Position {
+        self.add_record(volume, body, true)
+    }
+
+    /// Says that somebody waits for the commit of a record, so that it lingers no longer.
+    pub fn urge(&mut self, volume: VolumeId, index: Index) {
+        if let Some(copy) = self.copies.stir(volume).filter(|it| it.log.last().index < index) {
+            copy.end_lingering(&mut self.cx);
+        }
+    }
+
+    fn add_record(&mut self, volume: VolumeId, body: Bytes, may_linger: bool) -> Position {
         assert!(body.len() <= RECORD_MAX, "a record of {} bytes", body.len());
         let copy = self.copies.stir(volume).filter(|copy| copy.serving().is_some());
-        let copy = copy.expect("only a serving primary appends");
-        let position = Position { epoch: copy.epoch, index: copy.log.last().index.next() };
-        copy.log.push(Record { position, body }, self.cx.now);
-        // If the journal is full after all, the record waits in memory and the turn tries again.
-        let _ = copy.log.write(&mut self.cx);
-        position
+        copy.expect("only a serving primary appends").append(&mut self.cx, body, may_linger)
     }
 
     /// Until when this node may answer from its own state, by its own clock.

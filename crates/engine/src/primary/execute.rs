@@ -346,7 +346,7 @@ impl Primary {
             shows,
             node,
             Response::In(session, ToSession::Answered(answered)),
-            env.shared,
+            env,
         );
     }
 }

@@ -332,7 +332,8 @@ impl Primary {
         env.replicator.can_append(self.volume, len + RECORD_SLACK)
     }
 
-    /// Appends a record, for which [`Self::can_append`] has found room.
+    /// Appends a record, for which [`Self::can_append`] has found room. A small one lingers until
+    /// an answer waits for it.
     fn append<J: Journal, S>(
         &mut self,
         mut edit: Edit,
@@ -345,7 +346,7 @@ impl Primary {
         let body = edit.encode();
         // The tail shares the record's memory rather than keep a second copy.
         edit.data = body.slice(body.len() - edit.data.len()..);
-        self.last = env.replicator.append(self.volume, body).index;
+        self.last = env.replicator.append_lingering(self.volume, body).index;
         self.fs.apply(self.last, &edit, author);
         self.full_since = None;
         self.last
@@ -356,13 +357,21 @@ impl Primary {
     }
 
     /// Responds once everything up to `shows` is committed.
-    fn respond_after(
+    fn respond_after<J: Journal, S>(
         &mut self,
         shows: Index,
         node: NodeId,
         response: Response,
-        shared: &mut Shared,
+        env: &mut Env<'_, J, S>,
     ) {
+        if shows > self.committed {
+            env.replicator.urge(self.volume, shows);
+        }
+        self.hold(shows, node, response, env.shared);
+    }
+
+    /// As [`Self::respond_after`], but starts no flush.
+    fn hold(&mut self, shows: Index, node: NodeId, response: Response, shared: &mut Shared) {
         if shows <= self.committed {
             return self.release(node, response, shared);
         }

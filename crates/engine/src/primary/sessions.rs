@@ -200,7 +200,7 @@ impl Primary {
                 self.last,
                 job.node,
                 Response::In(job.session, answered),
-                env.shared,
+                env,
             );
         } else if session.in_hand.len() < IN_HAND_MAX {
             session.in_hand.insert(ticket);
@@ -219,7 +219,7 @@ impl Primary {
             Some(session) if session.attempt == Some(attempt) => session.id,
             Some(session) if Some(session.id) != replaces => {
                 let occupied = Response::Occupied { attempt, session: session.id };
-                return self.respond_after(Index(session.id.0), node, occupied, env.shared);
+                return self.respond_after(Index(session.id.0), node, occupied, env);
             }
             earlier => {
                 let keeps_orphans = earlier.is_some_and(|session| session.keeps_orphans);
@@ -239,7 +239,7 @@ impl Primary {
             Index(session.0),
             node,
             Response::Opened { attempt, session },
-            env.shared,
+            env,
         );
     }
 
