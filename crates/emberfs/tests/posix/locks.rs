@@ -75,6 +75,21 @@ fn open(path: &Path) -> File {
     File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
 }
 
+/// Whether a thread is asleep in a blocking call for a lock. Being asleep is not enough: the library
+/// first tries for the lock without waiting, and may sleep for that answer.
+fn waits_in_kernel(task: &Path) -> bool {
+    let read = |name| fs::read_to_string(task.join(name)).expect("it must wait");
+    let call = read("syscall");
+    let is_blocking = match call.split(' ').collect::<Vec<_>>()[..] {
+        [number, _, command, ..] if number.parse() == Ok(libc::SYS_fcntl) => {
+            [libc::F_SETLKW, libc::F_OFD_SETLKW].iter().any(|it| command == format!("{it:#x}"))
+        }
+        [number, ..] => number.parse() == Ok(libc::SYS_flock),
+        [] => false,
+    };
+    is_blocking && read("status").contains("S (sleeping)")
+}
+
 /// Starts a thread that waits for a lock and then does `then`. Returns once it is in the queue.
 fn queue<T: Send + 'static>(
     (kind, mode): (Kind, i32),
@@ -88,9 +103,8 @@ fn queue<T: Send + 'static>(
         let result = kind.wait(&file, mode);
         then(file, result)
     });
-    let status = format!("/proc/self/task/{}/status", tid.recv().unwrap());
-    let asleep = || fs::read_to_string(&status).expect("it must wait").contains("S (sleeping)");
-    wait_for("a thread to wait for its lock", || asleep().then_some(())).unwrap();
+    let task = Path::new("/proc/self/task").join(tid.recv().unwrap().to_string());
+    wait_for("a thread to wait for its lock", || waits_in_kernel(&task).then_some(())).unwrap();
     // A node passes requests on in order, so the waiter's has arrived once this one has.
     fcntl(&probe, FcntlArg::F_OFD_GETLK(&mut range(F_WRLCK, 0, 0))).unwrap();
     waiter
