@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use emberfs_lease::GrantNumber;
 use emberfs_replication as replication;
 use emberfs_types::{
@@ -87,6 +88,8 @@ pub(crate) enum InSession {
         heard: Instant,
         history: Option<Epoch>,
         backlog: Option<Backlog>,
+        /// Until this primary has first answered: the waits for locks that will be sent again.
+        waiting: Vec<Ticket>,
     },
     Ask(Ask),
     /// Gives back file leases, up to these grants.
@@ -209,4 +212,6 @@ pub(crate) struct Grant {
     pub number: GrantNumber,
     pub write: bool,
     pub attributes: Inode,
+    /// Bytes that the holder is likely to read, by offset.
+    pub contents: Vec<(u64, Bytes)>,
 }

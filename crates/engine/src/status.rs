@@ -58,6 +58,8 @@ pub struct Counters {
     pub grants: u64,
     /// File leases recalled here.
     pub recalls: u64,
+    /// Locks passed on here without a commit of their own.
+    pub inheritances: u64,
     /// Sessions ended here.
     pub sessions_ended: u64,
 }

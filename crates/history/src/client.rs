@@ -48,6 +48,8 @@ enum Temper {
     Hasty,
     /// Reads and fsyncs, and seldom writes. It never changes its temper.
     Visiting,
+    /// Only updates counters under their locks. It never changes its temper either.
+    Contending,
 }
 
 /// Decides the steps of one process. Call [`Self::next_step`] and [`Self::observe`] in turn.
@@ -111,6 +113,11 @@ impl Client {
     /// A worker that mostly reads and fsyncs, so that its node seldom gets a write lease.
     pub fn visitor(plan: Plan, writer: u32, seat: u32) -> Self {
         Self { temper: Temper::Visiting, ..Self::new(plan, writer, Role::Worker { seat }) }
+    }
+
+    /// A worker that keeps a queue behind the locks, with others like it.
+    pub fn contender(plan: Plan, writer: u32, seat: u32) -> Self {
+        Self { temper: Temper::Contending, ..Self::new(plan, writer, Role::Worker { seat }) }
     }
 
     /// Takes every lock, to show that none is left held, and reads everything. What it fails to read
@@ -279,12 +286,15 @@ impl Client {
         let (volume, number) = self.habit;
         let at = |place| File { volume, place };
         let (own, blocks) = (at(Place::Log(seat)), at(Place::Blocks(number % block_files)));
-        if self.temper != Temper::Visiting && self.rng.random_bool(0.02) {
+        if !matches!(self.temper, Temper::Visiting | Temper::Contending)
+            && self.rng.random_bool(0.02)
+        {
             self.change_temper();
         }
         let runs = match self.temper {
             Temper::Mixed => 0..20,
             Temper::Hasty => 0..8,
+            Temper::Contending => 17..19,
             Temper::Visiting if self.rng.random_bool(0.02) => 17..19,
             Temper::Reading | Temper::Visiting => 8..15,
             Temper::Watching if number % 3 == 0 => 11..13,

@@ -3,6 +3,12 @@
 //! Held locks never conflict, and those of one owner never overlap. They are kept in the stream as
 //! one note a file, so they survive a takeover. Waiters are not: their calls are sent again.
 //!
+//! The first waiter may be made the *heir*, which puts it in the note as if it held its lock already.
+//! It can then be granted without waiting for another note. A table that is restored cannot tell
+//! whether that happened, so it keeps the heir's lock beside those that were in its way, until their
+//! owners' unlocks come again or the heir [turns out](LockTable::resolve_heirs) to be still waiting.
+//! That is the one exception to the first rule above.
+//!
 //! Waiters are served in order of arrival, and a request does not overtake one that it conflicts
 //! with, so readers cannot starve a writer. The exception is a process that already holds a lock,
 //! which waits for held locks alone. Otherwise the queue itself could close a cycle, and a program
@@ -18,7 +24,7 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
-/// The most locks on one file. At up to 60 bytes each, they keep its note under 64 KB.
+/// The most locks on one file. At up to 61 bytes each, they keep its note under 64 KB.
 pub const HELD_MAX: usize = 1024;
 
 /// The most calls waiting for one file.
@@ -48,6 +54,8 @@ struct Claim {
     /// readers can both upgrade. Here it goes when somebody takes its place.
     #[serde(skip)]
     forfeit: bool,
+    /// If it is an heir's, the number by which its session knows the call.
+    heir: Option<u64>,
 }
 
 impl Claim {
@@ -58,7 +66,7 @@ impl Claim {
         if lock.start > lock.end || lock.end > Lock::END {
             return Err(Errno::EINVAL);
         }
-        Ok(Self { holder, lock, forfeit: false })
+        Ok(Self { holder, lock, forfeit: false, heir: None })
     }
 
     fn owner(&self) -> Owner {
@@ -121,10 +129,51 @@ impl<W: Clone + Eq> LockTable<W> {
 
     /// The change that records a file's locks as they are now.
     pub fn note(&self, inode: InodeId) -> Change {
-        match self.held(inode) {
-            [] => Change::RemoveNote(NoteKey::Locks(inode)),
-            held => Change::put_note(NoteKey::Locks(inode), &held),
+        let first = self.queues.get(&inode).map(|queue| &queue[0].claim);
+        let heir = first.filter(|claim| claim.heir.is_some());
+        match self.held(inode).iter().chain(heir).collect::<Vec<_>>() {
+            claims if claims.is_empty() => Change::RemoveNote(NoteKey::Locks(inode)),
+            claims => Change::put_note(NoteKey::Locks(inode), &claims),
         }
+    }
+
+    /// Whether any call waits for a lock on the file.
+    pub fn has_waiters(&self, inode: InodeId) -> bool {
+        self.queues.contains_key(&inode)
+    }
+
+    /// The first waiter, if it could be made the heir and has not been.
+    ///
+    /// It must want an exclusive lock. A shared one can follow a downgrade, and if that were lost
+    /// it might be refused the second time, which an unlock never is.
+    pub fn candidate(&self, inode: InodeId) -> Option<&W> {
+        let Waiter { claim, token, .. } = &self.queues.get(&inode)?[0];
+        (claim.heir.is_none() && claim.lock.mode == LockMode::Exclusive).then_some(token)
+    }
+
+    /// Makes the [candidate](Self::candidate) the heir. The file's note has then changed, as it has
+    /// again when the heir stops waiting.
+    pub fn name_heir(&mut self, inode: InodeId, call: u64) {
+        self.queues.get_mut(&inode).expect("there is a candidate")[0].claim.heir = Some(call);
+    }
+
+    /// The files and sessions of the restored heirs that have not been resolved.
+    pub fn heirs(&self) -> impl Iterator<Item = (InodeId, SessionId)> {
+        self.held.iter().flat_map(|(&inode, held)| {
+            held.iter().filter(|it| it.heir.is_some()).map(move |it| (inode, it.holder.session))
+        })
+    }
+
+    /// Takes a session's word on which of its calls are still `waiting`. Its restored heir loses the
+    /// lock if it is among them, and otherwise holds it. Says whether the file's note has changed.
+    pub fn resolve_heirs(&mut self, inode: InodeId, session: SessionId, waiting: &[u64]) -> bool {
+        let (heirs, mut held): (Vec<Claim>, _) = (self.held(inode).iter())
+            .partition(|claim| claim.heir.is_some() && claim.holder.session == session);
+        for heir in heirs.iter().filter(|it| it.heir.is_some_and(|call| !waiting.contains(&call))) {
+            held = with_claim(&held, Claim { heir: None, ..*heir });
+        }
+        self.replace(inode, held);
+        !heirs.is_empty()
     }
 
     /// A held lock that stands in the way of `lock`, as for `F_GETLK`.
@@ -154,7 +203,7 @@ impl<W: Clone + Eq> LockTable<W> {
         if !self.admits(held, &claim, self.queues.get(&inode).into_iter().flatten()) {
             return Err(Errno::EAGAIN);
         }
-        let after = with_claim(held, claim).ok_or(Errno::ENOLCK)?;
+        let after = within_limit(with_claim(held, claim)).ok_or(Errno::ENOLCK)?;
         let changed = after != held;
         self.replace(inode, after);
         Ok(changed)
@@ -198,7 +247,8 @@ impl<W: Clone + Eq> LockTable<W> {
             .iter()
             .enumerate()
             .filter(|(place, waiter)| self.admits(held, &waiter.claim, queue.range(..place)))
-            .find_map(|(place, waiter)| Some((place, with_claim(held, waiter.claim)?)))?;
+            .map(|(place, waiter)| (place, with_claim(held, Claim { heir: None, ..waiter.claim })))
+            .find_map(|(place, after)| Some((place, within_limit(after)?)))?;
         self.replace(inode, after);
         let Waiter { claim, token, .. } = self.dequeue(inode, place);
         Some((token, claim.holder, claim.lock))
@@ -243,8 +293,17 @@ impl<W: Clone + Eq> LockTable<W> {
             self.counts.contains_key(&claim.holder)
                 || held.iter().any(|held| held.owner() == claim.owner())
         };
-        blockers(held, claim).next().is_none()
-            && (!ahead.any(|waiter| waiter.claim.conflicts(claim)) || may_overtake())
+        // Not even a restored heir stands in the way of a downgrade.
+        let is_spanned_by = |held: &Claim| {
+            held.owner() == claim.owner()
+                && held.lock.mode == LockMode::Exclusive
+                && held.lock.start <= claim.lock.start
+                && claim.lock.end <= held.lock.end
+        };
+        if blockers(held, claim).next().is_some() {
+            return held.iter().any(is_spanned_by);
+        }
+        !ahead.any(|waiter| waiter.claim.conflicts(claim)) || may_overtake()
     }
 
     /// Whether a chain of owners, each waiting for the next one's lock, leads back to the claim's.
@@ -304,13 +363,17 @@ fn blockers<'a>(held: &'a [Claim], claim: &'a Claim) -> impl Iterator<Item = &'a
     held.iter().filter(|held| !held.forfeit && held.conflicts(claim))
 }
 
-/// A file's locks once an admitted claim is granted, unless they would be too many. The owner's
-/// locks of the same mode merge with it where they touch, and its others make way.
-fn with_claim(held: &[Claim], mut claim: Claim) -> Option<Vec<Claim>> {
+fn within_limit(held: Vec<Claim>) -> Option<Vec<Claim>> {
+    (held.len() <= HELD_MAX).then_some(held)
+}
+
+/// A file's locks once an admitted claim is granted. The owner's locks of the same mode merge with
+/// it where they touch, and its others make way.
+fn with_claim(held: &[Claim], mut claim: Claim) -> Vec<Claim> {
     let asked = claim;
     let Lock { start, end, mode, .. } = asked.lock;
     let mut after = Vec::with_capacity(held.len() + 2);
-    for &old in held.iter().filter(|old| !old.conflicts(&asked)) {
+    for &old in held.iter().filter(|old| !(old.forfeit && old.conflicts(&asked))) {
         let lock = old.lock;
         if old.owner() != asked.owner() || lock.end + 1 < start || end + 1 < lock.start {
             after.push(old);
@@ -330,5 +393,5 @@ fn with_claim(held: &[Claim], mut claim: Claim) -> Option<Vec<Claim>> {
         after.push(claim);
     }
     after.sort_by_key(|held| (held.owner(), held.lock.start));
-    (after.len() <= HELD_MAX).then_some(after)
+    after
 }

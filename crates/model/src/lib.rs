@@ -1,20 +1,22 @@
-//! The two protocols as small specifications, checked in every state that they can reach.
+//! The protocols as small specifications, checked in every state that they can reach.
 //!
 //! The simulator runs the real code through a sample of schedules. These models are the other half:
 //! they are not the real code, but no schedule within their limits is left out.
 //!
 //! - [`volume`]: commit, the volume lease, takeover, handover, and restart with any disk.
 //! - [`leases`]: file leases and the writes under them, over a stream that `volume` vouches for.
+//! - [`heirs`]: a lock that is passed on ahead of the stream.
 //!
-//! Neither keeps a bag of messages. Whatever a node has ever said can be acted on at any later
+//! None keeps a bag of messages. Whatever a node has ever said can be acted on at any later
 //! time, any number of times, or never, which covers loss, repetition and reordering in far fewer
-//! states. Neither has a clock: a term ends whenever the checker likes, and all that is assumed is
+//! states. None has a clock: a term ends whenever the checker likes, and all that is assumed is
 //! that a lease ends no later than the promise on which it rests.
 //!
 //! Each model can be given one flaw, to show that the check can fail and that the rule is needed.
 
 #![forbid(unsafe_code)]
 
+pub mod heirs;
 pub mod leases;
 pub mod volume;
 

@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use emberfs_model::heirs::Heirs;
 use emberfs_model::leases::Leases;
 use emberfs_model::volume::Volume;
 
@@ -9,7 +10,8 @@ const USAGE: &str = "\
 usage: emberfs-model commit EPOCHS WRITES FAULTS     the volume, without its lease
        emberfs-model volume EPOCHS WRITES FAULTS     the volume, with it
        emberfs-model leases CALLS CALLS LOCAL_WRITES GRANTS TAKEOVERS
-       emberfs-model locks  CALLS CALLS LOCAL_WRITES GRANTS TAKEOVERS";
+       emberfs-model locks  CALLS CALLS LOCAL_WRITES GRANTS TAKEOVERS
+       emberfs-model heirs  TURNS TURNS TURNS TAKEOVERS";
 
 fn main() -> ExitCode {
     let mut arguments = std::env::args().skip(1);
@@ -22,9 +24,12 @@ fn main() -> ExitCode {
             Volume { epochs, writes, faults, leases: name == "volume", flaw: None }.check(threads)
         }
         ("leases" | "locks", &[first, second, local_writes, grants, takeovers]) => {
-            let calls = [first, second];
-            Leases { calls, local_writes, grants, takeovers, locks: name == "locks", flaw: None }
+            let (calls, locks) = ([first, second], name == "locks");
+            Leases { calls, local_writes, grants, takeovers, locks, heirs: locks, flaw: None }
                 .check(threads)
+        }
+        ("heirs", &[first, second, third, takeovers]) => {
+            Heirs { turns: [first, second, third], takeovers, flaw: None }.check(threads)
         }
         _ => {
             eprintln!("{USAGE}");

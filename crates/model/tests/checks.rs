@@ -1,6 +1,7 @@
 //! Each model is right in every state at a small size, and wrong with any one flaw.
 
 use emberfs_model::Verdict;
+use emberfs_model::heirs::{self, Heirs};
 use emberfs_model::leases::{self, Leases};
 use emberfs_model::volume::{self, Volume};
 use emberfs_types::planted::Bug;
@@ -11,11 +12,20 @@ const THREADS: usize = 1;
 const COMMIT: Volume = Volume { epochs: 3, writes: 1, faults: 1, leases: false, flaw: None };
 const RESTARTS: Volume = Volume { epochs: 2, faults: Volume::UNLIMITED, ..COMMIT };
 const LEASE: Volume = Volume { epochs: 2, writes: 1, faults: 1, leases: true, flaw: None };
-const ONE_HOLDER: Leases =
-    Leases { calls: [3, 0], local_writes: 1, grants: 2, takeovers: 1, locks: false, flaw: None };
+const ONE_HOLDER: Leases = Leases {
+    calls: [3, 0],
+    local_writes: 1,
+    grants: 2,
+    takeovers: 1,
+    locks: false,
+    heirs: false,
+    flaw: None,
+};
 const TWO_HOLDERS: Leases = Leases { calls: [2, 1], ..ONE_HOLDER };
 const LOCKS: Leases = Leases { local_writes: 0, locks: true, ..TWO_HOLDERS };
+const HEIR: Leases = Leases { calls: [2, 0], locks: true, heirs: true, ..ONE_HOLDER };
 const TWO_TAKEOVERS: Leases = Leases { calls: [2, 0], takeovers: 2, ..ONE_HOLDER };
+const HEIRS: Heirs = Heirs { turns: [2, 1, 1], takeovers: 2, flaw: None };
 
 #[track_caller]
 fn assert_sound(verdict: &Verdict) {
@@ -64,6 +74,16 @@ fn a_lease_that_comes_with_a_lock_is_safe() {
     assert_sound(&LOCKS.check(THREADS));
 }
 
+#[test]
+fn a_lease_that_an_heir_gets_ahead_of_the_stream_is_safe() {
+    assert_sound(&HEIR.check(THREADS));
+}
+
+#[test]
+fn a_lock_that_is_passed_to_its_heir_has_one_holder() {
+    assert_sound(&HEIRS.check(THREADS));
+}
+
 /// One test for each row: the model, its flaw, and the property that must then fail.
 macro_rules! caught {
     ($module:ident::$model:ident: $($name:ident: $base:expr, $flaw:expr => $property:ident;)*) => {$(
@@ -104,6 +124,13 @@ caught! { leases::Leases:
     catches_a_missed_write_appearing: ONE_HOLDER, IgnoreBacklogs => NOT_LATE;
     catches_a_missed_write_appearing_an_epoch_later: TWO_TAKEOVERS, AcceptOldBacklogs => NOT_LATE;
     catches_an_ended_session_coming_back: ONE_HOLDER, HideEndings => NOT_LATE;
+    catches_an_heirs_missed_write_appearing: HEIR, IgnoreHeirs => NOT_LATE;
+}
+
+caught! { heirs::Heirs:
+    catches_a_lock_granted_before_its_heir_is_named: HEIRS, GrantUnnamedHeir => EXCLUSIVE;
+    catches_a_refused_heir_left_in_the_note: HEIRS, Planted(Bug::KeepRefusedHeir) => FREED;
+    catches_a_forgotten_heir: HEIRS, ForgetHeirs => EXCLUSIVE;
 }
 
 #[test]

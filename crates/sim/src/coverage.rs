@@ -48,6 +48,7 @@ paths! {
     LeasedWrites: "writes made under a file lease",
     Recalls: "file leases recalled",
     Fetches: "reads that a call waited for",
+    Inheritances: "locks passed on without a commit of their own",
     Paced: "writes paced",
     LoggedWrites: "writes logged under a permit",
     Repeats: "calls put again to a new daemon",

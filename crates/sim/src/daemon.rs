@@ -149,6 +149,7 @@ impl World {
             (Path::LeasedWrites, counters.leased_writes),
             (Path::Recalls, counters.recalls),
             (Path::Fetches, counters.fetches),
+            (Path::Inheritances, counters.inheritances),
             (Path::Paced, counters.paced),
             (Path::Wraps, (daemon.digested_bytes > self.setup.journal_bytes).into()),
         ] {

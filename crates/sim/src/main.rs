@@ -18,6 +18,9 @@ struct Arguments {
     /// Prints everything that happens in one seed.
     #[arg(long, conflicts_with = "count")]
     trace: bool,
+    /// Has every process queue for locks, and do nothing else.
+    #[arg(long)]
+    contended: bool,
     /// Breaks a rule on purpose, as in `--plant SkipFlush`.
     #[arg(long, value_parser = bug)]
     plant: Option<Bug>,
@@ -32,14 +35,18 @@ fn bug(name: &str) -> Result<Bug, String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, trace, plant, failures } = Arguments::parse();
-    if trace {
+    let Arguments { seed, count, trace, contended, plant, failures } = Arguments::parse();
+    let scenario = |seed| {
         let scenario = Scenario::random(seed);
+        if contended { scenario.contended() } else { scenario }
+    };
+    if trace {
+        let scenario = scenario(seed);
         println!("{:?}", scenario.setup);
         let verdict = run(&scenario, plant, true).verdict;
         return ExitCode::from(u8::from(verdict.inspect_err(|it| println!("{it}")).is_err()));
     }
-    let sweep = sweep(seed..seed + count, Scenario::random, plant, failures);
+    let sweep = sweep(seed..seed + count, scenario, plant, failures);
     println!("{sweep}");
     ExitCode::from(u8::from(!sweep.failures.is_empty()))
 }

@@ -15,7 +15,7 @@ use rand::Rng;
 
 use crate::agenda::Time;
 use crate::world::{Event, World};
-use crate::{Failure, Path};
+use crate::{Failure, Path, Setup};
 
 /// The least time between two calls of one process.
 const SYSTEM_CALL: Duration = Duration::from_micros(2);
@@ -110,8 +110,11 @@ impl World {
         let (plan, node) = (self.setup.plan, NodeId(seat % self.setup.nodes + 1));
         if self.is_hiring && self.machine(node).is_on {
             let is_home = self.map.placements.iter().any(|it| it.primary == node);
-            let client =
-                if is_home || !self.setup.has_visitors { Client::worker } else { Client::visitor };
+            let client = match self.setup {
+                Setup { has_contenders: true, .. } => Client::contender,
+                Setup { has_visitors: true, .. } if !is_home => Client::visitor,
+                _ => Client::worker,
+            };
             self.spawn(node, Duty::Work(seat), |writer| client(plan, writer, seat));
         }
     }

@@ -11,6 +11,9 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+/// Keeps the number of calls within reason where the disks are quick.
+const CONTENDER_REST: Duration = Duration::from_millis(10);
+
 /// Everything that decides a run.
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -46,6 +49,8 @@ pub struct Setup {
     /// Whether only the primaries' own processes write much, as in a mail fleet. Nobody may log
     /// while another node has a write lease, so without this few do.
     pub has_visitors: bool,
+    /// Whether every process does nothing but take locks, so that there is always a queue.
+    pub has_contenders: bool,
     /// The mean time that a message takes.
     pub latency: Duration,
     /// The mean time that a flush takes.
@@ -248,6 +253,15 @@ impl Scenario {
         self
     }
 
+    /// The same troubles, while everybody queues for the locks of one volume.
+    #[must_use]
+    pub fn contended(mut self) -> Self {
+        self.setup.has_contenders = true;
+        self.setup.plan =
+            Plan { volumes: 1, rest: 2 * self.setup.flush.max(CONTENDER_REST), ..self.setup.plan };
+        self
+    }
+
     /// A scenario with only these kinds of trouble.
     pub fn of(seed: u64, troubles: &[Trouble]) -> Self {
         let rng = &mut SmallRng::seed_from_u64(seed.rotate_left(17));
@@ -307,6 +321,7 @@ impl Setup {
             dirsync: rng.random_bool(0.2),
             logging: pick(rng, &[0.0, 0.5, 1.0]),
             has_visitors: rng.random_bool(0.3),
+            has_contenders: false,
             latency: Duration::from_micros(pick(rng, &[50, 500, 4000])),
             flush: Duration::from_micros(pick(rng, &[50, 1000, 6000])),
             resident: pick(rng, &[0.0, 0.7, 1.0]),

@@ -6,20 +6,26 @@ use emberfs_history::Rule;
 use emberfs_sim::{Cut, Disk, Failure, Scenario, Trouble, run, sweep};
 use emberfs_types::planted::Bug;
 
-/// The trouble that a bug needs in order to show, and the rule that it then breaks.
-const fn exposure(bug: Bug) -> (&'static [Trouble], Rule) {
+/// The trouble that a bug needs in order to show, and the rule that it then breaks, unless all that
+/// it does is leave a call waiting for ever.
+const fn exposure(bug: Bug) -> (&'static [Trouble], Option<Rule>) {
     match bug {
-        Bug::ConfirmBeforeReplicating => (&[Trouble::Cut(Cut::All)], Rule::Durable),
-        Bug::SkipFlush => (&[Trouble::PowerCut(Disk::Empty), Trouble::SlowJournal], Rule::Durable),
-        Bug::SkipEpochCheck => (&[Trouble::Cut(Cut::FromOnePeer)], Rule::Durable),
-        Bug::SkipLeaseCheck => (&[Trouble::Cut(Cut::All)], Rule::Undivided),
-        Bug::KeepCacheOnRejoin => (&[Trouble::Pause, Trouble::Handover], Rule::Rejoin),
-        Bug::EmptyDiskVotes => (&[Trouble::Crash(Disk::Empty), Trouble::Pause], Rule::Durable),
-        Bug::ShowUncommitted => (&[Trouble::Cut(Cut::All)], Rule::Fresh),
-        Bug::SkipFence => (&[Trouble::Cut(Cut::All)], Rule::Told),
-        Bug::MoveLeaseEarly => (&[Trouble::Noise], Rule::Fresh),
-        Bug::SkipRecall => (&[Trouble::Exit], Rule::Fresh),
-        Bug::ApplyResendTwice => (&[Trouble::Noise], Rule::Once),
+        Bug::ConfirmBeforeReplicating => (&[Trouble::Cut(Cut::All)], Some(Rule::Durable)),
+        Bug::SkipFlush => {
+            (&[Trouble::PowerCut(Disk::Empty), Trouble::SlowJournal], Some(Rule::Durable))
+        }
+        Bug::SkipEpochCheck => (&[Trouble::Cut(Cut::FromOnePeer)], Some(Rule::Durable)),
+        Bug::SkipLeaseCheck => (&[Trouble::Cut(Cut::All)], Some(Rule::Undivided)),
+        Bug::KeepCacheOnRejoin => (&[Trouble::Pause, Trouble::Handover], Some(Rule::Rejoin)),
+        Bug::EmptyDiskVotes => {
+            (&[Trouble::Crash(Disk::Empty), Trouble::Pause], Some(Rule::Durable))
+        }
+        Bug::ShowUncommitted => (&[Trouble::Cut(Cut::All)], Some(Rule::Fresh)),
+        Bug::SkipFence => (&[Trouble::Cut(Cut::All)], Some(Rule::Told)),
+        Bug::MoveLeaseEarly => (&[Trouble::Noise], Some(Rule::Fresh)),
+        Bug::SkipRecall => (&[Trouble::Exit], Some(Rule::Fresh)),
+        Bug::ApplyResendTwice => (&[Trouble::Noise], Some(Rule::Once)),
+        Bug::KeepRefusedHeir => (&[Trouble::Cut(Cut::All), Trouble::Handover], None),
     }
 }
 
@@ -32,12 +38,17 @@ fn every_planted_bug_is_caught() {
             // With one volume, the mishaps are all aimed where the calls are.
             let mut scenario = Scenario::of(seed, troubles);
             scenario.setup.plan.volumes = 1;
-            if bug == Bug::SkipEpochCheck {
-                scenario = scenario.with_unwitting_primary();
+            match bug {
+                Bug::SkipEpochCheck => scenario.with_unwitting_primary(),
+                Bug::KeepRefusedHeir => scenario.contended(),
+                _ => scenario,
             }
-            scenario
         };
-        let breaks_the_rule = |(_, failure): &&(u64, Failure)| matches!(failure, Failure::Wrong(report) if report.count(rule) > 0);
+        let breaks_the_rule = |(_, failure): &&(u64, Failure)| match (failure, rule) {
+            (Failure::Wrong(report), Some(rule)) => report.count(rule) > 0,
+            (Failure::Stuck { .. }, None) => true,
+            _ => false,
+        };
         let mut from = 0;
         let seed = loop {
             assert!(from < SEEDS, "{bug:?} does not break {rule:?} in {SEEDS} seeds");

@@ -14,6 +14,13 @@ fn two_thousand_clusters_keep_every_promise() {
 }
 
 #[test]
+fn locks_that_are_fought_over_keep_every_promise() {
+    let sweep = sweep(0..200, |seed| Scenario::random(seed).contended(), None, 5);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+    assert!(sweep.coverage[Path::Inheritances] > sweep.coverage[Path::Calls] / 50, "{sweep}");
+}
+
+#[test]
 fn a_seed_always_gives_the_same_run() {
     for seed in 0..5 {
         let [first, second] = [(); 2].map(|()| run(&Scenario::random(seed), None, false));

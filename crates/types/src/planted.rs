@@ -28,11 +28,13 @@ pub enum Bug {
     SkipRecall,
     /// A call that is sent again is applied again (R6).
     ApplyResendTwice,
+    /// The next in line stops waiting for a lock, and stays in the note (R6).
+    KeepRefusedHeir,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::ConfirmBeforeReplicating,
         Self::SkipFlush,
         Self::SkipEpochCheck,
@@ -44,6 +46,7 @@ impl Bug {
         Self::MoveLeaseEarly,
         Self::SkipRecall,
         Self::ApplyResendTwice,
+        Self::KeepRefusedHeir,
     ];
 }
 

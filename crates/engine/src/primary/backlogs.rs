@@ -2,9 +2,9 @@
 //!
 //! Their writers have been told that they succeeded, so each must either be made before anyone else
 //! looks at its file, or never. This primary does not know what leases were out, but a write lease
-//! is only ever held by the session that last changed the file. So until a session has said what it
-//! still has to send, and has sent it, the files that it last changed wait for it. One that says
-//! nothing for [`GRACE`] is waited for no longer, and whatever it then turns out to have is refused.
+//! is only ever held by the session that last changed the file, or by the heir to its lock. So until
+//! a session has said what it still has to send, and has sent it, those files wait for it. One that
+//! says nothing for [`GRACE`] is waited for no longer, and whatever it turns out to have is refused.
 //!
 //! None of this is in the stream. Instead a backlog is taken only by the very next primary, since a
 //! later one cannot know whether it has been passed over.
@@ -66,7 +66,9 @@ impl Primary {
         for session in self.sessions.values_mut().filter(|it| it.id != by && !it.refused) {
             let is_open = session.may_have_backlog();
             for &inode in inodes.iter().filter(|_| is_open) {
-                if self.fs.inode(env.area, inode)?.is_none_or(|it| it.writer != session.id) {
+                if !self.heirs.contains(&(inode, session.id))
+                    && self.fs.inode(env.area, inode)?.is_none_or(|it| it.writer != session.id)
+                {
                     continue;
                 }
                 if matches!(session.owed, Owed::UpTo(_)) || env.shared.now < self.promoted + GRACE {

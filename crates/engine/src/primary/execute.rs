@@ -28,11 +28,23 @@ pub(super) struct Outcome {
     /// What must be committed before it is answered, its own record aside.
     pub shows: Index,
     pub grants: Vec<Grant>,
+    pub urgency: Urgency,
+}
+
+/// How an answer stands to the call's own record, unless the call is hurried.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Urgency {
+    /// It waits for the record, which is flushed at once.
+    Usual,
+    /// It waits, but the record may linger: the flush had better serve somebody else as well.
+    Patient,
+    /// It does not wait, since an earlier record says all that a successor must know.
+    Foretold,
 }
 
 impl Outcome {
     pub fn plain(answer: Answer, shows: Index) -> Self {
-        Self { answer, edit: None, shows, grants: Vec::new() }
+        Self { answer, edit: None, shows, grants: Vec::new(), urgency: Urgency::Usual }
     }
 }
 
@@ -65,7 +77,8 @@ impl Primary {
             let Some(job) = self.execute(job, env) else { continue };
             let full_since = self.full_since.filter(|_| job.ask.op.mutates());
             let since = full_since.map_or(job.arrived, |since| since.min(job.arrived));
-            if job.ask.once != Once::Leased && env.shared.now - since >= PARKED_MAX {
+            let may_fail = job.ask.once != Once::Leased && !self.may_be_noted_as_heir(&job);
+            if may_fail && env.shared.now - since >= PARKED_MAX {
                 self.conclude(&job, Outcome::plain(Err(Errno::EIO), Index(0)), env);
             } else {
                 self.parked.push(job);
@@ -200,7 +213,7 @@ impl Primary {
         let wrote_last = writes
             && (remote || leased || last_change > self.committed)
             && self.fs.inode(env.area, ask.inode)?.is_some_and(|inode| inode.writer == session);
-        if leased && !wrote_last {
+        if leased && !wrote_last && !self.heirs.contains(&(ask.inode, session)) {
             // Its lease ended with an earlier epoch, and the file has been changed since (R8).
             return Ok(Some(Outcome::plain(Err(Errno::ESTALE), Index(0))));
         }
@@ -228,7 +241,8 @@ impl Primary {
         let blocked = touches.iter().filter(|&&it| !self.leases.clear(now, it, session, access));
         if blocked.count() > 0
             || self.reaches_logged_write(ask, &touches, env.shared)
-            || self.awaits_backlog(&touches, session, env)?
+            // Of a file's last writer and the heir to its lock, only one can have had the lease.
+            || (!leased && self.awaits_backlog(&touches, session, env)?)
         {
             return Ok(None);
         }
@@ -261,7 +275,7 @@ impl Primary {
                 }
             }
         }
-        Ok(Some(Outcome { answer, edit, shows, grants }))
+        Ok(Some(Outcome { answer, edit, shows, grants, urgency: Urgency::Usual }))
     }
 
     /// A writer that does not wait can be neither paced nor told that the disk is full.
@@ -284,7 +298,7 @@ impl Primary {
         }
         let (number, write) = self.leases.grant(shared.now, inode, job.session, occasion)?;
         shared.counters.grants += 1;
-        Some(Grant { inode, number, write, attributes })
+        Some(Grant { inode, number, write, attributes, contents: Vec::new() })
     }
 
     /// Stops local processes from logging, so that a write lease is exclusive (R8). Returns whether
@@ -305,7 +319,7 @@ impl Primary {
         outcome: Outcome,
         env: &mut Env<'_, J, S>,
     ) {
-        let Outcome { answer, edit, shows, grants } = outcome;
+        let Outcome { answer, edit, shows, grants, urgency } = outcome;
         let mut shows = shows.max(self.last_ending);
         let Job { node, session, ref ask, .. } = *job;
         let now = env.shared.now;
@@ -330,7 +344,7 @@ impl Primary {
             }
             if hurried {
                 answered.unconfirmed = Some(self.position(index));
-            } else {
+            } else if urgency != Urgency::Foretold {
                 shows = index;
             }
         }
@@ -342,11 +356,11 @@ impl Primary {
                 self.send_recalls(env.shared);
             }
         }
-        self.respond_after(
-            shows,
-            node,
-            Response::In(session, ToSession::Answered(answered)),
-            env,
-        );
+        let response = Response::In(session, ToSession::Answered(answered));
+        if urgency == Urgency::Patient {
+            self.hold(shows, node, response, env.shared);
+        } else {
+            self.respond_after(shows, node, response, env);
+        }
     }
 }

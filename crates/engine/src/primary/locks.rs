@@ -1,18 +1,37 @@
 //! File locks. Who holds them is a note in the stream, so they survive a takeover if their holder
 //! does. Who waits for them is not: a waiter's route asks the new primary again.
+//!
+//! A grant to another node would so cost a commit, on top of the one for each holder's fsync. To save
+//! it, the note also names the next in line, the *heir*, and is committed with what the holder
+//! writes. The heir is then told the moment that the lock is free. A new primary takes an heir to
+//! hold its lock, until its route says that it is still waiting. So an heir may be refused only once
+//! a note without it is committed.
 
+use bytes::Bytes;
+use emberfs_fs::Context;
 use emberfs_lease::{Holder, Occasion};
+use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Change, Edit, Errno, FileId, Inode, InodeId, Journal, Kind, Lock, LockMode, Op, Reply,
-    SharedArea,
+    Caller, Change, Edit, Errno, FileId, Index, Inode, InodeId, Journal, Kind, Lock, LockMode,
+    NodeId, Op, Reply, SessionId, SharedArea,
 };
 
-use super::execute::Outcome;
+use super::execute::{Outcome, Urgency};
 use super::{Env, Job, Primary, Session};
-use crate::message::Grant;
+use crate::message::{Grant, Ticket};
 
 /// The most that the note of one file's locks can take.
 const NOTE_MAX: usize = 64 << 10;
+
+/// How much of each end of a file goes to an heir: an index has a header, and grows at its end.
+const END_BYTES: u32 = 4 << 10;
+
+/// A call that waits for a lock.
+pub(super) struct LockWait {
+    pub job: Job,
+    /// The record that named it as the heir, if one has.
+    named: Option<Index>,
+}
 
 impl Primary {
     /// Executes a request for a lock, or gives it back if there is no room to note the result.
@@ -36,31 +55,69 @@ impl Primary {
             set => set.map(|_| true),
         };
         match granted {
-            Ok(true) => self.conclude_lock(&job, env),
-            Ok(false) => drop(self.lock_waits.insert(token, job)),
-            Err(errno) => self.conclude(&job, Outcome::plain(Err(errno), self.last), env),
+            Ok(true) => self.conclude_lock(&job, None, env),
+            Ok(false) => drop(self.lock_waits.insert(token, LockWait { job, named: None })),
+            Err(errno) => self.refuse_lock(&job, errno, env),
         }
         self.locks_unsettled.insert(inode);
         self.settle_locks(env);
         None
     }
 
+    fn refuse_lock<J: Journal, S>(&mut self, job: &Job, errno: Errno, env: &mut Env<'_, J, S>) {
+        let inode = job.ask.inode;
+        if self.locks_unnoted.contains(&inode) {
+            let edit = self.note_locks(inode, env);
+            self.append(edit, None, env);
+        }
+        // Whatever is lost, those who wait will ask again, so the file is contended all the same.
+        let shows = if self.locks.has_waiters(inode) { self.committed } else { self.last };
+        self.conclude(job, Outcome::plain(Err(errno), shows), env);
+    }
+
+    /// Whether a successor might find that a call, which is not in the queue, is an heir.
+    pub(super) fn may_be_noted_as_heir(&self, Job { ask, .. }: &Job) -> bool {
+        matches!(ask.op, Op::Lock { .. }) && self.locks_unnoted.contains(&ask.inode)
+    }
+
     /// A call that is already in hand has come again. If it no longer wants to wait, it has been
     /// interrupted.
     pub(super) fn handle_repeated_lock<J: Journal, S: SharedArea>(
         &mut self,
-        repeat: &Job,
+        repeat: Job,
         env: &mut Env<'_, J, S>,
     ) {
-        let token = (repeat.node, repeat.ask.ticket);
+        let (token, inode) = ((repeat.node, repeat.ask.ticket), repeat.ask.inode);
         if let Op::Lock { wait: false, .. } = repeat.ask.op
-            && let Some(job) = self.lock_waits.remove(&token)
+            && let Some(LockWait { job, named }) = self.lock_waits.remove(&token)
         {
-            self.locks.cancel(job.ask.inode, &token);
-            self.conclude(&job, Outcome::plain(Err(Errno::EAGAIN), self.committed), env);
-            self.locks_unsettled.insert(job.ask.inode);
+            self.locks.cancel(inode, &token);
+            self.locks_unsettled.insert(inode);
+            if named.is_some() && !is_planted(Bug::KeepRefusedHeir) {
+                // As a last try, it waits for room to note that it is the heir no longer.
+                self.locks_unnoted.insert(inode);
+                self.start(repeat, env);
+            } else {
+                self.conclude(&job, Outcome::plain(Err(Errno::EAGAIN), self.committed), env);
+            }
             self.settle_locks(env);
         }
+    }
+
+    /// Takes a session's word on which of the last primary's heirs are still `waiting`.
+    pub(super) fn resolve_heirs<J: Journal, S: SharedArea>(
+        &mut self,
+        session: SessionId,
+        waiting: &[Ticket],
+        env: &mut Env<'_, J, S>,
+    ) {
+        for &(inode, _) in self.heirs.iter().filter(|&&(_, heir)| heir == session) {
+            if self.locks.resolve_heirs(inode, session, waiting) {
+                self.locks_unnoted.insert(inode);
+                self.locks_unsettled.insert(inode);
+            }
+        }
+        self.settle_locks(env);
     }
 
     /// Drops the locks and the waits of sessions that have ended.
@@ -77,10 +134,10 @@ impl Primary {
                 return env.shared.wake_soon();
             }
             if let Some((token, ..)) = self.locks.grant_next(inode) {
-                let job = self.lock_waits.remove(&token).expect("every waiter has its call");
-                self.conclude_lock(&job, env);
-            } else if self.locks_unnoted.contains(&inode) {
-                let edit = self.note_locks(inode);
+                let wait = self.lock_waits.remove(&token).expect("every waiter has its call");
+                self.conclude_lock(&wait.job, wait.named, env);
+            } else if self.locks_unnoted.contains(&inode) || self.next_heir(inode, env).is_some() {
+                let edit = self.note_locks(inode, env);
                 self.append(edit, None, env);
             } else {
                 self.locks_unsettled.remove(&inode);
@@ -97,21 +154,73 @@ impl Primary {
             }
     }
 
-    fn note_locks(&mut self, inode: InodeId) -> Edit {
-        self.locks_unnoted.remove(&inode);
+    /// A waiter on this machine gains nothing by being the heir, since its grant is hurried.
+    fn next_heir<J, S>(&self, inode: InodeId, env: &Env<'_, J, S>) -> Option<(NodeId, Ticket)> {
+        self.locks.candidate(inode).copied().filter(|&(node, _)| node != env.shared.config.node)
+    }
+
+    /// The edit that records a file's locks. It must be the very next to be appended.
+    fn note_locks<J, S>(&mut self, inode: InodeId, env: &Env<'_, J, S>) -> Edit {
+        let index = self.last.next();
+        if self.locks_unnoted.remove(&inode) {
+            self.last_ending = index;
+        }
+        if let Some(token @ (_, ticket)) = self.next_heir(inode, env) {
+            self.locks.name_heir(inode, ticket);
+            self.lock_waits.get_mut(&token).expect("every waiter has its call").named = Some(index);
+        }
         Edit { changes: [self.locks.note(inode)].into_iter().collect(), ..Edit::default() }
     }
 
-    fn conclude_lock<J: Journal, S: SharedArea>(&mut self, job: &Job, env: &mut Env<'_, J, S>) {
-        let mut edit = self.note_locks(job.ask.inode);
-        let grant = self.lease_with_lock(job, env);
+    /// Answers a call that has had its way. If it was the heir, it was `named` in that record.
+    fn conclude_lock<J: Journal, S: SharedArea>(
+        &mut self,
+        job: &Job,
+        named: Option<Index>,
+        env: &mut Env<'_, J, S>,
+    ) {
+        let inode = job.ask.inode;
+        let mut edit = self.note_locks(inode, env);
+        let mut grant = self.lease_with_lock(job, env);
         edit.changes.extend(grant.iter().map(|it| Change::PutInode(it.inode, it.attributes)));
+        let is_unlock =
+            matches!(job.ask.op, Op::Lock { lock, .. } if lock.mode == LockMode::Unlocked);
+        let (shows, urgency) = match named {
+            Some(named) => {
+                env.shared.counters.inheritances += 1;
+                if let Some(grant) = &mut grant {
+                    grant.contents = self.ends_of(job, grant.attributes.size, env);
+                }
+                (named.max(self.fs.last_change(inode)), Urgency::Foretold)
+            }
+            // The next holder's fsync would have to wait for a flush that began now.
+            None if is_unlock && self.locks.has_waiters(inode) => {
+                (self.committed, Urgency::Patient)
+            }
+            None => (self.committed, Urgency::Usual),
+        };
         let (answer, grants) = (Ok(Reply::Done), grant.into_iter().collect());
-        self.conclude(
-            job,
-            Outcome { answer, edit: Some(edit), shows: self.committed, grants },
-            env,
-        );
+        self.conclude(job, Outcome { answer, edit: Some(edit), shows, grants, urgency }, env);
+    }
+
+    /// The two ends of a file. A read of the rest must wait for the commit of the heir's grant.
+    fn ends_of<J, S: SharedArea>(
+        &mut self,
+        &Job { session, ref ask, .. }: &Job,
+        size: u64,
+        env: &Env<'_, J, S>,
+    ) -> Vec<(u64, Bytes)> {
+        let caller = &Caller::default();
+        let context = Context { caller, session, now: env.shared.wall, space_low: false };
+        let len = END_BYTES;
+        let offsets = [0, size.saturating_sub(len.into()).max(len.into())];
+        // Damage is left for a read that needs those bytes to find.
+        let read = |offset| {
+            let plan = self.fs.plan(env.area, &context, ask.inode, &Op::Read { offset, len });
+            let Ok(Reply::Data(data)) = plan.ok()?.answer else { return None };
+            Some((offset, data))
+        };
+        offsets.into_iter().filter(|&offset| offset < size).filter_map(read).collect()
     }
 
     /// The write lease goes with an exclusive lock, so that all the writes made under the lock share

@@ -34,6 +34,7 @@ use crate::fetching::Promotion;
 use crate::message::{Ask, Body, Response, Ticket, ToSession};
 use crate::{Output, Shared};
 use hints::Hints;
+use locks::LockWait;
 use orphans::Reaper;
 use pacing::Pacer;
 use sessions::Session;
@@ -108,8 +109,9 @@ pub(crate) struct Primary {
     history: Vec<(Epoch, Index)>,
 
     sessions: BTreeMap<NodeId, Session>,
-    /// The latest record that ends a session. Every answer shows it: were it lost, that session's
-    /// leased writes could land after others had been told that they are not there.
+    /// The latest record that ends a session, or an heir's claim to a lock. Every answer shows it:
+    /// were it lost, that session's leased writes could land after others had been told that they
+    /// are not there, and the heir could be left with a lock that it was refused.
     last_ending: Index,
     parked: Vec<Job>,
     /// Since when the journal has taken no record. A change's wait counts from then, since the
@@ -122,7 +124,9 @@ pub(crate) struct Primary {
     leases: LeaseTable,
     withdrawal: Option<Withdrawal>,
     locks: LockTable<(NodeId, Ticket)>,
-    lock_waits: BTreeMap<(NodeId, Ticket), Job>,
+    lock_waits: BTreeMap<(NodeId, Ticket), LockWait>,
+    /// The heirs that the last primary left, which it may have given a lock and a write lease.
+    heirs: BTreeSet<(InodeId, SessionId)>,
     /// Files that may have a waiter to grant, and those of them whose locks changed unrecorded.
     locks_unsettled: BTreeSet<InodeId>,
     locks_unnoted: BTreeSet<InodeId>,
@@ -168,6 +172,7 @@ impl Primary {
             withdrawal: None,
             locks: LockTable::default(),
             lock_waits: BTreeMap::new(),
+            heirs: BTreeSet::new(),
             locks_unsettled: BTreeSet::new(),
             locks_unnoted: BTreeSet::new(),
             pacer: Pacer::default(),
@@ -194,6 +199,7 @@ impl Primary {
         }
         // The last primary may have ended a session and not got to noting that its locks are gone.
         this.drop_ended_locks();
+        this.heirs = this.locks.heirs().collect();
         let moved = Response::Moved { primary: env.shared.config.node };
         for &node in this.sessions.keys() {
             this.respond(node, moved.clone(), env.shared);

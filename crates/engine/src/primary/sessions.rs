@@ -140,7 +140,7 @@ impl Primary {
             return;
         };
         match request {
-            InSession::Renew { sent, heard, history, backlog } => {
+            InSession::Renew { sent, heard, history, backlog, waiting } => {
                 let lease = env.replicator.lease(volume);
                 // A deaf node can give nothing back, so it is let go like a silent one. But while
                 // this primary cannot answer, not hearing proves nothing.
@@ -156,6 +156,7 @@ impl Primary {
                 if !self.accept_backlog(node, backlog) {
                     return self.respond(node, Response::In(id, ToSession::Ended), env.shared);
                 }
+                self.resolve_heirs(id, &waiting, env);
                 if is_first {
                     self.retry_parked(env);
                 }
@@ -188,7 +189,7 @@ impl Primary {
         let session = self.sessions.get_mut(&job.node).expect("the caller found the session");
         let ticket = job.ask.ticket;
         if session.in_hand.contains(&ticket) {
-            return self.handle_repeated_lock(&job, env);
+            return self.handle_repeated_lock(job, env);
         }
         if matches!(job.ask.once, Once::Slot(slot) if slot >= SLOTS) {
             return;
@@ -196,12 +197,7 @@ impl Primary {
         let earlier = session.earlier_answer(&job.ask);
         if let Some(answer) = earlier.filter(|_| !is_planted(Bug::ApplyResendTwice)) {
             let answered = ToSession::Answered(Answered::plain(ticket, answer));
-            self.respond_after(
-                self.last,
-                job.node,
-                Response::In(job.session, answered),
-                env,
-            );
+            self.respond_after(self.last, job.node, Response::In(job.session, answered), env);
         } else if session.in_hand.len() < IN_HAND_MAX {
             session.in_hand.insert(ticket);
             self.start(job, env);
@@ -235,12 +231,7 @@ impl Primary {
                 id
             }
         };
-        self.respond_after(
-            Index(session.0),
-            node,
-            Response::Opened { attempt, session },
-            env,
-        );
+        self.respond_after(Index(session.0), node, Response::Opened { attempt, session }, env);
     }
 
     /// Ends a node's session, if it has one. Returns false if the journal has no room to say so.
@@ -262,7 +253,7 @@ impl Primary {
         self.leases.end_session(id);
         self.drop_ended_locks();
         self.parked.retain(|job| job.session != id);
-        self.lock_waits.retain(|_, job| job.session != id);
+        self.lock_waits.retain(|_, wait| wait.job.session != id);
         self.reaper.start_over();
         env.shared.counters.sessions_ended += 1;
         env.shared.wake_at(env.shared.now);

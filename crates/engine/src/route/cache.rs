@@ -88,6 +88,11 @@ impl Cache {
             file.known.attributes = Some(grant.attributes);
             (file.write, file.size) = (grant.write, grant.attributes.size);
             file.used = now;
+            for (offset, data) in &grant.contents {
+                file.known.data.insert(*offset, data.clone());
+                file.known.bytes += data.len() + OVERHEAD;
+                self.bytes += data.len() + OVERHEAD;
+            }
         }
         usable && !file.wanted_back
     }

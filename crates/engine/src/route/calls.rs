@@ -462,10 +462,16 @@ impl Route {
         }
     }
 
+    /// The waits for locks that have been sent and not answered, even if they were interrupted.
+    pub(super) fn lock_waits(&self) -> Vec<Ticket> {
+        let is_wait = |sent: &Sent| matches!(sent.pending.call.op, Op::Lock { wait: true, .. });
+        self.sent.iter().filter(|(_, sent)| is_wait(sent)).map(|(&ticket, _)| ticket).collect()
+    }
+
     /// A wait for a lock lasts for as long as the primary is heard from.
     pub(super) fn prolong_lock_waits(&mut self, heard: Instant) {
         for Sent { pending, .. } in self.sent.values_mut() {
-            if matches!(pending.call.op, Op::Lock { wait: true, .. }) {
+            if pending.waits_for_lock() {
                 pending.deadline = pending.deadline.max(heard + CALL_DEADLINE);
             }
         }

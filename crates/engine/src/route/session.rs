@@ -212,7 +212,8 @@ impl Route {
         } else {
             let history = writers.oldest_appended(self.volume).filter(|&it| it < self.epoch);
             let (sent, heard, backlog) = (shared.now, self.heard, self.backlog);
-            self.tell(InSession::Renew { sent, heard, history, backlog }, shared);
+            let waiting = if self.is_ready() { Vec::new() } else { self.lock_waits() };
+            self.tell(InSession::Renew { sent, heard, history, backlog, waiting }, shared);
         }
         self.renew_at = match (self.unreachable, self.is_ready()) {
             (true, _) => shared.next_beat(PROBE_MAX),

@@ -1,10 +1,11 @@
-//! File locks, where a route has more than one call in flight for one owner.
+//! File locks, where a route has more than one call in flight for one owner, or a lock is passed on
+//! ahead of the stream.
 
 use std::time::Duration;
 
-use emberfs_types::{Errno, Lock, LockMode, LockOwner, Op};
+use emberfs_types::{CallId, Errno, LEASE_TERM, Lock, LockMode, LockOwner, Op, Reply};
 
-use crate::rig::{B, D, Rig};
+use crate::rig::{A, B, C, D, Open, Rig, write};
 
 const SETTLE: Duration = Duration::from_secs(1);
 
@@ -82,7 +83,6 @@ fn a_lock_whose_grant_overtakes_the_answer_to_an_earlier_unlock_is_freed_by_the_
     let open = rig.create(D);
     let other = rig.open(B, open.file);
     let shared = |owner| set(LockOwner::Range(owner), LockMode::Shared);
-    let unlock = |owner| set(LockOwner::Range(owner), LockMode::Unlocked);
     rig.call(open, shared(7)).unwrap();
     rig.call(other, shared(8)).unwrap();
     let waiting = rig.begin(open, wait_for_lock(7));
@@ -99,4 +99,93 @@ fn a_lock_whose_grant_overtakes_the_answer_to_an_earlier_unlock_is_freed_by_the_
 
     rig.call(open, unlock(7)).unwrap();
     rig.call(other, lock(8)).expect("it is free");
+}
+
+fn unlock(owner: u64) -> Op {
+    set(LockOwner::Range(owner), LockMode::Unlocked)
+}
+
+/// A holder on `B`, the heir on `D` with its wait, and a rival on `C`.
+fn queue(rig: &mut Rig) -> ([Open; 3], CallId) {
+    let holder = rig.create(B);
+    let (heir, rival) = (rig.open(D, holder.file), rig.open(C, holder.file));
+    rig.call(holder, lock(1)).unwrap();
+    rig.call(holder, write("old")).unwrap();
+    let waiting = rig.begin(heir, wait_for_lock(2));
+    rig.run(Duration::from_millis(20));
+    ([holder, heir, rival], waiting)
+}
+
+/// Cuts `A` off, and waits for the takeover.
+fn depose(rig: &mut Rig) {
+    rig.lose(|from, to, _| from == A || to == A);
+    rig.run(LEASE_TERM + Duration::from_millis(300));
+}
+
+const READ: Op = Op::Read { offset: 0, len: 3 };
+
+#[test]
+fn the_next_in_line_gets_lock_and_contents_without_a_commit_and_keeps_them_through_a_takeover() {
+    let mut rig = Rig::new();
+    let ([holder, heir, rival], waiting) = queue(&mut rig);
+
+    rig.lose(|from, _, message| from == A && message.contains("Append"));
+    let unlocking = rig.begin(holder, unlock(1));
+    rig.finish(waiting).unwrap();
+    assert_eq!(rig.call(heir, READ), Ok(Reply::Data("old".into())));
+    rig.call(heir, write("new")).unwrap();
+    assert_eq!(rig.answer(unlocking), None);
+
+    depose(&mut rig);
+    rig.finish(unlocking).unwrap();
+    assert_eq!(rig.call(rival, lock(3)), Err(Errno::EAGAIN));
+    assert_eq!(rig.call(rival, READ), Ok(Reply::Data("new".into())));
+    rig.call(heir, Op::Sync).unwrap();
+    rig.call(heir, unlock(2)).unwrap();
+    rig.call(rival, lock(3)).expect("it is free");
+}
+
+#[test]
+fn the_next_in_line_gets_no_lock_that_a_successor_might_not_know_of() {
+    let mut rig = Rig::new();
+    let holder = rig.create(B);
+    let heir = rig.open(D, holder.file);
+    rig.call(holder, lock(1)).unwrap();
+    rig.lose(|from, _, message| from == A && message.contains("Append"));
+    let waiting = rig.begin(heir, wait_for_lock(2));
+    rig.run(Duration::from_millis(20));
+    rig.begin(holder, unlock(1));
+    rig.run(Duration::from_millis(20));
+    assert_eq!(rig.answer(waiting), None);
+}
+
+#[test]
+fn the_next_in_line_goes_on_waiting_through_a_takeover() {
+    let mut rig = Rig::new();
+    let ([holder, ..], waiting) = queue(&mut rig);
+    depose(&mut rig);
+    rig.run(SETTLE);
+    assert_eq!(rig.answer(waiting), None);
+    rig.call(holder, unlock(1)).unwrap();
+    rig.finish(waiting).unwrap();
+}
+
+#[test]
+fn the_next_in_line_is_left_with_no_lock_by_a_takeover_after_it_was_interrupted() {
+    let mut rig = Rig::new();
+    let ([holder, _, rival], waiting) = queue(&mut rig);
+    rig.interrupt(D, waiting);
+    assert_eq!(rig.finish(waiting), Err(Errno::EINTR));
+    depose(&mut rig);
+    rig.call(holder, unlock(1)).unwrap();
+    rig.call(rival, lock(3)).expect("it is free");
+}
+
+#[test]
+fn a_holder_may_downgrade_while_a_new_primary_has_not_heard_from_the_next_in_line() {
+    let mut rig = Rig::new();
+    let ([holder, ..], _) = queue(&mut rig);
+    rig.lose(|from, to, _| [from, to].contains(&A) || [from, to].contains(&D));
+    rig.run(LEASE_TERM + Duration::from_millis(300));
+    rig.call(holder, set(LockOwner::Range(1), LockMode::Shared)).unwrap();
 }

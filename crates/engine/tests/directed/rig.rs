@@ -216,6 +216,10 @@ impl Rig {
         CallId(self.serial)
     }
 
+    pub fn interrupt(&mut self, node: NodeId, id: CallId) {
+        self.nodes.get_mut(&node).unwrap().engine.handle_interrupt(id);
+    }
+
     /// Waits for a call's answer, which must come within the five seconds of R11.
     pub fn finish(&mut self, id: CallId) -> Answer {
         let deadline = self.now + Duration::from_secs(5);

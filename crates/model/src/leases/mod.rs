@@ -50,6 +50,8 @@ pub enum Flaw {
     AcceptOldBacklogs,
     /// A call is answered before the end of the session that stood in its way is committed.
     HideEndings,
+    /// A new primary does not wait for the backlog of the heir to a lock.
+    IgnoreHeirs,
 }
 
 /// The model, and how far to follow it.
@@ -65,6 +67,8 @@ pub struct Leases {
     pub takeovers: u8,
     /// Whether the calls may be locks.
     pub locks: bool,
+    /// Whether such a call may be named as the heir first.
+    pub heirs: bool,
     /// What is wrong with the protocol, if anything.
     pub flaw: Option<Flaw>,
 }
@@ -93,6 +97,9 @@ impl Leases {
         let route = &state.routes[me];
         for (ticket, call) in (0..).zip(&route.calls) {
             steps.push(Step::Execute { route: me, ticket, grant: true });
+            if self.heirs && call.kind == Kind::Lock && state.named_heir().is_none() {
+                steps.push(Step::NameHeir(me, ticket));
+            }
             // A read without a grant leaves no trace, and a leased write never gets one.
             if call.kind == Kind::Write {
                 steps.push(Step::Execute { route: me, ticket, grant: false });

@@ -15,6 +15,8 @@ pub(super) enum Record {
     Write(usize, Ticket),
     /// A route's lock, which names it as the file's writer.
     Lock(usize, Ticket),
+    /// Names a route's call for a lock as the heir, until that is granted.
+    Heir(usize, Ticket),
     /// A write by a process on the primary's machine.
     LocalWrite,
     /// The end of a route's session.
@@ -129,6 +131,8 @@ pub struct State {
     pub(super) leases: [Option<Lease>; 2],
     pub(super) granted: GrantNumber,
     pub(super) owed: [Owed; 2],
+    /// The route that the last primary left as the heir.
+    pub(super) heir: Option<usize>,
     pub(super) routes: [Route; 2],
     pub(super) local_writes: u8,
 }
@@ -157,8 +161,18 @@ impl State {
 
     /// How much of the stream must be committed before the contents may be shown.
     pub(super) fn last_change(&self) -> u8 {
-        let last = self.stream.iter().rposition(|record| !matches!(record, Record::Ended(_)));
-        last.map_or(0, |at| at as u8 + 1)
+        let is_change = |record: &Record| !matches!(record, Record::Ended(_) | Record::Heir(..));
+        self.stream.iter().rposition(is_change).map_or(0, |at| at as u8 + 1)
+    }
+
+    /// The call that is named as the heir, and the index of the record that named it.
+    pub(super) fn named_heir(&self) -> Option<(usize, Ticket, u8)> {
+        (1..).zip(&self.stream).find_map(|(index, &record)| match record {
+            Record::Heir(route, ticket) if self.find(route, ticket).is_none() => {
+                Some((route, ticket, index))
+            }
+            _ => None,
+        })
     }
 
     /// The index of a route's write or lock.

@@ -16,6 +16,8 @@ pub enum Step {
     Call(usize, Kind),
     /// The primary executes a call, perhaps not for the first time. A hot file gets no `grant`.
     Execute { route: usize, ticket: Ticket, grant: bool },
+    /// The primary notes that a call for a lock is next in line.
+    NameHeir(usize, Ticket),
     /// The route gets the nth of the answers on their way to it.
     Hear(usize, usize),
     /// The route gets the recall of a grant. That also stands for giving a lease back unasked.
@@ -51,6 +53,14 @@ impl Leases {
         match step {
             Step::Call(route, kind) => self.call(&mut state.routes[route], kind)?,
             Step::Execute { route, ticket, grant } => self.execute(state, route, ticket, grant)?,
+            Step::NameHeir(route, ticket) => {
+                let is_here = state.routes[route].calls[usize::from(ticket)].sent_in == state.epoch;
+                let is_waiting = state.has_session(route) && state.find(route, ticket).is_none();
+                // A lock that was granted and then lost with the epoch is not asked for again.
+                let is_answered = state.routes[route].calls[usize::from(ticket)].is_answered;
+                (is_here && is_waiting && !is_answered).then_some(())?;
+                state.stream.push(Record::Heir(route, ticket));
+            }
             Step::Hear(route, nth) => {
                 let route = &mut state.routes[route];
                 let answer = *route.answers.iter().nth(nth)?;
@@ -124,7 +134,9 @@ impl Leases {
         record: Option<Record>,
     ) -> Option<u8> {
         self.is_clear(state, by, access).then_some(())?;
-        self.pass_backlogs(state, by)?;
+        if access != Access::LeasedWrite {
+            self.pass_backlogs(state, by)?;
+        }
         state.stream.extend(record);
         // Every record is a change to this file or the end of a session, and an answer shows both.
         let shows = if self.has(Flaw::HideEndings) { state.last_change() } else { state.last() };
@@ -146,15 +158,15 @@ impl Leases {
 
     /// `primary/backlogs.rs`, `awaits_backlog`, with the grace run out.
     fn pass_backlogs(self, state: &mut State, by: Option<usize>) -> Option<()> {
-        let is_other = |&route: &usize| Some(route) != by && state.has_session(route);
-        let Some(writer) = (0..2).filter(is_other).find(|&route| state.wrote_last(route)) else {
-            return Some(());
-        };
-        match state.owed[writer] {
-            _ if self.has(Flaw::IgnoreBacklogs) => {}
-            Owed::UpTo(count) if state.applied(writer) < count => return None,
-            Owed::Unknown => state.owed[writer] = Owed::PassedOver,
-            _ => {}
+        for route in (0..2).filter(|&route| Some(route) != by) {
+            let is_heir = state.heir == Some(route) && !self.has(Flaw::IgnoreHeirs);
+            match state.owed[route] {
+                _ if !state.has_session(route) || !(state.wrote_last(route) || is_heir) => {}
+                _ if self.has(Flaw::IgnoreBacklogs) => {}
+                Owed::UpTo(count) if state.applied(route) < count => return None,
+                Owed::Unknown => state.owed[route] = Owed::PassedOver,
+                _ => {}
+            }
         }
         Some(())
     }
@@ -171,7 +183,9 @@ impl Leases {
             let (access, earns) = match call.kind {
                 Kind::Read => (Access::Read, true),
                 Kind::Write => (Access::Change, wrote_last),
-                Kind::Leased if wrote_last => (Access::LeasedWrite, false),
+                Kind::Leased if wrote_last || state.heir == Some(route) => {
+                    (Access::LeasedWrite, false)
+                }
                 Kind::Leased => return None,
                 Kind::Lock => return self.lock(state, route, ticket),
             };
@@ -198,9 +212,15 @@ impl Leases {
         let is_free = state.leases[1 - route].is_none();
         (is_free && !has_backlog).then_some(())?;
         let grant = Some((self.grant(state, route, true)?, state.version(state.last())));
+        let ending = state.stream.iter().rposition(|it| matches!(it, Record::Ended(_)));
+        let shows = match state.named_heir() {
+            Some((by, call, named)) if (by, call) == (route, ticket) => {
+                named.max(state.last_change()).max(ending.map_or(0, |at| at as u8 + 1))
+            }
+            _ => state.last() + 1,
+        };
         state.stream.push(Record::Lock(route, ticket));
-        let answer = Answer { ticket, shows: state.last(), grant };
-        state.routes[route].answers.insert(answer);
+        state.routes[route].answers.insert(Answer { ticket, shows, grant });
         Some(())
     }
 
@@ -317,4 +337,5 @@ fn take_over(state: &mut State, kept: u8) {
     (state.epoch, state.committed) = (state.epoch + 1, kept);
     (state.leases, state.granted) = Default::default();
     state.owed = [Owed::Unknown; 2];
+    state.heir = state.named_heir().map(|(route, ..)| route);
 }
