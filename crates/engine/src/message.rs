@@ -212,6 +212,8 @@ pub(crate) struct Grant {
     pub number: GrantNumber,
     pub write: bool,
     pub attributes: Inode,
+    /// How many of the session's leased writes had been applied when it was made.
+    pub after: u64,
     /// Bytes that the holder is likely to read, by offset.
     pub contents: Vec<(u64, Bytes)>,
 }

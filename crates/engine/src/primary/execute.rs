@@ -298,7 +298,8 @@ impl Primary {
         }
         let (number, write) = self.leases.grant(shared.now, inode, job.session, occasion)?;
         shared.counters.grants += 1;
-        Some(Grant { inode, number, write, attributes, contents: Vec::new() })
+        let after = self.sessions[&job.node].leased;
+        Some(Grant { inode, number, write, attributes, after, contents: Vec::new() })
     }
 
     /// Stops local processes from logging, so that a write lease is exclusive (R8). Returns whether

@@ -214,7 +214,7 @@ impl Primary {
         let context = Context { caller, session, now: env.shared.wall, space_low: false };
         let len = END_BYTES;
         let offsets = [0, size.saturating_sub(len.into()).max(len.into())];
-        // Damage is left for a read that needs those bytes to find.
+        // What is cold or damaged is left for a read that needs it.
         let read = |offset| {
             let plan = self.fs.plan(env.area, &context, ask.inode, &Op::Read { offset, len });
             let Ok(Reply::Data(data)) = plan.ok()?.answer else { return None };

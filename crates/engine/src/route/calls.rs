@@ -287,7 +287,8 @@ impl Route {
         self.silent_since = self.silent_since.map(|since| since.min(sent.at));
         let call = &sent.pending.call;
         // What was read may be older than a leased write made since.
-        let current = (sent.after == self.leased_count).then_some((call, &answer));
+        let is_current = grants.iter().all(|grant| grant.after == self.leased_count);
+        let current = is_current.then_some((call, &answer));
         self.take_grants(grants, current, shared);
         if let Some(position) = unconfirmed {
             let slot = sent.unconfirmed.take().expect("only a call with a slot is hurried");

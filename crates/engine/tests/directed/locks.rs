@@ -146,6 +146,23 @@ fn the_next_in_line_gets_lock_and_contents_without_a_commit_and_keeps_them_throu
 }
 
 #[test]
+fn a_lock_brings_its_lease_though_the_node_has_written_under_another_during_the_wait() {
+    let mut rig = Rig::new();
+    let holder = rig.create(D);
+    let next = rig.open(D, holder.file);
+    rig.call(holder, lock(1)).unwrap();
+    rig.call(holder, unlock(1)).unwrap();
+    rig.call(holder, lock(1)).unwrap();
+    let waiting = rig.begin(next, wait_for_lock(2));
+    rig.call(holder, write("old")).unwrap();
+    rig.call(holder, Op::Sync).unwrap();
+    rig.call(holder, unlock(1)).unwrap();
+    rig.finish(waiting).unwrap();
+    let update = rig.begin(next, write("new"));
+    assert!(rig.answer(update).is_some(), "the write went to the primary");
+}
+
+#[test]
 fn the_next_in_line_gets_no_lock_that_a_successor_might_not_know_of() {
     let mut rig = Rig::new();
     let holder = rig.create(B);

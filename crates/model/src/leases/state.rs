@@ -63,6 +63,8 @@ pub(super) struct Answer {
     pub shows: u8,
     /// The lease that comes with it, and the contents that the lease starts from.
     pub grant: Option<(Lease, Version)>,
+    /// With a grant, how many of the route's leased writes had been applied.
+    pub after: u8,
 }
 
 /// A lease at its holder.

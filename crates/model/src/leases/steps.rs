@@ -177,7 +177,7 @@ impl Leases {
         let is_in_turn = call.after <= state.applied(route) || self.has(Flaw::IgnoreOrder);
         (call.sent_in == state.epoch && state.has_session(route) && is_in_turn).then_some(())?;
 
-        let mut answer = Answer { ticket, shows: state.last(), grant: None };
+        let mut answer = Answer { ticket, shows: state.last(), grant: None, after: 0 };
         if state.find(route, ticket).is_none() || self.has_bug(Bug::ApplyResendTwice) {
             let wrote_last = state.wrote_last(route);
             let (access, earns) = match call.kind {
@@ -194,6 +194,7 @@ impl Leases {
             if grant && earns {
                 let lease = self.grant(state, route, access == Access::Change)?;
                 answer.grant = Some((lease, state.version(state.last())));
+                answer.after = state.applied(route);
             }
         }
         state.routes[route].answers.insert(answer);
@@ -220,7 +221,8 @@ impl Leases {
             _ => state.last() + 1,
         };
         state.stream.push(Record::Lock(route, ticket));
-        state.routes[route].answers.insert(Answer { ticket, shows, grant });
+        let after = state.applied(route);
+        state.routes[route].answers.insert(Answer { ticket, shows, grant, after });
         Some(())
     }
 
@@ -246,7 +248,7 @@ impl Leases {
         }
 
         let Some((lease, version)) = answer.grant else { return };
-        let is_current = call.after == leased_count || self.has(Flaw::CacheOldAnswers);
+        let is_current = answer.after == leased_count || self.has(Flaw::CacheOldAnswers);
         let is_standing = lease.number > route.floor || self.has(Flaw::UseReturnedGrants);
         let is_usable = !call.is_answered && is_current && is_standing;
         if is_usable && route.cached.is_none() {
