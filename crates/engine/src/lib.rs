@@ -102,6 +102,8 @@ struct Shared {
     /// How many logged writes to each file have returned to their processes, and not been made yet.
     logged: FxHashMap<FileId, u32>,
     walks: Walks,
+    /// Until when crowds must leave room for ordinary mail, in any volume that is led here.
+    mail_until: Instant,
     /// When timers are next looked at.
     wake: Instant,
     /// When the engine started, from which beats are counted.
@@ -177,6 +179,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 batch: 0,
                 logged: FxHashMap::default(),
                 walks: Walks::default(),
+                mail_until: now,
                 wake: now,
                 origin: now,
                 answers: VecDeque::new(),
@@ -488,9 +491,10 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 }
             }
             Notice::Committed { volume, index } => {
-                if let Some(primary) = self.primaries.get_mut(&volume) {
-                    primary.handle_committed(index, &mut self.shared);
-                    self.writers.confirm(volume, primary.position(index));
+                let Self { shared, replicator, area, primaries, writers, .. } = self;
+                if let Some(primary) = primaries.get_mut(&volume) {
+                    primary.handle_committed(index, &mut primary::Env { shared, replicator, area });
+                    writers.confirm(volume, primary.position(index));
                 }
             }
             Notice::Digested { volume, index } => {

@@ -9,6 +9,7 @@
 //! and the routes send their calls again.
 
 mod backlogs;
+mod crowds;
 mod execute;
 mod hints;
 pub(crate) mod lock_files;
@@ -33,6 +34,7 @@ use emberfs_types::{
 use crate::fetching::Promotion;
 use crate::message::{Ask, Body, Response, Ticket, ToSession};
 use crate::{Output, Shared};
+use crowds::Crowds;
 use hints::Hints;
 use locks::LockWait;
 use orphans::Reaper;
@@ -131,6 +133,7 @@ pub(crate) struct Primary {
     locks_unsettled: BTreeSet<InodeId>,
     locks_unnoted: BTreeSet<InodeId>,
 
+    crowds: Crowds,
     pacer: Pacer,
     reaper: Reaper,
     hints: Hints,
@@ -175,6 +178,7 @@ impl Primary {
             heirs: BTreeSet::new(),
             locks_unsettled: BTreeSet::new(),
             locks_unnoted: BTreeSet::new(),
+            crowds: Crowds::default(),
             pacer: Pacer::default(),
             // A node that is restarting needs a moment to say which orphans it has open.
             reaper: Reaper::new(if epoch == Epoch(1) { now } else { now + LEASE_TERM }),
@@ -252,13 +256,18 @@ impl Primary {
             && !env.shared.logged.keys().any(|file| file.volume == self.volume)
     }
 
-    pub fn handle_committed(&mut self, index: Index, shared: &mut Shared) {
-        (self.committed, self.awaited_since) = (index, shared.now);
+    pub fn handle_committed<J: Journal, S: SharedArea>(
+        &mut self,
+        index: Index,
+        env: &mut Env<'_, J, S>,
+    ) {
+        (self.committed, self.awaited_since) = (index, env.shared.now);
         self.fs.committed(index);
         while let Some(first) = self.held.first_entry().filter(|first| first.key().0 <= index) {
             let (node, response) = first.remove();
-            self.release(node, response, shared);
+            self.release(node, response, env.shared);
         }
+        self.admit_crowds(env);
     }
 
     pub fn handle_digested(&mut self, index: Index, shared: &mut Shared) {

@@ -200,7 +200,9 @@ impl Primary {
             self.respond_after(self.last, job.node, Response::In(job.session, answered), env);
         } else if session.in_hand.len() < IN_HAND_MAX {
             session.in_hand.insert(ticket);
-            self.start(job, env);
+            if let Some(job) = self.pass_crowd(job, env) {
+                self.start(job, env);
+            }
         }
     }
 
