@@ -60,6 +60,13 @@ impl Extents {
         Some(data.slice((range.start - start) as usize..(range.end - start) as usize))
     }
 
+    /// The extents that lie wholly within `range`, by offset, last first.
+    pub fn within(&self, range: Range<u64>) -> impl Iterator<Item = (u64, Option<Bytes>)> {
+        let end = range.end;
+        let within = self.0.range(range).rev().filter(move |(_, extent)| extent.end <= end);
+        within.map(|(&start, extent)| (start, extent.data.clone()))
+    }
+
     /// Whether every byte of `range` is here.
     pub fn cover(&self, range: &Range<u64>) -> bool {
         self.pieces(range).map(|(piece, _)| piece.len() as u64).sum::<u64>()

@@ -5,6 +5,7 @@
 //! the area can be in, which is what makes it safe to cache.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
 use emberfs_types::{
@@ -231,6 +232,13 @@ impl Volume {
     /// The last record that changed an inode, or 0 if that has left the tail.
     pub fn last_change(&self, inode: InodeId) -> Index {
         self.tail.file(inode).map_or(Index(0), |file| file.whole.last())
+    }
+
+    /// What has lately been written within a range of a file, committed or not: by offset, last
+    /// first. It costs no read and no copy.
+    pub fn recent(&self, inode: InodeId, range: Range<u64>) -> impl Iterator<Item = (u64, Bytes)> {
+        let extents = self.tail.file(inode).map(|file| file.extents.within(range));
+        extents.into_iter().flatten().filter_map(|(offset, data)| Some((offset, data?)))
     }
 
     /// The files that have lost their last name and have not been reclaimed, in order.

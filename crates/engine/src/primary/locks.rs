@@ -8,12 +8,11 @@
 //! a note without it is committed.
 
 use bytes::Bytes;
-use emberfs_fs::Context;
 use emberfs_lease::{Holder, Occasion};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Caller, Change, Edit, Errno, FileId, Index, Inode, InodeId, Journal, Kind, Lock, LockMode,
-    NodeId, Op, Reply, SessionId, SharedArea,
+    Change, Edit, Errno, FileId, Index, Inode, InodeId, Journal, Kind, Lock, LockMode, NodeId, Op,
+    Reply, SessionId, SharedArea,
 };
 
 use super::execute::{Outcome, Urgency};
@@ -24,7 +23,8 @@ use crate::message::{Grant, Ticket};
 const NOTE_MAX: usize = 64 << 10;
 
 /// How much of each end of a file goes to an heir: an index has a header, and grows at its end.
-const END_BYTES: u32 = 4 << 10;
+const END_BYTES: u64 = 4 << 10;
+const END_PIECES: usize = 16;
 
 /// A call that waits for a lock.
 pub(super) struct LockWait {
@@ -189,7 +189,7 @@ impl Primary {
             Some(named) => {
                 env.shared.counters.inheritances += 1;
                 if let Some(grant) = &mut grant {
-                    grant.contents = self.ends_of(job, grant.attributes.size, env);
+                    grant.contents = self.news_of(inode, grant.attributes.size);
                 }
                 (named.max(self.fs.last_change(inode)), Urgency::Foretold)
             }
@@ -203,24 +203,12 @@ impl Primary {
         self.conclude(job, Outcome { answer, edit: Some(edit), shows, grants, urgency }, env);
     }
 
-    /// The two ends of a file. A read of the rest must wait for the commit of the heir's grant.
-    fn ends_of<J, S: SharedArea>(
-        &mut self,
-        &Job { session, ref ask, .. }: &Job,
-        size: u64,
-        env: &Env<'_, J, S>,
-    ) -> Vec<(u64, Bytes)> {
-        let caller = &Caller::default();
-        let context = Context { caller, session, now: env.shared.wall, space_low: false };
-        let len = END_BYTES;
-        let offsets = [0, size.saturating_sub(len.into()).max(len.into())];
-        // What is cold or damaged is left for a read that needs it.
-        let read = |offset| {
-            let plan = self.fs.plan(env.area, &context, ask.inode, &Op::Read { offset, len });
-            let Ok(Reply::Data(data)) = plan.ok()?.answer else { return None };
-            Some((offset, data))
-        };
-        offsets.into_iter().filter(|&offset| offset < size).filter_map(read).collect()
+    /// What the last holders wrote at the two ends of a file, which is what the next has not seen.
+    /// A read of anything else must wait for the commit of the heir's grant.
+    fn news_of(&self, inode: InodeId, size: u64) -> Vec<(u64, Bytes)> {
+        let last = size.saturating_sub(END_BYTES).max(END_BYTES);
+        let ends = [0..END_BYTES, last..last + END_BYTES];
+        ends.into_iter().flat_map(|end| self.fs.recent(inode, end).take(END_PIECES)).collect()
     }
 
     /// The write lease goes with an exclusive lock, so that all the writes made under the lock share

@@ -127,12 +127,15 @@ const READ: Op = Op::Read { offset: 0, len: 3 };
 #[test]
 fn the_next_in_line_gets_lock_and_contents_without_a_commit_and_keeps_them_through_a_takeover() {
     let mut rig = Rig::new();
+    // What has been digested is no longer news.
+    rig.digests = false;
     let ([holder, heir, rival], waiting) = queue(&mut rig);
 
     rig.lose(|from, _, message| from == A && message.contains("Append"));
     let unlocking = rig.begin(holder, unlock(1));
     rig.finish(waiting).unwrap();
     assert_eq!(rig.call(heir, READ), Ok(Reply::Data("old".into())));
+    rig.digests = true;
     rig.call(heir, write("new")).unwrap();
     assert_eq!(rig.answer(unlocking), None);
 
