@@ -1,0 +1,42 @@
+//! Many processes on one file, beside ordinary mail.
+
+use std::time::Duration;
+
+use emberfs_types::{CallId, Op};
+
+use crate::rig::{A, B, C, Rig, write};
+
+fn finish_all(rig: &mut Rig, calls: &[CallId]) {
+    for &id in calls {
+        rig.finish(id).unwrap();
+    }
+}
+
+/// Whether a delivery that comes just behind a crowd's writes ends before the last of them.
+fn delivery_overtakes_crowd(is_mail_about: bool) -> bool {
+    let mut rig = Rig::new();
+    let (hot, mailbox) = (rig.create(A).file, rig.create(A));
+    let crowd: Vec<_> = [B, C].repeat(20).into_iter().map(|node| rig.open(node, hot)).collect();
+    let mut writes = Vec::new();
+    // Long enough for the crowd's own first write, which looked like mail, to be forgotten.
+    for _ in 0..40 {
+        finish_all(&mut rig, &writes);
+        if is_mail_about {
+            rig.call(mailbox, write("mail")).unwrap();
+        }
+        writes = crowd.iter().map(|&open| rig.begin(open, write("x"))).collect();
+    }
+    rig.run(Duration::from_millis(2));
+    rig.call(mailbox, write("mail")).unwrap();
+    rig.call(mailbox, Op::Sync).unwrap();
+    rig.run(Duration::from_millis(1));
+    let overtook = writes.iter().any(|&id| rig.answer(id).is_none());
+    finish_all(&mut rig, &writes);
+    overtook
+}
+
+#[test]
+fn a_crowd_makes_way_for_mail_and_is_not_held_back_without_it() {
+    assert!(delivery_overtakes_crowd(true));
+    assert!(!delivery_overtakes_crowd(false));
+}
