@@ -66,7 +66,7 @@ links, `exec`, new private mappings, and directories that had swapped places. It
 - `RWF_APPEND`, which reaches us as a plain write at the size last seen: it turned `onetwo` into
   `oneXwo`. And a read by `io_submit` at that size, which gives end of file unasked.
 
-All are in `docs/semantics.md`.
+All but the `ESTALE` were later mended, short of some races: see [watches.md](watches.md).
 
 ## The outside suites
 

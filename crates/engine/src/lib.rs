@@ -30,8 +30,8 @@ use emberfs_fs::Cache;
 use emberfs_replication::{self as replication, Notice, Replicator};
 use emberfs_types::{
     Answer, Call, CallId, Damage, Epoch, Event, FileId, Incarnation, Instant, Journal, JournalCopy,
-    Ledger, MapEvent, MapRequest, Name, NodeId, Placement, ProcessId, SharedArea, StoreEvent,
-    StoreJob, StoredCopy, Timestamp, VolumeId,
+    Ledger, MapEvent, MapRequest, Name, NodeId, Outdated, Placement, ProcessId, Role, SharedArea,
+    StoreEvent, StoreJob, StoredCopy, Timestamp, VolumeId,
 };
 use rustc_hash::FxHashMap;
 
@@ -109,6 +109,7 @@ struct Shared {
     /// When the engine started, from which beats are counted.
     origin: Instant,
     answers: VecDeque<(CallId, Answer)>,
+    outdated: VecDeque<Outdated>,
     outputs: VecDeque<Output>,
     /// Mail from this node to itself.
     loopback: VecDeque<Mail>,
@@ -171,6 +172,11 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         let Recovered { journal: records, stored, started } = recovered;
         let replication = replication::Config { node, incarnation, log_bytes };
         let writers = Writers::recover(ledger);
+        let mut routes: BTreeMap<_, _> =
+            writers.volumes().map(|volume| (volume, Route::new(volume, now))).collect();
+        for route in routes.values_mut() {
+            route.watch_open_files(&writers);
+        }
         Self {
             shared: Shared {
                 config,
@@ -183,12 +189,13 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 wake: now,
                 origin: now,
                 answers: VecDeque::new(),
+                outdated: VecDeque::new(),
                 outputs: VecDeque::new(),
                 loopback: VecDeque::new(),
                 counters: Counters::default(),
             },
             namespace: Namespace::default(),
-            routes: writers.volumes().map(|volume| (volume, Route::new(volume, now))).collect(),
+            routes,
             writers,
             primaries: BTreeMap::new(),
             promotions: BTreeMap::new(),
@@ -214,11 +221,16 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
 
     /// Takes a call by a local process. It gets exactly one answer, often at once.
     pub fn handle_call(&mut self, id: CallId, call: Call) {
-        self.shared.counters.calls += 1;
-        self.route_call(id, call);
+        self.handle_kernel_call(id, call, Role::None);
     }
 
-    fn route_call(&mut self, id: CallId, mut call: Call) {
+    /// The same, for a call that has to do with what the kernel remembers.
+    pub fn handle_kernel_call(&mut self, id: CallId, call: Call, role: Role) {
+        self.shared.counters.calls += 1;
+        self.route_call(id, call, role);
+    }
+
+    fn route_call(&mut self, id: CallId, mut call: Call, role: Role) {
         if let Some(answer) = self.namespace.answer(&mut call) {
             return self.shared.answers.push_back((id, answer));
         }
@@ -230,7 +242,9 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             }
             route
         });
-        if let Some(session) = route.needs_no_message(&call, &mut self.writers, &mut self.shared)
+        if role != Role::Remember
+            && let Some(session) =
+                route.needs_no_message(&call, &mut self.writers, &mut self.shared)
             && let Some(primary) = self.primaries.get_mut(&volume)
         {
             let Self { shared, replicator, area, .. } = self;
@@ -239,7 +253,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 return self.shared.answers.push_back((id, answer));
             }
         }
-        route.handle_call(id, call, &mut self.writers, &mut self.shared);
+        route.handle_call(id, call, role, &mut self.writers, &mut self.shared);
         self.deliver_loopback();
     }
 
@@ -297,8 +311,8 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         // The junctions inside a volume are heard of before it, but calls may have come earlier still.
         if is_first {
             let is_misrouted = |call: &Call| self.namespace.concerns(call);
-            for (id, call) in route.withdraw(is_misrouted, &mut self.shared) {
-                self.route_call(id, call);
+            for (id, call, role) in route.withdraw(is_misrouted, &mut self.shared) {
+                self.route_call(id, call, role);
             }
         }
     }
@@ -377,6 +391,26 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     /// The next answer to a call.
     pub fn pop_answer(&mut self) -> Option<(CallId, Answer)> {
         self.shared.answers.pop_front()
+    }
+
+    /// The next change that the kernel must be told of. Other machines' calls wait for that, and so
+    /// for [`Self::handle_refreshed`]. It is to be taken before the answers that came after it.
+    pub fn pop_outdated(&mut self) -> Option<Outdated> {
+        self.shared.outdated.pop_front()
+    }
+
+    /// Takes word that the kernel has been told.
+    pub fn handle_refreshed(&mut self, outdated: &Outdated) {
+        if let Some(route) = self.routes.get_mut(&outdated.file.volume) {
+            route.handle_refreshed(outdated, &mut self.shared);
+        }
+        self.deliver_loopback();
+    }
+
+    /// Until when no change to a file can be answered without [`Self::pop_outdated`] giving it.
+    /// `None` if it is not watched.
+    pub fn watched_until(&self, file: FileId) -> Option<Instant> {
+        self.routes.get(&file.volume)?.watched_until(file.inode)
     }
 
     /// Until when local processes may put writes to a volume in their logs without waiting.

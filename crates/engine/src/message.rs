@@ -7,8 +7,8 @@ use bytes::Bytes;
 use emberfs_lease::GrantNumber;
 use emberfs_replication as replication;
 use emberfs_types::{
-    Answer, Caller, Epoch, Incarnation, Index, Inode, InodeId, Instant, NodeId, Op, Position,
-    SessionId, VolumeId,
+    Answer, Caller, Epoch, Incarnation, Index, Inode, InodeId, Instant, NodeId, Op, Outdated,
+    Position, Role, SessionId, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -90,10 +90,16 @@ pub(crate) enum InSession {
         backlog: Option<Backlog>,
         /// Until this primary has first answered: the waits for locks that will be sent again.
         waiting: Vec<Ticket>,
+        /// The session's watches, until this primary has confirmed it.
+        watched: Option<(Ticket, Vec<InodeId>)>,
     },
     Ask(Ask),
-    /// Gives back file leases, up to these grants.
-    Return(Vec<(InodeId, GrantNumber)>),
+    /// Gives back file leases, up to these grants, and goes on watching some of the files.
+    Return(Vec<(InodeId, GrantNumber)>, (Ticket, Vec<InodeId>)),
+    /// Ends the watches that were begun before this ticket.
+    Unwatch(Ticket, Vec<InodeId>),
+    /// Answers [`ToSession::Outdated`]: the kernel knows of the file's changes up to this one.
+    Refreshed(InodeId, Index),
     /// Answers [`ToSession::Orphans`] with those that this node still has open.
     InUse {
         round: u64,
@@ -126,6 +132,7 @@ pub(crate) struct Ask {
     pub caller: Caller,
     pub inode: InodeId,
     pub op: Op,
+    pub role: Role,
     /// The caller can bear to hear of a change before it is committed, because its node will fence
     /// it if the change is lost. Honoured only on the primary's own machine.
     pub hurry: bool,
@@ -180,6 +187,8 @@ pub(crate) enum ToSession {
     Answered(Answered),
     /// Asks for file leases back.
     Recall(Vec<(InodeId, GrantNumber)>),
+    /// A watched file has changed.
+    Outdated(Outdated),
     /// Asks which of these files, which have no names left, are still open.
     Orphans {
         round: u64,

@@ -215,6 +215,10 @@ impl<L: Ledger> Writers<L> {
         }
     }
 
+    pub fn open_in(&self, volume: VolumeId) -> impl Iterator<Item = InodeId> {
+        self.open.keys().filter(move |file| file.volume == volume).map(|file| file.inode)
+    }
+
     pub fn is_open(&self, file: FileId) -> bool {
         self.open.contains_key(&file)
     }

@@ -90,6 +90,8 @@ pub const LK_FLOCK: u32 = 1 << 0;
 pub const OPEN_KILL_SUIDGID: u32 = 1 << 0;
 /// Among the flags of an open that `execve` makes. It needs no right to read, and gives none.
 pub const OPEN_TO_EXECUTE: i32 = 1 << 5;
+/// Set in every read but those that fill a page.
+pub const READ_LOCKOWNER: u32 = 1 << 1;
 pub const WRITE_CACHE: u32 = 1 << 0;
 pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;
 

@@ -1,6 +1,7 @@
 //! `/dev/fuse`: each read gives one whole request, and each write is one whole message.
 
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
@@ -130,6 +131,19 @@ impl Device {
         let len = (size_of::<abi::OutHeader>() + size_of_val(&store) + 1) as u32;
         let header = abi::OutHeader { len, error: abi::NOTIFY_STORE, unique: 0 };
         sys::write_and_fault(self.as_fd(), [header.as_bytes(), store.as_bytes()]);
+    }
+
+    /// Drops the pages that hold these bytes of a file. Waits for the daemon, if any of them is
+    /// being read or has to be written back.
+    pub fn drop_pages(&self, node: u64, bytes: Range<u64>) {
+        if let Ok(offset) = i64::try_from(bytes.start)
+            && !bytes.is_empty()
+        {
+            // A length of zero reaches to the end.
+            let len = i64::try_from(bytes.end).map_or(0, |end| end - offset);
+            let pages = abi::InvalInodeOut { node, offset, len };
+            _ = self.send(0, abi::NOTIFY_INVAL_INODE, pages.as_bytes());
+        }
     }
 
     fn send(&self, unique: u64, error: i32, body: &[u8]) -> Result<(), Os> {

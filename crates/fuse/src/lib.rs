@@ -2,11 +2,12 @@
 //!
 //! A supervisor calls [`mount()`] and keeps the descriptor. Each daemon that it starts makes a
 //! [`Session`] of a copy, and drives it from the thread that runs the engine, which never waits
-//! here. The only other threads are those that the daemon asks for, to help with replies.
+//! here. The daemon may have other threads help with replies. What has to wait for the kernel is
+//! done by the supervisor's [warden](start_warden).
 //!
 //! Invariants:
-//! - The kernel is allowed to cache no name, attribute or data (R10), so nothing has to be
-//!   invalidated, and a frozen daemon leaves nothing behind that answers.
+//! - The kernel is allowed to cache no name, attribute or data (R10). What it remembers all the
+//!   same, the size and some pages of an open file, is put right before a change is answered.
 //! - A node id is a [`emberfs_types::FileId::number`] and a file handle is a
 //!   [`emberfs_types::Handle`]. No table stands behind either, so a new daemon inherits nothing.
 
@@ -16,12 +17,15 @@ mod device;
 mod encode;
 mod fail_stop;
 mod handles;
+mod intent;
+mod memory;
 mod mount;
 mod opening;
 mod outage;
 mod processes;
 mod session;
 mod sys;
+mod warden;
 
 pub use device::{DeviceError, Notifier, Parcel};
 pub use fail_stop::FailStop;
@@ -30,3 +34,4 @@ pub use mount::{MountError, Options, mount, unmount};
 pub use outage::Outage;
 pub use processes::Processes;
 pub use session::{Request, Session, Space};
+pub use warden::start_warden;

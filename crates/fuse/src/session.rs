@@ -7,17 +7,23 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::Path;
 
-use emberfs_types::{Answer, Arrival, Call, CallId, Caller, Errno, FileId, Name};
+use emberfs_types::{
+    Answer, Arrival, Call, CallId, Caller, Errno, FileId, Instant, Kind, Name, Op, Outdated, Reply,
+    Role,
+};
 use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
 
 use crate::abi::{self, opcode};
-use crate::decode::{Arguments, Decoded, decode};
+use crate::decode::{Arguments, Decoded, decode, role};
 use crate::device::{Device, DeviceError, Notifier, Parcel};
 use crate::encode::{Shape, encode};
+use crate::memory::Memory;
 use crate::opening::Opening;
-use crate::{FailStop, Handles, Processes, sys};
+use crate::warden::{Order, looked_for};
+use crate::{FailStop, Handles, Processes, intent, sys};
 
 /// How many requests [`Session::receive`] settles by itself before it lets the core go on.
 const SETTLED_MAX: usize = 64;
@@ -52,6 +58,7 @@ pub struct Session {
     request: Box<[u8]>,
     reply: Vec<u8>,
     unanswered: Table,
+    memory: Memory,
     /// `None` unless replies are being held.
     parcels: Option<Vec<Parcel>>,
     fail_stop: FailStop,
@@ -66,6 +73,9 @@ struct Unanswered {
     unique: u64,
     /// The thread that waits.
     tid: u32,
+    /// The file that the call names, which is the inode that `role` is about.
+    file: FileId,
+    role: Role,
     awaits: Awaits,
 }
 
@@ -73,6 +83,16 @@ struct Unanswered {
 enum Awaits {
     Reply(Shape),
     Step(Opening, Caller),
+    /// A write, which the kernel believes to end at `end`.
+    Write {
+        call: Call,
+        end: u64,
+        shape: Shape,
+    },
+    /// An `fsync`, or attributes. The kernel does not keep those if it has been told anything since it
+    /// asked, so its own size must be right by then.
+    Refresh(FileId, Shape),
+    Resize,
     Space,
 }
 
@@ -103,6 +123,7 @@ impl Session {
             request: Device::buffer(),
             reply: Vec::new(),
             unanswered,
+            memory: Memory::default(),
             parcels: None,
             fail_stop: FailStop::default(),
         }
@@ -112,6 +133,45 @@ impl Session {
     #[must_use]
     pub fn with_fail_stop(self, fail_stop: FailStop) -> Self {
         Self { fail_stop, ..self }
+    }
+
+    /// Calls the warden that [`crate::start_warden`] started, without which no page is dropped.
+    /// Gives a descriptor that is readable when it is time for [`Self::hear_warden`].
+    pub fn call_warden(&mut self, runtime_dir: &Path) -> io::Result<BorrowedFd<'_>> {
+        self.memory.connect(runtime_dir)
+    }
+
+    /// Takes the warden's reports. A call that waited for one is to be made again, and then this.
+    pub fn hear_warden(&mut self) -> Option<(CallId, Call)> {
+        let (id, appends) = self.memory.hear_warden()?;
+        Some((CallId(id), self.write_again(CallId(id), appends)))
+    }
+
+    /// Begins to put the kernel right about a file. [`Self::pop_refreshed`] says when it is.
+    pub fn refresh(&mut self, outdated: Outdated) {
+        self.memory.refresh(outdated);
+    }
+
+    /// The next news that the kernel has taken in.
+    pub fn pop_refreshed(&mut self) -> Option<Outdated> {
+        self.memory.refreshed.pop_front()
+    }
+
+    /// Drops the pages of files whose changes may soon go untold. `watched_until` gives `None` for
+    /// a file that is not watched. Returns when this must next be called.
+    pub fn tend(
+        &mut self,
+        now: Instant,
+        watched_until: impl Fn(FileId) -> Option<Instant>,
+    ) -> Instant {
+        self.memory.tend(now, watched_until)
+    }
+
+    /// What an unanswered call has to do with the kernel's memory of its file. That is nothing if
+    /// the call has been turned to another file than the kernel meant.
+    pub fn role(&self, id: CallId, call: &Call) -> Role {
+        let Unanswered { file, role, .. } = self.unanswered[&id];
+        if file == call.file { role } else { Role::None }
     }
 
     /// The replies that have been held since the last call. From the first call on, whoever uses
@@ -129,7 +189,7 @@ impl Session {
     ) -> Result<Option<Request>, DeviceError> {
         for _ in 0..SETTLED_MAX {
             let Some((header, args)) = self.device.read(&mut self.request)? else { break };
-            match admit(&mut self.unanswered, &header, args, processes, handles) {
+            match admit(&mut self.unanswered, &mut self.memory, &header, args, processes, handles) {
                 Ok(None) => {}
                 Ok(request) => return Ok(request),
                 Err(errno) => self.device.reply(header.unique, Err(errno)),
@@ -142,9 +202,22 @@ impl Session {
     /// id, and its answer comes here too.
     #[must_use = "the caller waits for ever unless the further call is made"]
     pub fn answer(&mut self, id: CallId, answer: Answer) -> Option<Call> {
-        let Unanswered { unique, tid, awaits } = self.take(id);
+        if answer == Err(Errno::EAGAIN)
+            && let Unanswered { role: Role::MayAppend, tid, .. } = self.unanswered[&id]
+        {
+            let appends = intent::appends(tid);
+            if appends.is_none() && self.memory.order(Order::Inspect { tid, call: id.0 }) {
+                return None;
+            }
+            return Some(self.write_again(id, appends == Some(true)));
+        }
+        let Unanswered { unique, tid, awaits, .. } = self.take(id);
+        let awaited = self.remember(&awaits, &answer);
         let (shape, answer) = match awaits {
-            Awaits::Reply(shape) => (shape, answer),
+            Awaits::Reply(shape) | Awaits::Write { shape, .. } | Awaits::Refresh(_, shape) => {
+                (shape, answer)
+            }
+            Awaits::Resize => (Shape::Attributes, answer),
             Awaits::Step(mut opening, caller) => match opening.advance(answer, caller.uid) {
                 Some(answer) => (opening.shape(), answer),
                 None => return Some(step(&mut self.unanswered, unique, tid, opening, caller)),
@@ -156,7 +229,7 @@ impl Session {
         }
         let body = answer.as_ref().map(|reply| encode(shape, reply, &mut self.reply));
         let body = body.map_err(|&errno| errno);
-        match &mut self.parcels {
+        match awaited.and_then(|file| self.memory.holding(file)).or(self.parcels.as_mut()) {
             Some(parcels) if body.map_or(0, <[u8]>::len) <= PARCEL_MAX => {
                 parcels.push(self.device.wrap(unique, body));
             }
@@ -168,6 +241,48 @@ impl Session {
     /// The way to tell this mount's kernel things.
     pub fn notifier(&self) -> Notifier {
         Notifier(self.device.clone())
+    }
+
+    /// Tells the kernel of a size that it will not take from the answer itself. Gives the file, if
+    /// the answer is to wait until the kernel is right about that.
+    fn remember(&mut self, awaits: &Awaits, answer: &Answer) -> Option<FileId> {
+        match (awaits, answer.as_ref().ok()?) {
+            (Awaits::Write { call, end: believed, .. }, &Reply::Written { end })
+                if end > *believed =>
+            {
+                self.memory.correct(call.file, end, false);
+            }
+            (Awaits::Step(opening, _), &Reply::Found(file, inode))
+                if matches!(opening.shape(), Shape::OpenFile(_)) =>
+            {
+                self.memory.opened(file, inode.size);
+                return Some(file);
+            }
+            (Awaits::Resize, &Reply::Found(file, inode)) => {
+                self.memory.resized(file, inode.size);
+                // Until it is answered the kernel writes no page back, and so might not drop one.
+                return (!self.memory.has_pages(file)).then_some(file);
+            }
+            (_, &Reply::Found(file, inode)) if inode.kind == Kind::File => {
+                self.memory.shown(file, inode.size);
+            }
+            _ => {}
+        }
+        if let Awaits::Refresh(file, _) = *awaits { Some(file) } else { None }
+    }
+
+    /// A write that was refused as [`Role::MayAppend`], now that it is known what it is.
+    fn write_again(&mut self, id: CallId, appends: bool) -> Call {
+        let Some(Unanswered { role, awaits: Awaits::Write { call, .. }, .. }) =
+            self.unanswered.get_mut(&id)
+        else {
+            panic!("request {id} is not a write");
+        };
+        *role = Role::Plain;
+        if let Op::Write(write) = &mut call.op {
+            write.offset.take_if(|_| appends);
+        }
+        call.clone()
     }
 
     /// Whether any request has been received and not yet answered.
@@ -209,6 +324,7 @@ impl AsFd for Session {
 /// Takes on the request that has just been read. An error is its answer.
 fn admit(
     unanswered: &mut Table,
+    memory: &mut Memory,
     header: &abi::InHeader,
     mut args: Arguments,
     processes: &mut Processes,
@@ -216,6 +332,7 @@ fn admit(
 ) -> Result<Option<Request>, Errno> {
     let (unique, tid, file) = (header.unique, header.pid, FileId::from_number(header.node));
     let id = call_id(unique);
+    let (mut role, offset) = role(header.opcode, Arguments(args.0));
     let decoded = match header.opcode {
         opcode::FORGET | opcode::BATCH_FORGET => return Ok(None),
         // The kernel interrupts only what has been read, so an unknown id has been answered.
@@ -224,7 +341,7 @@ fn admit(
             return Ok(unanswered.contains_key(&id).then_some(Request::Interrupt(id)));
         }
         opcode::STATFS => {
-            unanswered.insert(id, Unanswered { unique, tid, awaits: Awaits::Space });
+            unanswered.insert(id, Unanswered { unique, tid, file, role, awaits: Awaits::Space });
             return Ok(Some(Request::StatFs(id)));
         }
         opcode => decode(opcode, file, args, handles)?,
@@ -238,8 +355,29 @@ fn admit(
     let caller = Caller { process, uid: header.uid, gid: header.gid, groups: None };
     let call = match decoded {
         Decoded::Single(op, handle, shape) => {
-            unanswered.insert(id, Unanswered { unique, tid, awaits: Awaits::Reply(shape) });
-            Call { caller, file, handle, op, arrival: arrival(unique) }
+            let mut call = Call { caller, file, handle, op, arrival: arrival(unique) };
+            let mut awaits = Awaits::Reply(shape);
+            match &call.op {
+                Op::Read { .. } if role == Role::Remember => memory.page_in(file),
+                // Only a daemon that has since died can have given the kernel this page.
+                Op::Write(_) if role == Role::WriteBack && !memory.has_pages(file) => {
+                    return Err(Errno::EIO);
+                }
+                Op::Write(write) => {
+                    let end = offset.saturating_add(write.data.len() as u64);
+                    awaits = Awaits::Write { call: call.clone(), end, shape };
+                }
+                Op::SetAttr(change) if change.size.is_some() => awaits = Awaits::Resize,
+                Op::GetAttr if memory.is_warden(process.pid) => role = Role::None,
+                Op::GetAttr | Op::Sync => awaits = Awaits::Refresh(file, shape),
+                Op::Lookup(name) if memory.is_warden(process.pid) => {
+                    call.file = looked_for(name.as_bytes()).ok_or(Errno::ENOENT)?;
+                    (call.op, role) = (Op::GetAttr, Role::None);
+                }
+                _ => {}
+            }
+            unanswered.insert(id, Unanswered { unique, tid, file: call.file, role, awaits });
+            call
         }
         Decoded::Opening(opening) => step(unanswered, unique, tid, opening, caller),
     };
@@ -248,8 +386,10 @@ fn admit(
 
 fn step(unanswered: &mut Table, unique: u64, tid: u32, opening: Opening, caller: Caller) -> Call {
     let (file, handle, op) = opening.call();
+    let opens = matches!(op, Op::Open { .. } | Op::Create(_));
+    let role = if opens { Role::Remember } else { Role::Plain };
     let awaits = Awaits::Step(opening, caller.clone());
-    unanswered.insert(call_id(unique), Unanswered { unique, tid, awaits });
+    unanswered.insert(call_id(unique), Unanswered { unique, tid, file, role, awaits });
     Call { caller, file, handle, op, arrival: arrival(unique) }
 }
 

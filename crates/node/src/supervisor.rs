@@ -1,8 +1,8 @@
 //! The process that holds the mount, so that it outlives a crash or an upgrade of the daemon.
 //!
 //! While no daemon runs, calls queue in the kernel, and a quick restart serves them as if nothing
-//! had happened. After [`GRACE`] they fail with `EIO` instead (R11). The supervisor never touches
-//! the mount itself, nor holds anything in the data directory, which may be replaced meanwhile.
+//! had happened. After [`GRACE`] they fail with `EIO` instead (R11). Only the warden's threads touch
+//! the mount, and nothing is held in the data directory, which may be replaced meanwhile.
 
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
@@ -57,6 +57,7 @@ fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Err
     let program = env::current_exe()?;
     let options = Options { source, shared_mappings: config.shared_mappings };
     let device = emberfs_fuse::mount(&config.mount, &options)?;
+    emberfs_fuse::start_warden(device.as_fd(), &config.mount, &config.runtime_dir())?;
     info!(mount = %config.mount.display(), "mounted");
 
     let now = Instant::now();

@@ -58,6 +58,11 @@ impl Server {
         }
     }
 
+    /// Whether a process has a channel.
+    pub fn serves(&self, process: ProcessId) -> bool {
+        self.by_process.contains_key(&process)
+    }
+
     fn knocked(&self, knock: Knock, caller: &Caller) -> Option<ChannelId> {
         let id = ChannelId(knock.channel);
         (self.channels.get(&id)?.process == caller.process).then_some(id)

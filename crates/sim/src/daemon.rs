@@ -8,8 +8,8 @@ use emberfs_engine::{Config, Message, Output, Recovered};
 use emberfs_log::{Flush, Log, SimMedium};
 use emberfs_store::{Memory, Worker};
 use emberfs_types::{
-    Answer, Arrival, CallId, Event as News, Fetch, Incarnation, NodeId, StoreEvent, StoreJob,
-    Timestamp, VolumeId,
+    Answer, Arrival, Call, CallId, Event as News, Fetch, Incarnation, NodeId, Op, Role, StoreEvent,
+    StoreJob, Timestamp, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -70,6 +70,18 @@ pub struct Daemon {
     /// The first is being worked on.
     jobs: VecDeque<StoreJob>,
     digested_bytes: usize,
+}
+
+/// Half of all daemons watch the files that are opened through them. Their kernels remember nothing,
+/// so this shows only that the waiting breaks no promise.
+fn role_of(call: &Call, life: Life) -> Role {
+    match call.op {
+        _ if life.incarnation.0.is_multiple_of(2) || matches!(call.arrival, Arrival::Logged(_)) => {
+            Role::None
+        }
+        Op::Open { .. } | Op::Create(_) if call.handle.is_some() => Role::Remember,
+        _ => Role::Plain,
+    }
 }
 
 impl World {
@@ -235,7 +247,10 @@ impl World {
         let hand_in = |engine: &mut Engine, request: Request| {
             trace!(self, "node {node} is asked {request}");
             match request {
-                Request::Call(id, call) => engine.handle_call(id, *call),
+                Request::Call(id, call) => {
+                    let role = role_of(&call, life);
+                    engine.handle_kernel_call(id, *call, role);
+                }
                 Request::Interrupt(id) => engine.handle_interrupt(id),
                 Request::Exit(process) => engine.handle_exit(process),
             }
@@ -259,7 +274,12 @@ impl World {
             hand_in(engine, request);
         }
 
-        let deadline = machine.clock.when(engine.turn());
+        let mut deadline = engine.turn();
+        while let Some(outdated) = engine.pop_outdated() {
+            engine.handle_refreshed(&outdated);
+            deadline = engine.turn();
+        }
+        let deadline = machine.clock.when(deadline);
         let deadline = if inputs.is_empty() { deadline.max(now + WAKING) } else { now + WAKING };
         deeds.extend(std::iter::from_fn(|| engine.poll()).map(Deed::Output));
         deeds.push_back(Deed::Flush);

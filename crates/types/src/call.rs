@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cookie, Entry, Epoch, Errno, FileId, Handle, Inode, InodeId, Kind, Name, ProcessId, Timestamp,
-    VolumeId,
+    Cookie, Entry, Epoch, Errno, FileId, Handle, Inode, InodeId, Kind, Name, Position, ProcessId,
+    Timestamp, VolumeId,
 };
 
 /// One call by a local process.
@@ -33,6 +33,56 @@ pub enum Arrival {
     Logged(Epoch),
     /// The caller is waiting, but an earlier daemon took the call and may have acted on it.
     Repeated,
+}
+
+/// What a call has to do with the size and the pages that this machine's kernel remembers of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// It has gone around the kernel, which must be told if it changes the file.
+    None,
+    /// It has come through the kernel.
+    Plain,
+    /// The kernel will remember the file that it opens or reads, for as long as that is open.
+    Remember,
+    /// A write whose offset may only be where the kernel believes the file to end. If it may be
+    /// wrong about that, nothing is written and the answer is `EAGAIN`.
+    MayAppend,
+    /// A page of a shared mapping. If another writer has changed it meanwhile, the answer is `EIO`.
+    WriteBack,
+}
+
+/// News that a file has been changed under this machine's kernel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outdated {
+    /// The file.
+    pub file: FileId,
+    /// Its size now.
+    pub size: u64,
+    /// Whether that may be less than it was.
+    pub shrunk: bool,
+    /// False if the change may only be one that the kernel has made itself.
+    pub foreign: bool,
+    /// No byte before this one has changed.
+    pub start: u64,
+    /// Nor any from this one on.
+    pub end: u64,
+    /// The last change that the news includes.
+    pub position: Position,
+}
+
+impl Outdated {
+    /// This news and what came after it, as one.
+    #[must_use]
+    pub fn followed_by(self, later: Self) -> Self {
+        Self {
+            shrunk: self.shrunk || later.shrunk,
+            foreign: self.foreign || later.foreign,
+            start: self.start.min(later.start),
+            end: self.end.max(later.end),
+            position: self.position.max(later.position),
+            ..later
+        }
+    }
 }
 
 /// Who makes a call, as the kernel vouches (R16).
@@ -118,6 +168,14 @@ impl Op {
                 | Self::List { .. }
                 | Self::Sync
                 | Self::TestLock(_)
+        )
+    }
+
+    /// Whether the operation changes a file's bytes or its size.
+    pub const fn changes_contents(&self) -> bool {
+        matches!(
+            self,
+            Self::Write(_) | Self::Allocate { .. } | Self::SetAttr(SetAttr { size: Some(_), .. })
         )
     }
 

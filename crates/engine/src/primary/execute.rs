@@ -7,7 +7,7 @@ use emberfs_lease::{Access, Occasion};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Answer, CALL_DEADLINE, Call, Change, Edit, Errno, FileId, Index, Inode, InodeId, Journal, Op,
-    Reply, SessionId, SharedArea,
+    Reply, Role, SessionId, SharedArea,
 };
 
 use super::{Env, Job, Primary, Withdrawal, sessions};
@@ -97,7 +97,10 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) -> Option<Answer> {
         let node = env.shared.config.node;
-        if self.session_mut(node, session).is_none() || !self.holds_lease(env) {
+        if self.session_mut(node, session).is_none()
+            || !self.holds_lease(env)
+            || self.is_refreshing(call.file.inode)
+        {
             return None;
         }
         let ask = Ask {
@@ -107,6 +110,7 @@ impl Primary {
             caller: std::mem::take(&mut call.caller),
             inode: call.file.inode,
             op: std::mem::replace(&mut call.op, Op::GetAttr),
+            role: Role::None,
             hurry: false,
             told: false,
         };
@@ -247,6 +251,16 @@ impl Primary {
             return Ok(None);
         }
         self.reaper.spare(ask.inode);
+        if matches!(ask.role, Role::MayAppend | Role::WriteBack)
+            && let Some(file) = self.fs.inode(env.area, ask.inode)?
+            && let Some(errno) = self.misled(job, file.size)
+        {
+            return Ok(Some(Outcome::plain(Err(errno), Index(0))));
+        }
+        if let (Role::Remember, Ok(reply)) = (ask.role, &answer) {
+            let inode = if let Reply::Found(file, _) = reply { file.inode } else { ask.inode };
+            self.watch(job.node, inode, ask.ticket);
+        }
 
         let mut grants = Vec::new();
         if !ask.op.mutates() {
@@ -331,15 +345,26 @@ impl Primary {
             .expect("jobs end with their session")
             .record(ask, &answered.answer);
 
+        let awaited = self.awaited_by(job).filter(|_| answered.answer.is_ok());
         if let Some(mut edit) = edit {
-            let hurried = ask.hurry && node == env.shared.config.node && shows <= self.committed;
+            let hurried = ask.hurry
+                && node == env.shared.config.node
+                && shows <= self.committed
+                && awaited.is_none();
             if !hurried {
                 edit.changes.extend(sessions::receipt(job, &answered.answer));
             }
             let author = Author { session, process: ask.caller.process };
             let pressure = env.replicator.pressure(self.volume);
             answered.pause = self.pacer.charge(now, author, edit.data.len(), pressure);
+            let size = edit.changes.iter().find_map(|change| match change {
+                Change::PutInode(inode, file) if *inode == ask.inode => Some(file.size),
+                _ => None,
+            });
             let index = self.append(edit, Some(author), env);
+            if let Some(size) = size.filter(|_| ask.op.changes_contents()) {
+                self.tell_watchers(job, size, env.shared);
+            }
             if hurried || ask.told {
                 self.told = index;
             }
@@ -358,7 +383,10 @@ impl Primary {
             }
         }
         let response = Response::In(session, ToSession::Answered(answered));
-        if urgency == Urgency::Patient {
+        if let Some(needs) = awaited {
+            env.replicator.urge(self.volume, self.last);
+            self.respond_after_watchers(job, (needs, shows), response, env.shared);
+        } else if urgency == Urgency::Patient {
             self.hold(shows, node, response, env.shared);
         } else {
             self.respond_after(shows, node, response, env);

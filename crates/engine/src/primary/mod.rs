@@ -17,6 +17,7 @@ mod locks;
 mod orphans;
 mod pacing;
 mod sessions;
+mod watches;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -40,6 +41,7 @@ use locks::LockWait;
 use orphans::Reaper;
 use pacing::Pacer;
 use sessions::Session;
+use watches::Watched;
 
 /// How often recalls are repeated and hints passed on.
 const CHORES: Duration = Duration::from_millis(200);
@@ -124,6 +126,7 @@ pub(crate) struct Primary {
     held_count: u64,
 
     leases: LeaseTable,
+    watches: BTreeMap<InodeId, Watched>,
     withdrawal: Option<Withdrawal>,
     locks: LockTable<(NodeId, Ticket)>,
     lock_waits: BTreeMap<(NodeId, Ticket), LockWait>,
@@ -172,6 +175,7 @@ impl Primary {
             held: BTreeMap::new(),
             held_count: 0,
             leases: LeaseTable::default(),
+            watches: BTreeMap::new(),
             withdrawal: None,
             locks: LockTable::default(),
             lock_waits: BTreeMap::new(),
@@ -306,6 +310,7 @@ impl Primary {
             self.leases.cool(now);
             self.withdrawal.take_if(|it| now >= it.until && !self.leases.has_writers());
             self.leases.repeat_recalls();
+            self.remind_watchers(env.shared);
             self.pacer.forget_idle(now);
             if let Some(reads) = self.hints.take(now) {
                 env.replicator.hint_reads(self.volume, reads);

@@ -140,7 +140,7 @@ impl Primary {
             return;
         };
         match request {
-            InSession::Renew { sent, heard, history, backlog, waiting } => {
+            InSession::Renew { sent, heard, history, backlog, waiting, watched } => {
                 let lease = env.replicator.lease(volume);
                 // A deaf node can give nothing back, so it is let go like a silent one. But while
                 // this primary cannot answer, not hearing proves nothing.
@@ -157,6 +157,9 @@ impl Primary {
                     return self.respond(node, Response::In(id, ToSession::Ended), env.shared);
                 }
                 self.resolve_heirs(id, &waiting, env);
+                if let Some(watched) = watched {
+                    self.resume_watches(node, watched, env);
+                }
                 if is_first {
                     self.retry_parked(env);
                 }
@@ -170,7 +173,18 @@ impl Primary {
                 }
             }
             InSession::Ask(ask) => self.take_on(Job { node, session: id, ask, arrived: now }, env),
-            InSession::Return(leases) => {
+            InSession::Unwatch(at, inodes) => {
+                for inode in inodes {
+                    self.unwatch(node, inode, at, env.shared);
+                }
+            }
+            InSession::Refreshed(inode, upto) => {
+                self.handle_refreshed(node, inode, upto, env.shared);
+            }
+            InSession::Return(leases, (since, watched)) => {
+                for inode in watched {
+                    self.watch(node, inode, since);
+                }
                 let was_recalling = self.leases.is_recalling();
                 for (inode, number) in leases {
                     self.leases.take_back(inode, id, number);
@@ -253,6 +267,7 @@ impl Primary {
         self.last_ending = self.append(edit, None, env);
         self.sessions.remove(&node);
         self.leases.end_session(id);
+        self.end_watches(node, env.shared);
         self.drop_ended_locks();
         self.parked.retain(|job| job.session != id);
         self.lock_waits.retain(|_, wait| wait.job.session != id);

@@ -2,7 +2,7 @@
 
 use emberfs_types::{
     Answer, Arrival, CALL_DEADLINE, Call, CallId, Caller, Create, Errno, FileId, Instant, Ledger,
-    Lock, LockMode, Op, ProcessId, Reply, SessionId, SetAttr, SetTime,
+    Lock, LockMode, Op, ProcessId, Reply, Role, SessionId, SetAttr, SetTime,
 };
 
 use super::barriers::{Barriers, count_down, is_unlock, lock_barrier};
@@ -18,6 +18,7 @@ impl Route {
         &mut self,
         id: CallId,
         call: Call,
+        role: Role,
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
@@ -31,7 +32,10 @@ impl Route {
             (Op::Open { .. }, Some(handle)) => writers.opened(handle, call.file),
             _ => {}
         }
-        self.submit(Some(id), call, writers, shared);
+        if role == Role::Remember && !matches!(call.op, Op::Create(_)) {
+            self.watched.insert(call.file.inode);
+        }
+        self.submit(Some(id), call, role, writers, shared);
     }
 
     /// The session in which this node's own primary may be asked directly: if the call would be sent
@@ -66,7 +70,7 @@ impl Route {
         }
         for owner in owners {
             let lock = Lock { owner, mode: LockMode::Unlocked, start: 0, end: Lock::END, pid: 0 };
-            self.submit(None, unlocking(call, lock), writers, shared);
+            self.submit(None, unlocking(call, lock), Role::None, writers, shared);
         }
         writers.closed(handle);
     }
@@ -82,7 +86,7 @@ impl Route {
             pending.crossed |= makes_lock_file(&pending.call.op);
         }
         for file in writers.take_lock_files(process, self.volume) {
-            self.submit(None, disowning(process, file), writers, shared);
+            self.submit(None, disowning(process, file), Role::None, writers, shared);
         }
     }
 
@@ -91,13 +95,13 @@ impl Route {
         &mut self,
         is_misrouted: impl Fn(&Call) -> bool,
         shared: &mut Shared,
-    ) -> Vec<(CallId, Call)> {
+    ) -> Vec<(CallId, Call, Role)> {
         let mut withdrawn = Vec::new();
         for pending in std::mem::take(&mut self.queued) {
             if let Some(id) = pending.id.filter(|_| is_misrouted(&pending.call)) {
                 self.barriers.lower(&pending.call);
                 shared.walks.note_answer(&pending.call, pending.arrived, shared.now);
-                withdrawn.push((id, pending.call));
+                withdrawn.push((id, pending.call, pending.role));
             } else {
                 self.queued.push_back(pending);
             }
@@ -113,13 +117,15 @@ impl Route {
         &mut self,
         id: Option<CallId>,
         call: Call,
+        role: Role,
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
         let arrived = shared.now;
         let deadline = self.silent_since.unwrap_or(arrived).min(arrived) + CALL_DEADLINE;
         let deadline = deadline.min(shared.walks.deadline_of(&call, arrived));
-        let pending = Pending { id, call, arrived, deadline, interrupted: false, crossed: false };
+        let pending =
+            Pending { id, call, role, arrived, deadline, interrupted: false, crossed: false };
         let call = &pending.call;
         let blocked = self.barriers.block(call);
         self.barriers.raise(call);
@@ -190,7 +196,10 @@ impl Route {
         if let Err(errno) = self.admit(call, writers, shared.now) {
             return self.finish(pending, Err(errno), writers, shared);
         }
-        if let Some(answer) = self.answer_under_lease(call, writers, shared) {
+        if pending.role == Role::MayAppend && self.may_be_misled(call) {
+            return self.finish(pending, Err(Errno::EAGAIN), writers, shared);
+        }
+        if let Some(answer) = self.answer_under_lease(call, pending.role, writers, shared) {
             return self.finish(pending, answer, writers, shared);
         }
         let mut lock = None;
@@ -338,7 +347,7 @@ impl Route {
         }
         self.finish(pending, answer, writers, shared);
         if let Some(unlock) = undo {
-            self.submit(None, unlock, writers, shared);
+            self.submit(None, unlock, Role::None, writers, shared);
         }
         self.report_orphans(writers, shared);
         self.pump(writers, shared);
@@ -356,7 +365,7 @@ impl Route {
 
     fn finish<L: Ledger>(
         &mut self,
-        Pending { id, call, arrived, .. }: Pending,
+        Pending { id, call, role, arrived, .. }: Pending,
         answer: Answer,
         writers: &mut Writers<L>,
         shared: &mut Shared,
@@ -369,6 +378,7 @@ impl Route {
         match (&call.op, call.handle, &answer) {
             (Op::Create(_), Some(handle), &Ok(Reply::Found(file, _))) => {
                 writers.opened(handle, file);
+                self.watched.extend((role == Role::Remember).then_some(file.inode));
             }
             (Op::Open { .. }, Some(handle), Err(_)) => writers.closed(handle),
             (_, _, Err(_)) if matches!(call.arrival, Arrival::Logged(_)) => {
@@ -513,16 +523,15 @@ impl Route {
         shared.wake_soon();
     }
 
+    /// Whether a create that was sent before this ticket may yet open a file.
+    pub(super) fn is_creating(&self, before: Ticket) -> bool {
+        self.sent.range(..before).any(|(_, sent)| matches!(sent.pending.call.op, Op::Create(_)))
+    }
+
     /// Tells the primary which orphans are in use, once no earlier create can still open one.
     pub(super) fn report_orphans<L: Ledger>(&mut self, writers: &Writers<L>, shared: &mut Shared) {
-        let is_creating = |before| {
-            self.sent.range(..before).any(|(_, sent)| matches!(sent.pending.call.op, Op::Create(_)))
-        };
-        let Some((round, mut inodes, _)) =
-            self.orphans.take_if(|(.., before)| !is_creating(*before))
-        else {
-            return;
-        };
+        let is_due = self.orphans.as_ref().is_some_and(|(.., before)| !self.is_creating(*before));
+        let Some((round, mut inodes, _)) = self.orphans.take_if(|_| is_due) else { return };
         inodes.retain(|&inode| {
             writers.is_open(FileId { volume: self.volume, inode })
                 || self.barriers.has_logged(inode)
@@ -564,6 +573,16 @@ impl Sent {
         }
         let told = matches!(call.arrival, Arrival::Logged(_));
         let (caller, inode) = (call.caller.clone(), call.file.inode);
-        Ask { ticket, after: *after, once: *once, caller, inode, op, hurry: *hurry, told }
+        Ask {
+            ticket,
+            after: *after,
+            once: *once,
+            caller,
+            inode,
+            op,
+            role: self.pending.role,
+            hurry: *hurry,
+            told,
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use emberfs_lease::GrantNumber;
 use emberfs_types::planted::{Bug, is_planted};
-use emberfs_types::{Answer, Call, InodeId, Ledger, Lock, Op, Reply, Write};
+use emberfs_types::{Answer, Call, InodeId, Ledger, Lock, Op, Reply, Role, Write};
 
 use super::Route;
 use crate::Shared;
@@ -29,6 +29,7 @@ impl Route {
     pub(super) fn answer_under_lease<L: Ledger>(
         &mut self,
         call: &Call,
+        role: Role,
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) -> Option<Answer> {
@@ -38,7 +39,7 @@ impl Route {
             return None;
         }
         if let Op::Write(write) = &call.op {
-            return self.write_under_lease(call, write, writers, shared).map(Ok);
+            return self.write_under_lease(call, write, role, writers, shared).map(Ok);
         }
         // Only the primary knows whether it has been abandoned.
         if matches!(&call.op, Op::Lookup(name) if is_lock_file(name)) {
@@ -53,6 +54,7 @@ impl Route {
         &mut self,
         call: &Call,
         write: &Write,
+        role: Role,
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) -> Option<Reply> {
@@ -60,7 +62,9 @@ impl Route {
         let end = write.offset.unwrap_or(size).checked_add(write.data.len() as u64)?;
         let has_room =
             self.leased.len() < LEASED_WRITES_MAX && self.leased_bytes < LEASED_BYTES_MAX;
-        if write.sync || write.data.is_empty() || end > Lock::END || !has_room {
+        // Only the primary knows whether the kernel has caught up with other writers.
+        let is_doubtful = role == Role::WriteBack;
+        if write.sync || is_doubtful || write.data.is_empty() || end > Lock::END || !has_room {
             return None;
         }
         let slot = writers.reserve()?;
@@ -72,6 +76,7 @@ impl Route {
             caller: call.caller.clone(),
             inode: call.file.inode,
             op: call.op.clone(),
+            role: if role == Role::None { role } else { Role::Plain },
             hurry: false,
             told: true,
         };
@@ -187,9 +192,10 @@ impl Route {
         Some(self.cache.disown(inode, number))
     }
 
-    fn send_returns(&self, returns: Vec<(InodeId, GrantNumber)>, shared: &mut Shared) {
+    fn send_returns(&mut self, returns: Vec<(InodeId, GrantNumber)>, shared: &mut Shared) {
         if !returns.is_empty() {
-            self.tell(InSession::Return(returns), shared);
+            let watched = self.watched_among(returns.iter().map(|&(inode, _)| inode));
+            self.tell(InSession::Return(returns, watched), shared);
         }
     }
 }

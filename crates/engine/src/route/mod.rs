@@ -11,10 +11,11 @@ mod cache;
 mod calls;
 mod leases;
 mod session;
+mod watches;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use emberfs_types::{Answer, Call, CallId, Epoch, InodeId, Instant, NodeId, VolumeId};
+use emberfs_types::{Answer, Call, CallId, Epoch, InodeId, Instant, NodeId, Role, VolumeId};
 
 use crate::message::{Ask, Backlog, Body, InSession, Once, Request, SLOTS, Ticket};
 use crate::writers::Slot;
@@ -29,6 +30,7 @@ struct Pending {
     /// `None` for an unlock that the route makes itself.
     id: Option<CallId>,
     call: Call,
+    role: Role,
     arrived: Instant,
     deadline: Instant,
     /// It was a wait for a lock, and a signal has turned it into a last try.
@@ -107,6 +109,10 @@ pub(crate) struct Route {
     paused: BTreeMap<(Instant, CallId), Answer>,
 
     cache: Cache,
+    /// Open files, and those closed since the last renewal, that the kernel remembers.
+    watched: BTreeSet<InodeId>,
+    /// Those of them that another writer has changed.
+    disturbed: BTreeSet<InodeId>,
     /// Leased writes not yet committed, each with when it was last sent, and their total size.
     leased: VecDeque<(Ask, Instant)>,
     leased_bytes: usize,
@@ -144,6 +150,8 @@ impl Route {
             barriers: Barriers::default(),
             paused: BTreeMap::new(),
             cache: Cache::default(),
+            watched: BTreeSet::new(),
+            disturbed: BTreeSet::new(),
             leased: VecDeque::new(),
             leased_bytes: 0,
             lingering: Vec::new(),

@@ -151,6 +151,7 @@ impl Route {
         self.expire_calls(writers, shared);
         if shared.now >= self.renew_at {
             self.return_idle_leases(shared);
+            self.unwatch_closed(writers, shared);
             self.renew(writers, shared);
         }
         shared.wake_at(self.renew_at);
@@ -212,8 +213,9 @@ impl Route {
         } else {
             let history = writers.oldest_appended(self.volume).filter(|&it| it < self.epoch);
             let (sent, heard, backlog) = (shared.now, self.heard, self.backlog);
+            let watched = self.watches_to_resume();
             let waiting = if self.is_ready() { Vec::new() } else { self.lock_waits() };
-            self.tell(InSession::Renew { sent, heard, history, backlog, waiting }, shared);
+            self.tell(InSession::Renew { sent, heard, history, backlog, waiting, watched }, shared);
         }
         self.renew_at = match (self.unreachable, self.is_ready()) {
             (true, _) => shared.next_beat(PROBE_MAX),
@@ -284,6 +286,7 @@ impl Route {
             ToSession::Ended => self.end_session(writers, shared),
             ToSession::Answered(answered) => self.handle_answered(answered, writers, shared),
             ToSession::Recall(leases) => self.handle_recall(&leases, shared),
+            ToSession::Outdated(outdated) => self.handle_outdated(outdated, writers, shared),
             ToSession::Orphans { round, inodes } => {
                 if self.orphans.as_ref().is_none_or(|(waiting, ..)| *waiting < round) {
                     self.orphans = Some((round, inodes, self.next_ticket));

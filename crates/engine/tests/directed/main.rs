@@ -10,3 +10,4 @@ mod locks;
 mod map;
 mod orphans;
 mod rig;
+mod watches;

@@ -12,7 +12,7 @@ use emberfs_store::{Memory, Reader, Worker};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Create, Damage, Epoch, Event, FileId, Handle,
     Incarnation, Instant, Kind, MapEvent, MapRequest, Name, NodeId, Op, Placement, ProcessId,
-    Query, Reading, Reply, SharedArea, StoreJob, Timestamp, VolumeId, Write,
+    Query, Reading, Reply, Role, SharedArea, StoreJob, Timestamp, VolumeId, Write,
 };
 
 /// The first primary, its replicas, and a node that holds no copy.
@@ -196,22 +196,41 @@ impl Rig {
 
     /// Begins a call, and lets no time pass.
     pub fn begin(&mut self, open: Open, op: Op) -> CallId {
-        self.hand_in(open, op, Arrival::Waiting)
+        self.hand_in(open, op, Arrival::Waiting, Role::None)
+    }
+
+    /// Makes a call as a kernel does.
+    pub fn call_as(&mut self, role: Role, open: Open, op: Op) -> Answer {
+        let id = self.hand_in(open, op, Arrival::Waiting, role);
+        self.finish(id)
+    }
+
+    /// Has a node's kernel take in all that it has been told, and gives the last size among that.
+    pub fn refresh(&mut self, node: NodeId) -> Option<u64> {
+        let engine = &mut self.nodes.get_mut(&node).unwrap().engine;
+        let last = std::iter::from_fn(|| engine.pop_outdated()).last()?;
+        engine.handle_refreshed(&last);
+        Some(last.size)
     }
 
     /// Makes a write that returns at once, as the library does on the primary's machine.
     pub fn log(&mut self, open: Open, op: Op) {
         let permit = self.nodes[&open.node].engine.permit(VolumeId::ROOT);
-        self.hand_in(open, op, Arrival::Logged(permit.expect("writes may be logged").0));
+        self.hand_in(
+            open,
+            op,
+            Arrival::Logged(permit.expect("writes may be logged").0),
+            Role::None,
+        );
     }
 
-    fn hand_in(&mut self, open: Open, op: Op, arrival: Arrival) -> CallId {
+    fn hand_in(&mut self, open: Open, op: Op, arrival: Arrival, role: Role) -> CallId {
         self.serial += 1;
         let Open { node, pid, file, handle } = open;
         let caller = Caller { process: ProcessId { pid, started: 0 }, ..Caller::default() };
         let call = Call { caller, file, handle: Some(handle), op, arrival };
         let engine = &mut self.nodes.get_mut(&node).unwrap().engine;
-        engine.handle_call(CallId(self.serial), call);
+        engine.handle_kernel_call(CallId(self.serial), call, role);
         self.answers.extend(std::iter::from_fn(|| engine.pop_answer()));
         CallId(self.serial)
     }

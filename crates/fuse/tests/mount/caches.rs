@@ -42,8 +42,8 @@ fn an_append_lands_at_the_true_end() {
     assert_eq!(fs::read(there.path("file")).unwrap(), b"one two three");
 }
 
-/// Since Linux 6.5 `sendfile` reads the page cache even where `read` does not, so this is all that
-/// can be promised of it.
+/// Since Linux 6.5 `sendfile` reads the page cache even where `read` does not. This much the kernel
+/// does unasked, and the library relies on it.
 #[test]
 fn sendfile_is_fresh_after_an_open_a_stat_or_a_write_on_this_machine() {
     let (here, there, file) = warm("old");

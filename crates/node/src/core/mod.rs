@@ -35,13 +35,14 @@ use emberfs_net::{Lane, Net, Settings, Tls};
 use emberfs_server::Server;
 use emberfs_server::opener::Opener;
 use emberfs_types::{
-    Answer, Call, CallId, Event, Instant, JournalMark, NodeId, ProcessId, StoreJob, Timestamp,
+    Answer, Call, CallId, Event, Instant, JournalMark, NodeId, Op, ProcessId, Role, StoreJob,
+    Timestamp,
 };
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::activity::Activity;
 use crate::moves::Herald;
@@ -65,6 +66,7 @@ mod token {
     pub const JOURNAL: u64 = 3;
     pub const SIGNALS: u64 = 4;
     pub const LIBRARY: u64 = 5;
+    pub const WARDEN: u64 = 8;
     pub const NET: u64 = 16;
 }
 
@@ -135,8 +137,18 @@ pub struct Core {
 
 impl Core {
     pub fn new(config: &Config, file: PathBuf, parts: Parts) -> Result<Self, Error> {
-        let Parts { mut engine, session, opener, store, map, herald, tls, bell, signals, started } =
-            parts;
+        let Parts {
+            mut engine,
+            mut session,
+            opener,
+            store,
+            map,
+            herald,
+            tls,
+            bell,
+            signals,
+            started,
+        } = parts;
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?);
         let processes = Processes::new()?;
         let spin = polling::waiters_poll_for(config.polling);
@@ -151,6 +163,12 @@ impl Core {
             (signals.as_fd(), token::SIGNALS),
         ] {
             epoll::add(&epoll, source, EventData::new_u64(token), EventFlags::IN)?;
+        }
+        match session.call_warden(&config.runtime_dir()) {
+            Ok(warden) => {
+                epoll::add(&epoll, warden, EventData::new_u64(token::WARDEN), EventFlags::IN)?;
+            }
+            Err(error) => warn!("pages may go stale until the supervisor is restarted: {error}"),
         }
         let (flushes, once) = (engine.journal_mut().wake_fd(), EventFlags::IN | EventFlags::ET);
         epoll::add(&epoll, flushes, EventData::new_u64(token::JOURNAL), once)?;
@@ -258,6 +276,10 @@ impl Core {
                     inputs.requests.push(request);
                 }
             }
+            token::WARDEN => {
+                let calls = std::iter::from_fn(|| self.session.hear_warden());
+                inputs.requests.extend(calls.map(|(id, call)| Request::Call(id, call)));
+            }
             token::EXITS => inputs.exits.extend(self.processes.exited()),
             token::BELL => inputs.rung = self.bell.take(),
             token::LIBRARY => self.library.handle_sockets(&mut self.processes),
@@ -342,7 +364,17 @@ impl Core {
 
     fn hand_in_admitted(&mut self) {
         while let Some((id, call)) = self.admission.pop() {
-            self.engine.handle_call(id, call);
+            let role = self.role(id, &call);
+            self.engine.handle_kernel_call(id, call, role);
+        }
+    }
+
+    fn role(&self, id: CallId, call: &Call) -> Role {
+        let may_map = self.about.config.shared_mappings && matches!(call.op, Op::Read { .. });
+        match if Server::owns(id) { Role::None } else { self.session.role(id, call) } {
+            // The library refreshes the kernel for its callers, when they are about to need it.
+            Role::Remember if !may_map && self.library.serves(call.caller.process) => Role::Plain,
+            role => role,
         }
     }
 
@@ -351,6 +383,7 @@ impl Core {
     fn exchange_calls(&mut self) -> bool {
         let mut called = false;
         loop {
+            called |= self.refresh_kernel();
             while let Some((id, answer)) = self.engine.pop_answer() {
                 self.activity.end(id, answer.is_err(), now);
                 if Server::owns(id) {
@@ -370,6 +403,20 @@ impl Core {
         self.deliveries.extend(self.library.wakeups().map(Delivery::Library));
         self.couriers.deliver(&mut self.deliveries);
         called
+    }
+
+    /// Tells the kernel what others have changed, and the engine what the kernel has taken in.
+    /// Returns whether there was any of the latter.
+    fn refresh_kernel(&mut self) -> bool {
+        let mut refreshed = false;
+        while let Some(outdated) = self.engine.pop_outdated() {
+            self.session.refresh(outdated);
+        }
+        while let Some(outdated) = self.session.pop_refreshed() {
+            self.engine.handle_refreshed(&outdated);
+            refreshed = true;
+        }
+        refreshed
     }
 
     fn hear_other_threads(&mut self, now: Instant) {
@@ -419,6 +466,8 @@ impl Core {
             again |= self.exchange_calls();
         }
         self.deadline = self.deadline.min(self.admission.deadline());
+        let tend_at = self.session.tend(now, |file| self.engine.watched_until(file));
+        self.deadline = self.deadline.min(tend_at);
         self.library.turn(|volume| self.engine.permit(volume));
         for job in self.jobs.drain(..) {
             self.store.submit(job);

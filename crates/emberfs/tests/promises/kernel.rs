@@ -1,0 +1,237 @@
+//! Calls that the kernel serves from what it remembers, on a file that another machine changes.
+
+#![allow(unsafe_code)]
+
+use std::fs::{self, File};
+use std::io::{self, IoSlice, Read, Seek, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use emberfs_harness::{Cluster, Direction};
+use memmap2::MmapOptions;
+use rustix::io::{ReadWriteFlags, pwritev2};
+
+use crate::{EMBERFS, assert_eio, cluster, in_time, inbox, save};
+
+/// `inbox`, for writing in place.
+fn open(cluster: &Cluster, node: u32) -> File {
+    File::options().read(true).write(true).open(cluster.mount(node).join("inbox")).unwrap()
+}
+
+fn overwrite(file: &File, offset: u64, text: &str) {
+    file.write_all_at(text.as_bytes(), offset).unwrap();
+    file.sync_all().unwrap();
+}
+
+fn sendfile(file: &File, mut offset: u64) -> io::Result<String> {
+    let (reader, writer) = io::pipe()?;
+    rustix::fs::sendfile(writer, file, Some(&mut offset), 1 << 14)?;
+    io::read_to_string(reader)
+}
+
+fn copy_file_range(file: &File, mut offset: u64, to: &Path) -> String {
+    let copy = File::create(to).unwrap();
+    while rustix::fs::copy_file_range(file, Some(&mut offset), &copy, None, 1 << 14).unwrap() > 0 {}
+    fs::read_to_string(to).unwrap()
+}
+
+/// Reads with `io_submit`, for which libc has neither a function nor the layouts.
+fn submit_read(file: &File, offset: u64) -> String {
+    let (mut context, mut bytes, mut event) = (0u64, [0u8; 256], [0i64; 4]);
+    let descriptor = u64::from(file.as_raw_fd().cast_unsigned()) << 32;
+    let request = [0, 0, descriptor, bytes.as_mut_ptr() as u64, bytes.len() as u64, offset, 0, 0];
+    // SAFETY: all that the kernel is pointed to outlives the context.
+    unsafe {
+        assert_eq!(libc::syscall(libc::SYS_io_setup, 1, &raw mut context), 0);
+        assert_eq!(libc::syscall(libc::SYS_io_submit, context, 1, [request.as_ptr()].as_ptr()), 1);
+        assert_eq!(libc::syscall(libc::SYS_io_getevents, context, 1, 1, &raw mut event, 0usize), 1);
+        libc::syscall(libc::SYS_io_destroy, context);
+    }
+    String::from_utf8_lossy(&bytes[..usize::try_from(event[2]).unwrap()]).into_owned()
+}
+
+/// Runs `check` with the file open on the primary and changed elsewhere, the other way round, and
+/// with neither on the primary.
+fn between_any_two(check: impl Fn(&Cluster, u32, u32)) {
+    let cluster = cluster(3);
+    for (here, there) in [(1, 2), (2, 1), (2, 3)] {
+        fs::write(cluster.mount(here).join("inbox"), "saved").unwrap();
+        check(&cluster, here, there);
+    }
+}
+
+#[test]
+fn calls_that_read_through_the_kernels_memory_see_another_machines_change() {
+    between_any_two(|cluster, here, there| {
+        let (file, other) = (open(cluster, here), open(cluster, there));
+        overwrite(&other, 5, " one");
+        assert_eq!(submit_read(&file, 5), " one");
+        overwrite(&other, 9, " two");
+        assert_eq!(sendfile(&file, 9).unwrap(), " two");
+        overwrite(&other, 0, "SAVED");
+        assert_eq!(sendfile(&file, 0).unwrap(), "SAVED one two");
+        overwrite(&other, 13, " three");
+        let copy = cluster.mount(here).join("copy");
+        assert_eq!(copy_file_range(&file, 6, &copy), "one two three");
+
+        // SAFETY: nothing changes the file while the mapping is being read.
+        let mapping = unsafe { MmapOptions::new().map_copy_read_only(&file) }.unwrap();
+        assert_eq!(&mapping[..5], b"SAVED");
+        overwrite(&other, 0, "Saved");
+        assert_eq!(&mapping[..5], b"Saved");
+        other.set_len(4).unwrap();
+        assert_eq!(sendfile(&file, 0).unwrap(), "Save");
+    });
+}
+
+#[test]
+fn the_offset_after_an_append_is_the_end_of_the_file() {
+    between_any_two(|cluster, here, there| {
+        let [mut file, other] = [here, there].map(|node| inbox(cluster, node).unwrap());
+        save(&other, " one").unwrap();
+        file.write_all(b" two").unwrap();
+        assert_eq!(file.stream_position().unwrap(), 13);
+        other.set_len(2).unwrap();
+        file.write_all(b"id").unwrap();
+        assert_eq!(file.stream_position().unwrap(), 4);
+    });
+}
+
+#[test]
+fn sendfile_sees_what_the_library_wrote_on_the_same_machine() {
+    let cluster = cluster(3);
+    for (node, text) in [(1, "first"), (2, "second")] {
+        let (file, path) = (open(&cluster, node), cluster.mount(node).join("inbox"));
+        sendfile(&file, 0).unwrap();
+        let script =
+            format!("printf {text} | dd of={} conv=notrunc,fsync status=none", path.display());
+        let mut shell = Command::new("sh");
+        shell.env("LD_PRELOAD", cluster.preload().unwrap()).args(["-c", &script]);
+        assert!(shell.status().unwrap().success());
+        assert!(cluster.served_by_library(node).unwrap() > 0);
+        assert_eq!(sendfile(&file, 0).unwrap(), text);
+    }
+}
+
+#[test]
+fn racing_appends_by_flag_overwrite_nothing_and_sendfile_follows_them() {
+    const EACH: usize = 200;
+    let cluster = cluster(3);
+    let (reader, is_done) = (open(&cluster, 3), AtomicBool::new(false));
+    let append = |node: u32| {
+        let (file, record) = (open(&cluster, node), format!("<{node}>"));
+        for _ in 0..EACH {
+            pwritev2(&file, &[IoSlice::new(record.as_bytes())], 0, ReadWriteFlags::APPEND).unwrap();
+        }
+        file.sync_all().unwrap();
+    };
+    let follow = || {
+        let mut followed = String::new();
+        loop {
+            let is_last = is_done.load(Ordering::SeqCst);
+            followed += &sendfile(&reader, followed.len() as u64).unwrap();
+            if is_last {
+                return followed;
+            }
+        }
+    };
+    let followed = thread::scope(|scope| {
+        let following = scope.spawn(follow);
+        let appended = [1, 2]
+            .map(|node| scope.spawn(move || append(node)))
+            .map(thread::ScopedJoinHandle::join);
+        is_done.store(true, Ordering::SeqCst);
+        assert!(appended.iter().all(Result::is_ok));
+        following.join().unwrap()
+    });
+    let all = fs::read_to_string(cluster.mount(1).join("inbox")).unwrap();
+    assert_eq!(["<1>", "<2>"].map(|record| all.matches(record).count()), [EACH; 2]);
+    assert_eq!(followed, all);
+}
+
+#[test]
+fn no_page_outlasts_a_daemon_that_is_frozen_dead_or_cut_off() {
+    let cluster = cluster(5);
+    let nodes = [2, 4, 5];
+    let (files, other) = (nodes.map(|node| open(&cluster, node)), open(&cluster, 1));
+    for file in &files {
+        assert_eq!(sendfile(file, 0).unwrap(), "saved");
+    }
+    cluster.pause(2).unwrap();
+    cluster.kill(4).unwrap();
+    cluster.cut(5, None, Direction::Both).unwrap();
+    in_time(|| overwrite(&other, 0, "newer"));
+
+    let (sender, sent) = mpsc::channel();
+    thread::scope(|scope| {
+        for file in &files {
+            let sender = sender.clone();
+            scope.spawn(move || sender.send(sendfile(file, 0)));
+        }
+        // An answer from memory comes at once.
+        thread::sleep(Duration::from_millis(200));
+        cluster.resume(2).unwrap();
+        cluster.heal(5).unwrap();
+    });
+    for answer in sent.try_iter() {
+        if answer.as_ref().is_ok_and(|text| text == "newer") {
+            continue;
+        }
+        assert_eio(answer);
+    }
+}
+
+#[test]
+fn an_open_file_is_still_watched_after_a_handover_and_a_restart() {
+    let cluster = cluster(3);
+    let (file, mut other) = (open(&cluster, 3), open(&cluster, 1));
+    let mut check = |text: &str| {
+        // Any answer shows that the node has found the primary, and been confirmed by it.
+        file.read_at(&mut [0], 0).unwrap();
+        other.read_to_end(&mut Vec::new()).unwrap();
+        let offset = other.stream_position().unwrap();
+        save(&other, text).unwrap();
+        assert_eq!(sendfile(&file, offset).unwrap(), text);
+    };
+    cluster.move_volume(&cluster.mount(1), 2).unwrap();
+    check(" moved");
+    cluster.kill(3).unwrap();
+    cluster.start(3).unwrap();
+    check(" restarted");
+}
+
+#[test]
+fn a_shared_mapping_follows_other_machines_and_never_writes_back_over_them() {
+    let builder = Cluster::builder(EMBERFS).options(["--shared-mappings"]);
+    let cluster = match builder.start() {
+        Err(error) if format!("{error:#}").contains("shared_mappings needs Linux") => return,
+        cluster => cluster.unwrap(),
+    };
+    fs::write(cluster.mount(1).join("inbox"), "saved mail").unwrap();
+    let (file, other) = (open(&cluster, 2), open(&cluster, 1));
+    let contents = || fs::read_to_string(cluster.mount(3).join("inbox")).unwrap();
+    // SAFETY: nothing changes the file while the mapping is being used.
+    let mut mapping = unsafe { MmapOptions::new().map_mut(&file) }.unwrap();
+    mapping[0] = b'S';
+    mapping.flush().unwrap();
+    overwrite(&other, 6, "Mail");
+    assert_eq!(&*mapping, b"Saved Mail");
+
+    mapping[1] = b'A';
+    overwrite(&other, 6, "post");
+    assert_eio(mapping.flush());
+    assert_eq!((&*contents(), &*mapping), ("Saved post", &b"Saved post"[..]));
+
+    mapping[2] = b'V';
+    cluster.pause(2).unwrap();
+    overwrite(&other, 6, "news");
+    cluster.resume(2).unwrap();
+    assert_eio(mapping.flush());
+    assert_eq!(contents(), "Saved news");
+}

@@ -1,0 +1,94 @@
+//! Watches at their holder: the files that this node's kernel remembers something of.
+//!
+//! The primary learns of a watch from the call that begins it. If a lease has answered that call,
+//! nobody else can change the file yet, and it learns when the lease is returned.
+
+use emberfs_types::{Call, FileId, InodeId, Instant, Ledger, Op, Outdated, Position, Role};
+
+use super::Route;
+use crate::Shared;
+use crate::message::{Ask, InSession, Ticket};
+use crate::writers::Writers;
+
+impl Route {
+    /// Watches all that an earlier daemon had open, not knowing which of it the kernel remembers.
+    pub fn watch_open_files<L: Ledger>(&mut self, writers: &Writers<L>) {
+        self.watched.extend(writers.open_in(self.volume));
+    }
+
+    /// Until when the primary will tell of every change to the file, if it is watched at all.
+    pub fn watched_until(&self, inode: InodeId) -> Option<Instant> {
+        self.watched.contains(&inode).then_some(self.valid_until)
+    }
+
+    pub fn handle_refreshed(&mut self, outdated: &Outdated, shared: &mut Shared) {
+        let Position { epoch, index: upto } = outdated.position;
+        if epoch == self.epoch {
+            self.tell(InSession::Refreshed(outdated.file.inode, upto), shared);
+        }
+    }
+
+    pub(super) fn handle_outdated<L: Ledger>(
+        &mut self,
+        outdated: Outdated,
+        writers: &Writers<L>,
+        shared: &mut Shared,
+    ) {
+        shared.outdated.push_back(outdated);
+        // The word that ended the watch may have been lost.
+        let inode = outdated.file.inode;
+        if !writers.is_open(outdated.file) && !self.is_creating(self.next_ticket) {
+            self.watched.remove(&inode);
+            self.unwatch(vec![inode], shared);
+        } else if outdated.foreign {
+            self.disturbed.insert(inode);
+        }
+    }
+
+    /// Whether a [`Role::MayAppend`] is to be refused without asking the primary, which would not see
+    /// it at all under a write lease.
+    pub(super) fn may_be_misled(&self, call: &Call) -> bool {
+        let inode = call.file.inode;
+        let size = self.cache.writable_size(inode);
+        let went_around = |(ask, _): &(Ask, _)| ask.inode == inode && ask.role == Role::None;
+        matches!(&call.op, Op::Write(write) if write.offset != size)
+            && (self.disturbed.contains(&inode) || self.leased.iter().any(went_around))
+    }
+
+    /// Ends the watches of files that are no longer open, all in one message.
+    pub(super) fn unwatch_closed<L: Ledger>(&mut self, writers: &Writers<L>, shared: &mut Shared) {
+        let volume = self.volume;
+        let is_closed = |&inode: &InodeId| !writers.is_open(FileId { volume, inode });
+        let closed: Vec<_> = self.watched.extract_if(.., is_closed).collect();
+        if !closed.is_empty() {
+            self.unwatch(closed, shared);
+        }
+    }
+
+    fn unwatch(&mut self, inodes: Vec<InodeId>, shared: &mut Shared) {
+        for inode in &inodes {
+            self.disturbed.remove(inode);
+        }
+        let at = self.take_ticket();
+        self.tell(InSession::Unwatch(at, inodes), shared);
+    }
+
+    /// Those of `inodes` that are watched, as the primary is told of them.
+    pub(super) fn watched_among(
+        &mut self,
+        inodes: impl Iterator<Item = InodeId>,
+    ) -> (Ticket, Vec<InodeId>) {
+        let watched = inodes.filter(|inode| self.watched.contains(inode)).collect();
+        (self.take_ticket(), watched)
+    }
+
+    /// All watches, for a primary that has not confirmed the session yet.
+    pub(super) fn watches_to_resume(&mut self) -> Option<(Ticket, Vec<InodeId>)> {
+        (!self.is_ready()).then(|| (self.take_ticket(), self.watched.iter().copied().collect()))
+    }
+
+    fn take_ticket(&mut self) -> Ticket {
+        self.next_ticket += 1;
+        self.next_ticket - 1
+    }
+}

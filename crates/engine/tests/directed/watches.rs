@@ -1,0 +1,91 @@
+//! Changes to files that a kernel remembers.
+
+use std::time::Duration;
+
+use emberfs_types::{Errno, Op, Role};
+
+use crate::locks::lock;
+use crate::rig::{A, B, D, Open, Rig, write};
+
+/// Long enough for anything that was lost to have been sent again.
+const A_WHILE: Duration = Duration::from_secs(1);
+
+/// A file that is open on `A`, and that `D`'s kernel remembers.
+fn watched(rig: &mut Rig) -> (Open, Open) {
+    let writer = rig.create(A);
+    // This brings a lease, so the primary does not hear of the next.
+    let watcher = rig.open(D, writer.file);
+    rig.call_as(Role::Remember, watcher, Op::Open { access: 6 }).unwrap();
+    (writer, watcher)
+}
+
+#[test]
+fn a_change_is_answered_once_the_kernel_knows_of_it_whatever_is_lost() {
+    for lost in ["Return", "Outdated", "Refreshed"] {
+        let mut rig = Rig::new();
+        let (writer, _) = watched(&mut rig);
+        rig.lose(move |_, _, message| message.contains(lost));
+        let call = rig.begin(writer, write("new"));
+        rig.run(A_WHILE);
+        rig.heal();
+        rig.run(A_WHILE);
+        assert_eq!(rig.answer(call), None, "{lost}");
+        assert_eq!(rig.refresh(D), Some(3), "{lost}");
+        rig.finish(call).unwrap();
+    }
+}
+
+#[test]
+fn an_fsync_and_a_lock_wait_in_place_of_a_write_that_did_not() {
+    for op in [Op::Sync, lock(1)] {
+        let mut rig = Rig::new();
+        let (writer, _) = watched(&mut rig);
+        rig.log(writer, write("new"));
+        let call = rig.begin(writer, op);
+        rig.run(A_WHILE);
+        assert_eq!(rig.answer(call), None);
+        assert_eq!(rig.refresh(D), Some(3));
+        rig.finish(call).unwrap();
+    }
+}
+
+#[test]
+fn nobody_waits_for_a_kernel_that_has_closed_the_file() {
+    let mut rig = Rig::new();
+    let (writer, watcher) = watched(&mut rig);
+    let call = rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    rig.lose(|_, _, message| message.contains("Unwatch"));
+    rig.call(watcher, Op::Release).unwrap();
+    rig.run(A_WHILE);
+    rig.heal();
+    rig.finish(call).unwrap();
+}
+
+#[test]
+fn a_write_that_rests_on_what_the_kernel_has_missed_is_refused() {
+    let mut rig = Rig::new();
+    let (writer, watcher) = watched(&mut rig);
+    rig.lose(|_, _, message| message.contains("Outdated"));
+    rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    for (role, errno) in [(Role::MayAppend, Errno::EAGAIN), (Role::WriteBack, Errno::EIO)] {
+        assert_eq!(rig.call_as(role, watcher, write("old")), Err(errno));
+    }
+}
+
+#[test]
+fn a_watch_outlasts_a_takeover() {
+    let mut rig = Rig::new();
+    let (first, _) = watched(&mut rig);
+    rig.run(A_WHILE);
+    rig.lose(|from, to, _| from == A || to == A);
+    rig.run(6 * A_WHILE);
+    rig.refresh(D);
+    let writer = rig.open(B, first.file);
+    let call = rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    assert_eq!(rig.answer(call), None);
+    assert_eq!(rig.refresh(D), Some(3));
+    rig.finish(call).unwrap();
+}
