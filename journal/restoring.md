@@ -68,6 +68,17 @@ records, by telling them what it knew to be committed. Now such an epoch is note
 The node's copy is *stranded*: it takes no part, and is never erased. A forgotten node is refused at
 the door as well.
 
+## Can the tests fail?
+
+Each scenario in `restore.rs` that is about a loss was seen to fail before the change. Afterwards we
+broke four rules by hand. Not reading the roster back from the journal, and vouching for everybody,
+were each caught by scenarios and by the random test. Both rules of the joint roster could be broken
+unnoticed, and now have a scenario that cuts a replica off at each moment of a change.
+
+Beyond the default seeds, the random test twice found a primary that left the map wrong, which is mended,
+and no loss but the second below. 2,500 runs of the simulator with only restores, moves, pauses, cuts
+and lost disks put 1,003 entries back to former copies, and broke no promise.
+
 ## What is left
 
 - Former copies remember that they are former, but not if **two of the three have lost their disks**
@@ -75,4 +86,5 @@ the door as well.
   reaches the map first. The tests steer clear of this.
 - The same holds for a backup from before a volume's first start, if one copy has never heard of the
   volume and another has lost its disk.
+- A restore undoes a `drain` or a `forget`, and so lets a forgotten node in again until that is repeated.
 - The model does not cover rosters. The random test and the simulator do.

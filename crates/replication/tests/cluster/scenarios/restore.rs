@@ -115,6 +115,33 @@ fn a_change_of_copies_that_is_cut_short_at_any_moment_survives_a_restore() {
     }
 }
 
+#[test]
+fn the_new_copies_never_go_on_alone_while_the_old_ones_still_could() {
+    for step in 0..80 {
+        let mut world = running();
+        world.weather.delay = ms(4);
+        let backup = world.map[&V].clone();
+        world.isolate(C);
+        world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+        let is_trusted = |world: &mut World| world.status(D, V).is_some_and(|it| it.trusted);
+        world.run_until(ms(1000), is_trusted).unwrap();
+        world.run(ms(step) / 2);
+        // `A` and `D` are a majority of the new copies, and `B` and `C` of the old.
+        world.isolate(B);
+        world.run(ms(1000));
+        world.crash(A);
+        world.crash(D);
+        world.restore(backup);
+        world.cuts.clear();
+        world.run(ms(6000));
+
+        world.each(World::start);
+        expect_primary(&mut world, &NODES, ms(6000));
+        world.run(ms(1000));
+        expect_identical_copies(&mut world);
+    }
+}
+
 /// `B` and `C` replace `A`, which hears nothing of it. Returns the primary, and then the other.
 fn depose_unheard(world: &mut World) -> (NodeId, NodeId) {
     world.isolate(A);
