@@ -154,6 +154,21 @@ pub fn fetch(shared: &Shared, reader: &Reader, fetches: &Mutex<Receiver<Fetch>>)
     }
 }
 
+/// Fills up to `room` bytes of the block cache with names and inodes, which are what a cold mailbox
+/// needs. Until then each would be a fetch.
+pub fn preload(shared: &Shared, reader: &Reader, mut room: usize) {
+    let volumes = lock(&shared.writer).stored().into_keys();
+    for volume in volumes {
+        let go_on = |bytes| {
+            room = room.saturating_sub(bytes);
+            room > 0 && shared.rest(Duration::ZERO)
+        };
+        if let Err(damage) = reader.preload(volume, go_on) {
+            return shared.report(StoreEvent::Damaged(damage));
+        }
+    }
+}
+
 pub fn warm(shared: &Shared, reader: &Reader, hints: &Receiver<StoreJob>) {
     for hint in hints {
         if let StoreJob::Warm(volume, ranges) = hint

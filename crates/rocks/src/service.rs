@@ -162,7 +162,11 @@ impl Service {
         self.spawn("writeback", 0, |it| it.disk.segments().writeback.run())?;
         self.spawn("export", 5, move |it| lanes::export(it, &exports))?;
         self.spawn("survey", 10, move |it| surveys::read(it, &snapshots))?;
-        self.spawn("warm", 10, move |it| lanes::warm(it, &reader, &warms))?;
+        let preload = config.cache_bytes / 2;
+        self.spawn("warm", 10, move |it| {
+            lanes::preload(it, &reader, preload);
+            lanes::warm(it, &reader, &warms);
+        })?;
         self.spawn("janitor", 10, janitor::clean)?;
         self.spawn("scrub", 10, move |it| janitor::scrub(it, &config))
     }

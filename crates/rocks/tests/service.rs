@@ -77,7 +77,8 @@ fn a_peek_never_mistakes_what_is_on_the_disk_for_nothing_and_a_fetch_brings_it_i
     store.digest(&history);
     store.checkpoint();
     drop(store);
-    let mut store = Store::start(dir.path());
+    // It has no room to preload anything.
+    let mut store = Store::with_cache(dir.path(), 0).unwrap();
     for file in files(dir.path(), "segments", "") {
         fadvise(File::open(file).unwrap(), 0, None, Advice::DontNeed).unwrap();
     }
@@ -100,6 +101,21 @@ fn a_peek_never_mistakes_what_is_on_the_disk_for_nothing_and_a_fetch_brings_it_i
     }
     assert!(missed.iter().all(|missed| (1..inodes.len()).contains(missed)), "{missed:?}");
     assert!(!damage_reported(&mut store));
+}
+
+#[test]
+fn inodes_stay_in_memory_when_they_are_flushed_and_come_back_after_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, (history, inodes)) = (Store::start(dir.path()), mailboxes(5000, 10));
+    let has_all = |store: &Store| {
+        inodes.iter().all(|&inode| store.reader.peek(VOLUME, &Query::Inode(inode)).is_some())
+    };
+    store.digest(&history);
+    store.checkpoint();
+    assert!(has_all(&store));
+    drop(store);
+    let store = Store::start(dir.path());
+    eventually(|| has_all(&store));
 }
 
 #[test]

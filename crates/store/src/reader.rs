@@ -12,8 +12,11 @@ use emberfs_types::{
 use serde::de::DeserializeOwned;
 
 use crate::extent::Extent;
-use crate::key::{self, Versioned};
+use crate::key::{self, Table, Versioned};
 use crate::{Glance, Medium, Rows, View};
+
+/// How many rows are preloaded through one view, which keeps old memtables while it lives.
+const PRELOAD_STEP: usize = 4096;
 
 /// Reads the shared area, while it is being digested into.
 #[derive(Clone)]
@@ -48,6 +51,28 @@ impl<M: Medium> Reader<M> {
             self.inode(volume, inode)?;
             if len > 0 {
                 Of(&self.0.view(), volume).bytes(inode, offset, IO_MAX.min(len as usize))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads a volume's names and inodes into the caches, a step at a time, for as long as `go_on`
+    /// says so when it is told the size of the last step.
+    pub fn preload(
+        &self,
+        volume: VolumeId,
+        mut go_on: impl FnMut(usize) -> bool,
+    ) -> Result<(), Damage> {
+        // The names come just before the inodes.
+        let mut keys = key::table(volume, Table::Entries)..key::table(volume, Table::Notes);
+        let mut bytes = 0;
+        while go_on(std::mem::take(&mut bytes)) {
+            let (view, step) = (self.0.view(), keys.clone());
+            let mut rows = view.scan(key::borrow(&step));
+            for _ in 0..PRELOAD_STEP {
+                let Some((key, value)) = rows.next()? else { return Ok(()) };
+                bytes += key.len() + value.len();
+                keys.start = key::following(key);
             }
         }
         Ok(())

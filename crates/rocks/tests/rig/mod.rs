@@ -39,8 +39,12 @@ impl Store {
     }
 
     pub fn try_start(dir: &Path) -> Result<Self, OpenError> {
+        Self::with_cache(dir, 16 * MIB)
+    }
+
+    pub fn with_cache(dir: &Path, cache_bytes: usize) -> Result<Self, OpenError> {
         let config = Config {
-            cache_bytes: 16 * MIB,
+            cache_bytes,
             log_bytes: 4 * MIB,
             scrub_bytes_per_second: 50 << 20,
             scrub_rest: Duration::from_millis(100),
