@@ -53,6 +53,9 @@ const TICK: Duration = Duration::from_millis(10);
 /// A gap between turns that means this node was not running, rather than its peers not answering.
 const PAUSE: Duration = Duration::from_secs(1);
 
+/// How many digested changes are freed in a lull: a microsecond or two.
+const TIDY_LULL: usize = 4;
+
 /// What a node is, and how much it may keep.
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -153,6 +156,8 @@ pub struct Engine<J, S, L> {
     promotions: BTreeMap<VolumeId, Promotion>,
     /// The volumes for which a fetch has ended since the last turn.
     fetched: BTreeSet<VolumeId>,
+    /// The volumes whose primaries may have digested changes to free.
+    untidy: BTreeSet<VolumeId>,
     replicator: Replicator<J>,
     area: S,
     cache: Cache,
@@ -200,6 +205,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             primaries: BTreeMap::new(),
             promotions: BTreeMap::new(),
             fetched: BTreeSet::new(),
+            untidy: BTreeSet::new(),
             replicator: Replicator::new(replication, journal, records, stored, started, now),
             area,
             cache: Cache::new(config.cache_bytes / 2),
@@ -383,6 +389,16 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         }
     }
 
+    /// Does a very little of what would otherwise be done in some call's time. A shell that polls
+    /// calls this whenever it has found nothing.
+    pub fn use_lull(&mut self) {
+        if let Some(volume) = self.untidy.first()
+            && !self.primaries.get_mut(volume).is_some_and(|primary| primary.tidy(TIDY_LULL))
+        {
+            self.untidy.pop_first();
+        }
+    }
+
     /// The next thing for the shell to do.
     pub fn poll(&mut self) -> Option<Output> {
         self.shared.outputs.pop_front()
@@ -532,6 +548,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 }
             }
             Notice::Digested { volume, index } => {
+                self.untidy.insert(volume);
                 self.with_primary(volume, |primary, env| {
                     primary.handle_digested(index, env.shared);
                 });

@@ -63,7 +63,7 @@ fn measure(count: usize) {
     let (mut whole, mut longest, mut more) = (Duration::ZERO, Duration::ZERO, true);
     while more {
         let start = Instant::now();
-        more = volume.tidy();
+        more = volume.tidy(256);
         longest = longest.max(start.elapsed());
         whole += start.elapsed();
     }

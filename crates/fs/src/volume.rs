@@ -20,9 +20,6 @@ use crate::numbers::Numbers;
 use crate::tail::Tail;
 use crate::{Author, Context, Plan};
 
-/// How many changes one [`Volume::tidy`] retires, since commits wait while it runs.
-const TIDY_STEP: usize = 256;
-
 /// About what a change costs the tail, beyond the bytes of a write.
 const CHANGE_BYTES: usize = 256;
 
@@ -156,13 +153,12 @@ impl Volume {
         self.committed(index);
         self.digested = self.digested.max(index);
         self.tail.digested(self.fetches.allow(self.digested));
-        self.tidy();
     }
 
-    /// Frees a little of what has been digested, and says whether more is left. Answers never
-    /// depend on it, but a volume that falls idle after a burst holds that memory until it is done.
-    pub fn tidy(&mut self) -> bool {
-        let more = self.tail.retire(TIDY_STEP, &self.cache);
+    /// Frees about so many changes that have been digested, and says whether more are left. Answers
+    /// never depend on it, but a volume that falls idle holds that memory until it is done.
+    pub fn tidy(&mut self, changes: usize) -> bool {
+        let more = self.tail.retire(changes, &self.cache);
         if !more {
             self.tail.shrink();
         }

@@ -286,6 +286,7 @@ impl World {
         let answers = std::iter::from_fn(|| engine.pop_answer());
         deeds.extend(answers.map(|(id, answer)| Deed::Answer(id, answer)));
         deeds.push_back(Deed::Publish(machine.kernel.notices_of(engine)));
+        engine.use_lull();
         let undone = deeds.len();
         self.turn_by(node, deadline);
         undone

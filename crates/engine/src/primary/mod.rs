@@ -46,6 +46,9 @@ use watches::Watched;
 /// How often recalls are repeated and hints passed on.
 const CHORES: Duration = Duration::from_millis(200);
 
+/// How many digested changes are freed at a tick, if lulls have left any.
+const TIDY_TICK: usize = 256;
+
 /// Room asked of the journal for a record, beyond the data that it carries: enough for any one
 /// call's inodes, names, link target and receipt.
 const RECORD_SLACK: usize = 8 << 10;
@@ -279,6 +282,11 @@ impl Primary {
         shared.wake_soon();
     }
 
+    /// Frees about so many digested changes, and says whether more are left.
+    pub fn tidy(&mut self, changes: usize) -> bool {
+        self.fs.tidy(changes)
+    }
+
     /// Sets about getting what a plan lacked.
     fn handle_miss<J: Journal, S>(&mut self, miss: Miss, env: &mut Env<'_, J, S>) {
         match miss {
@@ -320,7 +328,7 @@ impl Primary {
             self.tenure = Tenure::Staying;
         }
         self.retry(env);
-        if self.fs.tidy() || !self.parked.is_empty() || !self.is_staying() {
+        if self.tidy(TIDY_TICK) || !self.parked.is_empty() || !self.is_staying() {
             env.shared.wake_soon();
         }
         env.shared.wake_at(self.chores_at);

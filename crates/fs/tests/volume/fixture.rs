@@ -164,7 +164,7 @@ impl Primary {
         self.volume.forget_fetched(false);
         self.store(self.stream.len());
         self.volume.digested(self.last());
-        while self.volume.tidy() {}
+        while self.volume.tidy(256) {}
     }
 
     /// Starts a new epoch with the first `kept` records, and a tail that leaves out `skipped`.

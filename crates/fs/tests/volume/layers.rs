@@ -74,7 +74,7 @@ fn a_large_digest_retires_in_steps_and_reads_are_right_meanwhile() {
     primary.store(primary.stream.len());
     primary.volume.digested(primary.last());
     assert_eq!(primary.volume.last_change(file), primary.last());
-    while primary.volume.tidy() {
+    while primary.volume.tidy(256) {
         assert_eq!(primary.run(file, &read(0, 9000)), Ok(Reply::Data(contents.clone().into())));
     }
     assert_eq!(primary.volume.last_change(file), Index(0));
@@ -113,6 +113,7 @@ fn one_fetch_is_enough_although_its_file_is_written_and_digested_meanwhile() {
     primary.run(file, &write(Some(1), "ther")).unwrap();
     primary.store(primary.stream.len());
     primary.volume.digested(primary.last());
+    primary.volume.tidy(256);
     primary.end_fetch(0);
     let plan = primary.try_plan(&process(1), file, &read(0, 9)).unwrap();
     assert_eq!(plan.answer, Ok(Reply::Data("other".into())));
@@ -127,6 +128,7 @@ fn a_fetch_that_hangs_does_not_keep_the_tail_for_ever_and_is_then_not_believed()
     }
     primary.store(primary.stream.len());
     primary.volume.digested(primary.last());
+    primary.volume.tidy(256);
     assert_eq!(primary.volume.last_change(file), Index(0));
     primary.end_fetch(0);
     assert_eq!(primary.run(file, &read(0, 9)), Ok(Reply::Data("nnnnnnnnn".into())));

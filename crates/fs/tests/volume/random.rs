@@ -201,6 +201,7 @@ impl Run {
             6..11 => primary.store(self.rng.random_range(primary.stored..=self.committed)),
             11..16 => {
                 primary.volume.digested(Index(self.rng.random_range(0..=primary.stored) as u64));
+                primary.volume.tidy(*[0, 3, 256].choose(&mut self.rng).unwrap());
             }
             16 => self.take_over(),
             17 | 18 => self.reclaim(),

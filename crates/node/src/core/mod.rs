@@ -246,6 +246,8 @@ impl Core {
                 self.activity.set_time(now);
                 self.hand_in(&mut inputs, now)?;
                 self.carry_out(now)?;
+            } else {
+                self.engine.use_lull();
             }
         }
         Ok(())
