@@ -46,6 +46,8 @@ pub struct Sizes {
     pub low: u64,
     /// With more than this, it no longer is.
     pub ample: u64,
+    /// The most that may have been flushed and not yet compacted.
+    pub backlog: u64,
 }
 
 impl Sizes {
@@ -58,6 +60,7 @@ impl Sizes {
             ballast: (disk / 16).min(64 * MIB),
             low,
             ample: low + slack / 4,
+            backlog: disk / 12,
         }
     }
 }
@@ -99,10 +102,12 @@ pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::
         "block_based_table_factory={prepopulate_block_cache=kFlushAndCompaction}",
     )?;
 
-    // Every checkpoint makes a small table, several a second in a burst.
-    options.set_level_zero_file_num_compaction_trigger(8);
-    options.set_level_zero_slowdown_writes_trigger(64);
-    options.set_level_zero_stop_writes_trigger(96);
+    // Every checkpoint makes a small table, several a second in a burst. But all those tables are
+    // compacted at once, and if that does not fit the disk, no deletion ever gives room back.
+    let tables = i32::try_from(sizes.backlog / memtable as u64).unwrap_or(i32::MAX).clamp(4, 96);
+    options.set_level_zero_file_num_compaction_trigger((tables / 2).min(8));
+    options.set_level_zero_slowdown_writes_trigger((tables * 2 / 3).max(4));
+    options.set_level_zero_stop_writes_trigger(tables);
     options.set_target_file_size_base(sizes.segment / 2);
     options.set_max_bytes_for_level_base(2 * sizes.segment);
     options.set_max_compaction_bytes(4 * sizes.segment);
