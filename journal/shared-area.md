@@ -65,7 +65,7 @@ What the figures do not show:
 With 750,000 files, warm, chosen at random: an inode takes 5 µs (p99 13), and 4,500 bytes take 13 µs
 (p99 29). Opening takes 8 to 12 ms. After five million appends of 600 bytes to six million files
 (one run) those were 10 µs, 17 µs and 19 ms, and the process peaked at 422 MB with 512 MB configured.
-Reads that have to go to the disk were not measured.
+Reads that have to go to the disk are in [cold-mailboxes.md](cold-mailboxes.md).
 
 ## An extent is a window
 
@@ -92,7 +92,7 @@ One run each. The cost no longer grows with the directory's history, only with i
 a second. A single delete is wrong if its key was put twice, so the memory medium asserts that it
 never is, in every test and simulation.
 
-## Two wrong guesses
+## Three wrong guesses
 
 **RocksDB resumes by itself after a full disk.** It does, unless one keeps asking it to flush. It
 spends a second refusing each request, and resumes only when none is queued, so retrying ten times
@@ -101,6 +101,11 @@ a second kept it from resuming. Now an empty write asks first. It still looks fo
 **Compaction should have the lowest priority.** On two cores shared with two spinning processes it
 then hardly ran, and reads took 26 µs instead of 13. Intake was no different (169 and 221 MB/s,
 against 181 and 196). It now runs at nice 5, with no I/O class of its own.
+
+**`max_compaction_bytes` bounds a compaction.** Not the first, which takes every flushed table. On a
+very busy machine those piled up to half of a 48 MB disk; their compaction never fitted, and deleting
+gave nothing back, in 9 of 24 runs of its test. Digestion now stops when they reach a twelfth of the
+disk, and 24 runs of 24 passed.
 
 ## Limits
 

@@ -56,7 +56,8 @@ then all retired. Three runs of each version, alternately, on a machine shared w
 | 20,000 | 527 to 565 ns | 33 to 34 ms | 2.1 to 2.3 ms | 0.23 to 0.24 ms |
 
 Retiring in one go would stop commits for 18 to 34 ms after such a burst, so it goes 256 changes at
-a time, under 20 µs on average, and each `apply` retires twice what it adds.
+a time, under 20 µs on average, and each `apply` retires twice what it adds. A core that polls
+does it sooner, [in its lulls](cold-mailboxes.md#the-pause-after-a-digest).
 
 The longest step is far above that average. The first guess was that it is all the shrinking of the
 tables at the end. That explains the last row only; the rest is probably the allocator returning
