@@ -173,7 +173,7 @@ pub(crate) enum Trust {
     /// It may have lost records that it once acknowledged.
     Unproven,
     /// It found the volume in epoch 0, so there was nothing to lose. That is believed only among
-    /// empty logs: a map restored from a backup could say the same.
+    /// empty logs, and until a primary's roster is seen: a restored map could say the same.
     Founder,
     /// It has caught up with a primary since it started.
     Proven,

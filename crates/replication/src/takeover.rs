@@ -147,7 +147,7 @@ impl VolumeCopy {
     ) -> bool {
         let is_trusted = |standing: &Standing| match standing.trust {
             Trust::Proven => true,
-            Trust::Founder => last == Position::default(),
+            Trust::Founder => last == Position::default() && self.roster.edition.epoch == Epoch(0),
             Trust::Unproven => false,
         };
         let majority = self.roster.majority();

@@ -165,3 +165,29 @@ fn a_primary_that_forgot_the_snapshot_it_was_exporting_makes_it_again() {
     expect_primary(&mut world, &[A], LEASE_TERM + ms(500));
     expect_identical_copies(&mut world);
 }
+
+#[test]
+fn two_empty_copies_do_not_found_a_volume_that_one_of_them_knows_has_begun() {
+    let mut world = World::unstarted(1, Setup::default());
+    let unstarted = world.map[&V].clone();
+    world.isolate(C);
+    world.each(World::start);
+    world.run(ms(1000));
+    // C hears of the first primary only from B, and gets no record.
+    world.crash(A);
+    world.cuts.remove(&(B, C));
+    world.cuts.remove(&(C, B));
+    world.is_map_down = true;
+    world.run(ms(6000));
+
+    world.replace_disk(B, world.empty_disk());
+    world.restore(unstarted);
+    world.is_map_down = false;
+    world.start(B);
+    world.run(ms(10_000));
+    assert_eq!(world.primary(V), None);
+    world.cuts.clear();
+    world.start(A);
+    expect_primary(&mut world, &[A], LEASE_TERM + ms(500));
+    expect_identical_copies(&mut world);
+}
