@@ -41,6 +41,25 @@ skips writes that have not returned, and a write to a file that other nodes are 
 answered early. We expected that to double the rate. It did nothing that we can measure: 1,680 to
 2,678 before, 1,934 to 2,498 after. The change stays because it never waits longer than it must.
 
+We then hoped to answer appends before their commit, so that a mount's hundred appends would go first
+and its hundred fsyncs share one commit. The kernel does not let them. A process whose append has just
+returned takes the lock again for its fsync, before the next in line has woken. With 100 processes and
+a stand-in daemon that took 0.5 ms to commit, this share of 3,000 fsyncs came straight after their own
+process's append (three runs each, on a busy machine):
+
+| appends wait for the commit | appends are answered at once |
+| --- | --- |
+| 83%; 90%; 61% | 90%; 55%; 70% |
+
+Such an fsync cannot be covered already, so most turns cost a whole commit under the lock, whichever
+call waits for it. Nor can the others be let off: the node does not know when they began. This bounds
+a mount near one append for each commit, and it is the queue that took 600 appenders to 5.4 s through
+a takeover ([audit.md](audit.md)). Failing the calls at its end would meet the letter of promise 5, by
+fencing processes on a volume that is working again. We did not.
+
+Since [watches](watches.md), an append also waits for the other mounts to raise their sizes: one more
+round trip. What that costs has not been measured on an idle machine.
+
 What would help is to show the kernel a different inode for every few openers, so that they do not
 share its lock. We did not build it. The kernel takes the offset after an append from the size in its
 own inode, so processes on one machine would then get wrong offsets, and a wrong answer is worse
