@@ -133,7 +133,6 @@ pub struct Core {
     now: Instant,
     deadline: Instant,
     stopping: Option<Stopping>,
-    was_idle: bool,
 }
 
 impl Core {
@@ -210,7 +209,6 @@ impl Core {
             now: started,
             deadline: started,
             stopping: None,
-            was_idle: false,
         };
         core.restore_faults()?;
         Ok(core)
@@ -246,7 +244,6 @@ impl Core {
                 self.now = now;
                 self.engine.set_time(now, wall_clock());
                 self.activity.set_time(now);
-                self.was_idle = false;
                 self.hand_in(&mut inputs, now)?;
                 self.carry_out(now)?;
             } else {
@@ -262,9 +259,6 @@ impl Core {
             && self.library.may_sleep();
         let longest = if self.stopping.is_some() { LINGER } else { SLEEP_MAX };
         let timeout = if sleeps { (self.deadline - now).min(longest) } else { Duration::ZERO };
-        static Y: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("EMBERFS_YIELD").is_ok());
-        if *Y && !sleeps && self.was_idle { std::thread::yield_now(); }
-        self.was_idle = true;
         let timeout = timeout.try_into().expect("a second is a valid timeout");
         let woken = epoll::wait(&self.epoll, spare_capacity(ready), Some(&timeout));
         self.library.woke();

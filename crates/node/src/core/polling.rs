@@ -58,7 +58,6 @@ pub struct Poller {
 impl Poller {
     /// Must be called on the core thread.
     pub fn new(mode: Polling) -> Self {
-        let mode = match std::env::var("EMBERFS_POLL").as_deref() { Ok("always") => Polling::Always, Ok("never") => Polling::Never, _ => mode };
         let is_cramped = mode == Polling::Auto && cores() < CORES_FOR_CORE;
         Self {
             mode: if is_cramped { Polling::Never } else { mode },
