@@ -118,3 +118,10 @@ delivery its own file, so only the benchmark's test shares one, and it injects n
 
 Four directed tests of the fences for Dovecot's lock files went with those fences, as did the end of
 a fifth, which demanded a second error. A test of `fail_stop` on real nodes takes their place.
+
+## Not yet checked by anyone else
+
+**`waiters_are_served_in_order_of_arrival` (6ad5fe8).** It started the next waiter once the last was
+asleep. With the library, a thread also sleeps for the answer to its first try, before it is in any
+queue, so the next could really arrive first. It now waits until the thread is asleep *in the blocking
+system call*. The arrivals and the order that is demanded are the same. The window was found by reading.

@@ -28,7 +28,8 @@ moving is almost three times faster. A lock says in advance that a visit is begi
 else will write, so the lease goes with it, and that policy is never far from the best.
 
 We expected the lock's lease to win with two writes as well, since it saves one of three commits. It
-did not, beyond the noise.
+did not, beyond the noise. Much later we found that a node with several waiters hardly ever used that
+lease ([lock-handover.md](lock-handover.md)), so the last column understates it.
 
 ## Through the mount
 
@@ -64,3 +65,24 @@ What would help is to show the kernel a different inode for every few openers, s
 share its lock. We did not build it. The kernel takes the offset after an append from the size in its
 own inode, so processes on one machine would then get wrong offsets, and a wrong answer is worse
 than a slow one. The library has no such limit.
+
+## Other mailboxes
+
+Their p99 should stay within 2× beside a hot file, and was 4 to 7 times as long. Three hundred callers
+flat out keep the primary's core full, and each commit lets go a hundred at once, so we took a delivery
+to be queueing behind them at every step. Holding the crowd back bore that out. Now, while other files are
+being written, a crowd gets a *share* of each commit and the rest of it waits at the primary
+(`primary/crowds.rs`). Counting by commits needs no timer, and follows the speed of the disk.
+
+`scripts/measure disk library:write library:beside`, three nodes on an idle machine, three runs:
+
+| writes for each commit | the mail's p99, µs | the crowd, a second | its p99, ms |
+| --- | --- | --- | --- |
+| no crowd | 996; 948; 1,026 | | |
+| no limit | 4,293; 4,571; 4,395 | 72,824; 69,353; 71,884 | 8.6; 8.8; 8.6 |
+| 10 | 2,519; 1,978; 2,271 | 52,106; 49,548; 47,310 | 11.3; 11.5; 11.7 |
+| **5** | 1,501; 1,742; 1,740 | 45,950; 42,690; 42,128 | 15.7; 18.5; 18.3 |
+
+The crowd is timed for longer than the mail runs, so its rates beside the mail are too high by the
+seconds that it had alone. The mail's median still doubles. Only the primary holds a crowd back, and
+only for mail in volumes that it leads.

@@ -58,3 +58,7 @@ states. Three epochs have 4.2 million with two faults, and only 5.8 million with
 
 One rule could not be shown to be needed: letting a lock bring the write lease while a backlog is
 open broke no property at the size of `locks` above.
+
+Since then a lock can be passed on ahead of the stream, which has a model of its own, and a twelfth
+planted bug ([lock-handover.md](lock-handover.md)). On the command line `locks` now includes that, and so has several
+times the states of the row above.

@@ -60,6 +60,35 @@ its disk. The first guesses, catching up and checkpoints, were not tested, and m
 
 ## One hot file
 
+On f74cfbb, three runs of 2 s, with `NODES=3` and `NODES=8`. Misses are in bold.
+
+    RUN_SECONDS=2 MAILBOXES=1000 scripts/measure disk local:hot library:hot-lock=1 library:hot-lock \
+        mount:hot-lock=1 mount:hot-lock library:hot=30 library:hot mount:hot library:write library:beside
+
+| a second, 300 processes | target | 3 nodes | 8 nodes |
+| --- | --- | --- | --- |
+| append and fsync on ext4 | | 8,488; 9,430; 10,168 | the same runs |
+| through the library | 3× ext4 | 81,155; 82,274; 85,314 | 63,099; 67,869; 67,270 |
+| its p99, ms | 50 | 7.5; 7.6; 7.0 | 8.3; 8.2; 8.1 |
+| the same with 30 processes | no more | 24,369; 22,355; 24,120 | 14,187; 15,437; 14,053 |
+| through the mount | 0.5× ext4 | **1,428; 1,212; 1,131** | **2,188; 2,430; 2,116** |
+| under a lock, library, one process | | 2,536; 2,067; 3,029 | 2,524; 3,094; 2,271 |
+| the same with 300 | | 1,003; 1,269; 1,364 | 510; 555; 466 |
+| their ratio | 0.5 | **0.40**; 0.61; **0.45** | **0.20; 0.18; 0.21** |
+| under a lock, mount, one process | | 1,554; 1,636; 1,952 | 1,566; 1,678; 1,494 |
+| the same with 300 | | 730; 588; 599 | 484; 602; 496 |
+| their ratio | 0.5 | **0.47; 0.36; 0.31** | **0.31; 0.36; 0.33** |
+| slowest process over the mean, least of all rows | 0.5 | 0.70; 0.59; 0.72 | 0.74; 0.78; 0.69 |
+| other mailboxes alone, p99 µs | | 1,364; 1,078; 1,514 | 1,085; 2,234; 1,095 |
+| beside the appenders | 2× that | 1,984; 1,677; 1,871 | 2,089; 1,810; 1,787 |
+| the appenders meanwhile | | 38,697; 43,536; 41,793 | 34,325; 34,972; 35,753 |
+
+See [lock-handover.md](lock-handover.md) and [hot-files.md](hot-files.md#other-mailboxes). Shortly before
+files were [watched](watches.md), the lock through the mount did 1,170, 1,099 and 1,154 over three
+nodes, which was 0.67 to 0.70 of one process.
+
+### Before locks had heirs, and crowds a share
+
 On 946c333, once each, with `NODES=3` and `NODES=8`. Misses are in bold.
 
     RUN_SECONDS=4 scripts/measure disk library:hot=30 library:hot local:hot mount:hot \

@@ -1,0 +1,86 @@
+# Passing a lock on without a commit
+
+**Problem.** 300 processes that lock, read, write, fsync and unlock ran at 0.28 to 0.38 of the rate
+of one over three nodes, and at 0.16 over eight. The target is a half. A turn cannot cost less than
+its fsync, so everything else in it has to fit in the time of one more commit.
+
+## What a turn cost
+
+Read from the code, and from a trace of every call and message on real nodes:
+
+| step | commits before | now |
+| --- | --- | --- |
+| the grant | 1 | 0 |
+| the read | 0, but a round trip | 0, and no trip |
+| two writes and the fsync | **2** | 1 |
+
+The two was a surprise. The write lease was meant to come with the lock and make that one. But a
+route used a grant only if the node had made no leased write since the *call was sent*, and a call that
+waits behind a hundred neighbours never passes that test. So the lease was given straight back. A grant
+now says how many of those writes it knows of (ec407b5).
+
+## The grant
+
+Compared by reasoning. Only the last was built.
+
+1. *Answer early, and fence the holder if the record is lost.* With a queue there is nearly always
+   such a record, so a takeover would give `EIO` to a process on a healthy machine.
+2. *Keep locks out of the stream, and have nodes reclaim them*, as NFS does. A new primary must then
+   hold up every lock for a node that may be dead, or take locks from one that is only slow.
+3. *Let a node pass the lock among its own waiters.* It gives up the order of arrival, and does
+   nothing for a file with one waiter on each machine.
+4. **Name the next in line ahead of time.** The note of a file's locks also names the first waiter,
+   the *heir*, and is committed by the holder's own fsync. The stream then errs only by having a lock
+   too many, so the heir can be told at once. After a takeover it counts as a holder until its route
+   says whether it is still waiting, and the file waits for its backlog as for the last writer's.
+
+The price: after a takeover, a try for that lock can be refused on account of an heir that never had
+it, until that node is heard from or its session ends. Only exclusive waiters on other machines are
+named. The primary's own are answered before the commit anyway.
+
+**Evidence.** `cargo run -p emberfs-model -- heirs 2 1 1 2` visits 479,226 states, and fails with each
+of three flaws. The lease model has heirs too, and fails if a new primary ignores their backlogs.
+`cargo run -p emberfs-sim -- 0 --count 200 --contended` passes on some 34,000 locks in this way, under
+every fault. We planted a grant that does not wait for its note, and the simulator did *not* catch it
+in 3,000 seeds: we believe it only ever gets its holder fenced, which the checker allows. So that rule
+rests on the model and on a directed test.
+
+## Records that linger
+
+An early answer is no use if its record starts a flush, for the journal has one in flight and the
+holder's fsync then waits for two. The same made one process alone pay twice. So a record under 1 KB that
+nobody waits for stays back for up to 500 µs (`replication/src/linger.rs`). This is also what makes an
+uncontended lock cheap on the primary's machine. From another, a lock and an unlock still cost a commit each.
+
+## The read: a wrong guess
+
+The grant first carried the 4 KiB at each end of the file. That passed its test and never worked on
+real nodes, where every holder still read from the primary. We think that the shared area would not give
+those bytes without a fetch. The grant now carries what the *tail* has there, which is what the last
+holders wrote (d122901). Any other read waits for the commit of the grant, as it used to.
+
+## Figures
+
+On an idle 32-core AMD machine, all nodes on its one disk, three runs of 2 s. Turns a second:
+
+    NODES=3 RUN_SECONDS=2 scripts/measure disk library:hot-lock=1 library:hot-lock
+
+| through the library | one process | 300 over 3 nodes | 300 over 8 |
+| --- | --- | --- | --- |
+| before (b7eb16c) | 1,574; 1,566; 1,763 | 591; 512; 471 | 209; 250; 250 |
+| with heirs, and the read still travelling | 2,716; 2,933; 3,077 | 1,096; 1,228; 1,239 | 324; 382; 316 |
+| now (f74cfbb) | 2,536; 2,067; 3,029 | 1,003; 1,269; 1,364 | 510; 555; 466 |
+| and with a core that yields (b3507c0) | | | 1,104; 1,270; 1,076 |
+
+Both rates have about doubled, so **the ratio is still missed**: see
+[takeover-figures.md](takeover-figures.md#one-hot-file). Bringing the read with the grant gained
+nothing that these runs can show over three nodes. The rows are from two sittings.
+
+**Eight nodes lose to the scheduler.** A trace on a busy machine showed the primary's core stopping for
+4 ms just after it had sent to a sleeping node. Probably the kernel wakes that node on the sender's
+processor, where both then poll. Having the core yield after each idle pass (`EMBERFS_YIELD=1` in
+b3507c0) brought eight nodes level with three. It is not kept: it raised the median fsync when it was
+tried before ([bursts.md](bursts.md)), and nodes on machines of their own cannot meet in this way. We have
+not measured that.
+
+Not tried: waiting for a lock in the library's channel. The kernel takes about 50 µs to wake an heir.
