@@ -139,6 +139,10 @@ impl VolumeCopy {
         self.reign = Some((self.epoch, cx.config.node));
         self.imports.behind = None;
         self.takeover.settle(cx.now);
+        if self.placement.epoch != self.epoch || self.entry().copies != self.placement.copies {
+            // The map has gone back since the claim, or a vote has shown later copies than it names.
+            self.map.read_by(cx.now);
+        }
         self.role = Role::Leading(Leading {
             node: cx.config.node,
             peers,

@@ -129,7 +129,9 @@ impl VolumeCopy {
             Role::Leading(leading) => {
                 (new.epoch, new.primary) = (epoch, cx.config.node);
                 // Its claim has said as much as a roster that it has only renewed.
-                if self.roster.edition.step == 0 && self.placement.epoch == epoch {
+                let is_renewal =
+                    self.roster.edition.step == 0 && new.copies == self.placement.copies;
+                if is_renewal && self.placement.epoch == epoch {
                     new.edition = self.placement.edition;
                 }
                 if new == self.placement {

@@ -254,3 +254,16 @@ fn a_primary_that_returns_just_as_the_promises_end_costs_no_second_term() {
         assert!(world.primary(V).is_some(), "seed {seed}");
     }
 }
+
+#[test]
+fn a_map_restored_during_a_claim_is_put_right_by_the_winner() {
+    let mut world = running();
+    let backup = world.map[&V].clone();
+    world.write_interval = None;
+    (world.node(B).flush_time, world.node(C).flush_time) = (ms(50), ms(50));
+    world.act(A, |core, now| core.hand_over(now, V, B)).unwrap().unwrap();
+    world.run_until(ms(3000), |world| status(world, B).role == RoleName::Candidate).unwrap();
+    world.restore(backup);
+    world.run(ms(3000));
+    assert_eq!((world.map[&V].epoch, world.map[&V].primary), (Epoch(2), B));
+}
