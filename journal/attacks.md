@@ -40,6 +40,8 @@ These stood open for a while. Each now has a test that was seen to fail before i
 | That left two ways to the same loss: a repair too large to gather, and a crash while one was applied. | Every import is staged beside the copy ([imports.md](imports.md)). |
 | One bad block in the last copy that had it kept any other from being made, so the volume never committed again. | The rest is salvaged. |
 | With two journals full after a power cut and the third node given up, there was no room for an opening, for ever. | A copy that has been given up is not waited for. |
+| With the map restored to before a volume's first start, a lost disk and a copy that had never been sent a record began a new stream over confirmed records. | Empty copies found a volume only if neither has seen a primary's roster. |
+| A claim's winner left the map wrong, if it had been restored meanwhile or a vote showed later copies. | It reads the map again when it wins. |
 | A repair whose source hung kept its replica from digesting for 30 s, and stopped commits if that was the only one. | The repair gives way. |
 | A newcomer that was cut off dropped its undigested records, and a late swap of the map then left confirmed records on one disk. | It keeps them until the primary has it erased. |
 | A lock outlived its owner's close, if a wait for it was granted after the close, or its grant overtook the answer to an earlier unlock. | The route gives back the first, and remembers the second. |

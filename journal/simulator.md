@@ -109,6 +109,12 @@ code changes what each seed does, so this is a fresh sample, and no replay of th
 | snapshots imported | 102,963 |
 | processes fenced | 112,725 |
 
+## 20,000 seeds, with imports staged
+
+A quarter of the seeds now also aim a lost disk at two copies that are importing
+([imports.md](imports.md)). At b1d5ec4 none of seeds 0 to 19,999 failed, with 2,162 such losses. At
+6e53862 one did, 12353: a claim's winner had left the map naming a former copy. That was then fixed.
+
 ## What it missed
 
 `emberfs check` found, on real nodes, a leased write that was missed by another machine's fsync after
