@@ -124,6 +124,13 @@ No file system can avoid that one, as an fsync lies between them. Each fault mee
 | --- | --- | --- |
 | Maildir | 63 | 0 |
 | mdbox, made in the race | 78 | 2, both from the fourth cause and before the fault |
+| mdbox, made first | 30 | 0 |
+
+**One failure is unexplained.** In one run of the tests, at a load of about 200, the Maildir drill with
+a partition failed after the cut had healed, and its message was not kept. It was not a wait that ran
+out. 90 further runs of that test, as busy, passed. Our best guess is that the final reading on the
+healed node met the fence on a file that had lost a write, which now kills the reader. Until it is seen
+again, lost mail or a damaged index is not ruled out.
 
 ## IDLE
 
