@@ -113,7 +113,8 @@ code changes what each seed does, so this is a fresh sample, and no replay of th
 
 A quarter of the seeds now also aim a lost disk at two copies that are importing
 ([imports.md](imports.md)). At b1d5ec4 none of seeds 0 to 19,999 failed, with 2,162 such losses. At
-6e53862 one did, 12353: a claim's winner had left the map naming a former copy. That was then fixed.
+6e53862 one did, 12353: a claim's winner had left the map naming a former copy. That was fixed, and at 8d917be
+none of the 20,000 failed.
 
 ## What it missed
 
