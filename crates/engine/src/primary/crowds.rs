@@ -20,6 +20,10 @@ use crate::Shared;
 /// How many processes may write one file for each commit.
 const SHARE: usize = 5;
 
+/// A write that has waited this long goes with the next commit. On slow disks the turn of the last
+/// in a large crowd would otherwise come after its deadline, which costs its node the session.
+const PATIENCE: Duration = Duration::from_millis(500);
+
 /// How long after the last sign of them a crowd, or those around it, are taken to be there.
 const MEMORY: Duration = Duration::from_millis(100);
 
@@ -39,6 +43,11 @@ impl Crowds {
         let (last, count) = self.writers.entry(job.ask.inode).or_default();
         *count += usize::from(std::mem::replace(last, job.ask.caller.process) != *last);
         *count > SHARE
+    }
+
+    fn is_overdue(&self, inode: InodeId, now: Instant) -> bool {
+        let first = self.queues.get(&inode).and_then(|(_, queue)| queue.front());
+        first.is_some_and(|job| now - job.arrived >= PATIENCE)
     }
 }
 
@@ -83,7 +92,9 @@ impl Primary {
             .retain(|_, (crowded, queue)| !queue.is_empty() || now - *crowded < MEMORY);
         for inode in self.crowds.queues.keys().copied().collect::<Vec<_>>() {
             let mut count = 0;
-            while (count < SHARE || !self.holds_crowds_back(env.shared))
+            while (count < SHARE
+                || self.crowds.is_overdue(inode, now)
+                || !self.holds_crowds_back(env.shared))
                 && self.admit_next(inode, env)
             {
                 count += 1;

@@ -40,3 +40,23 @@ fn a_crowd_makes_way_for_mail_and_is_not_held_back_without_it() {
     assert!(delivery_overtakes_crowd(true));
     assert!(!delivery_overtakes_crowd(false));
 }
+
+#[test]
+fn a_large_crowd_on_slow_disks_meets_no_deadline() {
+    let mut rig = Rig::new();
+    let hot = rig.create(A).file;
+    let mailboxes: Vec<_> = (0..50).map(|_| rig.create(A)).collect();
+    let crowd: Vec<_> = (0..300).map(|_| rig.open(A, hot)).collect();
+    rig.run(Duration::from_millis(10));
+    let writes: Vec<_> = crowd.iter().map(|&open| rig.begin(open, write("x"))).collect();
+    // Each flush takes a tenth of a second, and there is mail in every one.
+    for mailbox in mailboxes {
+        rig.hung = vec![A, B, C];
+        rig.run(Duration::from_millis(50));
+        rig.begin(mailbox, write("mail"));
+        rig.run(Duration::from_millis(50));
+        rig.hung.clear();
+        rig.run(Duration::from_millis(1));
+    }
+    finish_all(&mut rig, &writes);
+}
