@@ -60,8 +60,10 @@ fn a_lock_file_lasts_while_its_node_does_and_then_goes_and_its_holder_is_fenced(
 
         rig.heal();
         rig.run(LONG);
-        let holder = Open { handle: Handle(2000), ..holder };
-        assert_eq!(rig.call(holder, create("late")), Err(Errno::EIO));
+        let reopened = Open { handle: Handle(2000), ..holder };
+        assert_eq!(rig.call(reopened, create("late")), Err(Errno::EIO));
+        rig.call(reopened, create("late")).expect("it has had its error");
+        assert_eq!(rig.call(holder, create("later")), Err(Errno::EIO), "what was open stays lost");
         rig.call(finished, create("fine")).expect("it held nothing");
         rig.call(bystander, remove("other.lock")).expect("it held nothing");
     }
