@@ -4,7 +4,7 @@ mod support;
 
 use emberfs_store::Medium;
 use emberfs_store::{Memory, Sweep, Worker, Writer};
-use emberfs_types::{Index, StoreEvent, StoreJob, StoredCopy, Wanted};
+use emberfs_types::{Index, Staged, StoreEvent, StoreJob, StoredCopy, Wanted};
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -120,8 +120,12 @@ proptest! {
             let count = if finishes { chunks.len() } else { rng.random_range(0..chunks.len()) };
             let mut is_forfeit = !behind.stored().is_readable();
             for chunk in chunks.into_iter().take(count) {
+                let staged =
+                    if chunk.last { Staged::Whole } else { Staged::Part(chunk.snapshot.index) };
                 let events = behind.worker.run(StoreJob::Import(VOLUME, chunk));
-                assert!(matches!(events[..], [StoreEvent::Imported(VOLUME, _)]), "{events:?}");
+                let [StoreEvent::Imported(VOLUME, copy)] = events[..] else { panic!("{events:?}") };
+                assert_eq!(copy.staged, Some(staged));
+                assert_eq!(copy.incomplete.is_some(), is_forfeit && staged != Staged::Whole);
                 if rng.random_ratio(1, 8) {
                     behind.disk.sync();
                 }
@@ -129,6 +133,9 @@ proptest! {
                     behind.worker.run(StoreJob::Forfeit(VOLUME));
                     is_forfeit = true;
                 }
+            }
+            if rng.random() {
+                behind.crash();
             }
             behind.unstage_through_crashes(rng);
             if finishes || !is_forfeit || behind.stored().is_readable() {
