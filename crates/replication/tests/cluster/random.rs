@@ -23,6 +23,8 @@ struct Storm {
     /// Former copies remember that they are former, but not if two of them have.
     lost_since_backup: BTreeSet<NodeId>,
     lost_since_restored: BTreeSet<NodeId>,
+    /// The volumes for which a restore has brought back former copies, until that is put right.
+    misled: BTreeSet<VolumeId>,
     /// The node whose disk was lost, until it has caught up. The promises cover one at a time.
     bereft: Option<NodeId>,
     /// The greatest epochs that the map has forgotten in an instant, as no real restore can. Until
@@ -52,6 +54,7 @@ impl Storm {
             map_backup: world.map.clone(),
             lost_since_backup: BTreeSet::new(),
             lost_since_restored: BTreeSet::new(),
+            misled: BTreeSet::new(),
             bereft: None,
             forgotten: BTreeMap::new(),
             damaged: Vec::new(),
@@ -137,9 +140,9 @@ impl Storm {
         if (self.is_bereft() && self.bereft != Some(node)) || self.has_damage() || is_map_behind {
             return;
         }
-        if self.volumes.iter().any(|&v| self.misleads(&self.world.map[&v]))
-            && self.lost_since_restored.iter().any(|&lost| lost != node)
-        {
+        let still_misleads = |volume: &VolumeId| self.misleads(&self.world.map[volume]);
+        self.misled = self.misled.iter().copied().filter(still_misleads).collect();
+        if !self.misled.is_empty() && self.lost_since_restored.iter().any(|&lost| lost != node) {
             return;
         }
         if self.world.map.clone().values().any(|entry| self.looks_new(entry, node)) {
@@ -214,6 +217,7 @@ impl Storm {
                 *forgotten = self.world.map[&volume].epoch.max(*forgotten);
             }
             self.lost_since_restored.extend(&self.lost_since_backup);
+            self.misled.extend(self.misleads(&placement).then_some(volume));
             self.world.restore(placement);
         }
     }
