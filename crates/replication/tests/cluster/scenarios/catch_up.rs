@@ -91,7 +91,8 @@ fn a_copy_that_cannot_be_read_passes_on_the_records_that_only_it_has() {
     assert!(status(&world, B).incomplete);
     world.node(B).job_time = ms(2);
     world.start(A);
-    world.run(ms(25_000));
+    world.run_until(ms(16_000), |world| !status(world, B).incomplete).unwrap();
+    world.run(ms(3000));
     expect_identical_copies(&mut world);
 }
 
