@@ -87,3 +87,8 @@ fn a_late_answer_from_a_silent_primary_does_not_restart_the_deadline() {
 fn a_volume_outlives_the_loss_of_one_disk_while_both_other_copies_are_importing() {
     survives(40, &[], |scenario| *scenario = scenario.clone().amid_imports());
 }
+
+#[test]
+fn a_primary_that_has_not_heard_of_its_successor_confirms_nothing() {
+    survives(200, &[], |scenario| *scenario = scenario.clone().with_unwitting_primary());
+}
