@@ -31,9 +31,10 @@ const ISOLATION: Duration = Duration::from_millis(150);
 const SILENCE: Duration = Duration::from_secs(1);
 const SEARCH: Duration = Duration::from_millis(100);
 
-/// The map is asked too in this round of a search, and once in so many.
-const MAP_FIRST: u64 = 3;
-const MAP_EVERY: u64 = 10;
+/// The map is asked too in these rounds of a search, and then once in so many. That is seldom, since
+/// every node that uses a silent volume asks, just when the map is needed for the takeover.
+const MAP_ROUNDS: [u64; 2] = [3, 20];
+const MAP_EVERY: u64 = 100;
 
 /// An unused session is left to expire after this long.
 const IDLE: Duration = Duration::from_secs(30);
@@ -176,7 +177,8 @@ impl Route {
             shared.send(node, volume, epoch, Body::Request(Request::Search));
         }
         let is_told = row.copies.contains(&shared.config.node) || row.is_removed();
-        if search.rounds % MAP_EVERY == MAP_FIRST && !is_told {
+        let is_due = MAP_ROUNDS.contains(&search.rounds) || search.rounds.is_multiple_of(MAP_EVERY);
+        if is_due && !is_told {
             shared.outputs.push_back(Output::Map(MapRequest::Read(volume)));
         }
     }
