@@ -215,6 +215,7 @@ impl VolumeCopy {
         sources.sort_by_key(|&node| self.reign.is_none_or(|(_, primary)| node != primary));
         let is_no_help = |node| self.imports.lacking.contains(&node) || cx.given_up.contains(&node);
         let salvages = is_urgent && self.others(cx.config.node).all(is_no_help);
+        let is_gentle = !self.is_member(cx);
         let imports = &mut self.imports;
         let since = self.area.digested;
         let at_least = since.max(self.area.incomplete.max(imports.behind).unwrap_or_default());
@@ -223,7 +224,7 @@ impl VolumeCopy {
             transfer: TransferId(cx.serial()),
             source: sources[imports.failures % sources.len()],
             export: None,
-            wanted: Wanted { since, damaged, salvages },
+            wanted: Wanted { since, damaged, salvages, is_gentle },
             at_least,
             committed: self.committed,
             received: 0,

@@ -262,7 +262,7 @@ fn a_flipped_byte_in_a_segment_costs_one_file_until_it_is_imported() {
 
     store.import_from(
         &mut source,
-        Wanted { since: history.end(), damaged: vec![boxes[0]], salvages: false },
+        Wanted { since: history.end(), damaged: vec![boxes[0]], ..Wanted::default() },
     );
     store.check(&history);
     eventually(|| !segment.exists());

@@ -19,6 +19,7 @@ use crate::{Rows, View};
 
 /// What a chunk may spend: one for each byte that it carries, and [`ROW_COST`] for each row.
 const CHUNK_BUDGET: usize = 1 << 20;
+const GENTLE_BUDGET: usize = 32 << 10;
 const ROW_COST: usize = 32;
 
 /// Beyond every inode.
@@ -47,6 +48,7 @@ impl<S: View> Exports<S> {
         let export = Export {
             snapshot,
             volume,
+            budget: if wanted.is_gentle { self.budget.min(GENTLE_BUDGET) } else { self.budget },
             since: wanted.since,
             damaged: wanted.damaged.into_iter().collect(),
             salvages: wanted.salvages,
@@ -59,8 +61,8 @@ impl<S: View> Exports<S> {
     /// Produces an export's next chunk. It fails if the copy is unreadable, and unless it is a
     /// salvage, if it meets a damaged file.
     pub fn next(&mut self, id: ExportId) -> Vec<StoreEvent> {
-        let budget = Budget(self.budget);
-        let chunk = self.open.get_mut(&id).map_or(Ok(None), |export| export.next(budget));
+        let next = |export: &mut Export<S>| export.next(Budget(export.budget));
+        let chunk = self.open.get_mut(&id).map_or(Ok(None), next);
         if !matches!(chunk, Ok(Some(Chunk { last: false, .. }))) {
             self.end(id);
         }
@@ -80,6 +82,7 @@ impl<S: View> Exports<S> {
 struct Export<S> {
     snapshot: S,
     volume: VolumeId,
+    budget: usize,
     since: Index,
     damaged: BTreeSet<InodeId>,
     salvages: bool,

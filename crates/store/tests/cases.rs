@@ -147,7 +147,7 @@ fn a_damaged_file_stays_refused_through_overwrites_until_it_is_imported() {
 
         let chunks = export(
             &mut source,
-            Wanted { since: history.end(), damaged: vec![file], salvages: false },
+            Wanted { since: history.end(), damaged: vec![file], ..Wanted::default() },
         );
         assert!(chunks.iter().all(|chunk| takes(&mut hurt, chunk)));
         history.check(&hurt.reader(), history.records.len());

@@ -186,6 +186,8 @@ pub struct Wanted {
     pub damaged: Vec<InodeId>,
     /// No sound source is left. Bytes that are damaged are to be sent as such, and not end the export.
     pub salvages: bool,
+    /// It is in no hurry, and wants pieces so small that mail does not notice waiting behind one.
+    pub is_gentle: bool,
 }
 
 /// A piece of an export, about a megabyte. Pieces are imported in order, each once.
