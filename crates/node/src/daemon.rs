@@ -16,7 +16,7 @@ use emberfs_net::{Credentials, Tls};
 use emberfs_server::opener::Opener;
 use emberfs_types::Incarnation;
 use emberfs_types::planted::{self, Bug};
-use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal, setsid};
+use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use signal_hook::low_level::exit;
 use tracing::{error, info, warn};
 
@@ -60,9 +60,6 @@ pub fn main(path: &Path, supervisor: Pid) -> ! {
     {
         exit(Exit::Failed as i32);
     }
-    // The scheduler shares the processors out between sessions before it does between threads. In
-    // one with a thousand callers, all waiting for it, the daemon would get a thousandth.
-    _ = setsid();
     let config = Config::load(path);
     let log = start_logging(config.as_ref().map(|config| config.log_format).unwrap_or_default());
     let outcome = live(config, path);

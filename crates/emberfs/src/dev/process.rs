@@ -8,7 +8,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
-use std::{env, io};
+use std::{env, io, thread};
 
 use anyhow::{Context, Result};
 use emberfs_harness::wait_for;
@@ -18,6 +18,7 @@ use rustix::io::Errno;
 use rustix::process::{self, Pid, PidfdFlags, Signal};
 
 use super::Layout;
+use crate::blueprint::Blueprint;
 
 /// A supervisor or a daemon.
 pub struct Process {
@@ -95,11 +96,19 @@ pub fn spawn_supervisor(layout: &Layout, node: NodeId) -> io::Result<Child> {
     let log = File::options().create(true).append(true).open(layout.log(node))?;
     let mut command = Command::new(env::current_exe()?);
     command.args(["node", "--config"]).arg(layout.config(node));
-    // A group of its own keeps Ctrl-C from it, so that the nodes are stopped in one way only.
-    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
-    // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+    let cores = thread::available_parallelism()?.get();
+    let is_crowded = Blueprint::load(layout.dir()).is_ok_and(|it| it.nodes.len() > cores);
+    let detach = move || {
+        // Either keeps Ctrl-C from it, so that the nodes are stopped in one way only. But the scheduler
+        // shares the processors out between sessions first, and in one with all its callers a node
+        // could wait seconds for a turn. Under systemd it has its own.
+        if is_crowded { process::setsid().map(drop) } else { process::setpgid(None, None) }?;
+        Ok(process::set_parent_process_death_signal(Some(Signal::TERM))?)
+    };
+    // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
     unsafe {
-        command.pre_exec(|| Ok(process::set_parent_process_death_signal(Some(Signal::TERM))?));
+        command.pre_exec(detach);
     }
     command.spawn()
 }
