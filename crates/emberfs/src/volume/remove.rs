@@ -12,6 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use emberfs_harness::wait_for;
 use emberfs_map::Swap;
+use emberfs_node::admin::{self, Request, Response};
 use emberfs_types::{Errno, FileId, Keeping, Placement, VolumeId};
 
 use super::batch::Batch;
@@ -98,9 +99,14 @@ fn unlist(cluster: &Cluster, volume: VolumeId) -> Result<()> {
 
 fn uncover(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<String> {
     let reopen = || {
+        // Until the node has heard, a look at the path would wait for a primary that has gone.
+        let found = admin::ask_at(&cluster.config.runtime_dir(), &Request::Locate(inside.into()));
+        let Ok(Response::Located(found)) = found else { return None };
+        if found.volume == volume {
+            return None;
+        }
         let covered = FileId::from_number(fs::symlink_metadata(cluster.path(inside)).ok()?.ino());
-        let is_heard = covered.volume != volume;
-        is_heard.then(|| cluster.keep(covered, Keeping::Reopen(volume)))?.ok()?.ok()
+        cluster.keep(covered, Keeping::Reopen(volume)).ok()?.ok()
     };
     wait_for("the directory under it", reopen).context(
         "the volume is gone, but its directory is still closed; give this command again",
