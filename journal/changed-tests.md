@@ -125,3 +125,10 @@ a fifth, which demanded a second error. A test of `fail_stop` on real nodes take
 asleep. With the library, a thread also sleeps for the answer to its first try, before it is in any
 queue, so the next could really arrive first. It now waits until the thread is asleep *in the blocking
 system call*. The arrivals and the order that is demanded are the same. The window was found by reading.
+
+## A planted bug that chance stopped finding; not yet checked by another
+
+`SkipEpochCheck` showed in about one seed in a thousand, and after changes to routes and their timers
+in none of 3,000. Its runs now also have a primary that is heard again just as it is replaced
+(`with_unwitting_primary`); a first form of that script showed it in 19 of 300. The rule that must be
+broken, and the demand that the same run is clean without the bug, have not changed.

@@ -51,7 +51,7 @@ asked again every 100 ms.
 | frozen 8 ms into them | 1.1 to 3.7 s, median 1.3 s | 111 ms to 3.0 s, median 1.3 s |
 | over two seconds, of 18 | 5 | 2 |
 
-**It is still a miss.** The slow cases are presumably those in which the leader froze, though we did
+**That was still a miss.** The slow cases are presumably those in which the leader froze, though we did
 not record which member led: an election takes one to two seconds by default, and no client can
 shorten it. With `--election-timeout 500 --heartbeat-interval 50` the worst of 12 was 2.0 s.
 
@@ -59,8 +59,47 @@ A third run with those flags failed at its start, and showed a fault in the hedg
 second copy of a write lost to the first and was answered sooner, and the write was reported as in
 doubt. It now waits for the other answer. The figures are from before that change.
 
+## Asking what became of a swap
+
+Noting who led confirmed it: every slow trial had a frozen leader. A follower passes a write on to that
+leader, where it is lost without a word, so hedging it across members gains nothing. Our own share was
+the timeout, and then a write in doubt, which cost a read and a second claim.
+
+Sending again every 100 ms would have multiplied a lost rack's 1,280 writes, so it was not built. Instead
+a swap that is slow is followed by a linearizable read, which cannot return until there is a leader. If
+that finds the new entry, the swap has won: nobody else writes an entry that names this claimant. If it
+finds the old one, the swap is sent again. Comparing by value also spared the read that came first.
+
+With etcd's defaults, a frozen leader now costs 1.0 to 1.9 s, which is its election, and once 2.8 s,
+which we take for two. So the flags are needed too: with them the worst of 27 was 1.3 s
+([docs/scale.md](../docs/scale.md)). Claiming before the lease has run out would hide an election, but
+would depose a primary that is only slow.
+
+## What a node keeps
+
+A node took 71 to 79 MiB on Larkspur's map, against 25 on a small one. It held every entry twice, and
+heard of every repair in the fleet.
+
+Fetching entries on demand would make that constant. But Dovecot's 38,000 volumes are names in one
+directory, so the first use of each, and every name that is *not* a volume, would wait for etcd. Keeping
+the names in the parent volume would send the whole fleet through one primary. Neither was built.
+
+Most of an entry is the way to its directory, which its neighbours share. Without that a row is about a
+hundred bytes, and the node takes 33 to 37 MiB against 27. The paths are kept exact, since they decide
+answers. Who leads is only a hint. It can be, because a node that stops leading or holding a volume is
+told who does, so asking leads forward even with etcd down. The map is read only if nobody answers. At
+first that was once a second, and a hundred starved nodes then buried etcd in reads that timed out.
+
+A watch that broke used to list the map again, 0.4 s of etcd's time for each of 1,200 nodes at once. It
+now resumes. A revision number cannot tell whether etcd was restored meanwhile, since the new history
+reuses it, so the watch looks for the last news that it heard.
+
+The listing comes in pages from the greatest number down, which reports a volume after those inside it
+without holding them all. Reading that code showed that the order had not been enough: a lookup made
+before the map was heard waited in the parent's route, and went on to its primary.
+
 ## What is not done
 
-Every node lists and watches the whole map, so that part of its work grows with the number of volumes.
-A watch on a frozen member is found out only by gRPC's pings, in about seven seconds. Claims do not
-wait for the watch, so that delays news and no more.
+A starting node still lists the whole map. A copy on its disk would spare that, and let it start with
+etcd down. A watch on a frozen member is found out only by gRPC's pings, in about seven seconds. Claims
+do not wait for the watch, so that delays news and no more.

@@ -30,8 +30,7 @@ each copy, and a node watches its own: 3,840 notices, and 0.2 to 0.4 s. Both way
 wants everything. A node without a copy finds a new primary by asking the copies, which also works
 while etcd is down.
 
-Fetching entries on demand would have saved the 50 MiB that the map takes in each node, but would have
-put etcd on the path of a lookup. It was not built.
+Changes of copies later went the same way, and the entries were made small: see [map.md](map.md).
 
 ## The directories above a volume
 
@@ -60,9 +59,23 @@ A map from before a volume was made is put right by the nodes that hold it, from
 The first run of 100 nodes failed calls before any fault. All turned to three primaries in the same
 instant; each asked again every 20 ms, asked the other copies after 20 ms, and gave up its handshake
 after 2 s. With backing off (7dd5cb0), the next run had no such failures, and we thought it cured. The
-run after that, on a machine four times as loaded, had more than the first. It is still open. Its logs
-show 1,400 connections closed by the other end, so the next suspect is the 2 s that the *accepting* side
-still allows a handshake.
+run after that, on a machine four times as loaded, had more than the first. Its logs showed 1,400
+connections closed by the other end, so we suspected the 2 s that the *accepting* side allows a handshake.
+
+That was a wrong guess: a run that passes logs as many, when the cluster is stopped. The scheduler's own
+account gave the cause. On four and on six cores, a primary's core thread ran for 0.02 s in three
+seconds and waited for 2.5 to 3. `emberfs dev` had started the nodes in the session of the script, among
+hundreds of runnable clients. Linux shares the processors between sessions first, so under systemd a
+node has a share of its own. With one each, the same threads ran for 0.2 s and waited for 0.5.
+
+We first had every daemon take a session. But that changes how any small cluster is scheduled, and three
+alternating runs on a busy machine could not show that the p99 was unharmed (444, 714 and 1,563 µs with
+it; 238, 404 and 7,311 without). So `dev` does it, when it has more nodes than cores. The script now gives
+etcd one too, and its workload and limits are as they were.
+
+On twelve cores it passes either way. On six it still fails: two primaries logged nothing for seconds and
+then woke within 25 ms of each other, which looks like a lock in the kernel held by a starved client. We
+did not find which.
 
 Another attempt never reached the check: one slow write to etcd ended `volume create` at the 259th
 volume. The commands now try again.
@@ -73,6 +86,37 @@ Unpaced, 600 MB were copied in 0.6 to 1.2 s, and in the two runs that began quie
 from 0.1 ms to 1.7 and to 60 ms. So a newcomer takes 32 MB/s. We expected that pieces of 64 KB, evenly
 spaced, would do better than pieces of 1 MB, and built that too. Over seven alternating runs its p99
 was 0.1 to 46 times that at rest, against 0.5 to 3.7. That is noise, not a result; the simpler stayed.
+
+Twelve clusters of separate machines at once gave enough runs to tell. With pieces of 1 MB three had 5 to
+13 times their p99 at rest, and with 32 KB the worst had 2.2. That is one round of each, and the copy
+took 14 s rather than 13 in a typical cluster. So a newcomer now asks for small pieces. The rate is the
+node's rather than the copy's, which lets a move send sixteen small volumes at once.
+
+## What 48 machines lose
+
+A node of 48 did 86% of what a node of 3 did, and all was lost by 12. To tell the size of the cluster from
+the number of peers, we ran twelve machines of two cores as one cluster with copies in fixed threes:
+
+| one run each | deliveries a second | TCP segments for each | CPU for each |
+| --- | --- | --- | --- |
+| four clusters of 3 | 2,313 | 15.9 | 730 µs |
+| one of 12, in fixed threes | 2,319 | 15.3 | 716 µs |
+| one of 12, placed as usual | 2,046 | 17.8 | 801 µs |
+
+So size costs nothing. Peers that stand by for each other put records and acknowledgements in one packet,
+and others cannot. That is the price of spreading a dead node's load, and a tunnel on the same cores
+makes each packet dear. With four cores it is 3%.
+
+We also tried holding records back while two batches to a replica are unanswered. That saved a fifth of
+the segments and gave 2,533 and 2,430 a second, against 2,324 and 2,148. But the host took less from the
+machines during those runs, and it adds a wait to the commit path, so it was not kept.
+
+## Thousands of volumes
+
+Reading for this showed two costs that grew badly. Every timer of a volume woke the engine to look at all
+volumes, so they now keep one beat. And a move copied one volume at a time to a node. Running 4,096 showed
+that `volume remove` looked at a path before the node had heard that its volume was gone, and so waited
+4.6 s for a primary in most batches: 1,400 removals took over two minutes.
 
 ## Trying the promises on six nodes
 
