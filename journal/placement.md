@@ -116,7 +116,9 @@ machines during those runs, and it adds a wait to the commit path, so it was not
 Reading for this showed two costs that grew badly. Every timer of a volume woke the engine to look at all
 volumes, so they now keep one beat. And a move copied one volume at a time to a node. Running 4,096 showed
 that `volume remove` looked at a path before the node had heard that its volume was gone, and so waited
-4.6 s for a primary in most batches: 1,400 removals took over two minutes.
+4.6 s for a primary in most batches: 1,400 removals took over two minutes, and now 4,096 take 42 s.
+Working on 32 at once then failed a `create` at the 3,905th, since the node takes one request at a time
+and the last waited too long. The command now takes turns itself. That one commit each is what is left.
 
 ## Trying the promises on six nodes
 
