@@ -8,7 +8,8 @@ use std::path::Path;
 use std::process::Command;
 
 use emberfs_harness::wait_for;
-use rustix::fs::{FlockOperation, Mode, OFlags, fchmod, fcntl_getfl, fcntl_lock, fstat, tell};
+use rustix::fs::{FlockOperation, Mode, OFlags};
+use rustix::fs::{fchmod, fcntl_getfl, fcntl_lock, flock, fstat, tell};
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, setrlimit};
 
@@ -91,6 +92,22 @@ fn a_raw_close_of_any_copy_of_a_blank_drops_the_lock() {
         assert_eq!(take(), Err(Errno::AGAIN));
         assert_eq!(unsafe { libc::syscall(libc::SYS_close, libc::dup(file.as_raw_fd())) }, 0);
         assert_eq!(take(), Ok(()));
+    });
+}
+
+#[test]
+fn a_blank_s_flock_is_one_lock_whichever_way_it_is_taken_and_given_up() {
+    check(|dir, other| {
+        let file = blank(&dir.join("file"));
+        let rival = raw_open(&other.join("file"), OFlags::WRONLY);
+        let through_library = |how| assert_eq!(unsafe { libc::flock(file.as_raw_fd(), how) }, 0);
+        // Whoever has to wait for a lock gets it from the kernel.
+        flock(&file, FlockOperation::LockExclusive).unwrap();
+        through_library(libc::LOCK_UN);
+        assert_eq!(flock(&rival, FlockOperation::NonBlockingLockExclusive), Ok(()));
+        flock(&rival, FlockOperation::Unlock).unwrap();
+        through_library(libc::LOCK_EX);
+        assert_eq!(flock(&file, FlockOperation::NonBlockingLockShared), Ok(()));
     });
 }
 

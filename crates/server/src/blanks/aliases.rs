@@ -5,7 +5,9 @@ use std::io;
 use std::path::Path;
 
 use emberfs_log::{MappedLedger, OpenError};
-use emberfs_types::{Call, Errno, FileId, Handle, InodeId, LEDGER_ENTRY_MAX, Ledger, Op};
+use emberfs_types::{
+    Call, Errno, FileId, Handle, InodeId, LEDGER_ENTRY_MAX, Ledger, Lock, LockOwner, Op,
+};
 use serde::{Deserialize, Serialize};
 
 const DIRECTORY: &str = "aliases";
@@ -102,6 +104,10 @@ impl Aliases {
             }
             let &(meaning, slot) = self.open.get(&(inode, handle)).ok_or(Errno::ESTALE)?;
             call.handle = Some(meaning.handle);
+            if let Op::Lock { lock: Lock { owner: LockOwner::Flock(owner), .. }, .. } = &mut call.op
+            {
+                *owner = meaning.handle;
+            }
             if call.op == Op::Release {
                 self.open.remove(&(inode, handle));
                 self.ledger.clear(slot);
