@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
-use emberfs_types::{Errno, FileId, IO_MAX};
+use emberfs_types::{Errno, IO_MAX};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno as Os;
 use zerocopy::IntoBytes;
@@ -41,23 +41,6 @@ impl Parcel {
     /// Ends the request.
     pub fn deliver(self) {
         self.device.reply(self.unique, self.body.as_deref().map_err(|&errno| errno));
-    }
-}
-
-/// Tells the kernel things that it has not asked. Never waits, for a file that nobody is reading.
-#[derive(Debug)]
-pub struct Notifier(pub(crate) Device);
-
-impl Notifier {
-    /// Has the kernel believe that a file is at least this long.
-    pub fn raise_size(&self, file: FileId, size: u64) {
-        self.0.raise_size(file.number(), size);
-    }
-
-    /// Has the kernel ask for a file's attributes from now on. False if it does not know the file.
-    pub fn forget_attributes(&self, file: FileId) -> bool {
-        let no_pages = abi::InvalInodeOut { node: file.number(), offset: -1, len: 0 };
-        self.0.send(0, abi::NOTIFY_INVAL_INODE, no_pages.as_bytes()).is_ok()
     }
 }
 
@@ -131,6 +114,12 @@ impl Device {
         let len = (size_of::<abi::OutHeader>() + size_of_val(&store) + 1) as u32;
         let header = abi::OutHeader { len, error: abi::NOTIFY_STORE, unique: 0 };
         sys::write_and_fault(self.as_fd(), [header.as_bytes(), store.as_bytes()]);
+    }
+
+    /// Has the kernel ask for a file's attributes from now on. False if it does not know the file.
+    pub fn forget_attributes(&self, node: u64) -> bool {
+        let no_pages = abi::InvalInodeOut { node, offset: -1, len: 0 };
+        self.send(0, abi::NOTIFY_INVAL_INODE, no_pages.as_bytes()).is_ok()
     }
 
     /// Drops the pages that hold these bytes of a file. Waits for the daemon, if any of them is

@@ -8,6 +8,7 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::Path;
+use std::sync::Arc;
 
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Errno, FileId, Instant, Kind, Name, Op, Outdated, Reply,
@@ -18,9 +19,10 @@ use zerocopy::IntoBytes;
 
 use crate::abi::{self, opcode};
 use crate::decode::{Arguments, Decoded, decode, role};
-use crate::device::{Device, DeviceError, Notifier, Parcel};
+use crate::device::{Device, DeviceError, Parcel};
 use crate::encode::{Shape, encode};
 use crate::memory::Memory;
+use crate::notifier::{Intake, Notifier};
 use crate::opening::Opening;
 use crate::warden::{Order, looked_for};
 use crate::{FailStop, Handles, Processes, intent, sys};
@@ -55,6 +57,7 @@ pub struct Space {
 #[derive(Debug)]
 pub struct Session {
     device: Device,
+    intake: Arc<Intake>,
     request: Box<[u8]>,
     reply: Vec<u8>,
     unanswered: Table,
@@ -102,7 +105,7 @@ impl Session {
     pub fn resume(device: OwnedFd) -> io::Result<Self> {
         let device = Device::new(device)?;
         if device.resend()? {
-            Ok(Self::reading(device))
+            Self::reading(device)
         } else {
             Self::resume_without_resending(device.as_fd())
         }
@@ -113,12 +116,13 @@ impl Session {
     pub fn resume_without_resending(device: BorrowedFd) -> io::Result<Self> {
         let own = Device::open()?;
         sys::attach(own.as_fd(), device)?;
-        Device::new(own).map(Self::reading)
+        Device::new(own).and_then(Self::reading)
     }
 
-    fn reading(device: Device) -> Self {
+    fn reading(device: Device) -> io::Result<Self> {
         let unanswered = FxHashMap::default();
-        Self {
+        Ok(Self {
+            intake: Intake::new(device.clone())?.into(),
             device,
             request: Device::buffer(),
             reply: Vec::new(),
@@ -126,7 +130,7 @@ impl Session {
             memory: Memory::default(),
             parcels: None,
             fail_stop: FailStop::default(),
-        }
+        })
     }
 
     /// Has these programs killed in place of giving them `EIO`.
@@ -188,7 +192,7 @@ impl Session {
         handles: &mut Handles,
     ) -> Result<Option<Request>, DeviceError> {
         for _ in 0..SETTLED_MAX {
-            let Some((header, args)) = self.device.read(&mut self.request)? else { break };
+            let Some((header, args)) = self.intake.read(&mut self.request)? else { break };
             match admit(&mut self.unanswered, &mut self.memory, &header, args, processes, handles) {
                 Ok(None) => {}
                 Ok(request) => return Ok(request),
@@ -238,9 +242,10 @@ impl Session {
         None
     }
 
-    /// The way to tell this mount's kernel things.
-    pub fn notifier(&self) -> Notifier {
-        Notifier(self.device.clone())
+    /// The way to tell this mount's kernel things. Whoever uses it must also [`Self::receive`] while
+    /// the descriptor that comes with it is readable.
+    pub fn notifier(&self) -> io::Result<(Notifier, BorrowedFd<'_>)> {
+        Ok((Notifier::start(self.intake.clone())?, self.intake.as_fd()))
     }
 
     /// Tells the kernel of a size that it will not take from the answer itself. Gives the file, if

@@ -6,11 +6,14 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
 
 use emberfs_harness::wait_for;
-use rustix::fs::{FlockOperation, Mode, OFlags};
-use rustix::fs::{fchmod, fcntl_getfl, fcntl_lock, flock, fstat, tell};
+use rustix::fs::{Advice, FlockOperation, Mode, OFlags};
+use rustix::fs::{fadvise, fchmod, fcntl_getfl, fcntl_lock, flock, fstat, tell};
 use rustix::io::Errno;
+use rustix::mount::UnmountFlags;
 use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::{
@@ -108,6 +111,32 @@ fn a_blank_s_flock_is_one_lock_whichever_way_it_is_taken_and_given_up() {
         flock(&rival, FlockOperation::Unlock).unwrap();
         through_library(libc::LOCK_EX);
         assert_eq!(flock(&file, FlockOperation::NonBlockingLockShared), Ok(()));
+    });
+}
+
+#[test]
+fn reading_ahead_on_a_blank_does_not_stop_the_node() {
+    check_alone(|cluster| {
+        let path = cluster.mount(1).join("file");
+        let (file, done) = (blank(&path), AtomicBool::new(false));
+        let appended = thread::scope(|scope| {
+            scope.spawn(|| {
+                while !done.load(SeqCst) {
+                    for advice in [Advice::DontNeed, Advice::WillNeed] {
+                        fadvise(&file, 0, None, advice).unwrap();
+                    }
+                }
+            });
+            let appended = (0..2000).try_for_each(|_| (&file).write_all(b"x"));
+            done.store(true, SeqCst);
+            if appended.is_err() {
+                // Nothing else would end the daemon, or this process.
+                _ = rustix::mount::unmount(cluster.mount(1), UnmountFlags::FORCE);
+            }
+            appended
+        });
+        appended.and_then(|()| file.sync_all()).unwrap();
+        assert_eq!(raw_contents(&cluster.mount(2).join("file")), [b'x'; 2000]);
     });
 }
 

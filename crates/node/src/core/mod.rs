@@ -152,12 +152,13 @@ impl Core {
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?);
         let processes = Processes::new()?;
         let spin = polling::waiters_poll_for(config.polling);
-        let (runtime_dir, kernel) = (config.runtime_dir(), session.notifier());
+        let (runtime_dir, (kernel, backlog)) = (config.runtime_dir(), session.notifier()?);
         let library =
             Server::start(&runtime_dir, &config.mount, spin, config.fail_stop(), kernel, opener)?;
         for (source, token) in [
             (library.as_fd(), token::LIBRARY),
             (session.as_fd(), token::MOUNT),
+            (backlog, token::MOUNT),
             (processes.as_fd(), token::EXITS),
             (bell.as_fd(), token::BELL),
             (signals.as_fd(), token::SIGNALS),

@@ -8,7 +8,7 @@
 //!
 //! Invariants:
 //! - A blank is bound only after the opener has closed its own copy, and at most once.
-//! - It is write-only, so the kernel holds no page of it.
+//! - It is write-only, so the kernel is given no page of it.
 //! - The kernel judges some calls by the owner and the size that it remembers. So a blank is made
 //!   with the owner of the file that it will stand for, and is told of each append made here.
 
@@ -253,6 +253,7 @@ impl Server {
         let blanks = &mut self.blanks;
         let binds = |blank: &mut Blank| {
             blank.owner == (inode.uid, inode.gid)
+                && !blanks.kernel.is_resting()
                 && blanks.aliases.bind(blank.inode, blank.handle, Meaning { file, handle })
         };
         let Some(blank) = channel.stock.ready.pop_front_if(binds) else {
