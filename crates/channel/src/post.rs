@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 
 use rustix::cmsg_space;
 use rustix::net::{
@@ -39,4 +39,18 @@ pub fn receive<const BYTES: usize, const N: usize>(
     let RecvAncillaryMessage::ScmRights(mut files) = control.drain().next()? else { return None };
     let is_whole = got.bytes == BYTES && files.len() == N;
     is_whole.then(|| (bytes, [(); N].map(|()| files.next().expect("they were counted"))))
+}
+
+/// Lets nobody send a descriptor to a socket, or to those that it accepts. Needs Linux 6.16.
+///
+/// Whoever reads past one closes it, and that takes as long as the sender likes if it is a socket
+/// with `SO_LINGER`.
+#[allow(unsafe_code)]
+pub fn refuse_descriptors(socket: BorrowedFd) -> io::Result<()> {
+    const SO_PASSRIGHTS: libc::c_int = 83;
+    let (fd, no) = (socket.as_raw_fd(), 0_i32);
+    let (value, len) = ((&raw const no).cast(), size_of_val(&no) as libc::socklen_t);
+    // SAFETY: the kernel only reads `no`, which outlives the call.
+    let result = unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, SO_PASSRIGHTS, value, len) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

@@ -8,13 +8,13 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixListener;
 use std::path::Path;
 
-use emberfs_channel::{Greeting, SOCKET};
+use emberfs_channel::{Greeting, SOCKET, post};
 use emberfs_fuse::Processes;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
-use tracing::debug;
+use tracing::{debug, warn};
 
 use crate::Server;
 use crate::channel::{Channel, ChannelId};
@@ -37,6 +37,12 @@ impl Sockets {
         let _ = fs::remove_file(&path);
         let listener = UnixListener::bind(&path)?;
         listener.set_nonblocking(true)?;
+        if let Err(error) = post::refuse_descriptors(listener.as_fd()) {
+            warn!(
+                "before Linux 6.16, whoever can reach {} can stall the node: {error}",
+                path.display()
+            );
+        }
         // A channel allows nothing until the kernel has vouched for its process.
         fs::set_permissions(&path, Permissions::from_mode(0o666))?;
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;

@@ -14,7 +14,7 @@ use std::{env, ffi, thread};
 
 use emberfs_channel::{
     Binding, FileCall, Generation, Greeting, Knock, Mark, Outcome, PathCall, Request, SOCKET, Seal,
-    Sender, Start,
+    Sender, Start, post,
 };
 use emberfs_harness::{Cluster, wait_for};
 use emberfs_types::{Epoch, FileId, LockMode};
@@ -25,7 +25,9 @@ use rustix::fs::OFlags;
 use rustix::net::{SendFlags, send};
 
 use crate::privileges::become_nobody;
-use crate::{Child, NOBODY, check_alone, chmod, create, in_child, is_root, raw_contents, raw_open};
+use crate::{
+    Child, NOBODY, check_alone, chmod, create, errno, in_child, is_root, raw_contents, raw_open,
+};
 
 struct Liar {
     socket: UnixStream,
@@ -132,6 +134,21 @@ impl Scene {
         assert_eq!(raw_contents(&self.mount.join("notice")), b"notice");
         assert_eq!(fs::read_dir(self.mount.join("vault")).unwrap().count(), 1);
     }
+}
+
+#[test]
+fn nobody_can_make_the_node_wait_by_giving_it_a_descriptor_to_close() {
+    check_alone(|cluster| {
+        let scene = Scene::set(cluster);
+        let (probe, _) = UnixStream::pair().unwrap();
+        if post::refuse_descriptors(probe.as_fd()).is_err() {
+            return;
+        }
+        for name in [SOCKET, "admin.sock", "supervisor.sock"] {
+            let socket = UnixStream::connect(scene.socket.with_file_name(name)).unwrap();
+            assert_eq!(errno(post::send(socket.as_fd(), b"x", [probe.as_fd()])), libc::EPERM);
+        }
+    });
 }
 
 #[test]

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::fs;
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
@@ -38,6 +39,7 @@ impl Server {
         _ = fs::remove_file(path);
         let listener = UnixListener::bind(path).map_err(Error::file(path))?;
         listener.set_nonblocking(true)?;
+        _ = emberfs_channel::post::refuse_descriptors(listener.as_fd());
         fs::set_permissions(path, PermissionsExt::from_mode(0o666)).map_err(Error::file(path))?;
         Ok(Self { listener, clients: VecDeque::new() })
     }
