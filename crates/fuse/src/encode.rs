@@ -33,7 +33,10 @@ pub fn encode<'a>(shape: Shape, reply: &'a Reply, out: &'a mut Vec<u8>) -> &'a [
         }
         (Shape::OpenFile(handle), _) => put(out, &open_file(handle)),
         (Shape::EntryAndOpenFile(handle), Reply::Found(file, inode)) => {
-            put(out, &entry(*file, inode));
+            // A blank's number comes round again after 203 days. Whoever has kept the old one must
+            // not reach the new one's file by it.
+            let generation = if file.volume == VolumeId::BLANKS { handle.0 >> 32 } else { 0 };
+            put(out, &abi::EntryOut { generation, ..entry(*file, inode) });
             put(out, &open_file(handle));
         }
         (Shape::OpenDirectory(handle), _) => {
