@@ -23,6 +23,7 @@ mod mount;
 mod notifier;
 mod opening;
 mod outage;
+mod powers;
 mod processes;
 mod session;
 mod sys;

@@ -25,7 +25,7 @@ use crate::memory::Memory;
 use crate::notifier::{Intake, Notifier};
 use crate::opening::Opening;
 use crate::warden::{Order, looked_for};
-use crate::{FailStop, Handles, Processes, intent, sys};
+use crate::{FailStop, Handles, Processes, intent, powers, sys};
 
 /// How many requests [`Session::receive`] settles by itself before it lets the core go on.
 const SETTLED_MAX: usize = 64;
@@ -373,6 +373,9 @@ fn admit(
                     awaits = Awaits::Write { call: call.clone(), end, shape };
                 }
                 Op::SetAttr(change) if change.size.is_some() => awaits = Awaits::Resize,
+                Op::SetAttr(_) if header.uid != 0 => {
+                    call.caller.groups = powers::groups_if_powerless(tid);
+                }
                 Op::GetAttr if memory.is_warden(process.pid) => role = Role::None,
                 Op::GetAttr | Op::Sync => awaits = Awaits::Refresh(file, shape),
                 Op::Lookup(name) if memory.is_warden(process.pid) => {

@@ -179,6 +179,31 @@ fn a_blank_gives_a_user_what_the_kernel_would_and_no_more() {
 }
 
 #[test]
+fn a_descriptor_gives_no_say_over_a_file_that_has_been_taken_from_its_owner() {
+    check(|dir, other| {
+        if !is_root() {
+            return;
+        }
+        let path = dir.join("file");
+        fs::write(&path, "").unwrap();
+        chown(&path, Some(NOBODY), Some(NOBODY)).unwrap();
+        // The kernel hears of the change under neither.
+        let files = [blank(&path).into(), raw_open(&other.join("file"), OFlags::RDONLY)];
+        chown(&path, Some(0), Some(0)).unwrap();
+        for has_own_namespace in [false, true] {
+            in_child(|| {
+                crate::privileges::become_nobody();
+                if has_own_namespace && unsafe { libc::unshare(libc::CLONE_NEWUSER) } != 0 {
+                    return;
+                }
+                let changed = files.each_ref().map(|file| fchmod(file, Mode::RWXO));
+                assert_eq!(changed, [Err(Errno::PERM); 2]);
+            });
+        }
+    });
+}
+
+#[test]
 fn a_forked_child_cannot_copy_its_parent_s_blanks() {
     check(|dir, _| {
         let sockets = || {

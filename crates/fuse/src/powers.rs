@@ -1,0 +1,26 @@
+//! Whether a change of attributes needs a second opinion.
+//!
+//! The kernel judges `fchmod`, `fchown` and `futimens` by the owner that it last saw, and asks for no
+//! newer one. A `chown` on another machine, or of a blank's file by its name, would so leave the old
+//! owner in charge. The engine knows the owner, but not what capabilities allow.
+
+use std::fs;
+
+/// The groups of a thread that waits for an answer, unless it has power over other users' files.
+pub fn groups_if_powerless(tid: u32) -> Option<Vec<u32>> {
+    let status = fs::read(format!("/proc/{tid}/status")).ok()?;
+    // A thread's name need not be UTF-8, and cannot hold a newline.
+    let status = String::from_utf8_lossy(&status);
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
+    let is_capable = u64::from_str_radix(field("CapEff:")?.trim(), 16).ok()? != 0;
+    if is_capable && users_within_reach(tid)? > 1 {
+        return None;
+    }
+    field("Groups:")?.split_whitespace().map(|group| group.parse().ok()).collect()
+}
+
+/// Anyone can have every capability, in a user namespace that holds nobody else.
+fn users_within_reach(tid: u32) -> Option<u64> {
+    let map = fs::read_to_string(format!("/proc/{tid}/uid_map")).ok()?;
+    map.lines().map(|range| range.split_whitespace().nth(2)?.parse::<u64>().ok()).sum()
+}
