@@ -152,3 +152,66 @@ The first was reproduced. The others were found by reading.
 | A late verdict erases a copy that has been asked back | It must repeat a number that is dropped when the copy is wanted again. |
 | A newcomer is erased while a roster that names it is on its way | The primary gives no verdict on one of its own peers, and its roster outranks any earlier. |
 | The planner replaces a good copy with a worse one | It only asks. The old copy counts until the new ones have everything. |
+
+# Attacking blanks, admission and the warden
+
+A third reader, who had written none of it, went through blanks, the holding back of heavy writes,
+the channel's mark and shares, `fail_stop`, watches and the warden, and then tried them on a cluster.
+
+## Found and fixed
+
+The first four have tests in `tests/library`, which were seen to fail before their fixes.
+
+1. **Any user could deadlock the core**, beyond the reach of `SIGKILL`. The core raises a blank's size
+   itself, which takes a page's lock, in the belief that nobody reads a write-only file. But
+   `POSIX_FADV_WILLNEED` does, and holds that lock until the core answers. Now such a read is refused
+   on sight, and a second thread reads the mount's requests if the core has been in one raise for 50 ms.
+   Leaving the raise to the warden would have been simpler, but an `open` and an append must wait
+   for it, and saving such waits is what blanks are for. We did not build that. Nor is it enough to look
+   first: the page is locked before its request exists. With 200 other calls queued ahead of the read,
+   the append took 108 ms and all were answered (one run, on a busy machine).
+2. **An unlock missed its lock.** A `flock` belongs to a handle, and a blank has two: the kernel's and
+   the engine's. A lock that had been waited for was the first's, and `LOCK_UN` through the library
+   was the second's. It succeeded, and the lock stayed until the close.
+3. **A former owner could still `fchmod` a file**, through any descriptor, as the kernel judges that by
+   the owner it last saw. It had always been so after a `chown` on another machine, and blanks brought
+   it to one. The engine now checks too, for callers whose capabilities do not reach other users. That
+   costs them a read of `/proc` for each change of mode, owner or times, which we have not measured.
+4. **Any user could stop the core for as long as it liked**, by ringing the doorbell with a descriptor
+   attached: a TCP socket with unsent bytes and `SO_LINGER`. The core's `recv` closed it. With a linger
+   of 3 s, a `stat` took 3.05 s. The node's sockets now refuse descriptors.
+5. **A blank's number comes round after 203 days.** Whoever had kept unbound blanks that long could
+   have shared an inode with someone else's, and opened that file without the right to reach it. Each now has
+   a generation. This one was only reasoned, as was its fix.
+
+## Open
+
+The first two were seen. The others were found by reading.
+
+- **A frozen supervisor is worse than a frozen daemon.** Its node's sessions live on, so its watches do
+  not end. A write from another node to a file that is open there gave `EIO` after 4.6 s, each time
+  until the supervisor woke. Such a timeout ends the *writer's* session, and with it that node's locks.
+- **Each raise leaves a page.** 5,000 appends of 4 KiB through one blank left 5,000 in the page cache.
+- If the daemon is killed in the very moment for which 1 holds it up, it never finishes dying, and the
+  mount needs `umount -f`.
+- 4 stands before Linux 6.16, which has no way to refuse a descriptor.
+- An open of a blank through `/proc` that fails in the engine keeps its slot among the aliases until
+  the next mount. A daemon that dies between its two ledgers' entries for one open or release keeps
+  that file open for as long. No process can bring either about.
+- Blanks in stock count as descriptors in flight of the node's user, 16 for each busy writer. That user's
+  other programs cannot pass descriptors while these exceed their `RLIMIT_NOFILE`, unless they have
+  `CAP_SYS_RESOURCE` or `CAP_SYS_ADMIN`.
+- An opener that dies is not replaced until the daemon is. Opens are then slower, and no more.
+
+## Tried, and judged safe
+
+| attack | what happened, or why it fails |
+| --- | --- |
+| A write reaches the wrong file or is lost, when the daemon or the opener dies | Eight processes opened, appended to, synced and closed twelve files, a third of the writes raw. The daemon was killed six times, once with its opener frozen, and the opener was killed and frozen alone. Of 50,374 confirmed records none was missing, doubled or misplaced, no round took over 0.64 s, and no opener was left. |
+| Ordinary programs meet a blank | `cp -a`, `tar`, `git`, a shell's `>>` and `flock`, and Python behaved as on a local disk, but for what semantics.md lists. SQLite's file was sound. |
+| The core waits in `/proc` for a process whose `exec` waits for the core | With a process stopped in that close, `exe`, `root`, `cwd`, `fd`, `ns`, `status`, `timers`, `mountinfo` and `syscall` were all readable. That is on Linux 7.3 only. |
+| A process takes its blanks early, and uses them | Every call on an unbound one is `ESTALE`, and it is bound only for its own channel's walk. |
+| Another process, or the last daemon's opener, makes blanks | Only this daemon's opener is shown the directory, and its pid is never given up. |
+| A held write is passed by its own unlock, close or exit | Any call of its process or through its handle admits it first, and so does the exit. |
+| Holding writes back lets a logged write be overtaken | Only a write whose caller still waits is held. |
+| A process has `fail_stop` kill another | The kernel names the thread, which cannot end while it waits. |
