@@ -70,6 +70,32 @@ fn former_copies_do_not_take_over_under_a_restored_map() {
 }
 
 #[test]
+fn a_fork_that_two_lost_disks_allow_does_not_dismiss_the_true_copies() {
+    let mut world = running();
+    let backup = move_replicas_unheard(&mut world);
+    world.each(World::crash);
+    for node in [A, B] {
+        world.replace_disk(node, world.empty_disk());
+    }
+    world.run(LEASE_TERM);
+    // Nobody who is up knows of the moves, so the stream forks. What `D` holds can still be rescued.
+    let fork = world.node(C).disk.store.now[&V].prints.len();
+    world.oracles.get_mut(&V).unwrap().stream.truncate(fork);
+    world.map.insert(V, backup);
+    world.cuts.clear();
+    for node in FOUNDERS {
+        world.start(node);
+    }
+    world.run(ms(25_000));
+    let held = world.node(D).disk.store.now[&V].prints.len();
+    assert!(fork < held && held < world.oracles[&V].stream.len());
+
+    world.start(D);
+    world.run(ms(15_000));
+    assert_eq!(world.node(D).disk.store.now[&V].prints.len(), held);
+}
+
+#[test]
 fn copies_that_a_restored_map_does_not_name_take_over_and_put_it_right() {
     let mut world = running();
     let backup = move_replicas_unheard(&mut world);
