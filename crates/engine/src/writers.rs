@@ -308,6 +308,11 @@ impl<L: Ledger> Writers<L> {
         files
     }
 
+    /// The process that took an owner's locks on a file, unless it has exited.
+    pub fn locker(&self, file: FileId, owner: LockOwner) -> Option<ProcessId> {
+        self.locks.get(&(file, owner))?.0.process
+    }
+
     /// Whether the owner may hold any lock on the file.
     pub fn may_hold_lock(&self, file: FileId, owner: LockOwner) -> bool {
         self.locks.contains_key(&(file, owner))

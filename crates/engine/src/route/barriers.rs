@@ -5,12 +5,15 @@
 //!
 //! A pending call for a lock, other than a wait, is a barrier too. Nobody may be waiting for it, if
 //! its process has died or the route made it, so only this keeps an owner's locks and unlocks
-//! in order.
+//! in order. And an unlock waits for the writes that were made under its lock.
 
 use std::hash::Hash;
 
-use emberfs_types::{Arrival, Call, InodeId, Lock, LockMode, LockOwner, Op, ProcessId};
+use emberfs_types::{Arrival, Call, InodeId, Ledger, Lock, LockMode, LockOwner, Op, ProcessId};
 use rustc_hash::FxHashMap;
+
+use super::{Pending, Route};
+use crate::writers::Writers;
 
 /// Counts the pending calls that others must wait behind.
 #[derive(Default)]
@@ -53,6 +56,28 @@ impl Barriers {
         } else if let Some(key) = lock_barrier(call) {
             count_down(&mut self.locks, &key);
         }
+    }
+}
+
+impl Route {
+    /// Whether a call is an unlock, and a write that may have been made under the lock is pending.
+    /// The kernel does not wait for a killed process's call through the library, and the primary may
+    /// not have that call yet, or have parked it.
+    pub(super) fn outruns_a_write<L: Ledger>(
+        &self,
+        unlock: &Pending,
+        writers: &Writers<L>,
+    ) -> bool {
+        let Op::Lock { lock: Lock { mode: LockMode::Unlocked, owner, .. }, .. } = unlock.call.op
+        else {
+            return false;
+        };
+        let locker = writers.locker(unlock.call.file, owner);
+        self.queued.iter().chain(self.sent.values().map(|sent| &sent.pending)).any(|it| {
+            it.call.op.changes_contents()
+                && it.arrived <= unlock.arrived
+                && (it.crossed || Some(it.call.caller.process) == locker)
+        })
     }
 }
 

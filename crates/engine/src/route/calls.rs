@@ -83,7 +83,8 @@ impl Route {
         shared: &mut Shared,
     ) {
         for pending in self.pending_mut().filter(|it| it.call.caller.process == process) {
-            pending.crossed |= makes_lock_file(&pending.call.op);
+            let op = &pending.call.op;
+            pending.crossed |= makes_lock_file(op) || op.changes_contents();
         }
         for file in writers.take_lock_files(process, self.volume) {
             self.submit(None, disowning(process, file), Role::None, writers, shared);
@@ -143,7 +144,7 @@ impl Route {
         }
         if self.unreachable {
             self.time_out(pending, writers, shared);
-        } else if blocked || !self.can_send(call) {
+        } else if blocked || !self.can_send(call) || self.outruns_a_write(&pending, writers) {
             self.queued.push_back(pending);
             shared.wake_soon();
         } else {
@@ -165,7 +166,7 @@ impl Route {
         for pending in std::mem::take(&mut self.queued) {
             let blocked = self.barriers.block(&pending.call);
             self.barriers.raise(&pending.call);
-            if blocked || !self.can_send(&pending.call) {
+            if blocked || !self.can_send(&pending.call) || self.outruns_a_write(&pending, writers) {
                 self.queued.push_back(pending);
             } else {
                 self.dispatch(pending, writers, shared);

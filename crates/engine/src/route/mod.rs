@@ -37,7 +37,7 @@ struct Pending {
     interrupted: bool,
     /// A wait for a lock is in no order with its owner's other calls, and has crossed this one, an
     /// unlock; or this is such a wait, and has crossed the close of its file; or this makes a lock
-    /// file, and has crossed the exit of its process.
+    /// file or writes, and has crossed the exit of its process.
     crossed: bool,
 }
 

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use emberfs_types::{CallId, Op};
+use emberfs_types::{CallId, Op, Reply, Write};
 
-use crate::rig::{A, B, C, Rig, write};
+use crate::locks::lock;
+use crate::rig::{A, B, C, Open, Rig, write};
 
 fn finish_all(rig: &mut Rig, calls: &[CallId]) {
     for &id in calls {
@@ -59,4 +60,30 @@ fn a_large_crowd_on_slow_disks_meets_no_deadline() {
         rig.run(Duration::from_millis(1));
     }
     finish_all(&mut rig, &writes);
+}
+
+#[test]
+fn a_write_in_a_crowd_does_not_outlast_the_lock_on_another_file_that_it_was_made_under() {
+    let mut rig = Rig::new();
+    let (hot, guard, mailbox) = (rig.create(A).file, rig.create(A), rig.create(A));
+    let crowd: Vec<_> = (0..40).map(|_| rig.open(A, hot)).collect();
+    rig.call(guard, lock(1)).unwrap();
+    rig.run(Duration::from_millis(10));
+    rig.begin(mailbox, write("mail"));
+    for &open in &crowd {
+        rig.begin(
+            open,
+            Op::Write(Write { offset: Some(9), data: "x".into(), sync: false, drop_setid: false }),
+        );
+    }
+
+    // The holder is killed while it waits for its write.
+    rig.begin(Open { pid: guard.pid, ..crowd[0] }, write("locked"));
+    let next = rig.open(A, guard.file);
+    rig.call(guard, Op::Release).unwrap();
+    while rig.call(next, lock(2)).is_err() {
+        rig.run(Duration::from_millis(1));
+    }
+    let read = rig.call(crowd[1], Op::Read { offset: 0, len: 6 });
+    assert_eq!(read, Ok(Reply::Data("locked".into())));
 }

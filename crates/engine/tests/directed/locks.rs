@@ -101,6 +101,29 @@ fn a_lock_whose_grant_overtakes_the_answer_to_an_earlier_unlock_is_freed_by_the_
     rig.call(other, lock(8)).expect("it is free");
 }
 
+#[test]
+fn the_write_of_a_process_that_is_killed_does_not_outlast_its_lock() {
+    for is_exit_heard_first in [false, true] {
+        let mut rig = Rig::new();
+        let (guard, data) = (rig.create(D), rig.create(A).file);
+        let (writer, reader) = (Open { pid: guard.pid, ..rig.open(D, data) }, rig.open(A, data));
+        let next = rig.open(A, guard.file);
+        rig.call(guard, lock(1)).unwrap();
+        let waiting = rig.begin(next, wait_for_lock(2));
+
+        rig.lose(|_, _, message| message.contains("new"));
+        rig.begin(writer, write("new"));
+        if is_exit_heard_first {
+            rig.exit(guard);
+        }
+        rig.call(Open { pid: 0, ..guard }, Op::Release).unwrap();
+        rig.run(Duration::from_millis(20));
+        rig.heal();
+        rig.finish(waiting).unwrap();
+        assert_eq!(rig.call(reader, READ), Ok(Reply::Data("new".into())));
+    }
+}
+
 fn unlock(owner: u64) -> Op {
     set(LockOwner::Range(owner), LockMode::Unlocked)
 }
