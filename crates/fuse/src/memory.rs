@@ -1,6 +1,6 @@
 //! Keeps true what the kernel remembers of open files: their sizes, and the pages that mappings,
 //! `sendfile` and `splice` have read. What is to be done is decided here, and done by the
-//! [warden](crate::warden).
+//! [warden].
 //!
 //! Invariants:
 //! - A size is raised only after the pages that were read at a smaller one are gone. The last of
