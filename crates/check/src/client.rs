@@ -33,9 +33,19 @@ pub enum Role {
         seat: u32,
         /// Keeps to this volume, and so carries on while another has no primary.
         only: Option<u32>,
+        trade: Trade,
     },
     /// Fills the journals as fast as they let it, with writes that nobody checks.
     Ballast,
+}
+
+/// Which kind of [`Client`] a worker is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trade {
+    General,
+    /// Keeps opening files only to write them, which the library does with blanks.
+    Courier,
+    Contender,
 }
 
 /// All that a process is told.
@@ -57,9 +67,14 @@ pub fn run(orders: &Orders) -> Result<ExitCode> {
     let (mut client, only) = match role {
         Role::Preparer => (Client::preparer(plan), None),
         Role::Auditor => (Client::auditor(plan), None),
-        Role::Worker { seat, only } => {
+        Role::Worker { seat, only, trade } => {
             let volumes = if only.is_some() { 1 } else { plan.volumes };
-            (Client::worker(Plan { volumes, ..plan }, by.writer, seat), only)
+            let hire = match trade {
+                Trade::General => Client::worker,
+                Trade::Courier => Client::courier,
+                Trade::Contender => Client::contender,
+            };
+            (hire(Plan { volumes, ..plan }, by.writer, seat), only)
         }
         Role::Ballast => ballast(&orders.dirs),
     };
@@ -82,7 +97,7 @@ pub fn run(orders: &Orders) -> Result<ExitCode> {
         let volume = only.unwrap_or(planned.file.volume);
         let step = Step { file: File { volume, ..planned.file }, ..planned };
         tape.note(&Line::Call(clock.now(), step))?;
-        let outcome = files.make(step).unwrap_or_else(|error| {
+        let outcome = files.make(step, client.may_read(planned.file)).unwrap_or_else(|error| {
             Outcome::from_errno(error.raw_os_error().unwrap_or(libc::EPROTO))
         });
         let end = clock.now();
@@ -123,7 +138,7 @@ struct Files<'a> {
 }
 
 impl Files<'_> {
-    fn make(&mut self, Step { file, action }: Step) -> io::Result<Outcome> {
+    fn make(&mut self, Step { file, action }: Step, may_read: bool) -> io::Result<Outcome> {
         let (plan, path) = (self.orders.plan, self.path(file));
         let whole = |written| {
             if written == plan.cell_bytes { Ok(()) } else { Err(io::Error::other("a short write")) }
@@ -132,7 +147,8 @@ impl Files<'_> {
             Action::Create if file.is_directory() => fs::create_dir(path)?,
             Action::Create | Action::Open => {
                 let mut options = fs::File::options();
-                options.read(true).write(!file.is_directory()).create_new(action == Action::Create);
+                options.read(may_read || file.is_directory()).write(!file.is_directory());
+                options.create_new(action == Action::Create);
                 let opened = options.append(matches!(file.place, Place::Log(_))).open(path)?;
                 self.open.insert(file, opened);
             }

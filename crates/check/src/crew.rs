@@ -23,7 +23,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::client::{Orders, Role, UNSURE};
+use crate::client::{Orders, Role, Trade, UNSURE};
 use crate::clock::{Clock, nanos};
 use crate::tape::{Line, Tape};
 
@@ -48,6 +48,12 @@ pub struct Load {
     /// Client processes on each node
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..1000))]
     clients: u32,
+    /// How many of those do nothing but update the locked files
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    contenders: u32,
+    /// The size of every write. Large ones are held back for mail, and should be given longer rests
+    #[arg(long, value_name = "BYTES", default_value_t = 3000, value_parser = clap::value_parser!(u32).range(16..=500_000))]
+    write_size: u32,
     /// Logs, overwritten files and locked files that they share, on each volume
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
     shared: u32,
@@ -87,6 +93,7 @@ pub struct Machine {
     boot: u32,
     next_writer: AtomicU32,
     clients: u32,
+    contenders: u32,
     plan: Plan,
     way: Way,
     program: PathBuf,
@@ -110,12 +117,25 @@ impl Machine {
             shared_logs: load.shared,
             counters: load.shared,
             block_files: load.shared * load.nodes,
+            cell_bytes: load.write_size as usize,
             rest: Duration::from_millis(load.rest_ms),
             ..Plan::new(load.seed, dirs.len() as u32, seats)
         };
         let next_writer = AtomicU32::new(node * WRITERS_PER_NODE + boot);
-        let (clients, clock) = (load.clients, Clock::kept_in(&out)?);
-        Ok(Self { node, boot, next_writer, clients, plan, way, program, clock, dirs, out })
+        let (clients, contenders, clock) = (load.clients, load.contenders, Clock::kept_in(&out)?);
+        Ok(Self {
+            node,
+            boot,
+            next_writer,
+            clients,
+            contenders,
+            plan,
+            way,
+            program,
+            clock,
+            dirs,
+            out,
+        })
     }
 
     pub fn start(&self, role: Role) -> Result<Member> {
@@ -219,10 +239,15 @@ struct Crew<'a> {
 
 impl Crew<'_> {
     fn hire(&mut self, chair: u32) -> Result<Member> {
-        let Machine { node, clients, plan, .. } = *self.machine;
+        let Machine { node, clients, contenders, plan, .. } = *self.machine;
         let only = self.rng.random_bool(0.6).then(|| self.rng.random_range(0..plan.volumes));
         let seat = (node - 1) * clients + chair;
-        self.machine.start(Role::Worker { seat, only })
+        let trade = match chair.checked_sub(contenders) {
+            None => Trade::Contender,
+            Some(chair) if chair % 4 == 1 => Trade::Courier,
+            Some(_) => Trade::General,
+        };
+        self.machine.start(Role::Worker { seat, only, trade })
     }
 
     fn receive_visitors(&mut self) -> Result<()> {
@@ -236,7 +261,8 @@ impl Crew<'_> {
             }
         }
         if self.visitors.len() < VISITORS_MAX && self.rng.random() {
-            let chair = self.rng.random_range(0..self.machine.clients);
+            let Machine { clients, contenders, .. } = *self.machine;
+            let chair = self.rng.random_range(contenders.min(clients - 1)..clients);
             let visitor = self.hire(chair)?;
             self.visitors.push((now + nanos(VISIT), visitor));
         }

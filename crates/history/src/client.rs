@@ -57,6 +57,8 @@ pub struct Client {
     plan: Plan,
     role: Role,
     temper: Temper,
+    /// Whether it closes everything after each run.
+    is_tidy: bool,
     rng: SmallRng,
     next_stamp: Stamp,
     /// Each with the time to rest before it.
@@ -79,6 +81,7 @@ impl Client {
             plan,
             role,
             temper: Temper::Mixed,
+            is_tidy: false,
             habit: (rng.random_range(0..plan.volumes), rng.random()),
             rng,
             next_stamp: Stamp { writer, serial: 0 },
@@ -108,6 +111,11 @@ impl Client {
         let mut this = Self::new(plan, writer, Role::Worker { seat });
         this.change_temper();
         this
+    }
+
+    /// A worker that opens its files afresh for each run, as a delivery agent does.
+    pub fn courier(plan: Plan, writer: u32, seat: u32) -> Self {
+        Self { is_tidy: true, ..Self::worker(plan, writer, seat) }
     }
 
     /// A worker that mostly reads and fsyncs, so that its node seldom gets a write lease.
@@ -149,7 +157,9 @@ impl Client {
         loop {
             let Some((rest, step @ Step { file, action })) = self.queue.pop_front() else {
                 match self.role {
-                    Role::Worker { seat } => self.plan_run(seat),
+                    Role::Worker { seat } if !self.is_tidy || self.open.is_empty() => {
+                        self.plan_run(seat);
+                    }
                     _ => self.push(*self.open.first()?, Action::Close),
                 }
                 continue;
@@ -165,6 +175,12 @@ impl Client {
                 return Some((rest, Step { file, action: Action::Open }));
             }
         }
+    }
+
+    /// Whether the descriptor that the last step asked for may be read before it is closed.
+    pub fn may_read(&self, file: File) -> bool {
+        let reads = |step: &Step| step.file == file && matches!(step.action, Action::Read { .. });
+        !self.is_tidy || self.queue.iter().any(|(_, step)| reads(step))
     }
 
     /// Points a worker's read of a log at what it last knew to be the end.
