@@ -154,9 +154,18 @@ impl Machine {
         Ok(Member { child, writer, frozen: None, was_killed: false })
     }
 
-    /// Runs a preparer or an auditor, and returns whether none of its calls failed.
+    /// Runs a preparer or an auditor, and returns whether none of its calls failed. There is no
+    /// telling how much it has to do, so only a single call can exhaust our patience.
     pub fn complete(&self, role: Role) -> Result<bool> {
-        self.start(role)?.join()
+        let mut member = self.start(role)?;
+        let tape = Tape::open(&self.out, &member.writer.to_string())?;
+        loop {
+            let length = tape.length();
+            match member.join() {
+                Err(_) if tape.length() > length && member.ending()?.is_none() => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Keeps every seat filled while `goes_on`, and then waits for the workers to end. Fails if one

@@ -44,14 +44,19 @@ impl Tape {
         serde_json::to_writer(&mut bytes, line)?;
         (&self.0).write_all(&bytes).context("cannot add to a tape")
     }
+
+    /// Grows for as long as its process gets answers.
+    pub fn length(&self) -> u64 {
+        self.0.metadata().map_or(0, |found| found.len())
+    }
 }
 
 /// Some tapes, played back.
 #[derive(Default)]
 pub struct Recording {
     pub history: History,
-    /// How many times everything was read back.
-    pub audits: usize,
+    /// When each reading back of everything began.
+    audits: Vec<Nanos>,
 }
 
 impl Recording {
@@ -60,6 +65,14 @@ impl Recording {
         let mut recording = Self::default();
         paths.iter().try_for_each(|path| recording.add(path))?;
         Ok(recording)
+    }
+
+    /// How many times everything was read back. A reading that began while another machine was still
+    /// writing has not seen everything, and does not count.
+    pub fn audits(&self) -> usize {
+        let changes = self.history.operations.iter().filter(|op| op.step.action.is_change());
+        let last = changes.map(|op| op.end).max().unwrap_or(0);
+        self.audits.iter().filter(|&&began| began >= last).count()
     }
 
     fn add(&mut self, path: &Path) -> Result<()> {
@@ -100,7 +113,7 @@ impl Recording {
                     operations.push(Operation { by, start, end: start, step, outcome });
                 }
                 (Line::Answer(end, outcome), _, Some(op)) => (op.end, op.outcome) = (end, outcome),
-                (Line::Audited, ..) => self.audits += 1,
+                (Line::Audited, ..) => self.audits.extend(operations.get(first).map(|op| op.start)),
                 (Line::Fault(fault), ..) => self.history.faults.push(fault),
                 _ => bail!("this line is out of place: {text}"),
             }
@@ -114,6 +127,27 @@ mod tests {
     use emberfs_history::{Action, Place};
 
     use super::*;
+
+    #[test]
+    fn a_reading_back_counts_only_if_it_was_finished_and_began_after_the_last_change() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = emberfs_history::File { volume: 0, place: Place::Blocks(0) };
+        let read = Action::Read { cell: 0, count: 1 };
+        let audits_after = |writer: u32, start, action, is_finished| {
+            let tape = Tape::open(dir.path(), &writer.to_string()).unwrap();
+            tape.note(&Line::By(Process { writer, node: writer, boot: 0, logs: false })).unwrap();
+            tape.note(&Line::Call(start, Step { file, action })).unwrap();
+            tape.note(&Line::Answer(start + 1, Outcome::Done)).unwrap();
+            if is_finished {
+                tape.note(&Line::Audited).unwrap();
+            }
+            Recording::read(&[dir.path().into()]).unwrap().audits()
+        };
+        assert_eq!(audits_after(1, 10, read, true), 1);
+        assert_eq!(audits_after(2, 20, Action::Truncate(0), false), 0);
+        assert_eq!(audits_after(3, 30, read, false), 0);
+        assert_eq!(audits_after(4, 40, read, true), 1);
+    }
 
     #[test]
     fn a_tape_that_ends_anywhere_has_its_last_call_unmade_or_in_doubt() {

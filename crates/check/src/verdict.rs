@@ -11,7 +11,8 @@ use crate::tape::Recording;
 const SHOWN: usize = 3;
 
 /// Prints the verdict, and returns whether every promise held.
-pub fn pronounce(Recording { history, audits }: &Recording) -> bool {
+pub fn pronounce(recording: &Recording) -> bool {
+    let (history, audits) = (&recording.history, recording.audits());
     let report = check(history);
     println!("{}", count(&history.operations));
     println!("{}", waits(history));
@@ -27,7 +28,7 @@ pub fn pronounce(Recording { history, audits }: &Recording) -> bool {
         0 => println!("\nUNPROVEN  nobody read everything back, so a loss may have gone unseen"),
         _ => println!("everything was read back {audits} times"),
     }
-    report.is_clean() && wrong.is_empty() && *audits > 0
+    report.is_clean() && wrong.is_empty() && audits > 0
 }
 
 /// A fault gives `EIO`. The one exception is a file that has lost its last name, and that only a

@@ -171,6 +171,21 @@ pub enum Action {
     Unlock(LockKind),
 }
 
+impl Action {
+    /// Whether it changes a file or a name.
+    pub const fn is_change(self) -> bool {
+        matches!(
+            self,
+            Self::Append(_)
+                | Self::Write { .. }
+                | Self::Truncate(_)
+                | Self::Create
+                | Self::Rename
+                | Self::Unlink
+        )
+    }
+}
+
 /// An action on a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {

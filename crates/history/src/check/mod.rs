@@ -138,16 +138,7 @@ impl<'a> Checker<'a> {
     /// Whether the operation is a change that was not plainly refused.
     fn may_change(&self, op: Op) -> bool {
         let Operation { step, outcome, .. } = &self.ops[op];
-        (*outcome == Outcome::Done || outcome.is_in_doubt())
-            && matches!(
-                step.action,
-                Action::Append(_)
-                    | Action::Write { .. }
-                    | Action::Truncate(_)
-                    | Action::Create
-                    | Action::Rename
-                    | Action::Unlink
-            )
+        (*outcome == Outcome::Done || outcome.is_in_doubt()) && step.action.is_change()
     }
 
     /// What a read found, by cell.
