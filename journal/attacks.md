@@ -215,3 +215,56 @@ The first two were seen. The others were found by reading.
 | A held write is passed by its own unlock, close or exit | Any call of its process or through its handle admits it first, and so does the exit. |
 | Holding writes back lets a logged write be overtaken | Only a write whose caller still waits is held. |
 | A process has `fail_stop` kill another | The kernel names the thread, which cannot end while it waits. |
+
+# Attacking heirs, fetches, rosters, staged imports and the compact map
+
+A fourth reader, who had written none of it, went through the changes to the protocol since 83694af,
+looking for the same things as the first, and for faults that now cost more time than they did.
+
+## Found and fixed
+
+Each has a test in `crates/engine/tests/directed`, which was seen to fail before its fix.
+
+1. **A killed process's write outlasted its lock.** The kernel frees the locks without waiting for a
+   call that was made through the library. If that write had been lost on its way, or was kept in a crowd
+   on another file, it landed after the next holder had read. The first way is old; crowds added the
+   second, and a fetch could do the same. A route now keeps an unlock behind its holder's earlier writes.
+2. **A crowd on slow disks lost its session.** At five writes a commit, 300 writers need 60 commits. If
+   those take a tenth of a second, the last writes meet their deadline, and everyone on their node who
+   holds a lock in the volume is fenced. A write that has waited half a second now goes with the next commit.
+
+## Open
+
+- **Two nodes that are up may now wait for the third**, where they used to go on. It takes one copy that
+  is dead, another that restarts and is away for a whole term, and the map out of reach meanwhile. That is
+  what a reboot does if etcd shares the three servers and one is dead. It is the price of surviving a
+  restore ([restoring.md](restoring.md)), and `emberfs give-up` ends it.
+- With one copy dead, a primary that was paused or cut off for a term is back after 0.4 or 0.5 s, and was
+  after 0.1 or 0.2 s.
+- The order of 1 holds within a volume, and for the process that took the lock. By reading, a lock in
+  one volume does not wait for a write to another.
+
+The first two are the main differences among 560 cases in the replication test's world, run before and
+after: a pause, cut, restart or lost disk of seven lengths, on the primary or a replica, with the third
+copy or the map well or not. With all three copies there, no case took more than 0.1 s longer.
+
+## Tried, and judged safe
+
+Seeds 300 to 10,299 of replication's random test passed, as did 3,000 contended seeds of the simulator.
+So did `emberfs check` on three nodes, on five, and on three whose etcd was killed or frozen four times.
+On five, at a load of about 150, two calls took over 5 s, the longer 5.7 s. The checker found no fault in
+them, and we did not trace them. The rest is by reading.
+
+| attack | why it fails |
+| --- | --- |
+| A lock is passed on, and the new primary gives it to somebody else | The heir is told only once the note that names it is committed, and every later note names it or its grant. |
+| An heir is refused, and a takeover makes it the holder | A refusal waits for a note without it. A wait that times out ends the session. |
+| An heir's leased write lands over a later one | The file waits for the heir's backlog as for its last writer's, and refuses it once it has gone on without. |
+| A record lingers through a handover | Lingering ends when one begins. Otherwise it is lost like any uncommitted record, and its writer is fenced. |
+| A fetch brings in bytes that have been overwritten | The tail keeps every change since the fetch began, and a fetch that holds it too long is not believed. |
+| The cache that volumes share serves an earlier epoch | Each promotion gets a section of its own. |
+| A question that is answered directly passes a logged write, a recall or the lease | It makes the same plan behind the same barriers, and goes the usual way if anything would wait. |
+| A volume's creation or removal is cut short, and leaves a directory closed for good | A removal can be repeated. After a creation, `rmdir` works, and the command says so. |
+| A crash while an import is put in place | It is whole and durable before the first step, and the copy is not read until the last. |
+| A watch resumes over a restored etcd and misses that | It looks for its last news again, and lists everything if that has gone. |
+| A node never hears where a volume has moved | Former holders pass it on, and in the end it reads the map. |

@@ -89,46 +89,51 @@ the drill does not compare UIDs. Tying the excuse to an error logged by the same
 most of that; it has not been done. The commit's other half is stricter: `synchronization error` now
 counts as damage.
 
-## Changed with the rosters, and not yet checked by another
+# The changes since 83694af
 
-`former_copies_that_take_over_under_a_restored_map_do_not_dismiss_the_true_ones` asserted that the
-stream forks, and that the true copies then survive. `former_copies_do_not_take_over_under_a_restored_map`
-replaces it, and demands that there is no fork. The random test of replication and the simulator now
-restore maps that they used to avoid. That adds faults, and so changes what each seed does.
+Someone who wrote none of them read every change to an existing test, oracle, checker or drill.
 
-## Changed with staged imports, and not yet checked by another
+## Strictness was lost, and has been restored
 
-- `a_half_imported_copy_passes_on…` is now `a_copy_that_cannot_be_read_passes_on…`. A repair no longer
-  leaves a copy half imported, so it hangs the shared area while one is put in place. The primary is due
-  at the same time. It now also asserts that this copy is ahead, and is still unreadable afterwards.
-- `a_repair_leaves_a_source…` waits for something to be staged, where it waited for a copy to be
-  incomplete. It fails if imports are applied as they come.
-- The store's tests unstage after an import, and forfeit where they are about an incomplete copy.
-- The simulator compares copies only once none is unpacking: 5 of 5,000 seeds had compared one that was.
-  A quarter of its seeds, and two fifths of the random test's, have faults added. None was taken away.
+| test | what would have got past it | now |
+| --- | --- | --- |
+| `former_copies_that_take_over…_do_not_dismiss_the_true_ones` | Its replacement demands that there is no fork, which is stricter. But two lost disks still allow one, and the rule that then keeps the true copies could be deleted with every scenario passing. | `a_fork_that_two_lost_disks_allow…` fails without that rule. |
+| Replication's random test | It spares a disk while a restored map names former copies. That also applied during every ordinary change of copies, once another node had ever lost a disk. | Only after such a restore. |
+| `every_planted_bug_is_caught`, for the epoch check | Chance no longer found the bug in 3,000 seeds, so it was aimed. The rule that it must break is the same. But no sweep of the real code used that schedule, beyond the one seed. | 200 seeds of it must pass. |
+| `a_copy_that_cannot_be_read_passes_on…` | The copies had 25 s to become the same, where they had 3. Its other changes are stricter. | 3 s from when the hung shared area has answered. |
+| `imports_converge_however_often…` | It no longer checked the state that each chunk reports, and crashed straight after an import one time in six. | Both as before. |
+| `a_lock_file_lasts_while_its_node_does…` | The tests that were removed beside it had also shown that a holder's open files stay lost, and that it can work again. | It asserts both. |
 
-## The mail drill, made stricter; not yet checked by another
+## Looser, because a mechanism was withdrawn
 
-The excuses above for a second `SELECT`, a doubled letter, a half-written message, `Duplicate file
-entry` and crashes are gone ([mail.md](mail.md#taking-the-excuses-out)), and so is the silence about
-lines that named no damage. Its mdboxes are still made first, and their recovery is still allowed.
-Three things are new and could hide something. A worker may be killed on any node, where before it
-could get `EIO` on any. Each LMTP worker serves one connection. And the example now gives each mdbox
-delivery its own file, so only the benchmark's test shares one, and it injects no fault.
+- **The fences for Dovecot's lock files.** Four directed tests went with them, and the demand for a second
+  error. They cannot come back: a process that fails to *look for* a lock file is no longer fenced. Dovecot
+  is killed instead, which a test on real nodes and the drills check. With `fail_stop = []` nothing protects
+  it, as `docs/mail.md` says.
+- **The mail drill no longer shares an mdbox's files, or reuses an LMTP worker.** The example gives each
+  delivery its own file, so no fault meets Dovecot appending to a shared one, although `docs/mail.md` allows
+  that. To put it back would put back the excuse for a doubled letter. Appends under a lock are left to
+  `emberfs check`.
+- **The drill has one new excuse**, `already exists, rebuilding index`, which a stale read of the map index
+  could also cause. And a worker may be killed on any node, where before it could get `EIO` on any.
 
-Four directed tests of the fences for Dovecot's lock files went with those fences, as did the end of
-a fifth, which demanded a second error. A test of `fail_stop` on real nodes takes their place.
+Otherwise the drill is much stricter. Every line that is not expected fails it, the excuses for a second
+`SELECT`, a doubled letter, a half-written message, `Duplicate file entry` and crashes are gone, and each
+fault meets each format. That settles what the first check said of it above, but for mdboxes being made first.
 
-## Not yet checked by anyone else
+## As strict, or stricter
 
-**`waiters_are_served_in_order_of_arrival` (6ad5fe8).** It started the next waiter once the last was
-asleep. With the library, a thread also sleeps for the answer to its first try, before it is in any
-queue, so the next could really arrive first. It now waits until the thread is asleep *in the blocking
-system call*. The arrivals and the order that is demanded are the same. The window was found by reading.
-
-## A planted bug that chance stopped finding; not yet checked by another
-
-`SkipEpochCheck` showed in about one seed in a thousand, and after changes to routes and their timers
-in none of 3,000. Its runs now also have a primary that is heard again just as it is replaced
-(`with_unwitting_primary`); a first form of that script showed it in 19 of 300. The rule that must be
-broken, and the demand that the same run is clean without the bug, have not changed.
+| test | why |
+| --- | --- |
+| `waiters_are_served_in_order_of_arrival` | It waits until a thread is in the blocking call, and not merely asleep. The order that it demands is the same. |
+| `a_repair_leaves_a_source…`, and the store's and RocksDB's tests of imports | They wait for staging, unstage, or forfeit, to reach the same states. |
+| The replication world's oracles | They refuse an unreadable copy, which includes an incomplete one. An import is compared once it is in place. |
+| The simulator's comparison of copies | It waits, within the same limit, until none is unpacking. |
+| The simulator's and the random test's faults | Some were added and none taken away, though each kind now comes a little less often. The regression seeds keep their set-ups. |
+| The file system's random test | It has more steps, so that as many are calls. |
+| Bad frames, bad bytes, unknown formats | Only the numbers of the versions changed. |
+| `in_etcd_a_node_hears_of_other_nodes_volumes…` | It demands the new, narrower audience exactly. |
+| The models | They mirror the code's changes, and every earlier flaw is still caught. |
+| A grant that does not wait for its note | The simulator does not catch it, and never had it on its list. We broke the rule by hand, and a directed test failed. |
+| A session for each node of a crowded `emberfs dev` | No limit changed. With fewer cores than nodes, a node now gets its share of them, as under systemd. |
+| `make test` | It runs the same tests side by side, and fails if either half does. |

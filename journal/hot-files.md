@@ -85,4 +85,5 @@ being written, a crowd gets a *share* of each commit and the rest of it waits at
 
 The crowd is timed for longer than the mail runs, so its rates beside the mail are too high by the
 seconds that it had alone. The mail's median still doubles. Only the primary holds a crowd back, and
-only for mail in volumes that it leads.
+only for mail in volumes that it leads. No write is kept for more than half a second and one commit: on
+slow disks the last of a crowd used to miss its deadline ([attacks.md](attacks.md)).
