@@ -34,7 +34,13 @@ impl Route {
         writers: &Writers<L>,
         shared: &mut Shared,
     ) {
-        shared.outdated.push_back(outdated);
+        // Changes that shared a commit come together, and are to share a trip to the kernel.
+        match shared.outdated.back_mut() {
+            Some(last) if last.file == outdated.file && last.position < outdated.position => {
+                *last = last.followed_by(outdated);
+            }
+            _ => shared.outdated.push_back(outdated),
+        }
         // The word that ended the watch may have been lost.
         let inode = outdated.file.inode;
         if !writers.is_open(outdated.file) && !self.is_creating(self.next_ticket) {
