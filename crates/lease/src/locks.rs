@@ -187,6 +187,12 @@ impl<W: Clone + Eq> LockTable<W> {
         self.held(inode).iter().any(|held| held.owner() == (session, owner))
     }
 
+    /// Whether a process has taken an exclusive lock on any of the file.
+    pub fn excludes_others(&self, inode: InodeId, holder: Holder) -> bool {
+        let is_its = |held: &Claim| held.holder == holder && held.lock.mode == LockMode::Exclusive;
+        self.held(inode).iter().any(is_its)
+    }
+
     /// Every lock that is held.
     pub fn locks(&self) -> impl Iterator<Item = (InodeId, Holder, Lock)> {
         self.held

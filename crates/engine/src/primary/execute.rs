@@ -345,13 +345,16 @@ impl Primary {
             .expect("jobs end with their session")
             .record(ask, &answered.answer);
 
-        let awaited = self.awaited_by(job).filter(|_| answered.answer.is_ok());
+        let mut awaited = self.awaited_by(job).filter(|_| answered.answer.is_ok());
         if let Some(mut edit) = edit {
             let hurried = ask.hurry
                 && node == env.shared.config.node
                 && shows <= self.committed
-                && awaited.is_none();
-            if !hurried {
+                // On any other machine, the lock would have brought the write lease.
+                && (awaited.is_none() || self.writes_under_lock(job));
+            if hurried {
+                awaited = None;
+            } else {
                 edit.changes.extend(sessions::receipt(job, &answered.answer));
             }
             let author = Author { session, process: ask.caller.process };

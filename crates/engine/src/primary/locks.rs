@@ -75,6 +75,14 @@ impl Primary {
         self.conclude(job, Outcome::plain(Err(errno), shows), env);
     }
 
+    /// Whether a call is a write by a process that has an exclusive lock on the file.
+    pub(super) fn writes_under_lock(&self, &Job { session, ref ask, .. }: &Job) -> bool {
+        matches!(ask.op, Op::Write(_))
+            && self
+                .locks
+                .excludes_others(ask.inode, Holder { session, process: ask.caller.process })
+    }
+
     /// Whether a successor might find that a call, which is not in the queue, is an heir.
     pub(super) fn may_be_noted_as_heir(&self, Job { ask, .. }: &Job) -> bool {
         matches!(ask.op, Op::Lock { .. }) && self.locks_unnoted.contains(&ask.inode)

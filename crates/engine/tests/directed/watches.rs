@@ -50,6 +50,34 @@ fn an_fsync_and_a_lock_wait_in_place_of_a_write_that_did_not() {
 }
 
 #[test]
+fn a_write_under_a_lock_leaves_its_wait_to_the_fsync_or_the_next_lock() {
+    for op in [Op::Sync, lock(1)] {
+        let mut rig = Rig::new();
+        let (writer, _) = watched(&mut rig);
+        rig.call(writer, lock(1)).unwrap();
+        rig.call(writer, write("new")).unwrap();
+        let call = rig.begin(writer, op);
+        rig.run(A_WHILE);
+        assert_eq!(rig.answer(call), None);
+        assert_eq!(rig.refresh(D), Some(3));
+        rig.finish(call).unwrap();
+    }
+}
+
+#[test]
+fn a_write_under_the_lock_of_another_process_waits_for_itself() {
+    let mut rig = Rig::new();
+    let (writer, _) = watched(&mut rig);
+    let holder = rig.open(A, writer.file);
+    rig.call(holder, lock(1)).unwrap();
+    let call = rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    assert_eq!(rig.answer(call), None);
+    assert_eq!(rig.refresh(D), Some(3));
+    rig.finish(call).unwrap();
+}
+
+#[test]
 fn nobody_waits_for_a_kernel_that_has_closed_the_file() {
     let mut rig = Rig::new();
     let (writer, watcher) = watched(&mut rig);
