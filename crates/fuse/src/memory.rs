@@ -43,6 +43,8 @@ pub struct Memory {
     /// By file, the refresh that the warden is making, and at most one more to come.
     refreshes: FxHashMap<FileId, Vec<Refresh>>,
     pub refreshed: VecDeque<Outdated>,
+    /// Whether the warden may poll for news of other writers.
+    pub may_poll: bool,
     round_at: Instant,
 }
 
@@ -137,9 +139,10 @@ impl Memory {
     }
 
     fn begin(&mut self, refresh: Refresh) {
-        let Outdated { file, size, shrunk: look, start, end, .. } = refresh.outdated;
+        let Outdated { file, size, shrunk: look, foreign, start, end, .. } = refresh.outdated;
         let (start, end) = if self.has_pages(file) { (start, end) } else { (0, 0) };
-        if self.order(Order::Refresh { file, size, look, start, end }) {
+        let poll = foreign && self.may_poll;
+        if self.order(Order::Refresh { file, size, look, start, end, poll }) {
             self.refreshes.insert(file, vec![refresh]);
         } else {
             self.end(refresh);

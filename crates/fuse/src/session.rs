@@ -152,7 +152,9 @@ impl Session {
     }
 
     /// Begins to put the kernel right about a file. [`Self::pop_refreshed`] says when it is.
-    pub fn refresh(&mut self, outdated: Outdated) {
+    /// If it `may_poll`, the warden stays awake for more of the same.
+    pub fn refresh(&mut self, outdated: Outdated, may_poll: bool) {
+        self.memory.may_poll = may_poll;
         self.memory.refresh(outdated);
     }
 

@@ -14,10 +14,11 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use emberfs_types::FileId;
+use rustix::io::ioctl_fionread;
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,10 @@ pub const PATIENCE: Duration = Duration::from_secs(1);
 /// Between dropping pages and raising the size. A thread that has just taken hold of the last page
 /// reads the size next, and would take that page's padding for data if it were already raised.
 const SETTLING: Duration = Duration::from_millis(1);
+
+/// How long the next order is polled for, where that is asked. A hot file brings one with each
+/// commit, and waking a thread for it takes three times as long as carrying it out.
+const POLLING: Duration = Duration::from_millis(2);
 
 /// The most orders that are carried out at once. Each may wait for a volume that is down.
 const THREADS_MAX: usize = 256;
@@ -55,8 +60,9 @@ pub enum Order {
     /// Drops all of the file's pages.
     Purge(FileId),
     /// Has the kernel ask for the file's size if `look`, since nothing else makes it take a smaller
-    /// one. Then drops the pages that hold `start..end`, raises the size, and reports.
-    Refresh { file: FileId, size: u64, look: bool, start: u64, end: u64 },
+    /// one. Then drops the pages that hold `start..end`, raises the size, and reports. If
+    /// `poll`, another is likely to follow, and a core can be spared to wait for it.
+    Refresh { file: FileId, size: u64, look: bool, start: u64, end: u64, poll: bool },
     /// Waits until the thread sleeps, and reports whether its write is an append.
     Inspect { tid: u32, call: u64 },
 }
@@ -117,6 +123,7 @@ struct Desk {
     guarded: BTreeSet<FileId>,
     /// Those of them that are yet to be purged, because the daemon has fallen silent.
     unguarded: Vec<FileId>,
+    polls_until: Option<Instant>,
     is_silent: bool,
     is_dead: bool,
 }
@@ -154,12 +161,21 @@ impl Warden {
             } else if desk.is_dead {
                 return None;
             }
+            while desk.polls_until.is_some_and(|until| Instant::now() < until)
+                && ioctl_fionread(&self.daemon) == Ok(0)
+            {
+                thread::yield_now();
+            }
             let order = next_order(&self.daemon, (!desk.is_silent).then_some(PATIENCE));
             desk.is_silent = order.is_err();
             match order {
                 Ok(Order::Stand) => {}
                 Ok(Order::Guard(file)) => drop(desk.guarded.insert(file)),
                 Ok(Order::Dismiss(file)) => drop(desk.guarded.remove(&file)),
+                Ok(order @ Order::Refresh { poll: true, .. }) => {
+                    desk.polls_until = Some(Instant::now() + POLLING);
+                    return Some(order);
+                }
                 Ok(order) => return Some(order),
                 Err(error) => {
                     desk.unguarded = desk.guarded.iter().copied().collect();
@@ -176,7 +192,7 @@ impl Warden {
                 self.device.drop_pages(file.number(), 0..u64::MAX);
                 None
             }
-            Order::Refresh { file, size, look, start, end } => {
+            Order::Refresh { file, size, look, start, end, .. } => {
                 if look {
                     // It fails only if the file or its volume is gone.
                     _ = rustix::fs::lstat(self.mount.join(format!("{LOOK}{}", file.number())));

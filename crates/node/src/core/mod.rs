@@ -413,7 +413,7 @@ impl Core {
     fn refresh_kernel(&mut self) -> bool {
         let mut refreshed = false;
         while let Some(outdated) = self.engine.pop_outdated() {
-            self.session.refresh(outdated);
+            self.session.refresh(outdated, self.poller.polls(self.now));
         }
         while let Some(outdated) = self.session.pop_refreshed() {
             self.engine.handle_refreshed(&outdated);
