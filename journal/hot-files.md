@@ -59,7 +59,7 @@ a takeover ([audit.md](audit.md)). Failing the calls at its end would meet the l
 fencing processes on a volume that is working again. We did not.
 
 Since [watches](watches.md), an append also waits for the other mounts to raise their sizes: one more
-round trip. What that costs has not been measured on an idle machine.
+round trip, and [a trip to the warden](watches.md#what-a-hot-file-pays).
 
 What would help is to show the kernel a different inode for every few openers, so that they do not
 share its lock. We did not build it. The kernel takes the offset after an append from the size in its

@@ -47,6 +47,48 @@ dead node would add that wait to every takeover. That leaves a moment, which sem
   supervisor is also who is left when the daemon freezes. If it is itself killed in such a wait, the
   mount needs `umount -f` (reasoned, not seen).
 
+## What a hot file pays
+
+Watches halved the rate of a hot file through the mount. Everything here is from **a busy machine**,
+with three nodes on 12 cores and a disk that others were using. A trace of every request showed:
+
+- **A trip to the warden took 66 to 77 µs** at the median, mostly to wake it. Now it polls for 2 ms
+  after news of another writer, if the core is polling too. In two runs each, the median for appends
+  went from 76 and 75 µs to 60 and 19, and under a lock from 108 and 77 to 25 and 17.
+- **Two writes that shared a commit made two trips**, one after the other. News that arrives together
+  now goes as one.
+- **A lock's holder on the primary's machine waited for a commit and a trip on each write**: 383 µs, twice
+  in a turn, where it had been 3 to 5. On other machines the lock brings the write lease, so those writes
+  never waited for watchers. Now neither do these, and the fsync or the next lock waits for them, as
+  semantics.md has it. A write without a lock still waits for itself.
+
+`RUN_SECONDS=2 MAILBOXES=2000 scripts/measure disk mount:hot mount:hot-lock=1 mount:hot-lock`, a second:
+
+| | 300 append | one locks | 300 lock |
+| --- | --- | --- | --- |
+| watches switched off | 3,772; 5,228; 3,168 | 1,834; 2,034; 2,376 | 1,272; 1,570; 1,536 |
+| as first built | 1,192; 3,720; 3,644 | 1,174; 1,719; 1,347 | 802; 1,047; 683 |
+| now | 3,349; 3,266; 2,905 | 1,768; 2,030; 2,096 | 1,082; 1,430; 1,127 |
+
+The rows took turns, but for the last run of "now", which came two minutes later. The lock has about
+half of its loss back. **For appends these runs show no gain**: the trip is shorter, but the disk's
+noise is greater than that, and a later run gave 2,193. Each commit is still followed by a round trip.
+
+We did not:
+
+- *Tell the watchers while the flush runs*, which would hide that round trip. But `lseek` reads the size
+  in the kernel after its request is answered, so it could give one that is then lost (R5).
+- *Have the core raise the size of a file that has no pages.* Any reader can lock the last page just
+  before, and its request is then waiting for the core. For a blank only abuse can do that.
+- *Leave every write's wait to its fsync.* We tried it. The wait only moved: the fsyncs' mean rose from
+  about 20 µs to over 200, and the rate (3,186) was like that of other runs. And a write that is never
+  synced would be seen late.
+
+A file that only one mount has open causes no message, and its writes are answered as early as before.
+The warden does wake if the kernel's size is in doubt at an open or after an append: 56 times in a run
+of `mount:write` with 3,300 deliveries, 305 in one of `mount:append`, and never for `mount:maildir`.
+Timing those rows with watches on and off showed nothing beyond the noise, which was large.
+
 ## `RWF_APPEND`
 
 With a true size it is right unless it races. The request does not say that it is an append, but
