@@ -253,7 +253,20 @@ pub fn flock(fd: BorrowedFd, mode: LockMode) -> Served<()> {
 /// node: `mmap`, `sendfile` and their like, and the offset after an append. Returns whether the
 /// file is on a mount.
 pub fn refresh(fd: BorrowedFd) -> bool {
-    look(fd).is_some_and(|_| rustix::fs::fstat(fd).is_ok())
+    // The kernel passes an answer on without keeping it if it took in another meanwhile, even an
+    // older one. That other was then asked for before ours, so few such can be left.
+    const TRIES: usize = 16;
+    let remembered = || look(fd).map(|(.., cached)| cached.stx_size);
+    if remembered().is_none() {
+        return false;
+    }
+    for _ in 0..TRIES {
+        let Ok(fresh) = rustix::fs::fstat(fd) else { return false };
+        if remembered() >= Some(fresh.st_size.cast_unsigned()) {
+            break;
+        }
+    }
+    true
 }
 
 /// The offset of a descriptor, if its file is on a mount.

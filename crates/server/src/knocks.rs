@@ -17,7 +17,7 @@ const SHARERS_MAX: usize = 1 << 10;
 impl Server {
     /// Must be shown every call through the mount, after the records that came before it have been
     /// handed to the engine. Answers the call if it is a knock, and changes it if it is about a
-    /// blank.
+    /// ticket or a blank.
     pub fn intercept(&mut self, id: CallId, call: &mut Call) -> Option<Answer> {
         if let answer @ Some(_) = self.translate(id, call) {
             return answer;
@@ -29,7 +29,13 @@ impl Server {
         match (&call.op, call.handle) {
             (Op::Lookup(name), _) if call.file == FileId::ROOT => {
                 let knock = Knock::from_name(name.as_bytes())?;
-                Some(self.knock_by_name(knock, &call.caller).ok_or(Errno::ENOENT))
+                let Some(file) = self.knock_by_name(knock, &call.caller) else {
+                    return Some(Err(Errno::ENOENT));
+                };
+                // The kernel takes the answer to be newer than all it knew before it asked, and the
+                // file may have been written since the walk.
+                (call.file, call.op) = (file, Op::GetAttr);
+                None
             }
             (
                 Op::Lock { lock: lock @ Lock { owner: LockOwner::Range(_), .. }, .. },
@@ -68,7 +74,7 @@ impl Server {
         (self.channels.get(&id)?.process == caller.process).then_some(id)
     }
 
-    fn knock_by_name(&mut self, knock: Knock, caller: &Caller) -> Option<Reply> {
+    fn knock_by_name(&mut self, knock: Knock, caller: &Caller) -> Option<FileId> {
         let channel = self.channels.get_mut(&self.knocked(knock, caller)?)?;
         if knock.binding == Knock::NO_FILE {
             channel.witness.as_mut()?.admit(caller, &mut self.surroundings);
@@ -76,7 +82,7 @@ impl Server {
         }
         let ticket = channel.tickets.iter_mut().rfind(|ticket| ticket.binding == knock.binding)?;
         ticket.shown = ticket.user == (caller.uid, caller.gid);
-        ticket.shown.then_some(Reply::Found(ticket.file, ticket.inode))
+        ticket.shown.then_some(ticket.file)
     }
 
     /// The kernel lets a lock through only if the file is open for the matching access.

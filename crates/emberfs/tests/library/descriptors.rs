@@ -361,6 +361,32 @@ fn the_kernel_s_page_cache_is_brought_up_to_date_for_those_who_read_through_it()
 }
 
 #[test]
+fn an_open_never_takes_the_kernel_back_to_an_older_size() {
+    check(|dir, _| {
+        let path = dir.join("file");
+        let (ours, null) = (create(&path), File::create("/dev/null").unwrap());
+        let kernels = raw_open(&path, OFlags::RDWR | OFlags::APPEND);
+        // Each way in appends a byte, and at once sends it.
+        let sends = |end: i64| {
+            if end % 2 == 0 {
+                assert_eq!(rustix::io::write(&kernels, b"x"), Ok(1));
+                rustix::fs::sendfile(&null, &kernels, Some(&mut end.cast_unsigned()), 1) == Ok(1)
+            } else {
+                ours.write_all_at(b"x", end.cast_unsigned()).unwrap();
+                unsafe { libc::sendfile(null.as_raw_fd(), ours.as_raw_fd(), &mut { end }, 1) == 1 }
+            }
+        };
+        thread::scope(|scope| {
+            let sender = scope.spawn(|| (0..500).filter(|&end| !sends(end)).collect::<Vec<_>>());
+            while !sender.is_finished() {
+                File::open(&path).unwrap();
+            }
+            assert_eq!(sender.join().unwrap(), [0; 0], "these bytes were not sent");
+        });
+    });
+}
+
+#[test]
 fn a_limit_on_the_size_of_files_holds() {
     check(|dir, _| {
         let file = create(&dir.join("file"));
