@@ -99,7 +99,7 @@ Someone who wrote none of them read every change to an existing test, oracle, ch
 | --- | --- | --- |
 | `former_copies_that_take_over…_do_not_dismiss_the_true_ones` | Its replacement demands that there is no fork, which is stricter. But two lost disks still allow one, and the rule that then keeps the true copies could be deleted with every scenario passing. | `a_fork_that_two_lost_disks_allow…` fails without that rule. |
 | Replication's random test | It spares a disk while a restored map names former copies. That also applied during every ordinary change of copies, once another node had ever lost a disk. | Only after such a restore. |
-| `every_planted_bug_is_caught`, for the epoch check | Chance no longer found the bug in 3,000 seeds, so it was aimed. The rule that it must break is the same. But no sweep of the real code used that schedule, beyond the one seed. | 200 seeds of it must pass. |
+| `every_planted_bug_is_caught`, for the epoch check | Chance no longer found the bug in 3,000 seeds, so it was aimed. The rule that it must break is the same (a first form of the script showed it in 19 seeds of 300). But no sweep of the real code used that schedule, beyond the one seed. | 200 seeds of it must pass. |
 | `a_copy_that_cannot_be_read_passes_on…` | The copies had 25 s to become the same, where they had 3. Its other changes are stricter. | 3 s from when the hung shared area has answered. |
 | `imports_converge_however_often…` | It no longer checked the state that each chunk reports, and crashed straight after an import one time in six. | Both as before. |
 | `a_lock_file_lasts_while_its_node_does…` | The tests that were removed beside it had also shown that a holder's open files stay lost, and that it can work again. | It asserts both. |
@@ -121,6 +121,12 @@ Otherwise the drill is much stricter. Every line that is not expected fails it, 
 `SELECT`, a doubled letter, a half-written message, `Duplicate file entry` and crashes are gone, and each
 fault meets each format. That settles what the first check said of it above, but for mdboxes being made first.
 
+## Looser about time alone
+
+`emberfs check` no longer limits how long the whole reading back may take, only how long it may go without
+an answer (c764872). No promise is about that total, and each of its calls is still held to five seconds.
+The same commit is stricter: a reading that began before the last change no longer counts.
+
 ## As strict, or stricter
 
 | test | why |
@@ -133,7 +139,8 @@ fault meets each format. That settles what the first check said of it above, but
 | The file system's random test | It has more steps, so that as many are calls. |
 | Bad frames, bad bytes, unknown formats | Only the numbers of the versions changed. |
 | `in_etcd_a_node_hears_of_other_nodes_volumes…` | It demands the new, narrower audience exactly. |
-| The models | They mirror the code's changes, and every earlier flaw is still caught. |
+| The models | They mirror the code's changes, and every earlier flaw must still be caught. |
 | A grant that does not wait for its note | The simulator does not catch it, and never had it on its list. We broke the rule by hand, and a directed test failed. |
 | A session for each node of a crowded `emberfs dev` | No limit changed. With fewer cores than nodes, a node now gets its share of them, as under systemd. |
 | `make test` | It runs the same tests side by side, and fails if either half does. |
+| The workload of `emberfs check` | A quarter of its workers now open their files afresh for each run, which reaches blanks. The rest, the faults and the rules are the same. |
