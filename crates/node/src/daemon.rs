@@ -5,6 +5,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::os::fd::AsFd;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::{env, fs, io, panic};
 
@@ -94,10 +95,13 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     let signals = StopSignals::catch()?;
     plant_bug();
     let tls = load_tls(config)?;
-    let opener =
-        Opener::start(again(Path::new("/proc/self/exe")).env(OPENER_VARIABLE, &config.mount))
-            .inspect_err(|error| warn!("the library's opens will be slower: {error}"))
-            .ok();
+    let opener = Opener::start(
+        again(Path::new("/proc/self/exe"))
+            .arg0("emberfs-opener")
+            .env(OPENER_VARIABLE, &config.mount),
+    )
+    .inspect_err(|error| warn!("the library's opens will be slower: {error}"))
+    .ok();
     let bell = Bell::new()?;
 
     let options = emberfs_log::Options {

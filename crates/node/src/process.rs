@@ -1,8 +1,12 @@
 //! What the supervisor and the daemon each set up once: logging, and the signals that stop them.
 
+use std::env;
 use std::io::{self, Read};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
 
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tracing::Level;
@@ -61,9 +65,8 @@ impl AsFd for StopSignals {
 }
 
 /// A command that runs `program` with this process's own arguments.
-pub fn again(program: &std::path::Path) -> std::process::Command {
-    let (mut command, mut arguments) = (std::process::Command::new(program), std::env::args_os());
-    std::os::unix::process::CommandExt::arg0(&mut command, arguments.next().unwrap_or_default())
-        .args(arguments);
+pub fn again(program: &Path) -> Command {
+    let (mut command, mut arguments) = (Command::new(program), env::args_os());
+    command.arg0(arguments.next().unwrap_or_default()).args(arguments);
     command
 }
