@@ -32,8 +32,11 @@ use crate::sys::{self, Hidden};
 const SILENCE_MAX: Duration = CALL_DEADLINE;
 /// How often a sleeping waiter makes sure that its node is still there.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
-/// A waiter polls without a system call for this long, and then lets others have its core.
-const TIGHT_SPIN: Duration = Duration::from_micros(5);
+/// A waiter that lets another thread have its core may not get it back for milliseconds. So a process
+/// polls without doing that for up to one part in so many of its time, and this long at a stretch.
+/// That covers all the waits of one that delivers mail, and few of one that is flat out.
+const TIGHT_SHARE: u32 = 10;
+const TIGHT_MAX: Duration = Duration::from_micros(1500);
 /// A call is slow if it takes this many times as long as a waiter polls.
 const SLOW: u32 = 3;
 const GREETING_MAX: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
@@ -72,6 +75,8 @@ pub struct Link {
     /// Whether the last fsync, and the last other call, outlasted polling by far. The next is then
     /// likely to, and hundreds of processes that poll in vain take every core from the rest.
     was_slow: [AtomicBool; 2],
+    /// The time up to which it has used its share of tight polling.
+    tight_used: AtomicU64,
 }
 
 /// An outcome, and the slot that holds any data that came with it.
@@ -154,6 +159,7 @@ impl Link {
             _mark: sys::keeping_errno(|| Mark::new(greeting.channel).ok()),
             blanks: Mutex::new(()),
             was_slow: Default::default(),
+            tight_used: AtomicU64::new(0),
         })
     }
 
@@ -216,12 +222,18 @@ impl Link {
     }
 
     fn poll(&self, waiter: &Waiter, began: Instant) -> Option<Outcome> {
+        let unused = (began - Instant(self.tight_used.load(Relaxed))).min(TIGHT_SHARE * TIGHT_MAX);
+        let tight = if self.board.spin().is_zero() { Duration::ZERO } else { unused / TIGHT_SHARE };
         loop {
-            let (spent, limit) = (now() - began, self.board.spin());
+            let spent = now() - began;
             match waiter.outcome() {
-                None if spent < limit.min(TIGHT_SPIN) => std::hint::spin_loop(),
-                None if spent < limit => rustix::thread::sched_yield(),
-                outcome => return outcome,
+                None if spent < tight => std::hint::spin_loop(),
+                None if spent < self.board.spin() => rustix::thread::sched_yield(),
+                outcome => {
+                    let left = unused.saturating_sub(TIGHT_SHARE * spent);
+                    self.tight_used.store(began.0 - left.as_nanos() as u64, Relaxed);
+                    return outcome;
+                }
             }
         }
     }
