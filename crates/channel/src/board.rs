@@ -2,7 +2,7 @@
 //! doing anything else to it.
 //!
 //! ```text
-//!    0 │ asleep 4 │ spin 4 │
+//!    0 │ asleep 4 │ spin 4 │ processor 4 │
 //!   64 │ pulse 8  │
 //! 4096 │ 1024 × permit: volume 8, epoch 8, until 8, spare 8
 //! ```
@@ -16,11 +16,13 @@ use std::time::Duration;
 use emberfs_types::{Epoch, Instant, VolumeId};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags};
+use rustix::thread::sched_getcpu;
 
 use crate::memory::Memory;
 
 const ASLEEP: usize = 0;
 const SPIN: usize = 4;
+const PROCESSOR: usize = 8;
 const PULSE: usize = 64;
 const PERMITS_START: usize = 4096;
 const PERMITS: usize = 1024;
@@ -54,9 +56,18 @@ impl Board {
     /// Tells waiters how long to poll before they sleep.
     pub fn set_spin(&self, spin: Duration) {
         let nanos = spin.as_nanos().try_into().unwrap_or(u32::MAX);
+        self.update(SPIN, nanos);
+    }
+
+    /// Shows waiters which processor the calling thread is on.
+    pub fn set_processor(&self) {
+        self.update(PROCESSOR, sched_getcpu() as u32);
+    }
+
+    fn update(&self, word: usize, value: u32) {
         // Every caller reads this line, and a store would take it out of their caches.
-        if self.memory.u32(SPIN).load(Relaxed) != nanos {
-            self.memory.u32(SPIN).store(nanos, Relaxed);
+        if self.memory.u32(word).load(Relaxed) != value {
+            self.memory.u32(word).store(value, Relaxed);
         }
     }
 
@@ -116,6 +127,11 @@ impl BoardView {
     /// Whether the doorbell must be rung. Ask after publishing.
     pub fn is_asleep(&self) -> bool {
         self.0.u32(ASLEEP).load(SeqCst) != 0
+    }
+
+    /// Whether the node is awake on another processor, and so has no need of the caller's.
+    pub fn runs_elsewhere(&self) -> bool {
+        !self.is_asleep() && self.0.u32(PROCESSOR).load(Relaxed) != sched_getcpu() as u32
     }
 
     /// How long to poll for an answer before sleeping.

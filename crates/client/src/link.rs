@@ -36,7 +36,7 @@ const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// polls without doing that for up to one part in so many of its time, and this long at a stretch.
 /// That covers all the waits of one that delivers mail, and few of one that is flat out.
 const TIGHT_SHARE: u32 = 10;
-const TIGHT_MAX: Duration = Duration::from_micros(1500);
+const TIGHT_MAX: Duration = Duration::from_micros(1000);
 /// A call is slow if it takes this many times as long as a waiter polls.
 const SLOW: u32 = 3;
 const GREETING_MAX: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
@@ -227,7 +227,7 @@ impl Link {
         loop {
             let spent = now() - began;
             match waiter.outcome() {
-                None if spent < tight => std::hint::spin_loop(),
+                None if spent < tight && self.board.runs_elsewhere() => std::hint::spin_loop(),
                 None if spent < self.board.spin() => rustix::thread::sched_yield(),
                 outcome => {
                     let left = unused.saturating_sub(TIGHT_SHARE * spent);

@@ -174,6 +174,7 @@ impl Server {
 
     /// Says that the core is polling.
     pub fn woke(&mut self) {
+        self.board.set_processor();
         if std::mem::take(&mut self.asleep) {
             self.board.set_asleep(false);
         }
