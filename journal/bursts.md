@@ -27,8 +27,31 @@ They say where the time went. The results are in [docs/performance.md](../docs/p
    state. That step fell from 18 µs at the median and 80 at p90, to 6 and 11.
 
 We had planned to remove copies first. Three of the seven could go, but they are the ones that hit the
-cache, and were reckoned at a tenth of the thread. A light fsync also still waits for the heavy
-records that are before it in the same stream, and only separate volumes avoid that.
+cache, and were reckoned at a tenth of the thread.
+
+## The right of way
+
+A light fsync waits for every heavy record that is before it in the stream, and we believed that only
+separate volumes could avoid that. But a write that has not returned is in no order with anyone else's
+calls, so it need not enter the stream yet. Heavy writes now wait in the shell (`core/admission.rs`),
+and enter 64 KB at a time, with a pause of 100 µs after each light write. Pumps also encode what they
+send, which took two of the seven copies off the core.
+
+Mail's service time beside 400 MB/s, as p50 / p99 in µs. The Intel machine was idle; single runs.
+
+| each heavy write | before | after |
+| --- | --- | --- |
+| 64 KB | 108 / 668 | 76 / 219 |
+| 256 KB | 153 / 2,546 | 143 / 1,028 |
+| 1 MB | 669 / 5,628 | 102 / 2,728 |
+| 1 to 8 KB, by 40 processes, who reach only 320 MB/s | 415 / 2,495 | 267 / 1,532 |
+
+A write of up to 1 MB is one atomic record, so mail can still be behind that much. Cutting it up would
+mend the third row and break atomic appends. A limit on the heavy bytes in flight was ruled out on
+paper: it would cap the rate by the round trip, at 40 MB/s for 128 KB and 3 ms.
+
+On the AMD machine all this **changed nothing**: 1.5 to 2.5 ms before and 1.9 to 2.3 after, in six
+runs each. That had another cause.
 
 ## Pacing
 
@@ -65,4 +88,4 @@ The mail's p99 in a burst sits at 2 to 2.7 ms on that machine whatever the rate,
 time slice. So we guessed that callers were waking behind a polling thread, and had the core, the
 flusher and the pumps yield (17ccfea). In three alternating runs the burst's p99 went from 2.0, 2.1 and
 2.9 ms to 2.1, 2.3 and 2.4, and the median without a burst rose from 91, 86 and 114 µs to 147, 109 and
-118. The longest waits were shorter, but it was not kept. We do not know the cause.
+118. The longest waits were shorter, but it was not kept. The cause is in [waiting.md](waiting.md).

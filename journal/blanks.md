@@ -1,0 +1,60 @@
+# Opening a file without the kernel
+
+**Problem.** Most mailboxes are cold, so a delivery opens and closes. With journals on tmpfs its p99
+was 28 to 32 times the floor's, where write and fsync alone were 5 times. A descriptor must be real
+(R15), and a ticket and its close put the caller to sleep five times
+([client-library.md](client-library.md)). Each costs about 33 µs on our Intel machine and 68 on the
+AMD one, nearly all of it halting a virtual processor and waking it.
+
+## Options
+
+The first three were judged from the kernel's source, and not built.
+
+1. *Check permissions in the daemon*, which halves every walk through the mount too. But the kernel
+   then checks nothing on a FIFO or a socket, whose opens never reach us, and forgets the sticky bit.
+   And a lookup that we deny unhashes the name for everyone, which breaks others' `getcwd`.
+2. *Lend the kernel attributes for one tick*, and take them back before any change. The kernel counts
+   the tick from when the *caller* runs again. A machine that is paused just then would wake and
+   believe a stale size, which promise 4 forbids.
+3. *`O_TMPFILE` as the ticket.* We counted on one request. It is three, as the kernel fetches the
+   attributes of the directory before and of the file after.
+4. *Blanks.* Open descriptors ahead of time, on inodes that stand for nothing, and bind one at `open`.
+
+## How a blank gets to its process
+
+- It waits in the process's socket, not in its table. So it takes no number, no `exec` inherits it,
+  and receiving it gives the lowest free number, as `open` must.
+- A separate process opens it. A thread of the daemon that is waiting for the mount cannot be killed,
+  so a daemon that died then would never be gone, and no successor would start.
+- The kernel judges `fchmod` by the owner that it remembers, so a blank is made with the owner of the
+  last file opened, and fits only that owner's files. A process that changes users for each delivery
+  gets tickets.
+- Only write-only opens get one. A second kernel inode that could be read would be a second page
+  cache to keep true. That leaves out eight of the nine files that Dovecot opens.
+- Directories get none: `..` and `getcwd` would be wrong.
+
+## Should a close skip the kernel too?
+
+`FOPEN_NOFLUSH` removes the last sleep. Both ways are in VARIANTS, chosen by `V=n`. On the idle AMD
+machine, journals on tmpfs, open + append + fsync + close at 1,667/s, as p50 / p99 in µs:
+
+| | three runs |
+| --- | --- |
+| the floor | 24 / 54, 24 / 56, 25 / 62 |
+| tickets (an earlier run) | 427 / 1,349, 432 / 1,274, 448 / 1,320 |
+| blanks | 233 / 632, 240 / 649, 279 / 1,026 |
+| blanks, and no request on close | 168 / 395, 173 / 428, 454 / 3,168 |
+
+The last run met a fault in polling that has since been mended ([waiting.md](waiting.md)).
+
+Without the request it is a third faster, and still over six times the floor. But that request is
+the only way to hear of a raw `close` of one copy of a descriptor, which must drop the process's
+`fcntl` locks, and take the file out of its reach. **We kept the request.**
+
+## What we got wrong
+
+- We meant to tell the kernel a blank's size with a `FUSE_NOTIFY_STORE` of no bytes, which does
+  nothing on this kernel ([watches.md](watches.md)).
+- We thought that making blanks was off the caller's path, and so free. It is on everyone else's: the
+  core heard nobody for 13 µs at a time, two dozen times in a row. Couriers now take such runs.
+- A reader who had not written it found more: [attacks.md](attacks.md).
