@@ -12,35 +12,16 @@ use emberfs_log::MemoryLedger;
 use emberfs_store::{Memory, Reader, Worker};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Create, Edition, Epoch, Event, FileId, Handle,
-    Incarnation, Index, Instant, Journal, JournalEntry, JournalFull, JournalMark, Kind, MapEvent,
-    MapRequest, Name, NodeId, Op, Placement, RenameMode, Reply, Timestamp, VolumeId, Write,
+    Incarnation, Instant, JournalMark, Kind, MapEvent, MapRequest, Name, NodeId, NullJournal, Op,
+    Placement, RenameMode, Reply, Timestamp, VolumeId, Write,
 };
 
 const MAILBOXES: usize = 256;
 const DELIVERIES: u32 = 5000;
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
-struct Counting(JournalMark);
-
-impl Journal for Counting {
-    fn append(&mut self, _: VolumeId, _: &JournalEntry) -> Result<JournalMark, JournalFull> {
-        self.0.0 += 1;
-        Ok(self.0)
-    }
-
-    fn release(&mut self, _: VolumeId, _: Index) {}
-
-    fn fill(&self) -> f64 {
-        0.0
-    }
-
-    fn room(&self) -> usize {
-        1 << 30
-    }
-}
-
 struct Node {
-    engine: Engine<Counting, Reader<Memory>, MemoryLedger>,
+    engine: Engine<NullJournal, Reader<Memory>, MemoryLedger>,
     worker: Worker,
     events: Vec<Event>,
     inbox: Vec<(NodeId, Message)>,
@@ -54,7 +35,7 @@ impl Node {
         let config = Config { node, incarnation, dirsync: false, cache_bytes, log_bytes };
         let worker = Worker::open(Memory::new()).expect("an empty store opens");
         let (flushed, ledger) = (JournalMark(0), MemoryLedger::new(1024));
-        let (journal, recovered) = (Counting(flushed), Recovered::default());
+        let (journal, recovered) = (NullJournal(flushed), Recovered::default());
         let engine = Engine::new(config, journal, worker.reader(), ledger, recovered, now);
         let events = vec![Event::Map(MapEvent::Seen(map.clone()))];
         Self { engine, worker, events, inbox: Vec::new(), flushed }

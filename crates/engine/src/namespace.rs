@@ -13,8 +13,8 @@ mod table;
 use std::collections::BTreeMap;
 
 use emberfs_types::{
-    Answer, Call, Errno, FileId, Inode, InodeId, Kind, Name, Op, Placement, Reply, SessionId,
-    SetAttr, VolumeId, Waypoint,
+    Answer, Call, Errno, FileId, Inode, InodeId, Kind, Name, Op, Placement, Reply, SetAttr,
+    VolumeId, Waypoint,
 };
 
 pub(crate) use table::Row;
@@ -149,21 +149,8 @@ fn steps(placement: &Placement) -> impl Iterator<Item = (FileId, Name, FileId)> 
 /// A count of one link tells `find` that the number of subdirectories is not known.
 fn shown(waypoint: &Waypoint, above: Option<FileId>) -> Inode {
     let &Waypoint { dir, mode, uid, gid, time } = waypoint;
-    Inode {
-        kind: Kind::Directory,
-        mode,
-        uid,
-        gid,
-        links: 1,
-        device: 0,
-        size: 0,
-        stored: 0,
-        atime: time,
-        mtime: time,
-        ctime: time,
-        parent: above.filter(|above| above.volume == dir.volume).map_or(dir.inode, |it| it.inode),
-        writer: SessionId::default(),
-    }
+    let parent = above.filter(|above| above.volume == dir.volume).map_or(dir.inode, |it| it.inode);
+    Inode { uid, gid, parent, ..Inode::empty(Kind::Directory, mode, time) }
 }
 
 fn contradicts(change: &SetAttr, shown: &Inode) -> bool {

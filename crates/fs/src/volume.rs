@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use emberfs_types::{
     Change, Edit, Errno, Index, Inode, InodeId, Kind, NoteKey, Op, Query, Reading, Record, Reply,
-    SessionId, SharedArea, Timestamp, VolumeId, read_note,
+    SharedArea, Timestamp, VolumeId, read_note,
 };
 
 use crate::cache::{Cache, Section};
@@ -24,24 +24,8 @@ use crate::{Author, Context, Plan};
 const CHANGE_BYTES: usize = 256;
 
 /// The top directory of a volume, until something changes it.
-const EMPTY_ROOT: Inode = {
-    let never = Timestamp { seconds: 0, nanos: 0 };
-    Inode {
-        kind: Kind::Directory,
-        mode: 0o755,
-        uid: 0,
-        gid: 0,
-        links: 2,
-        device: 0,
-        size: 0,
-        stored: 0,
-        atime: never,
-        mtime: never,
-        ctime: never,
-        parent: InodeId::ROOT,
-        writer: SessionId(0),
-    }
-};
+const EMPTY_ROOT: Inode =
+    Inode { links: 2, ..Inode::empty(Kind::Directory, 0o755, Timestamp { seconds: 0, nanos: 0 }) };
 
 /// The state of one volume, for one epoch of its primary.
 #[derive(Debug)]

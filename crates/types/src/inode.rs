@@ -75,6 +75,25 @@ impl Inode {
     /// The most names that a file can have. A directory can have any number of subdirectories.
     pub const LINK_MAX: u32 = 65_000;
 
+    /// Root's, with one name in the top directory, and untouched since `time`.
+    pub const fn empty(kind: Kind, mode: u16, time: Timestamp) -> Self {
+        Self {
+            kind,
+            mode,
+            uid: 0,
+            gid: 0,
+            links: 1,
+            device: 0,
+            size: 0,
+            stored: 0,
+            atime: time,
+            mtime: time,
+            ctime: time,
+            parent: InodeId::ROOT,
+            writer: SessionId(0),
+        }
+    }
+
     /// The volume that covers this directory, or that it is the top of and that is being removed.
     pub fn closed_for(&self) -> Option<VolumeId> {
         (self.kind == Kind::Directory && self.device != 0).then_some(VolumeId(self.device))

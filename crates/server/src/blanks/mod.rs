@@ -25,7 +25,7 @@ use emberfs_channel::{Knock, Outcome};
 use emberfs_fuse::Notifier;
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, FileId, Handle, Inode, InodeId, Instant, Kind, Op,
-    Reply, SessionId, Timestamp, VolumeId,
+    Reply, Timestamp, VolumeId,
 };
 use rustc_hash::FxHashMap;
 
@@ -142,23 +142,8 @@ const fn blank_file(inode: InodeId) -> FileId {
 }
 
 fn found(file: FileId, kind: Kind, (uid, gid): Owner) -> Reply {
-    let never = Timestamp::default();
-    let inode = Inode {
-        kind,
-        mode: if kind == Kind::Directory { 0o300 } else { 0o200 },
-        uid,
-        gid,
-        links: 1,
-        device: 0,
-        size: 0,
-        stored: 0,
-        atime: never,
-        mtime: never,
-        ctime: never,
-        parent: PRESS.inode,
-        writer: SessionId::default(),
-    };
-    Reply::Found(file, inode)
+    let mode = if kind == Kind::Directory { 0o300 } else { 0o200 };
+    Reply::Found(file, Inode { uid, gid, ..Inode::empty(kind, mode, Timestamp::default()) })
 }
 
 impl Server {
