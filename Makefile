@@ -17,7 +17,7 @@ PURE := $(notdir $(wildcard $(addprefix crates/,types fs lease replication fleet
 RELEASE := --release --locked --workspace
 
 # Cargo would take the two jobs of `test` for its own limit.
-unexport MAKEFLAGS
+unexport MAKEFLAGS MFLAGS
 
 .PHONY: run demo build test lint test-pure test-pure-aside test-shell planted tools deb
 
