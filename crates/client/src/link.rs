@@ -223,7 +223,7 @@ impl Link {
 
     fn poll(&self, waiter: &Waiter, began: Instant) -> Option<Outcome> {
         let unused = (began - Instant(self.tight_used.load(Relaxed))).min(TIGHT_SHARE * TIGHT_MAX);
-        let tight = if self.board.spin().is_zero() { Duration::ZERO } else { unused / TIGHT_SHARE };
+        let tight = if !emberfs_channel::variant('t') { Duration::from_micros(5) } else if self.board.spin().is_zero() { Duration::ZERO } else { unused / TIGHT_SHARE };
         loop {
             let spent = now() - began;
             match waiter.outcome() {

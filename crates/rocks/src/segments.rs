@@ -13,6 +13,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use emberfs_store::Address;
@@ -26,6 +27,32 @@ use crate::writeback::Writeback;
 
 /// How many segments are kept open for reading.
 const OPEN_MAX: usize = 256;
+
+/// About how much is written at a time, which takes some 70 µs.
+const PIECE: usize = 128 << 10;
+
+/// Lets whoever waits for this thread's core have it, between pieces of a long job.
+///
+/// The scheduler often queues a mail process behind digestion although other cores are idle. But on
+/// a busy machine each such favour costs a time slice, so they stop once they have doubled the job.
+struct Manners {
+    began: Instant,
+    given: Duration,
+}
+
+impl Manners {
+    fn new() -> Self {
+        Self { began: Instant::now(), given: Duration::ZERO }
+    }
+
+    fn give_way(&mut self) {
+        let now = Instant::now();
+        if crate::variant('m') && 2 * self.given <= now - self.began + Duration::from_millis(2) {
+            std::thread::yield_now();
+            self.given += now.elapsed();
+        }
+    }
+}
 
 /// How many bytes a segment has, and how many of them rows point to.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -105,12 +132,24 @@ impl Segments {
 
     /// Writes blobs one after another, starting `at` the end of what is in use.
     pub fn write(&self, file: &Arc<File>, at: Address, blobs: &[Bytes]) -> io::Result<()> {
-        let mut slices: Vec<_> = blobs.iter().map(|blob| IoSlice::new(blob)).collect();
-        let (mut left, mut end) = (&mut slices[..], at.offset);
-        while !left.is_empty() {
-            let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, left, end))?;
-            IoSlice::advance_slices(&mut left, written);
-            end += written as u64;
+        let (mut end, mut manners, mut blobs) = (at.offset, Manners::new(), blobs);
+        while !blobs.is_empty() {
+            let mut bytes = 0;
+            let mut slices = Vec::new();
+            while let Some(blob) = blobs.split_off_first() {
+                slices.push(IoSlice::new(blob));
+                bytes += blob.len();
+                if bytes >= PIECE {
+                    break;
+                }
+            }
+            let mut left = &mut slices[..];
+            manners.give_way();
+            while !left.is_empty() {
+                let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, left, end))?;
+                IoSlice::advance_slices(&mut left, written);
+                end += written as u64;
+            }
         }
         self.writeback.wrote(at.segment, file, at.offset..end);
         Ok(())

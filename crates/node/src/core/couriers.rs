@@ -60,7 +60,7 @@ impl Couriers {
             return;
         }
         let now = Instant::now();
-        let follows = now - std::mem::replace(&mut self.last, now) <= SUCCESSION;
+        let follows = emberfs_channel::variant('c') && now - std::mem::replace(&mut self.last, now) <= SUCCESSION;
         self.run = deliveries.len() + if follows { self.run } else { 0 };
         if self.run <= FEW || self.threads.is_empty() {
             return deliveries.drain(..).for_each(Delivery::make);

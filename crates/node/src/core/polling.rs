@@ -80,6 +80,17 @@ impl Poller {
     }
 }
 
+/// Has the scheduler find this thread another processor.
+fn move_on() {
+    use rustix::thread::{sched_getaffinity, sched_getcpu, sched_setaffinity};
+    let Ok(allowed) = sched_getaffinity(None) else { return };
+    let mut others = allowed;
+    others.unset(sched_getcpu());
+    if sched_setaffinity(None, &others).is_ok() {
+        _ = sched_setaffinity(None, &allowed);
+    }
+}
+
 /// How long the thread has been ready to run without a core, in all.
 fn time_queued(schedstat: &File) -> Option<Duration> {
     let mut line = [0; 64];
@@ -94,6 +105,7 @@ struct Judge {
     period_began: Instant,
     turns: u32,
     was_dense: bool,
+    has_moved: bool,
     queued: Duration,
     retreat_ends: Instant,
 }
@@ -110,9 +122,14 @@ impl Judge {
             self.was_dense = self.turns >= DENSE && period < 2 * PERIOD;
             (self.period_began, self.turns) = (now, 0);
             let queued = time_queued().unwrap_or_default();
-            if queued.saturating_sub(self.queued) > period / CONTENDED {
+            let waited = queued.saturating_sub(self.queued);
+            let moves = emberfs_channel::variant('g') && waited > period / 100;
+            if waited > period / CONTENDED && (self.has_moved || !moves) {
                 self.retreat_ends = now + RETREAT;
+            } else if moves {
+                move_on();
             }
+            self.has_moved = waited > period / CONTENDED;
             self.queued = queued;
         }
         (self.was_dense || self.turns >= DENSE)
