@@ -45,6 +45,3 @@ pub fn now() -> Instant {
     let now = clock_gettime(ClockId::Boottime);
     Instant(now.tv_sec.cast_unsigned() * 1_000_000_000 + now.tv_nsec.cast_unsigned())
 }
-
-#[allow(missing_docs)]
-pub fn variant(c: char) -> bool { static V: std::sync::OnceLock<String> = std::sync::OnceLock::new(); V.get_or_init(|| std::env::var("V").unwrap_or_default()).contains(c) }

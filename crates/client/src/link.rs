@@ -36,7 +36,7 @@ const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// polls without doing that for up to one part in so many of its time, and this long at a stretch.
 /// That covers all the waits of one that delivers mail, and few of one that is flat out.
 const TIGHT_SHARE: u32 = 10;
-const TIGHT_MAX: Duration = Duration::from_micros(1000);
+const TIGHT_MAX: Duration = Duration::from_millis(1);
 /// A call is slow if it takes this many times as long as a waiter polls.
 const SLOW: u32 = 3;
 const GREETING_MAX: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
@@ -223,7 +223,7 @@ impl Link {
 
     fn poll(&self, waiter: &Waiter, began: Instant) -> Option<Outcome> {
         let unused = (began - Instant(self.tight_used.load(Relaxed))).min(TIGHT_SHARE * TIGHT_MAX);
-        let tight = if !emberfs_channel::variant('t') { Duration::from_micros(5) } else if self.board.spin().is_zero() { Duration::ZERO } else { unused / TIGHT_SHARE };
+        let tight = if self.board.spin().is_zero() { Duration::ZERO } else { unused / TIGHT_SHARE };
         loop {
             let spent = now() - began;
             match waiter.outcome() {

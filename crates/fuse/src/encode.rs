@@ -37,9 +37,7 @@ pub fn encode<'a>(shape: Shape, reply: &'a Reply, out: &'a mut Vec<u8>) -> &'a [
             // not reach the new one's file by it.
             let generation = if file.volume == VolumeId::BLANKS { handle.0 >> 32 } else { 0 };
             put(out, &abi::EntryOut { generation, ..entry(*file, inode) });
-            let mut open = open_file(handle);
-            if file.volume == VolumeId::BLANKS && crate::variant('n') { open.open_flags |= 1 << 5; }
-            put(out, &open);
+            put(out, &open_file(handle));
         }
         (Shape::OpenDirectory(handle), _) => {
             put(out, &abi::OpenOut { fh: handle.0, ..Default::default() });

@@ -38,6 +38,3 @@ pub use outage::Outage;
 pub use processes::Processes;
 pub use session::{Request, Session, Space};
 pub use warden::start_warden;
-
-#[allow(missing_docs)]
-pub fn variant(c: char) -> bool { static V: std::sync::OnceLock<String> = std::sync::OnceLock::new(); V.get_or_init(|| std::env::var("V").unwrap_or_default()).contains(c) }

@@ -93,6 +93,3 @@ fn give_way(nice: i32) {
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic has stopped the node")
 }
-
-#[allow(missing_docs)]
-pub fn variant(c: char) -> bool { static V: std::sync::OnceLock<String> = std::sync::OnceLock::new(); V.get_or_init(|| std::env::var("V").unwrap_or_default()).contains(c) }

@@ -30,6 +30,8 @@ const OPEN_MAX: usize = 256;
 
 /// About how much is written at a time, which takes some 70 µs.
 const PIECE: usize = 128 << 10;
+/// A job may take this much longer than double, so that one wait early in it does not end its manners.
+const GRACE: Duration = Duration::from_millis(2);
 
 /// Lets whoever waits for this thread's core have it, between pieces of a long job.
 ///
@@ -47,7 +49,7 @@ impl Manners {
 
     fn give_way(&mut self) {
         let now = Instant::now();
-        if crate::variant('m') && 2 * self.given <= now - self.began + Duration::from_millis(2) {
+        if 2 * self.given <= now - self.began + GRACE {
             std::thread::yield_now();
             self.given += now.elapsed();
         }

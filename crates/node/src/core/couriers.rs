@@ -1,8 +1,8 @@
 //! Wakes the processes that have been answered.
 //!
 //! Waking a thread on another core takes several microseconds, more than most calls do. One or two
-//! the core thread does itself, since waking a courier would cost as much. But it hears nobody
-//! meanwhile. So a crowd goes to the couriers, and so does a quick succession, as of a path walk.
+//! the core thread does itself, since a hand-off would only add another. But a crowd means that the
+//! core is the bottleneck, and then it has better things to do.
 
 use std::io;
 use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
@@ -11,8 +11,6 @@ use std::time::{Duration, Instant};
 
 /// The most deliveries that the core makes itself.
 const FEW: usize = 2;
-/// Deliveries are in succession while they are no further apart than this.
-const SUCCESSION: Duration = Duration::from_micros(100);
 /// A courier with more batches than this is behind, and the core helps out.
 const BATCHES_MAX: usize = 16;
 /// How long a courier looks out for another batch before it sleeps.
@@ -36,9 +34,6 @@ impl Delivery {
 pub struct Couriers {
     threads: Vec<(SyncSender<Vec<Delivery>>, JoinHandle<()>)>,
     turn: usize,
-    /// When the last deliveries were, and how many there have been in succession.
-    last: Instant,
-    run: usize,
 }
 
 impl Couriers {
@@ -50,26 +45,18 @@ impl Couriers {
                 thread::Builder::new().name("courier".into()).spawn(move || run(&batches))?,
             ))
         };
-        let threads = (0..count).map(start).collect::<io::Result<_>>()?;
-        Ok(Self { threads, turn: 0, last: Instant::now(), run: 0 })
+        Ok(Self { threads: (0..count).map(start).collect::<io::Result<_>>()?, turn: 0 })
     }
 
     /// Empties `deliveries`.
     pub fn deliver(&mut self, deliveries: &mut Vec<Delivery>) {
-        if deliveries.is_empty() {
-            return;
-        }
-        let now = Instant::now();
-        let follows = emberfs_channel::variant('c') && now - std::mem::replace(&mut self.last, now) <= SUCCESSION;
-        self.run = deliveries.len() + if follows { self.run } else { 0 };
-        if self.run <= FEW || self.threads.is_empty() {
+        if deliveries.len() <= FEW || self.threads.is_empty() {
             return deliveries.drain(..).for_each(Delivery::make);
         }
         let share = deliveries.len().div_ceil(self.threads.len()).max(2 * FEW);
         while !deliveries.is_empty() {
-            let batch: Vec<_> = deliveries.drain(..share.min(deliveries.len())).collect();
-            // A trickle keeps to one courier, which then stays awake.
-            self.turn = (self.turn + usize::from(batch.len() > FEW)) % self.threads.len();
+            let batch = deliveries.drain(..share.min(deliveries.len())).collect();
+            self.turn = (self.turn + 1) % self.threads.len();
             if let Err(TrySendError::Full(batch) | TrySendError::Disconnected(batch)) =
                 self.threads[self.turn].0.try_send(batch)
             {

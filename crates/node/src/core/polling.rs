@@ -10,6 +10,7 @@ use std::thread::available_parallelism;
 use std::time::Duration;
 
 use emberfs_types::Instant;
+use rustix::thread::{sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 use crate::Polling;
 
@@ -19,7 +20,10 @@ const WINDOW: Duration = Duration::from_millis(8);
 const PERIOD: Duration = Duration::from_millis(100);
 /// With fewer turns of traffic in a period, the node counts as idle.
 const DENSE: u32 = 12;
-/// Waiting for a core for more than one part in so many of a period shows that none is spare.
+/// The scheduler can leave two busy threads on one core while others are idle. So after waiting for
+/// its core for more than one part in so many of a period, the thread moves to another.
+const JOSTLED: u32 = 100;
+/// Waiting for more than one part in so many, before and after a move, shows that none is spare.
 const CONTENDED: u32 = 10;
 /// How long the core then sleeps between calls, before it tries polling again.
 const RETREAT: Duration = Duration::from_secs(2);
@@ -72,17 +76,20 @@ impl Poller {
     }
 
     pub fn polls(&mut self, now: Instant) -> bool {
-        match self.mode {
+        let polls = match self.mode {
             Polling::Always => true,
             Polling::Never => false,
             Polling::Auto => self.judge.polls(now, || time_queued(self.schedstat.as_ref()?)),
+        };
+        if std::mem::take(&mut self.judge.should_move) {
+            move_on();
         }
+        polls
     }
 }
 
 /// Has the scheduler find this thread another processor.
 fn move_on() {
-    use rustix::thread::{sched_getaffinity, sched_getcpu, sched_setaffinity};
     let Ok(allowed) = sched_getaffinity(None) else { return };
     let mut others = allowed;
     others.unset(sched_getcpu());
@@ -105,7 +112,8 @@ struct Judge {
     period_began: Instant,
     turns: u32,
     was_dense: bool,
-    has_moved: bool,
+    was_contended: bool,
+    should_move: bool,
     queued: Duration,
     retreat_ends: Instant,
 }
@@ -123,13 +131,12 @@ impl Judge {
             (self.period_began, self.turns) = (now, 0);
             let queued = time_queued().unwrap_or_default();
             let waited = queued.saturating_sub(self.queued);
-            let moves = emberfs_channel::variant('g') && waited > period / 100;
-            if waited > period / CONTENDED && (self.has_moved || !moves) {
+            let is_contended = waited > period / CONTENDED;
+            if std::mem::replace(&mut self.was_contended, is_contended) && is_contended {
                 self.retreat_ends = now + RETREAT;
-            } else if moves {
-                move_on();
+            } else {
+                self.should_move = waited > period / JOSTLED;
             }
-            self.has_moved = waited > period / CONTENDED;
             self.queued = queued;
         }
         (self.was_dense || self.turns >= DENSE)
@@ -167,7 +174,18 @@ mod tests {
     }
 
     #[test]
-    fn a_core_that_others_want_is_given_up() {
-        assert_eq!(share_polling(1, 30), 0);
+    fn polling_is_given_up_if_one_move_finds_no_free_core() {
+        assert_eq!(share_polling(1, 30), 1);
+    }
+
+    #[test]
+    fn a_core_that_is_shared_now_and_then_is_left_for_another() {
+        let mut judge = Judge::default();
+        for (period, queued_ms, moves) in [(1, 0, false), (2, 5, true), (3, 5, false)] {
+            judge.polls(Instant::default() + period * PERIOD, || {
+                Some(Duration::from_millis(queued_ms))
+            });
+            assert_eq!(judge.should_move, moves);
+        }
     }
 }

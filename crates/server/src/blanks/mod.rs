@@ -190,7 +190,6 @@ impl Server {
         let (blanks, itself) = (&mut self.blanks, (call.caller.uid, call.caller.gid));
         if let Op::Lookup(name) = &call.op {
             blanks.customer = Some(ChannelId(Knock::from_name(name.as_bytes())?.channel));
-            blanks.in_hand = None;
             return Some(found(PRESS, Kind::Directory, itself));
         }
         (call.file.volume == VolumeId::BLANKS).then_some(())?;
@@ -199,15 +198,7 @@ impl Server {
         match (&call.op, call.handle) {
             (Op::Create(_), Some(handle)) => {
                 let (inode, owner) = (blanks.next_inode(), stock.map_or(itself, |it| it.owner));
-                let last = blanks.in_hand.replace(Blank { inode, handle, owner });
-                // Without a flush, the next request shows that the last blank has been sent.
-                if let (Some(blank), Some(channel)) = (last, self.channels.get_mut(&id))
-                    && blanks.kernel.forget_attributes(blank_file(blank.inode))
-                {
-                    channel.stock.coming = channel.stock.coming.saturating_sub(1);
-                    channel.stock.ready.push_back(blank);
-                    blanks.stocked.insert(blank.inode, id);
-                }
+                blanks.in_hand = Some(Blank { inode, handle, owner });
                 Some(found(blank_file(inode), Kind::File, owner))
             }
             (Op::Lock { .. }, _) => {

@@ -68,8 +68,5 @@ fn fill(mount: &Path, Order { channel, count }: Order, socket: BorrowedFd) -> io
         let blank = openat(&press, c".", OFlags::TMPFILE | OFlags::WRONLY, Mode::empty())?;
         post::send(socket, &fstat(&blank)?.st_ino.to_le_bytes(), [blank.as_fd()])?;
     }
-    if emberfs_channel::variant('n') {
-        openat(&press, c".", OFlags::TMPFILE | OFlags::WRONLY, Mode::empty())?;
-    }
     Ok(())
 }
