@@ -35,7 +35,7 @@ The first three were judged from the kernel's source, and not built.
 
 ## Should a close skip the kernel too?
 
-`FOPEN_NOFLUSH` removes the last sleep. Both ways are in VARIANTS, chosen by `V=n`. On the idle AMD
+`FOPEN_NOFLUSH` removes the last sleep. Both ways are in fdd7605, chosen by `V=n`. On the idle AMD
 machine, journals on tmpfs, open + append + fsync + close at 1,667/s, as p50 / p99 in µs:
 
 | | three runs |
@@ -45,7 +45,7 @@ machine, journals on tmpfs, open + append + fsync + close at 1,667/s, as p50 / p
 | blanks | 233 / 632, 240 / 649, 279 / 1,026 |
 | blanks, and no request on close | 168 / 395, 173 / 428, 454 / 3,168 |
 
-The last run met a fault in polling that has since been mended ([waiting.md](waiting.md)).
+The 3,168 is probably the slow mode of polling in [waiting.md](waiting.md).
 
 Without the request it is a third faster, and still over six times the floor. But that request is
 the only way to hear of a raw `close` of one copy of a descriptor, which must drop the process's
@@ -56,5 +56,6 @@ the only way to hear of a raw `close` of one copy of a descriptor, which must dr
 - We meant to tell the kernel a blank's size with a `FUSE_NOTIFY_STORE` of no bytes, which does
   nothing on this kernel ([watches.md](watches.md)).
 - We thought that making blanks was off the caller's path, and so free. It is on everyone else's: the
-  core heard nobody for 13 µs at a time, two dozen times in a row. Couriers now take such runs.
+  core heard nobody for 13 µs at a time, two dozen times in a row. Giving those wake-ups to a
+  courier did not help the p99.
 - A reader who had not written it found more: [attacks.md](attacks.md).

@@ -47,7 +47,7 @@ With fewer than six cores nothing polls. Three nodes and the benchmark pinned to
 carried 1,667 deliveries a second, with p50 0.9 ms and p99 2.4 ms (journals on tmpfs).
 
 The core also stops polling for two seconds when the scheduler reports that it has waited for a
-core for a tenth of the time. We added that believing that a poller which has to queue is slower
+core for a tenth of the time. (It now first tries another: [waiting.md](waiting.md).) We added that believing that a poller which has to queue is slower
 than a sleeper. **That was wrong**, as far as we could measure. On eight cores shared with four busy
 loops and a load of 33 to 103 (`--style held`):
 
