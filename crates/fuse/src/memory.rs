@@ -27,7 +27,7 @@ const ROUND: Duration = Duration::from_millis(200);
 /// warden is waiting for, by way of an `unlink` in the top directory.
 const HOLD_ROUNDS: u32 = 5;
 
-/// Beyond this many sizes, all are forgotten. An open needs only the one from just before it.
+/// Beyond this many sizes, all are forgotten. An open needs only those from just before it.
 const SHOWN_MAX: usize = 1 << 12;
 
 /// Pages go this long before the engine's word runs out, as we may freeze just short of a round.
@@ -38,8 +38,8 @@ pub struct Memory {
     warden: Option<Link>,
     /// The open files of which the kernel has read pages.
     paged: FxHashSet<FileId>,
-    /// The sizes in the latest answers.
-    shown: FxHashMap<FileId, u64>,
+    /// The least and the greatest size in the answers since each file was last opened.
+    shown: FxHashMap<FileId, (u64, u64)>,
     /// By file, the refresh that the warden is making, and at most one more to come.
     refreshes: FxHashMap<FileId, Vec<Refresh>>,
     pub refreshed: VecDeque<Outdated>,
@@ -104,15 +104,17 @@ impl Memory {
         if self.shown.len() == SHOWN_MAX {
             self.shown.clear();
         }
-        self.shown.insert(file, size);
+        let (least, greatest) = self.shown.entry(file).or_insert((size, size));
+        (*least, *greatest) = (size.min(*least), size.max(*greatest));
     }
 
-    /// Notes the size of a file as it is opened, and so begins to be watched. The kernel has what it
-    /// was shown a moment ago, when it checked the caller's rights.
+    /// Notes the size of a file as it is opened, and so begins to be watched. The kernel was shown it
+    /// a moment ago, when it checked the caller's rights. But of two answers that are on their way at
+    /// once it keeps the first that it takes in, which may be the older.
     pub fn opened(&mut self, file: FileId, size: u64) {
-        let shown = self.shown.get(&file).copied();
-        if shown != Some(size) {
-            self.correct(file, size, shown > Some(size));
+        let shown = self.shown.remove(&file);
+        if shown != Some((size, size)) {
+            self.correct(file, size, shown.is_some_and(|(_, greatest)| greatest > size));
         }
     }
 
@@ -228,5 +230,31 @@ impl Link {
         let report = postcard::from_bytes(&self.unread).expect("the warden writes only reports");
         self.unread.clear();
         Some(report)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether an open at `size` waits for the warden, after answers that gave these sizes.
+    fn corrects(memory: &mut Memory, shown: &[u64], size: u64) -> bool {
+        for &size in shown {
+            memory.shown(FileId::ROOT, size);
+        }
+        memory.opened(FileId::ROOT, size);
+        memory.refreshes.drain().count() > 0
+    }
+
+    #[test]
+    fn an_open_corrects_the_size_unless_every_answer_since_the_last_open_gave_it() {
+        let (stream, _warden) = UnixStream::pair().unwrap();
+        let link = Link { stream, pid: 0, unsent: Vec::new(), unread: Vec::new() };
+        let memory = &mut Memory { warden: Some(link), ..Memory::default() };
+        assert!(!corrects(memory, &[1, 1], 1));
+        assert!(!corrects(memory, &[2, 2], 2));
+        assert!(corrects(memory, &[2, 2], 3));
+        assert!(corrects(memory, &[3, 4], 4));
+        assert!(corrects(memory, &[4, 0], 0));
     }
 }
