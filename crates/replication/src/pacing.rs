@@ -18,6 +18,10 @@ pub(crate) const FILL_STOP: f64 = 0.9;
 /// Nothing is admitted beyond this fill. The rest is for other primaries' records and takeovers.
 const FILL_MAX: f64 = 0.92;
 
+/// A volume's uncommitted records get one part in so many of a journal. Nothing but a commit frees
+/// them, so journals that were full of different volumes' could each wait for the others for ever.
+const UNDECIDED_SHARE: u64 = 4;
+
 /// How lately a spare replica must have flushed something for writers to wait for it.
 const ATTENTION: Duration = Duration::from_millis(20);
 
@@ -30,8 +34,10 @@ fn ramp(value: f64, from: f64, to: f64) -> f64 {
 
 impl VolumeCopy {
     pub fn can_append(&self, cx: &Cx<'_>, len: usize) -> bool {
+        let undecided_max = cx.config.log_bytes as u64 / UNDECIDED_SHARE;
         self.serving().is_some_and(|leading| !leading.is_draining())
             && self.log.written() == self.log.last().index
+            && self.log.weight(self.committed, self.log.last().index) <= undecided_max
             && len < cx.journal.room()
             && cx.journal.fill() <= FILL_MAX
     }

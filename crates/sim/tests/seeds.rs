@@ -21,6 +21,12 @@ fn locks_that_are_fought_over_keep_every_promise() {
 }
 
 #[test]
+fn journals_that_hold_different_volumes_uncommitted_records_do_not_wait_for_each_other() {
+    let sweep = sweep(22_482..22_483, Scenario::random, None, 1);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+}
+
+#[test]
 fn a_seed_always_gives_the_same_run() {
     for seed in 0..5 {
         let [first, second] = [(); 2].map(|()| run(&Scenario::random(seed), None, false));

@@ -117,14 +117,14 @@ fn a_copy_that_does_not_know_it_was_replaced_cannot_take_over() {
 #[test]
 fn a_copy_that_has_left_does_not_pin_its_journal() {
     let mut world = running();
-    // A, cut off, fills its journal with records that will never commit.
+    // A, cut off, puts all that it may in its journal, of records that will never commit.
     world.isolate(A);
     expect_primary(&mut world, &[B, C], LEASE_TERM + ms(100));
     let primary = world.primary(V).unwrap();
     world.act(primary, |core, now| core.replace_copy(now, V, A, D)).unwrap().unwrap();
     world.run(ms(1000));
     let fill = |world: &mut World| world.act(A, |core, _| core.journal_mut().fill()).unwrap();
-    assert!(fill(&mut world) > 0.8);
+    assert!((0.2..0.4).contains(&fill(&mut world)));
     world.cuts.clear();
     world.run(ms(5000));
     assert!(fill(&mut world) == 0.0);
