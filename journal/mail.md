@@ -157,6 +157,11 @@ calls through the library and only 3 around it, yet 72 requests from the kernel:
 and two opens of directories) walk the whole path, and every open and close still goes through the
 mount. The profile is flat, but for waking other threads (21%) and reading `/proc/PID/status` (7%).
 
+At 38a55b8, on an idle 32-core machine with journals on disk, in three runs of one round: Maildir did 507,
+540 and 503 a second through the library, against ext4's 1,989, 1,567 and 1,386. mdbox did 502, 583 and 500,
+against 2,131, 2,279 and 1,857. So 0.24 to 0.36 of ext4, with a p99 of 18 to 21 ms against 6 to 8. Blanks
+serve one of the nine files that these deliveries open.
+
 Two settings helped, and ext4 gets them too. Three alternating runs, deliveries a second:
 
 | | library | kernel requests a delivery, with start-up |

@@ -116,6 +116,18 @@ A quarter of the seeds now also aim a lost disk at two copies that are importing
 6e53862 one did, 12353: a claim's winner had left the map naming a former copy. That was fixed, and at 8d917be
 none of the 20,000 failed.
 
+## 100,000 seeds, after watches and heirs
+
+At 38a55b8, two of seeds 0 to 99,999 failed. Neither lost data or gave a wrong answer.
+
+- **22482: three volumes were stuck for good.** Three journals of 512 KB were full of two volumes' uncommitted
+  records, each lacking some of the other's, and none had room for the opening that would have committed
+  them. A volume's uncommitted records now get a quarter of a journal. That narrows it and does not end
+  it: four volumes of one node could still do the same.
+- **69642: `EIO` just after the run had judged all to be well. Not fixed.** One copy was gone for good, and the
+  other replica was putting a repair in place, so for some 200 ms nothing could commit. Its node was still
+  failing calls at once after an earlier outage, where it would otherwise have waited.
+
 ## What it missed
 
 `emberfs check` found, on real nodes, a leased write that was missed by another machine's fsync after

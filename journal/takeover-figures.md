@@ -28,6 +28,21 @@ after, and a new primary has no reason to be faster. Each window includes the st
 processes, and the earlier one has three nodes on the disk where the later has two. So it shows that
 being cold costs no more than this noise, and not that it costs nothing.
 
+### Again, at 38a55b8
+
+The same command, once, on an otherwise quiet 32-core Intel machine. Every byte of all three copies was right.
+
+| | target | best of ten | worst of ten |
+| --- | --- | --- | --- |
+| lease expiry to first fsync and read | 250 ms | 21 | 36 |
+| longest call on a healthy node | 5,000 ms | 3,737 | 4,009 |
+| read p99, after over before | 2× | 0.60 | 1.15 |
+| replica lost and back: longest fsync | 50 ms | 16 | **52** |
+| handover: longest call | 100 ms | 2.9 | 36 |
+
+No call failed, and no snapshot was fetched. The 52 ms is a miss, and was not traced. A starting node now
+also reads its index ahead, from the disk that all three share.
+
 ### A starting node stalled its neighbours' flushes
 
 An earlier run on the same kind of machine missed one row (946c333, a lease of 4.5 s, `--rounds 2
@@ -123,6 +138,22 @@ each row is on the code of the takeover table, and the others on 946c333.
 The p99 is as bad when the hot file shares only the cores and the disk, so this machine cannot show
 whether emberfs would meet the target. The p50 does show a cost of our own: a delivery waits its turn
 in one core and one stream, among 55,000 appends a second, and nothing puts a light writer first.
+
+### Again, at 38a55b8
+
+`scripts/measure disk` with `RUN_SECONDS=2`, three runs on the idle machine. Operations a second.
+
+| | 3 nodes | 8 nodes |
+| --- | --- | --- |
+| append + fsync on ext4 | 8,775; 8,842; 9,924 | |
+| through the library | 83,393; 81,438; 88,378 | 54,664; 64,138; 66,587 |
+| through the mount (target: half of ext4) | **2,841; 2,831; 2,936** | 4,744; 5,923; 5,541 |
+| under a lock, through the library, one process | 2,591; 2,758; 2,688 | 2,693; 2,716; 2,957 |
+| and 300 (target: half of one) | **1,020; 1,001; 1,030** | **518; 425; 510** |
+| under a lock, through the mount, one process | 1,488; 1,602; 1,699 | |
+| and 300 | 960; 896; 1,042 | |
+
+The library's appends had a p99 of 7 to 11 ms. The slowest process never got less than 0.75 of the mean.
 
 ## The first, small runs
 
