@@ -128,6 +128,8 @@ At 38a55b8, two of seeds 0 to 99,999 failed. Neither lost data or gave a wrong a
   other replica was putting a repair in place, so for some 200 ms nothing could commit. Its node was still
   failing calls at once after an earlier outage, where it would otherwise have waited.
 
+At 56c0952, with the first mended, 69642 is the only one of the 100,000 that fails.
+
 ## What it missed
 
 `emberfs check` found, on real nodes, a leased write that was missed by another machine's fsync after
