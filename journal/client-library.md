@@ -121,4 +121,4 @@ forked child and its logs are not inherited, which covers `fork` with no handler
   all. The random comparison with a local file system caught that.
 - A blocking lock is first tried through the log. A signal that came during the try was handled, and
   the kernel's wait that followed was then never interrupted. A run of the POSIX scenarios hung on
-  it. Signals are now held during the try. This came after the last audit on separate machines.
+  it. Signals are now held during the try.

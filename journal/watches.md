@@ -45,7 +45,7 @@ dead node would add that wait to every takeover. That leaves a moment, which sem
 - **From the supervisor.** All three wait for a page's lock, and so perhaps for a read that the daemon
   has yet to answer. A daemon killed in that wait could never exit, and no successor would start. The
   supervisor is also who is left when the daemon freezes. If it is itself killed in such a wait, the
-  mount needs `umount -f` (reasoned, not seen).
+  mount needs `umount -f` ([seen](audit.md#what-was-found), under load).
 
 ## What a hot file pays
 
