@@ -144,3 +144,22 @@ The same commit is stricter: a reading that began before the last change no long
 | A session for each node of a crowded `emberfs dev` | No limit changed. With fewer cores than nodes, a node now gets its share of them, as under systemd. |
 | `make test` | It runs the same tests side by side, and fails if either half does. |
 | The workload of `emberfs check` | A quarter of its workers now open their files afresh for each run, which reaches blanks. The rest, the faults and the rules are the same. |
+
+# The change in 56c0952
+
+**`a_copy_that_has_left_does_not_pin_its_journal`: looser, narrowly.** It was judged by someone who did
+not write it. One volume can no longer fill a journal with uncommitted records, so the test now demands
+a fill of 0.2 to 0.4 before the cut is healed, where it demanded over 0.8. That had to change, and the
+upper bound checks the new limit. The fault, the times, the seed and the demand for an empty journal
+are the same. But a copy no longer leaves a journal that is nearly full, and several volumes can still
+bring that about. We broke `erase.rs` by hand in two ways:
+
+| the break | old test, before the fix | new test | with four volumes |
+| --- | --- | --- | --- |
+| The erased copy's log is not cleared. | not run | fails | fails |
+| Nothing is erased while the journal is over 0.8 full. | fails | **passes** | fails |
+
+The second also got past replication's other scenarios and its random test. The simulator was not tried.
+The last column is the same scenario with four volumes led by the node that is cut off, and the old
+bound of 0.8. It passes on 56c0952, so the system is right in that case, and adding it would restore
+what was lost. This check did not add it.
