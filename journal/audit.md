@@ -3,9 +3,12 @@
 Done twice, each time by someone who wrote none of the system. The promises are listed in
 [promises.md](../docs/promises.md).
 
-The last audit ran on **38a55b8**, after the last fix, for 30 minutes on each of two clusters at once:
+The last audit ran on **38a55b8**, for 30 minutes on each of two clusters at once:
 16.5 million calls. Nothing confirmed was lost, and no `read` gave a stale or wrong byte. **But two of its
 eight runs did not pass, and neither cause is fixed**: two calls took over 5 s, and one read was short.
+
+**One more fix followed it, 56c0952, and that has not run on separate machines.** It was checked again
+[on one machine](#after-56c0952-on-one-machine).
 
 ## How
 
@@ -82,7 +85,7 @@ The recorder also killed and froze its own clients throughout.
 
 ## What was found
 
-Before the last fix there were 15 minutes more on each cluster, with 10.5 million calls, on f41a462,
+Before 38a55b8 there were 15 minutes more on each cluster, with 10.5 million calls, on f41a462,
 d5e8103 and 95bdf00.
 
 1. **An open through the library took the kernel back to an older size. Fixed in 95bdf00.** One turn
@@ -131,6 +134,26 @@ d5e8103 and 95bdf00.
 - Dovecot and Postfix, and all that [promises.md](../docs/promises.md) lists as not checked under faults.
 - The judge itself. Its rules are the project's own: they were read, but for those on names, and not
   written again. The scripts for the faults, clocks and turns depend on those machines, and are not kept.
+
+## After 56c0952, on one machine
+
+That fix lets a volume's uncommitted records fill only a quarter of a journal ([simulator.md](simulator.md)).
+Someone who wrote none of the system then ran `emberfs check --nodes N --repeats 5` on it, with three nodes
+and with five, side by side on the same 16 cores. Each ran once, with the default seed, load and limits.
+
+| nodes | seconds | calls | fsyncs | clients killed; frozen | longest wait | calls over 5 s | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 303 | 719,549 | 56,664 | 194; 96 | 5.50 s | 2 | held |
+| 5 | 328 | 1,799,479 | 119,963 | 332; 167 | 5.78 s | 5 | held |
+
+Each had 75 faults, five of each of the 15 kinds, in 43 rounds, of which 22 had several at once. With one
+seed, the two schedules were alike but for the nodes that they struck. Every rule held, and everything was
+read back, 9 and 25 times. The rules allowed the seven calls over 5 s, as they do after a second fault
+or on a slow disk; we did not look at them singly.
+
+This is much less than the audit. Losses of power were simulated, and there was no etcd, no stepped clock,
+no crowd, no turns and no `fsck`. Nothing shows that the new limit was reached, and nothing here clears
+items 3 and 4. The fix also left one fault test [a little looser](changed-tests.md#the-change-in-56c0952).
 
 ## The first audit
 
