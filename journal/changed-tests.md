@@ -161,5 +161,5 @@ bring that about. We broke `erase.rs` by hand in two ways:
 
 The second also got past replication's other scenarios and its random test. The simulator was not tried.
 The last column is the same scenario with four volumes led by the node that is cut off, and the old
-bound of 0.8. It passes on 56c0952, so the system is right in that case, and adding it would restore
-what was lost. This check did not add it.
+bound of 0.8. It passes on 56c0952, so the system is right in that case, and it has been added, as
+`copies_that_have_left_do_not_pin_a_journal_that_they_fill`. The two together are as strict as the old one.

@@ -185,3 +185,29 @@ fn a_newcomer_keeps_its_records_while_a_swap_that_names_it_may_still_land() {
     world.cuts.clear();
     expect_primary(&mut world, &[B, D], ms(3000));
 }
+
+#[test]
+fn copies_that_have_left_do_not_pin_a_journal_that_they_fill() {
+    let mut world = super::running_with(Setup { volumes: 4, ..Setup::default() });
+    let volumes: Vec<_> = world.map.keys().copied().collect();
+    for &volume in &volumes {
+        let primary = world.primary(volume).unwrap();
+        if primary != A {
+            world.act(primary, |core, now| core.hand_over(now, volume, A)).unwrap().unwrap();
+            world.run(ms(300));
+        }
+    }
+    world.isolate(A);
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(100));
+    world.run(ms(100));
+    for &volume in &volumes {
+        let primary = world.primary(volume).unwrap();
+        world.act(primary, |core, now| core.replace_copy(now, volume, A, D)).unwrap().unwrap();
+    }
+    world.run(ms(1000));
+    let fill = |world: &mut World| world.act(A, |core, _| core.journal_mut().fill()).unwrap();
+    assert!(fill(&mut world) > 0.8);
+    world.cuts.clear();
+    world.run(ms(5000));
+    assert!(fill(&mut world) == 0.0);
+}
