@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Answer, Call, Entry, Errno, FileId, Inode, InodeId, Kind, Name, Op, Reply, SessionId, Timestamp,
+    Answer, Call, Entry, Errno, FileId, Inode, InodeId, Kind, Name, Op, Reply, Timestamp,
 };
 
 pub struct Files {
@@ -97,20 +97,5 @@ impl Files {
 
 /// Its times never change, so that they cannot be what keeps the kernel's caches fresh.
 pub fn inode(kind: Kind, mode: u16, uid: u32) -> Inode {
-    let time = Timestamp::default();
-    Inode {
-        kind,
-        mode,
-        uid,
-        gid: 0,
-        links: 1,
-        device: 0,
-        size: 0,
-        stored: 0,
-        atime: time,
-        mtime: time,
-        ctime: time,
-        parent: InodeId::ROOT,
-        writer: SessionId(0),
-    }
+    Inode { uid, ..Inode::empty(kind, mode, Timestamp::default()) }
 }

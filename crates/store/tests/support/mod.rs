@@ -76,21 +76,8 @@ impl History {
     pub fn create(&mut self, kind: Kind) -> InodeId {
         self.made += 1;
         let (id, time) = (InodeId(self.made), Timestamp { seconds: 1_800_000_000, nanos: 1 << 29 });
-        let inode = Inode {
-            kind,
-            mode: 0o600,
-            uid: 1000,
-            gid: 1000,
-            links: 1,
-            device: 0,
-            size: 0,
-            stored: 0,
-            atime: time,
-            mtime: time,
-            ctime: time,
-            parent: InodeId::ROOT,
-            writer: SessionId(1),
-        };
+        let inode =
+            Inode { uid: 1000, gid: 1000, writer: SessionId(1), ..Inode::empty(kind, 0o600, time) };
         self.inodes.insert(id, inode);
         self.change(id, 0, None, Bytes::new());
         id
