@@ -84,7 +84,7 @@ impl Drop for Server {
 }
 
 #[test]
-fn a_cluster_runs_from_the_package_and_is_upgraded_with_its_files_open() {
+fn the_package_runs_a_cluster_that_is_upgraded_with_its_files_open() {
     let root = Root(tempfile::Builder::new().prefix("emberfs-root-").tempdir().unwrap());
     let mut build = Command::new(packaging("build-deb"));
     let printed =
