@@ -28,7 +28,7 @@ Each has a test in `crates/engine/tests/directed`, which was seen to fail before
 - After a takeover, a leased write could land on top of another machine's later write, if the
   route's own earlier change came between and so hid it. The model showed this in 11 steps.
   Backlogs ([file-leases.md](file-leases.md)) close it, and the model now checks them.
-- A logged write that waited for room at a handover could be overtaken at the heir.
+- A logged write that waited for room at a handover could be overtaken at the successor.
 
 ## Found by reading, then reproduced and fixed
 

@@ -30,7 +30,7 @@ over the whole range no hundredth more may cost a writer a third of its speed.
 | --- | --- |
 | `a_power_cut_leaves_no_row…` | It repeats only to get a still image, and to make RocksDB flush. Every image that it mounts must pass. |
 | `jobs_wait_out_a_disk…` | It waits for the warning before it fills the disk again, and asserts that a job really waited. |
-| The clean stop | The write cannot commit until the cut is healed, and must be on the heir. |
+| The clean stop | The write cannot commit until the cut is healed, and must be on the successor. |
 | The leased reader | It waits for the directory to cool, and then still demands no request in 100 looks, and fresh data after a change. |
 | `check_alone`, and the three tests that wait for a permit | They wait before the fault, for what the test is about. No assertion changed. |
 | `Liar::ask` | It sleeps again after an early wake-up but does not ring again, so a lost request still fails. |

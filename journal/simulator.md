@@ -32,7 +32,7 @@ write that is lost, so the check is: *if the write survives*, it was visible onc
 | --- | --- | --- |
 | Logged writes that waited for a recall were queued in their own node's route, where the primary did not see them. Another node's fsync did not cover them, and they could land on top of a later, fsynced write. | with the next, 22 of the first 3,000 seeds | Other nodes' calls on the file wait for them (R9). |
 | The permit to log covered files on which another node had the write lease, so two machines wrote one file without waiting and their writes were reordered. It needed no fault. | seeds 115, 873 | A write lease is granted only after the permit has been withdrawn and the logs drained. |
-| A handover with a full journal passed logged writes on to the heir, and other nodes' calls got there first. | 5 of 200 seeds aimed at it, after the model suggested it | The primary leaves only once they are made. |
+| A handover with a full journal passed logged writes on to the successor, and other nodes' calls got there first. | 5 of 200 seeds aimed at it, after the model suggested it | The primary leaves only once they are made. |
 | A replica half way through an import was ahead of what a new primary knew to be committed. It could not acknowledge until it had imported, and the primary could not export until it had committed. | seed 3570: no progress | The importer's request says how far the stream is committed. Replication's own tests found it at the same time, and that fix was kept. |
 | An `open` is a lookup and then an open. A late message answered the first after 4.7 s, the second got a fresh deadline, and the call took 9.6 s. | seeds 2769, 4963, 8314 | The deadline runs from when the primary fell silent, as R11 says. |
 | The same on a primary that was cut off: it still heard from itself. 5.2 s and 6.0 s. | seeds 685, 4784 | It counts as silent from when its lease stopped growing. |

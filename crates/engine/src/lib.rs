@@ -336,8 +336,8 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         let copies = self.replicator.status(self.shared.now).volumes;
         let hand_over = |copy: replication::VolumeStatus| {
             let fit = copy.replicas.iter().filter(|replica| replica.trusted && !replica.degraded);
-            let heir = fit.max_by_key(|replica| replica.flushed)?;
-            self.move_volume(copy.volume, heir.node).ok().map(|()| copy.volume)
+            let successor = fit.max_by_key(|replica| replica.flushed)?;
+            self.move_volume(copy.volume, successor.node).ok().map(|()| copy.volume)
         };
         copies.into_iter().filter_map(hand_over).collect()
     }

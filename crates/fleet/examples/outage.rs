@@ -215,12 +215,13 @@ impl World {
         let orphans: Vec<_> = self.orphans.keys().copied().collect();
         self.observe(what, Duration::from_secs(7));
         assert!(self.orphans.is_empty(), "{} volumes are not served", self.orphans.len());
-        let heirs: BTreeSet<_> = orphans.iter().map(|it| self.map[it.0 as usize].primary).collect();
+        let successors: BTreeSet<_> =
+            orphans.iter().map(|it| self.map[it.0 as usize].primary).collect();
         let worst = self.gaps.drain(..).max().unwrap();
         println!(
             "  {} volumes went to {} nodes, within {worst:.1?} of lease expiry",
             orphans.len(),
-            heirs.len()
+            successors.len()
         );
         while self.map.iter().flat_map(|it| &it.copies).any(|node| lost.contains(node)) {
             assert!(self.now - start < Duration::from_mins(2), "repair has stalled");

@@ -50,8 +50,8 @@ impl Target {
             return Some(Step::Replace { leaving, joining });
         }
         // A primary that is to leave must first become a replica.
-        let heir = self.copies.iter().find(|node| copies.contains(node));
-        heir.filter(|&heir| heir != primary).copied().map(Step::HandOver)
+        let successor = self.copies.iter().find(|node| copies.contains(node));
+        successor.filter(|&successor| successor != primary).copied().map(Step::HandOver)
     }
 }
 
@@ -109,13 +109,13 @@ fn spread_primaries(fleet: &Fleet, placements: &[&Placement]) -> Vec<NodeId> {
                 }
                 let is_short = |node: &NodeId| fleet.is_active(*node) && led.of(*node) < wants;
                 let replica = placement.copies.iter().copied().filter(is_short);
-                let heir = replica.min_by_key(|&node| led.of(node)).or_else(|| {
+                let successor = replica.min_by_key(|&node| led.of(node)).or_else(|| {
                     let anyone = fleet.active().take_while(|_| is_copying).filter(is_short);
                     anyone.min_by_key(|&node| fleet.group(node) != fleet.group(*primary))
                 });
-                if let Some(heir) = heir {
-                    led.remove(std::mem::replace(primary, heir));
-                    led.add(heir);
+                if let Some(successor) = successor {
+                    led.remove(std::mem::replace(primary, successor));
+                    led.add(successor);
                 }
             }
         }

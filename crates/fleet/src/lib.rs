@@ -17,7 +17,7 @@ mod planner;
 
 pub use balance::{Step, Target, rebalance};
 pub use fleet::Fleet;
-pub use planner::{Order, Planner, heir};
+pub use planner::{Order, Planner, successor};
 
 /// How many copies a volume has, and so the fewest nodes in a cluster.
 pub const COPIES: usize = 3;

@@ -57,8 +57,8 @@ impl Planner {
         let mut staying = Vec::new();
         for copy in led.iter().filter(|copy| copy.handing_to.or(copy.joining).is_none()) {
             let is_leaving = is_unwanted(fleet, self.node);
-            match heir(copy, |node| is_leaving && fleet.is_active(node)) {
-                Some(heir) => orders.push(Order::Step(copy.volume, Step::HandOver(heir))),
+            match successor(copy, |node| is_leaving && fleet.is_active(node)) {
+                Some(successor) => orders.push(Order::Step(copy.volume, Step::HandOver(successor))),
                 None => staying.push(*copy),
             }
         }
@@ -100,7 +100,7 @@ impl Planner {
 }
 
 /// A willing replica that could lead a volume at once. A node's volumes spread over all such.
-pub fn heir(copy: &VolumeStatus, is_willing: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+pub fn successor(copy: &VolumeStatus, is_willing: impl Fn(NodeId) -> bool) -> Option<NodeId> {
     let sound = copy.replicas.iter().filter(|replica| is_sound(replica)).map(|it| it.node);
     let able = sound.filter(|&node| is_willing(node));
     able.min_by_key(|&node| shuffle((copy.volume, node)))

@@ -46,7 +46,7 @@ fn settle(fleet: &Fleet, placements: &mut [Placement]) -> usize {
         let placement = &mut placements[target.volume.0 as usize];
         while let Some(step) = target.next_step(placement) {
             match step {
-                Step::HandOver(heir) => placement.primary = heir,
+                Step::HandOver(successor) => placement.primary = successor,
                 Step::Replace { leaving, joining } => {
                     assert!(leaving != placement.primary && !placement.copies.contains(&joining));
                     *placement.copies.iter_mut().find(|node| **node == leaving).unwrap() = joining;

@@ -118,11 +118,14 @@ fn conduct(
     done?;
     say(&format!("Node 1, the primary, is {what}, with {} accepted.", post.receipts().len()));
     let primary = || Some(cluster.locate(&site.homes(2)).ok()?.primary.0).filter(|&it| it != 1);
-    let heir = wait_for("a takeover", primary)?;
+    let successor = wait_for("a takeover", primary)?;
     post.wait_for_more(letters, &[2, 3])?;
     let accepted = post.accepted();
-    audit(site, heir, &accepted)?;
-    say(&format!("Node {heir} has taken over, and has all {} so far by IMAP.", accepted.len()));
+    audit(site, successor, &accepted)?;
+    say(&format!(
+        "Node {successor} has taken over, and has all {} so far by IMAP.",
+        accepted.len()
+    ));
 
     match fault {
         Fault::Kill => cluster.start(1)?,

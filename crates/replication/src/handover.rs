@@ -1,9 +1,9 @@
 //! Giving up the lease on purpose.
 //!
-//! The primary serves until its heir has nearly caught up and the map is known to answer. Then it
-//! admits nothing more until the heir has every record, and releases all promises made to it. An
-//! ordinary takeover follows at once, with the heir first in line. Until the release nothing has
-//! been given away, so an heir that does not answer costs only a short pause.
+//! The primary serves until its successor has nearly caught up and the map is known to answer. Then
+//! it admits nothing more until the successor has every record, and releases all promises made to
+//! it. An ordinary takeover follows at once, with the successor first in line. Until the release
+//! nothing has been given away, so a successor that does not answer costs only a short pause.
 
 use std::time::Duration;
 
@@ -19,8 +19,8 @@ use crate::ship::Peer;
 /// A handover that has not happened in this time is abandoned.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// The longest that writers are stopped for the heir, and how long they then run before it gets
-/// another chance.
+/// The longest that writers are stopped for the successor, and how long they then run before it
+/// gets another chance.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(70);
 const DRAIN_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -44,7 +44,7 @@ pub enum Refusal {
     /// A node that has been replaced cannot return in the same epoch.
     #[error("node {0} has just given up its copy; move the volume to another replica first")]
     JustLeft(NodeId),
-    /// The heir does not answer heartbeats.
+    /// The successor does not answer heartbeats.
     #[error("node {0} cannot be reached")]
     Unreachable(NodeId),
     /// Another handover or replacement is under way.
@@ -53,7 +53,7 @@ pub enum Refusal {
 }
 
 pub(crate) struct Handover {
-    pub heir: NodeId,
+    pub successor: NodeId,
     /// With the map down nobody could claim, and the volume would be left without a primary.
     pub has_read_map: bool,
     phase: Phase,
@@ -87,27 +87,27 @@ pub(crate) fn is_fit(cx: &Cx<'_>, peer: &Peer, condition: Condition) -> bool {
 }
 
 impl VolumeCopy {
-    pub fn begin_handover(&mut self, cx: &mut Cx<'_>, heir: NodeId) -> Result<(), Refusal> {
+    pub fn begin_handover(&mut self, cx: &mut Cx<'_>, successor: NodeId) -> Result<(), Refusal> {
         let Role::Leading(leading) = &mut self.role else { return Err(Refusal::NotPrimary) };
         match leading.busy_with() {
-            Some(node) if node != heir => return Err(Refusal::Busy(node)),
+            Some(node) if node != successor => return Err(Refusal::Busy(node)),
             Some(_) => {
                 leading.replacement.iter_mut().for_each(|change| change.is_move = true);
                 return Ok(());
             }
-            None if heir == cx.config.node => return Ok(()),
+            None if successor == cx.config.node => return Ok(()),
             None => {}
         }
-        let Some(peer) = leading.peer_mut(heir) else {
-            let outgoing = leading.most_dispensable(cx).ok_or(Refusal::NotReplica(heir))?;
-            return self.begin_replacement(cx, outgoing, heir, true);
+        let Some(peer) = leading.peer_mut(successor) else {
+            let outgoing = leading.most_dispensable(cx).ok_or(Refusal::NotReplica(successor))?;
+            return self.begin_replacement(cx, outgoing, successor, true);
         };
-        if !cx.is_live(heir) {
-            return Err(Refusal::Unreachable(heir));
+        if !cx.is_live(successor) {
+            return Err(Refusal::Unreachable(successor));
         }
         peer.question(cx.now);
         leading.handover = Some(Handover {
-            heir,
+            successor,
             has_read_map: false,
             phase: Phase::CatchingUp(cx.now),
             deadline: cx.now + HANDOVER_TIMEOUT,
@@ -121,9 +121,9 @@ impl VolumeCopy {
         let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
         let Some(handover) = &mut leading.handover else { return self.seek_relief(cx) };
         let (now, last) = (cx.now, self.log.last().index);
-        let heir = leading.peers.iter_mut().find(|peer| peer.node == handover.heir);
-        let heir = heir.expect("the heir holds a copy");
-        let is_fit = is_fit(cx, heir, Condition::Damaged);
+        let successor = leading.peers.iter_mut().find(|peer| peer.node == handover.successor);
+        let successor = successor.expect("the successor holds a copy");
+        let is_fit = is_fit(cx, successor, Condition::Damaged);
         match handover.phase {
             Phase::CatchingUp(_) if now >= handover.deadline => {
                 leading.handover = None;
@@ -131,20 +131,23 @@ impl VolumeCopy {
             }
             Phase::CatchingUp(until) if now < until => until,
             Phase::CatchingUp(_) => {
-                if !(is_fit && heir.is_close(&self.log) && handover.has_read_map) {
+                if !(is_fit && successor.is_close(&self.log) && handover.has_read_map) {
                     return handover.deadline.min(now + DRAIN_INTERVAL);
                 }
-                heir.question(now);
+                successor.question(now);
                 handover.phase = Phase::Draining(now);
                 now + DRAIN_TIMEOUT
             }
             Phase::Draining(since) => {
-                if is_fit && heir.answered >= since && heir.flushed.min(self.committed) == last {
+                if is_fit
+                    && successor.answered >= since
+                    && successor.flushed.min(self.committed) == last
+                {
                     let planned = leading.is_serving;
                     if planned {
                         cx.notify(Notice::Deposed { volume: self.volume, planned });
                     }
-                    let release = Release { epoch: self.epoch, heir: heir.node, planned };
+                    let release = Release { epoch: self.epoch, successor: successor.node, planned };
                     self.learn_release(cx, release);
                     return now;
                 }

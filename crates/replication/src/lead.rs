@@ -68,8 +68,8 @@ impl Leading {
 
     /// The node that the volume, or a copy of it, is on its way to.
     pub fn busy_with(&self) -> Option<NodeId> {
-        let heir = self.handover.as_ref().map(|handover| handover.heir);
-        heir.or(self.replacement.as_ref().map(|change| change.incoming))
+        let successor = self.handover.as_ref().map(|handover| handover.successor);
+        successor.or(self.replacement.as_ref().map(|change| change.incoming))
     }
 
     /// Until when no other primary can be chosen.

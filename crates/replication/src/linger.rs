@@ -47,7 +47,8 @@ impl VolumeCopy {
         Position { epoch: self.epoch, index }
     }
 
-    /// Ends the lingering if it is due, or an heir must get every record. Returns when it will be.
+    /// Ends the lingering if it is due, or a successor must get every record. Returns when it will
+    /// be.
     pub fn linger(&mut self, cx: &mut Cx<'_>) -> Instant {
         let Role::Leading(leading) = &self.role else { return Instant::NEVER };
         let Lingering { bodies, until } = &leading.lingering;

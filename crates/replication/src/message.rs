@@ -201,7 +201,7 @@ pub(crate) struct Standing {
 pub(crate) struct Release {
     pub epoch: Epoch,
     /// Who should lead next.
-    pub heir: NodeId,
+    pub successor: NodeId,
     /// False if that primary never served, and only passed on what an unplanned takeover left.
     pub planned: bool,
 }

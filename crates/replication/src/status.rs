@@ -188,7 +188,7 @@ impl VolumeCopy {
             promoted: self.takeover.promoted,
             lease_left: leading.map_or(Duration::ZERO, |leading| leading.lease(cx.now) - cx.now),
             pressure: self.pressure(cx),
-            handing_to: leading.and_then(|leading| Some(leading.handover.as_ref()?.heir)),
+            handing_to: leading.and_then(|leading| Some(leading.handover.as_ref()?.successor)),
             joining: leading.and_then(|leading| Some(leading.replacement.as_ref()?.incoming)),
             replicas: replicas.collect(),
         }

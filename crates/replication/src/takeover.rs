@@ -306,18 +306,18 @@ impl VolumeCopy {
     /// How many copies should get their chance before this one.
     fn better_candidates(&self, cx: &Cx<'_>, own: &Standing) -> u32 {
         let me = cx.config.node;
-        let heir = self.takeover.release.map(|release| release.heir);
+        let successor = self.takeover.release.map(|release| release.successor);
         let merit = |node: NodeId, standing: &Standing| {
             let order = self.roster.copies.iter().position(|&copy| copy == node);
             let is_named = node == self.placement.primary;
-            (standing.last, Some(node) == heir, standing.condition, is_named, Reverse(order))
+            (standing.last, Some(node) == successor, standing.condition, is_named, Reverse(order))
         };
         let better = self.takeover.seekers().filter(|&(node, standing)| {
-            Some(node) != heir
+            Some(node) != successor
                 && !cx.health_of(node).stalled
                 && merit(node, standing) > merit(me, own)
         });
-        // The heir is waited for even before it has been heard from.
-        better.count() as u32 + u32::from(heir.is_some_and(|heir| heir != me))
+        // The successor is waited for even before it has been heard from.
+        better.count() as u32 + u32::from(successor.is_some_and(|successor| successor != me))
     }
 }

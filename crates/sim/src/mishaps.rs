@@ -98,10 +98,11 @@ impl World {
                 let may_take = |node: &NodeId| {
                     mishap.trouble == Trouble::Relocation && !placement.copies.contains(node)
                 };
-                let heir = self.nodes().filter(may_take).choose(&mut self.rng).unwrap_or(replica);
+                let successor =
+                    self.nodes().filter(may_take).choose(&mut self.rng).unwrap_or(replica);
                 if let Some(life) = self.life(placement.primary) {
-                    self.last_victim = [placement.primary, heir][self.rng.random_range(0..2)];
-                    self.give(life, Input::Move(placement.volume, heir));
+                    self.last_victim = [placement.primary, successor][self.rng.random_range(0..2)];
+                    self.give(life, Input::Move(placement.volume, successor));
                 }
             }
             Trouble::Exit => {

@@ -74,17 +74,17 @@ fn sqlite_written_from_three_machines_through_takeovers_keeps_every_committed_ro
         progress()?;
         toggle(1);
         cluster.kill(1)?;
-        let heir = cluster.wait_for_takeover(2, 1)?.primary.0;
+        let successor = cluster.wait_for_takeover(2, 1)?.primary.0;
         cluster.start(1)?;
         cluster.wait_until_healthy()?;
         toggle(1);
         progress()?;
-        toggle(heir);
-        cluster.pause(heir)?;
-        let replaced = cluster.wait_for_takeover(1, heir);
-        cluster.resume(heir).and(replaced)?;
+        toggle(successor);
+        cluster.pause(successor)?;
+        let replaced = cluster.wait_for_takeover(1, successor);
+        cluster.resume(successor).and(replaced)?;
         cluster.wait_until_healthy()?;
-        toggle(heir);
+        toggle(successor);
         progress()
     };
     thread::scope(|scope| {

@@ -256,8 +256,9 @@ impl Primary {
         Ok(())
     }
 
-    /// Whether no logged write would be left over for an heir, where other nodes' later calls could
-    /// overtake it (R2). One that is being logged just now is made at once unless room is short.
+    /// Whether no logged write would be left over for a successor, where other nodes' later calls
+    /// could overtake it (R2). One that is being logged just now is made at once unless room is
+    /// short.
     fn has_made_logged_writes<J: Journal, S>(&mut self, env: &Env<'_, J, S>) -> bool {
         (env.replicator.pressure(self.volume) <= 0.0 || self.withdraw_permit(env.shared))
             && !env.shared.logged.keys().any(|file| file.volume == self.volume)

@@ -249,7 +249,7 @@ impl Model for Volume {
                         })
                     },
                 ),
-                Property::sometimes("an heir serves after a handover", |_, state: &State| {
+                Property::sometimes("a successor serves after a handover", |_, state: &State| {
                     state.reigns[1].is_released && state.reigns[2].has_served()
                 }),
             ]);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use emberfs_engine::Refusal;
-use emberfs_fleet::{Fleet, Order, Planner, Step, heir};
+use emberfs_fleet::{Fleet, Order, Planner, Step, successor};
 use emberfs_types::{Instant, Member, MemberState, NodeId, VolumeId};
 use tracing::{debug, info};
 
@@ -82,9 +82,9 @@ impl Core {
         // A node cannot return in the epoch in which it left, and a handover starts another.
         if let Err(Refusal::JustLeft(_)) = begun
             && let Some(copy) = self.engine.copies().iter().find(|copy| copy.volume == volume)
-            && let Some(heir) = heir(copy, |node| self.peers.fleet.is_active(node))
+            && let Some(successor) = successor(copy, |node| self.peers.fleet.is_active(node))
         {
-            return self.take_step(volume, Step::HandOver(heir));
+            return self.take_step(volume, Step::HandOver(successor));
         }
         match begun {
             Ok(()) => info!(%volume, ?step, "moving"),

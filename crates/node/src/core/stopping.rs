@@ -18,7 +18,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub struct Stopping {
     began: Instant,
     last_busy: Instant,
-    /// Volumes that their heirs have yet to claim.
+    /// Volumes that their successors have yet to claim.
     leaving: Vec<VolumeId>,
 }
 

@@ -182,9 +182,9 @@ fn a_lost_disk_and_a_restored_map_do_not_bring_a_deposed_primary_back() {
     for is_empty in [true, false] {
         let mut world = running();
         let (backup, images) = (world.map[&V].clone(), [world.image(B), world.image(C)]);
-        let (heir, witness) = depose_unheard(&mut world);
+        let (successor, witness) = depose_unheard(&mut world);
         let old = images[usize::from(witness == C)].clone();
-        world.crash(heir);
+        world.crash(successor);
         world.replace_disk(witness, if is_empty { world.empty_disk() } else { old });
         world.run(LEASE_TERM);
         world.restore(backup);
@@ -192,10 +192,10 @@ fn a_lost_disk_and_a_restored_map_do_not_bring_a_deposed_primary_back() {
         world.resume(A);
         world.start(witness);
         expect_no_primary(&mut world);
-        assert_eq!(status(&world, A).waiting_for, Some(WaitingFor::Copies(vec![heir])));
+        assert_eq!(status(&world, A).waiting_for, Some(WaitingFor::Copies(vec![successor])));
 
-        world.start(heir);
-        expect_primary(&mut world, &[heir], ms(6000));
+        world.start(successor);
+        expect_primary(&mut world, &[successor], ms(6000));
         world.run(ms(1000));
         expect_identical_copies(&mut world);
     }
