@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicI32};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::event::{EventfdFlags, eventfd};
 
@@ -47,10 +47,10 @@ impl Flusher {
     ) -> io::Result<Self> {
         let wake = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let shared = Arc::new(Shared { outcome: BUSY.into(), core_sleeps: false.into(), wake });
-        let (jobs, queue) = mpsc::sync_channel(1);
+        let (jobs, queue) = mpsc::sync_channel::<Job>(1);
         let (report, spin) = (shared.clone(), if spin { SPIN } else { Duration::ZERO });
         let thread = thread::Builder::new().name("flusher".into()).spawn(move || {
-            while let Some((flush, delay)) = next_job(&queue, spin) {
+            for (flush, delay) in emberfs_patience::jobs(&queue, spin, std::hint::spin_loop) {
                 thread::sleep(delay);
                 let errno = |error: io::Error| error.raw_os_error().unwrap_or(libc::EIO);
                 report.outcome.store(disk(&flush).map_or_else(errno, |()| 0), SeqCst);
@@ -106,17 +106,6 @@ impl Drop for Flusher {
             let _ = thread.join();
         }
     }
-}
-
-fn next_job(queue: &mpsc::Receiver<Job>, spin: Duration) -> Option<Job> {
-    let began = Instant::now();
-    while began.elapsed() < spin {
-        match queue.try_recv() {
-            Err(mpsc::TryRecvError::Empty) => std::hint::spin_loop(),
-            other => return other.ok(),
-        }
-    }
-    queue.recv().ok()
 }
 
 #[cfg(test)]

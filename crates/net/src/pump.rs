@@ -10,8 +10,8 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::mpsc::{Receiver, Sender, SyncSender, TryRecvError, channel, sync_channel};
-use std::time::{Duration, Instant};
+use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
+use std::time::Duration;
 use std::{hint, thread};
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -80,7 +80,7 @@ struct Worker {
 
 impl Worker {
     fn run(mut self, queue: &Receiver<Outbox>, emptied: &SyncSender<Outbox>) {
-        while let Some(mut batch) = next(queue) {
+        for mut batch in emberfs_patience::jobs(queue, PATIENCE, hint::spin_loop) {
             if batch.pending().chunks(PIECE).try_for_each(|piece| self.send(piece)).is_err() {
                 // The connection's owner hears of it as a hangup.
                 _ = self.socket.shutdown(Shutdown::Both);
@@ -105,17 +105,6 @@ impl Worker {
         drop(tls);
         write_all(&self.socket, &self.sealed)
     }
-}
-
-fn next(queue: &Receiver<Outbox>) -> Option<Outbox> {
-    let began = Instant::now();
-    while began.elapsed() < PATIENCE {
-        match queue.try_recv() {
-            Err(TryRecvError::Empty) => hint::spin_loop(),
-            other => return other.ok(),
-        }
-    }
-    queue.recv().ok()
 }
 
 /// A peer that stops reading ends the wait too, through the socket's own timeout.

@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// The most deliveries that the core makes itself.
 const FEW: usize = 2;
@@ -77,17 +77,5 @@ impl Drop for Couriers {
 }
 
 fn run(batches: &Receiver<Vec<Delivery>>) {
-    let linger = || {
-        let since = Instant::now();
-        while since.elapsed() < LINGER {
-            if let Ok(batch) = batches.try_recv() {
-                return Some(batch);
-            }
-            thread::yield_now();
-        }
-        batches.recv().ok()
-    };
-    while let Some(batch) = linger() {
-        batch.into_iter().for_each(Delivery::make);
-    }
+    emberfs_patience::jobs(batches, LINGER, thread::yield_now).flatten().for_each(Delivery::make);
 }
