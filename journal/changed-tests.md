@@ -163,3 +163,12 @@ The second also got past replication's other scenarios and its random test. The 
 The last column is the same scenario with four volumes led by the node that is cut off, and the old
 bound of 0.8. It passes on 56c0952, so the system is right in that case, and it has been added, as
 `copies_that_have_left_do_not_pin_a_journal_that_they_fill`. The two together are as strict as the old one.
+
+# Noticing a restored map
+
+These were changed by whoever changed the code, and nobody else has judged them yet.
+
+| test | change |
+| --- | --- |
+| `a_volume_that_the_map_forgets_while_its_nodes_are_down…` | It runs `emberfs confirm-map` before it reads the old mail. The volume used to start without, on the word of whichever node put it back. |
+| The simulator's restores | They are all snapshots now, so an operator confirms the map once every node has been heard. No backup and no disk is spared any more, and there is one from before the first start. A map that goes back without a trace is left to replication's scenarios and random test, which are unchanged. |

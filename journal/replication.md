@@ -152,7 +152,8 @@ copies, but a loss showed only if the primary also died in a window of milliseco
 
 The random test steers clear of the first two.
 
-- **A map restored from before a change of copies, if two former copies have lost their disks since.**
+- **A map that goes back without a trace, if two former copies have lost their disks too.** A restored
+  snapshot leaves one ([restoring.md](restoring.md#noticing-the-restore)).
 - **Damage on one copy and a lost disk on another** count as two losses. They may cost the damaged
   file, but not the volume.
 - A copy further behind than the history in memory catches up by rounds of imports. That ends only

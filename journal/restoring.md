@@ -79,12 +79,44 @@ Beyond the default seeds, the random test twice found a primary that left the ma
 and no loss but the second below. 2,500 runs of the simulator with only restores, moves, pauses, cuts
 and lost disks put 1,003 entries back to former copies, and broke no promise.
 
+## Noticing the restore
+
+All that still left two forks, and the tests steered clear of both. Former copies do not remember that
+they are former if two have lost their disks and the third was never told. And under a backup from before
+a volume's first start, a lost disk and a copy that never heard of it founded it again. Both have one
+cause: a node that starts has only the map's word. These were weighed on paper:
+
+- *Never count two empty disks*, and have the root volume record each first start. An old image of a disk
+  does not look empty. And the root volume can be the one that forks.
+- *Let any node that has seen a later revision mark the map.* In the cases that matter those nodes are down.
+- *Suspect the map after every long outage.* Then each power cut needs an operator.
+- *Store etcd's cluster id in each entry.* That was our plan, until we worked out that the id is a hash of
+  the members' addresses and a token. A restore in the same place keeps it, unless told otherwise.
+- *Chosen:* a restore keeps etcd's revision and starts Raft's log afresh. Every revision takes an entry of
+  that log, so entries less revisions never falls otherwise. The first client to see it fall, or the id
+  change, begins a new **era**, and an entry from another era is *restored*.
+
+The protocol needed one condition: a copy that starts does not join under a restored entry. Copies that
+have stayed up know what they always knew, so a lease or a claim of theirs confirms it, and a fleet that
+only lost etcd needs nobody. Otherwise the operator runs `emberfs confirm-map`. That could have been
+automatic once every node has put back what it knows, but the map does not list the nodes that joined
+since the backup, and those may be the ones that hold the copies.
+
+Each node also keeps the list of nodes on its disk, with an edition for each entry. So a `drain` or a
+`forget` is put back like a move, and a node that knows of it never opens the door meanwhile.
+
+With that one condition taken out, each of the three new scenarios fails, and so do 19 of 150 seeds of a
+random test that spares no disk. Its first version failed none: the copy that was to hear nothing was
+only cut off from its peers, and learned of the moves from the map.
+
+The simulator now restores any backup after any losses, and at once found an older fault. An entry that is
+put back can pair an epoch with the wrong primary, and a route never changed its mind within an epoch, so
+one node got `EIO` from a healthy volume. A primary's own word now outranks what a route has heard.
+
 ## What is left
 
-- Former copies remember that they are former, but not if **two of the three have lost their disks**
-  since the backup, and the third was never told. They can then start a fork, unless a present copy
-  reaches the map first. The tests steer clear of this.
-- The same holds for a backup from before a volume's first start, if one copy has never heard of the
-  volume and another has lost its disk.
-- A restore undoes a `drain` or a `forget`, and so lets a forgotten node in again until that is repeated.
+- etcd brought back from **a copy of its disks** leaves no trace, and neither would a surplus that has
+  grown back before any node looks, which takes about as many idle entries as the snapshot has revisions.
+  Then only the rosters stand guard, as above. If two former copies' disks are as old, everything that is
+  up is just as it would be after a power cut, and no design could tell. The runbook says not to.
 - The model does not cover rosters. The random test and the simulator do.

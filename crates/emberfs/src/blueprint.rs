@@ -57,6 +57,7 @@ impl Blueprint {
             address: address.clone(),
             rack: racks.get(&node).cloned(),
             state: MemberState::Active,
+            edition: 0,
         };
         let members: Vec<_> = self.nodes.iter().map(member).collect();
         let primary = members[0].node;

@@ -119,7 +119,7 @@ fn list(cluster: &Cluster, json: bool) -> Result<()> {
         }
     }
     let mut text = String::from("node  state      rack        group  leads  holds  address\n");
-    for Shown { member: Member { node, address, rack, state }, group, leads, holds } in
+    for Shown { member: Member { node, address, rack, state, .. }, group, leads, holds } in
         rows.values()
     {
         let (state, rack) = (format!("{state:?}").to_lowercase(), rack.as_deref().unwrap_or("-"));
@@ -169,7 +169,8 @@ impl Subject {
             print(&format!("Node {node} would be {word}."));
             return Ok(());
         }
-        patiently(|| cluster.map.set_member(&Member { state, ..member.clone() }))?;
+        let changed = Member { state, ..member.clone() }.replacing(Some(member));
+        patiently(|| cluster.map.set_member(&changed))?;
         print(&format!("Node {node} is {word}."));
         let total = held.len();
         while !held.is_empty() {

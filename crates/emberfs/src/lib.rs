@@ -14,6 +14,7 @@ mod fleet;
 mod fsck;
 mod manual;
 mod presence;
+mod restore;
 mod setup;
 mod show;
 mod status;
@@ -90,6 +91,12 @@ enum Command {
         /// The mount of a node that is waiting for it
         mount: PathBuf,
     },
+    /// Lets the volumes start that have been waiting since the map was restored from a backup
+    ///
+    /// A restored map may name copies that have since been replaced. Copies that stayed up put it
+    /// right by themselves. The others wait, since only the nodes that hold the true copies can tell.
+    /// So start every node first, also those that have joined since the backup.
+    ConfirmMap(restore::Confirm),
     /// Prints a script that lets a shell complete this command's arguments
     Completions {
         /// The shell
@@ -128,6 +135,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Enroll(arguments) => setup::enroll(arguments)?,
         Command::Node(node) => node.run()?,
         Command::Rebalance(rebalance) => rebalance.run()?,
+        Command::ConfirmMap(confirm) => confirm.run()?,
         Command::GiveUp { node, mount } => {
             admin::ask(&mount, &Request::GiveUp(node))?;
             println!("Recovery goes on without node {node}. Follow it with `emberfs status`.");

@@ -232,7 +232,7 @@ fn admit(
         rack.is_some() || known.is_some() || members.iter().all(|member| member.rack.is_none()),
         "the other nodes name their racks; give node {node}'s with --rack"
     );
-    let member = Member { node, address, rack, state };
+    let member = Member { node, address, rack, state, edition: 0 }.replacing(known);
     if known != Some(&member) {
         patiently(|| map.set_member(&member))?;
     }

@@ -255,7 +255,49 @@ fn a_volume_that_the_map_forgets_while_its_nodes_are_down_keeps_its_number_path_
     assert!(run(&cluster, "volume create @3/old").unwrap_err().contains("start the nodes"));
 
     (4..=6).for_each(|node| cluster.start(node).unwrap());
+    let is_back = |all: &Vec<Volume>| all.iter().any(|volume| volume.path == "/old");
+    wait_for("the volume to be put back", || volumes(&cluster, 3).filter(is_back)).unwrap();
+    run(&cluster, "confirm-map @3").unwrap();
     assert_eq!(wait_for("the old mail", || fs::read(&mail).ok()).unwrap(), b"old");
+}
+
+#[test]
+fn a_restored_snapshot_neither_starts_former_copies_nor_lets_a_forgotten_node_in() {
+    let mut etcd = EtcdCluster::start(&[]).unwrap();
+    let cluster = racked(7).options(["--etcd", &etcd.endpoints().join(",")]).start().unwrap();
+    let snapshot = etcd.save_snapshot().unwrap();
+    let former: Vec<_> = volumes(&cluster, 4).unwrap()[0].copies().collect();
+    assert_eq!(former, [2, 3, 1]);
+
+    // Node 3 is never told that the root volume has moved on, and the other two lose their disks.
+    cluster.kill(3).unwrap();
+    (1..=3).rev().for_each(|node| drop(run(&cluster, &format!("node drain {node} @4")).unwrap()));
+    run(&cluster, "node forget 3 @4").unwrap();
+    let is_forgotten = |node| {
+        let kept = fs::read_to_string(cluster.node_dir(node).join("data/nodes.json"));
+        kept.ok().filter(|kept| kept.contains("forgotten"))
+    };
+    wait_for("node 4 to hear", || is_forgotten(4)).unwrap();
+    deliver(&cluster.mount(4).join("mail"), b"hello").unwrap();
+    cluster.kill_together(&[1, 2, 4, 5, 6, 7]).unwrap();
+    (1..=2).for_each(|node| cluster.wipe_disk(node).unwrap());
+
+    etcd.restore_snapshot(&snapshot).unwrap();
+    (1..=3).for_each(|node| cluster.start(node).unwrap());
+    let advice = || cluster.status(1).ok().filter(|said| said.to_string().contains("confirm-map"));
+    wait_for("the advice", advice).unwrap();
+    assert_ne!(fs::read(cluster.mount(1).join("mail")).unwrap_err().kind(), ErrorKind::NotFound);
+    assert!(run(&cluster, "confirm-map @1").unwrap_err().contains("4, 5, 6, 7"));
+
+    (4..=7).for_each(|node| cluster.start(node).unwrap());
+    wait_for("the confirmation", || run(&cluster, "confirm-map @1").ok()).unwrap();
+    assert_eq!(
+        wait_for("the mail", || fs::read(cluster.mount(1).join("mail")).ok()).unwrap(),
+        b"hello"
+    );
+    let listed = run(&cluster, "node list @1").unwrap();
+    assert_eq!((listed.matches("draining").count(), listed.matches("forgotten").count()), (2, 1));
+    assert!(fs::read(cluster.mount(3).join("mail")).is_err());
 }
 
 #[test]

@@ -74,6 +74,7 @@ impl Cluster {
             primary: NODES[0],
             copies: NODES.into(),
             edition: Edition::default(),
+            is_restored: false,
         };
         let nodes = NODES.map(|node| Node::new(node, &map, now));
         Self { nodes, map, now, calls: 0, elsewhere: Duration::ZERO }
@@ -101,6 +102,7 @@ impl Cluster {
                         events.push(Event::Map(MapEvent::Swapped(self.map.clone())));
                     }
                     Output::Map(_) => events.push(Event::Map(MapEvent::Read(self.map.clone()))),
+                    Output::Remember(_) => {}
                     Output::StoreDamaged => unreachable!("nothing damages a store here"),
                 }
             }

@@ -91,6 +91,8 @@ pub enum Output {
     Store(StoreJob),
     /// Ask the map.
     Map(MapRequest),
+    /// Keep this entry, and put it back should the map forget it.
+    Remember(Box<Placement>),
     /// The shared area is beyond repair: start again with an empty one.
     StoreDamaged,
 }
@@ -512,6 +514,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 replication::Output::Send(to, message) => Output::Send(to, message.into()),
                 replication::Output::Store(job) => Output::Store(job),
                 replication::Output::Map(request) => Output::Map(request),
+                replication::Output::Remember(entry) => Output::Remember(entry),
                 replication::Output::Notice(notice) => {
                     self.handle_notice(notice);
                     self.deliver_loopback();

@@ -64,6 +64,7 @@ impl World {
             address: String::new(),
             rack: Some((k / per_rack).to_string()),
             state: MemberState::Active,
+            edition: 0,
         };
         let (fleet, now) = (Fleet::new(&(0..nodes).map(member).collect::<Vec<_>>()), Instant(1));
         let start = |node| {
@@ -186,7 +187,7 @@ impl World {
                     }
                 }
                 Output::Notice(Notice::Promoted { volume, .. }) => node.won.push(volume),
-                Output::Notice(_) => {}
+                Output::Notice(_) | Output::Remember(_) => {}
             }
         }
         for volume in node.won.extract_if(.., |volume| node.core.lease(*volume) > now) {

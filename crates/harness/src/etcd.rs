@@ -5,12 +5,14 @@ use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::cluster::copy_tree;
 use crate::{Port, tool, wait_for};
+
+const SNAPSHOT: &str = "map.db";
 
 /// An etcd cluster on loopback, whose members are numbered from 0. They end when it is dropped, or
 /// when the thread that started them does.
@@ -64,15 +66,13 @@ impl EtcdCluster {
 
     /// Starts a member that is down, without waiting for it.
     pub fn restart(&mut self, member: usize) -> Result<()> {
-        let peer_url = |index: usize| format!("http://{}", self.members[index].peer.address());
-        let all: Vec<_> = (0..Self::MEMBERS).map(|i| format!("m{i}={}", peer_url(i))).collect();
-        let (client, peer) = (&self.endpoints()[member], &peer_url(member));
+        let (client, peer) = (&self.endpoints()[member], &self.peer_url(member));
         let process = Command::new("setpriv")
             .arg("--pdeathsig=KILL")
             .arg(tool("etcd")?)
-            .args(["--name", &format!("m{member}"), "--initial-cluster", &all.join(",")])
+            .args(self.identity(member))
             .args(["--listen-client-urls", client, "--advertise-client-urls", client])
-            .args(["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer])
+            .args(["--listen-peer-urls", peer])
             .arg("--data-dir")
             .arg(self.dir.path().join(member.to_string()))
             .args(&self.flags)
@@ -110,6 +110,42 @@ impl EtcdCluster {
         (0..Self::MEMBERS).try_for_each(|member| self.restart(member))
     }
 
+    /// Saves a snapshot, as an operator does.
+    pub fn save_snapshot(&self) -> Result<TempDir> {
+        let saved = tempfile::tempdir()?;
+        let endpoint = format!("--endpoints={}", self.endpoints()[0]);
+        succeed(etcdctl()?.args([&endpoint, "snapshot", "save"]).arg(saved.path().join(SNAPSHOT)))?;
+        Ok(saved)
+    }
+
+    /// Makes the cluster anew from a snapshot, under the same names and so with the same id.
+    pub fn restore_snapshot(&mut self, saved: &TempDir) -> Result<()> {
+        (0..Self::MEMBERS).try_for_each(|member| self.kill(member))?;
+        for member in 0..Self::MEMBERS {
+            let dir = self.dir.path().join(member.to_string());
+            fs::remove_dir_all(&dir)?;
+            let mut restore = etcdctl()?;
+            restore.args(["snapshot", "restore"]).arg(saved.path().join(SNAPSHOT));
+            succeed(restore.args(self.identity(member)).arg("--data-dir").arg(dir))?;
+        }
+        (0..Self::MEMBERS).try_for_each(|member| self.restart(member))
+    }
+
+    fn peer_url(&self, member: usize) -> String {
+        format!("http://{}", self.members[member].peer.address())
+    }
+
+    /// The flags that tell a member who it is, and who the others are.
+    fn identity(&self, member: usize) -> [String; 3] {
+        let all: Vec<_> =
+            (0..Self::MEMBERS).map(|i| format!("m{i}={}", self.peer_url(i))).collect();
+        [
+            format!("--name=m{member}"),
+            format!("--initial-cluster={}", all.join(",")),
+            format!("--initial-advertise-peer-urls={}", self.peer_url(member)),
+        ]
+    }
+
     /// Freezes a member, so that its connections stand but nothing answers.
     pub fn pause(&self, member: usize) -> Result<()> {
         self.signal(member, Signal::STOP)
@@ -128,6 +164,16 @@ impl EtcdCluster {
     fn log(&self, member: usize) -> PathBuf {
         self.dir.path().join(format!("{member}.log"))
     }
+}
+
+fn etcdctl() -> Result<Command> {
+    Ok(Command::new(tool("etcdctl")?))
+}
+
+fn succeed(command: &mut Command) -> Result<()> {
+    let output = command.output()?;
+    ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
 }
 
 impl Drop for EtcdCluster {

@@ -31,9 +31,13 @@ use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
 use tempfile::{Builder, NamedTempFile};
 
+use crate::format::Era;
 use crate::{Entry, Error, Map, Swap, Watch, format};
 
 const MEMBER_PREFIX: &str = "node.";
+
+/// It lies beside the nodes' disks, and is never restored without them.
+const ERA: Era = Era(0);
 
 /// A map in a directory.
 #[derive(Clone, Debug)]
@@ -69,7 +73,7 @@ impl Embedded {
             Ok((generation, bytes)) => {
                 // Whoever stored it may have stopped short of making it durable.
                 sync(&history.0).and_then(|()| sync(&self.dir)).map_err(|e| self.failed(e))?;
-                Ok(Some((generation, format::decode_as(&bytes, Entry::placement)?)))
+                Ok(Some((generation, format::decode_as(&bytes, ERA, Entry::placement)?)))
             }
             Err(error) if error.kind() == ErrorKind::NotFound && self.dir.exists() => Ok(None),
             Err(error) => Err(self.failed(error)),
@@ -84,7 +88,7 @@ impl Embedded {
         // It appears with its first generation inside, so a volume's directory is never empty.
         let draft = Builder::new().prefix("new.").tempdir_in(&self.dir)?;
         let first = draft.path().join("1");
-        fs::write(&first, format::encode(placement))?;
+        fs::write(&first, format::encode(placement, ERA))?;
         sync(&first)?;
         sync(draft.path())?;
         let created = match fs::rename(draft.path(), self.history(placement.volume).0) {
@@ -97,7 +101,7 @@ impl Embedded {
 
     fn try_set_member(&self, member: &Member) -> io::Result<()> {
         let mut draft = Builder::new().prefix("new.").tempfile_in(&self.dir)?;
-        draft.write_all(&format::encode(member))?;
+        draft.write_all(&format::encode(member, ERA))?;
         draft.as_file().sync_all()?;
         draft.persist(self.dir.join(format!("{MEMBER_PREFIX}{}", member.node)))?;
         sync(&self.dir)
@@ -118,7 +122,7 @@ impl Map for Embedded {
             if found != *old {
                 return Ok(Swap::Lost(found));
             }
-            let won = match history.propose(generation + 1, &format::encode(new)) {
+            let won = match history.propose(generation + 1, &format::encode(new, ERA)) {
                 Ok(Some(proposal)) => history.adopt(generation + 1, &proposal),
                 other => other.map(|_| false),
             };
@@ -137,6 +141,10 @@ impl Map for Embedded {
     }
 
     fn set_member(&self, member: &Member) -> Result<(), Error> {
+        let is_later = |it: &Member| it.node == member.node && it.edition > member.edition;
+        if self.members()?.iter().any(is_later) {
+            return Ok(());
+        }
         self.try_set_member(member).map_err(|e| self.failed(e))
     }
 
@@ -145,7 +153,7 @@ impl Map for Embedded {
         for name in names(&self.dir).map_err(|e| self.failed(e))? {
             if name.starts_with(MEMBER_PREFIX) {
                 let bytes = fs::read(self.dir.join(name)).map_err(|e| self.failed(e))?;
-                members.push(format::decode_as(&bytes, Entry::member)?);
+                members.push(format::decode_as(&bytes, ERA, Entry::member)?);
             }
         }
         members.sort_by_key(|member| member.node);
@@ -305,6 +313,7 @@ mod tests {
             junction: None,
             way: Vec::new(),
             edition: emberfs_types::Edition::default(),
+            is_restored: false,
             epoch: Epoch(epoch),
             primary: NodeId(1),
             copies: vec![NodeId(1)],
@@ -318,7 +327,7 @@ mod tests {
             let map = Embedded::open(dir.path()).unwrap();
             map.create(&in_epoch(0)).unwrap();
             let history = map.history(VolumeId::ROOT);
-            let entry = format::encode(&in_epoch(99));
+            let entry = format::encode(&in_epoch(99), ERA);
             let frozen = history.propose(2, &entry).unwrap().unwrap();
 
             for epoch in 0..overtakers {

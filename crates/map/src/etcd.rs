@@ -5,6 +5,8 @@
 //! PREFIX/volume/V   a volume
 //! PREFIX/news/N     the latest change to a volume of which node N holds a copy, or did until then
 //! PREFIX/news/all   the latest change to the nodes or to the paths of volumes
+//! PREFIX/era        when etcd was last restored
+//! PREFIX/heard/N    the era in which node N last checked in
 //! ```
 //!
 //! A change writes its news in the same transaction. A watch is told every value that a key takes,
@@ -17,9 +19,10 @@
 //! member took it. So a slow swap is followed by a read, which returns as soon as there is a leader
 //! again, and is sent anew if the entry is still the old one.
 
+mod era;
 mod watch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
@@ -29,12 +32,13 @@ use std::time::Duration;
 use emberfs_types::{NodeId, Placement, VolumeId};
 use etcd_client::{
     Certificate, Client, Compare, CompareOp, ConnectOptions, GetOptions, GetResponse, Identity,
-    TlsOptions, Txn, TxnOp,
+    KeyValue, TlsOptions, Txn, TxnOp,
 };
 use tokio::runtime::{self, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::format::Era;
 use crate::{Entry, Error, EtcdSettings, Map, Swap, Watch, format};
 
 /// How long a member may take over a read before the next one is asked too.
@@ -53,6 +57,7 @@ const PAGE: u32 = 250;
 
 const NODES: &str = "node";
 const VOLUMES: &str = "volume";
+const HEARD: &str = "heard";
 const NEWS: &str = "news";
 const EVERYONE: &str = "all";
 
@@ -63,6 +68,8 @@ pub struct Etcd {
     members: Arc<[Arc<Member>]>,
     answered_last: Arc<AtomicUsize>,
     prefix: String,
+    /// What the last look for a restore found, and when that began.
+    era: Arc<Mutex<Option<(Era, std::time::Instant)>>>,
 }
 
 struct Member {
@@ -136,6 +143,7 @@ impl Etcd {
             members: settings.endpoints.iter().map(member).collect(),
             answered_last: Arc::default(),
             prefix: settings.prefix.trim_end_matches('/').into(),
+            era: Arc::default(),
         })
     }
 
@@ -154,6 +162,14 @@ impl Etcd {
 
     fn last_to_answer(&self) -> &Arc<Member> {
         &self.members[self.answered_last.load(Relaxed)]
+    }
+
+    /// Makes one call, to the member that answered last.
+    fn call<T>(
+        &self,
+        call: impl AsyncFnOnce(Client) -> Result<T, etcd_client::Error>,
+    ) -> Result<T, Error> {
+        self.runtime.block_on(self.last_to_answer().call(call))
     }
 
     /// A linearizable read. It goes to the member that answered last, and to one more after each
@@ -200,10 +216,10 @@ impl Etcd {
     /// A volume's entry, and the bytes in which it is stored.
     fn current(&self, volume: VolumeId) -> Result<Option<(Placement, Vec<u8>)>, Error> {
         let reply = self.get(self.key(VOLUMES, volume.0).as_bytes(), &GetOptions::new())?;
-        let Some(bytes) = reply.kvs().first().map(etcd_client::KeyValue::value) else {
+        let Some(bytes) = reply.kvs().first().map(KeyValue::value) else {
             return Ok(None);
         };
-        Ok(Some((format::decode_as(bytes, Entry::placement)?, bytes.into())))
+        Ok(Some((format::decode_as(bytes, self.present_era()?, Entry::placement)?, bytes.into())))
     }
 
     /// Stores `new`, with its news, if the volume's entry is `old`.
@@ -213,8 +229,9 @@ impl Etcd {
             Some(nodes) => nodes.into_iter().map(|node| self.key(NEWS, node.0)).collect(),
             None => vec![self.news_for_all()],
         };
-        let puts = puts([key.clone()].into_iter().chain(news), &format::encode(new));
-        let mut expected = old.map(format::encode);
+        let era = self.known_era()?;
+        let puts = puts([key.clone()].into_iter().chain(news), &format::encode(new, era));
+        let mut expected = old.map(|old| format::encode(old, era));
         let (sender, answers) = mpsc::channel();
         // How many sendings may have taken effect.
         let mut in_doubt = 0;
@@ -234,7 +251,7 @@ impl Etcd {
                 }
                 Err(_) => in_doubt += 1,
             }
-            // Another version of emberfs may have spelled the same entry differently.
+            // Another era, or another version of emberfs, may have spelled the same entry differently.
             let found;
             (found, expected) = self.current(new.volume)?.unzip();
             if found.as_ref() == old {
@@ -282,8 +299,9 @@ impl Etcd {
             if revision == 0 {
                 revision = revision_of(&page);
             }
+            let era = self.present_era()?;
             for entry in page.kvs() {
-                entries.push(format::decode(entry.value())?);
+                entries.push(format::decode(entry.value(), era)?);
             }
             match page.kvs().last() {
                 Some(last) if page.more() => from = [last.key(), &[0]].concat(),
@@ -312,15 +330,47 @@ impl Map for Etcd {
 
     fn set_member(&self, node: &emberfs_types::Member) -> Result<(), Error> {
         let key = self.key(NODES, node.node.0);
-        // This finds a member that is up.
-        self.get(key.as_bytes(), &GetOptions::new())?;
-        let txn = Txn::new().and_then(puts([key, self.news_for_all()], &format::encode(node)));
-        let put = self.last_to_answer().call(async |mut client| client.txn(txn).await);
-        self.runtime.block_on(put).map(drop)
+        let puts =
+            puts([key.clone(), self.news_for_all()], &format::encode(node, self.known_era()?));
+        // Each further round means that somebody else has written the entry.
+        loop {
+            let reply = self.get(key.as_bytes(), &GetOptions::new())?;
+            let stored = reply.kvs().first();
+            let decode = |it: &KeyValue| format::decode_as(it.value(), Era(0), Entry::member);
+            let found = stored.map(decode).transpose()?;
+            if found.is_some_and(|found| found.edition > node.edition || found == *node) {
+                return Ok(());
+            }
+            let since = stored.map_or(0, KeyValue::mod_revision);
+            let unchanged = Compare::mod_revision(key.clone(), CompareOp::Equal, since);
+            let txn = Txn::new().when([unchanged]).and_then(puts.clone());
+            if self.call(async |mut client| client.txn(txn).await)?.succeeded() {
+                return Ok(());
+            }
+        }
     }
 
     fn members(&self) -> Result<Vec<emberfs_types::Member>, Error> {
         Ok(self.scan(NODES, 0, None, 0)?.into_iter().filter_map(Entry::member).collect())
+    }
+
+    fn check_in(&self, node: NodeId) -> Result<(), Error> {
+        let (key, era) = (self.key(HEARD, node.0), self.known_era()?);
+        if era == Era::default() {
+            return Ok(());
+        }
+        self.call(async |mut client| client.put(key, era.0.to_string(), None).await).map(drop)
+    }
+
+    fn unheard(&self, nodes: &[NodeId]) -> Result<Vec<NodeId>, Error> {
+        let all = self.get(self.table(HEARD).as_bytes(), &GetOptions::new().with_prefix())?;
+        let era = self.present_era()?;
+        let heard = all.kvs().iter().filter(|it| it.value() == era.0.to_string().as_bytes());
+        let heard: BTreeSet<_> = heard.map(KeyValue::key).collect();
+        let is_heard = |node: &NodeId| {
+            era == Era::default() || heard.contains(self.key(HEARD, node.0).as_bytes())
+        };
+        Ok(nodes.iter().copied().filter(|node| !is_heard(node)).collect())
     }
 
     fn watch(&self, node: Option<NodeId>) -> Result<Box<dyn Watch>, Error> {

@@ -10,6 +10,7 @@
 mod embedded;
 mod etcd;
 mod format;
+mod memory;
 mod service;
 
 use std::io;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use embedded::Embedded;
 pub use etcd::Etcd;
+pub use memory::Memory;
 pub use service::{Curiosity, REQUEST_TIMEOUT, Service};
 
 /// Why the map gave no answer. A swap or a creation that fails may still have happened.
@@ -106,11 +108,21 @@ pub trait Map: Send + Sync {
     /// Every placement, in order of volume.
     fn list(&self) -> Result<Vec<Placement>, Error>;
 
-    /// Stores a node's entry, whatever it was.
+    /// Stores a node's entry, unless the map has a later edition of it.
     fn set_member(&self, member: &Member) -> Result<(), Error>;
 
     /// Every member, in order of node.
     fn members(&self) -> Result<Vec<Member>, Error>;
+
+    /// Notes that a node has put back all that it knew better than the map.
+    fn check_in(&self, _: NodeId) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// Those of `nodes` that have not checked in since the map was last restored.
+    fn unheard(&self, _nodes: &[NodeId]) -> Result<Vec<NodeId>, Error> {
+        Ok(Vec::new())
+    }
 
     /// Starts to follow the map. A `node` may be spared the changes that have an
     /// [audience](Placement::audience) without it: a lost rack makes thousands, and few concern any

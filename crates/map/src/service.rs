@@ -6,8 +6,8 @@
 //! failure does not spin.
 //!
 //! Nothing is reported of a volume before the junctions inside it are known, or a lookup would find
-//! the directory that one covers. And what a map restored from a backup has never heard of, this
-//! node and the volumes that it holds, is put back.
+//! the directory that one covers. And after each listing, what the map has forgotten of the node's
+//! [`Memory`] is put back.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -19,7 +19,7 @@ use std::{io, thread};
 use emberfs_types::{MapEvent, MapRequest, Member, NodeId, Placement, VolumeId};
 use tracing::{info, warn};
 
-use crate::{Entry, Error, Map, Swap, Watch};
+use crate::{Entry, Error, Map, Memory, Swap, Watch};
 
 /// How long a request may take before it is answered with [`MapEvent::Failed`].
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -57,6 +57,7 @@ impl Curiosity {
 struct Shared {
     map: Arc<dyn Map>,
     node: NodeId,
+    memory: Memory,
     curiosity: Curiosity,
     is_down: AtomicBool,
     requests: Mutex<Requests>,
@@ -82,21 +83,13 @@ struct Requests {
     stopped: bool,
 }
 
-/// The entries that name this node, as last heard.
-#[derive(Clone, Default)]
-struct Own {
-    member: Option<Member>,
-    placements: BTreeMap<VolumeId, Placement>,
-}
-
 impl Service {
     /// Starts the threads. Every placement arrives as [`MapEvent::Seen`] as soon as the map
     /// answers, and again as [`Map::watch`] says. `wake` is called after each event becomes ready.
-    /// `held` are the entries that the node's disk remembers, to put back if the map lacks them.
     pub fn start(
         map: Arc<dyn Map>,
         node: NodeId,
-        held: Vec<Placement>,
+        memory: Memory,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let (sender, events) = mpsc::channel();
@@ -104,6 +97,7 @@ impl Service {
         let shared = Arc::new(Shared {
             map,
             node,
+            memory,
             curiosity: Curiosity::default(),
             is_down: AtomicBool::new(false),
             requests: Mutex::default(),
@@ -114,7 +108,7 @@ impl Service {
             wake: Box::new(wake),
         });
         let service = Self { shared, events, members };
-        service.spawn("map-watch", |shared| shared.follow(held))?;
+        service.spawn("map-watch", Shared::follow)?;
         service.spawn("map-timer", Shared::expire)?;
         for _ in 0..WORKERS {
             service.spawn("map-request", Shared::serve)?;
@@ -153,6 +147,11 @@ impl Service {
         requests.pending.insert(ticket, (volume, Instant::now() + REQUEST_TIMEOUT));
         requests.queue.push_back((ticket, request));
         self.shared.submitted.notify_one();
+    }
+
+    /// Keeps a volume's entry as its copy here knows it, in case the map forgets.
+    pub fn remember(&self, entry: Placement) {
+        self.shared.memory.keep_placement(entry);
     }
 
     /// The next event, if one is ready. Takes no lock and makes no system call.
@@ -254,11 +253,10 @@ impl Shared {
         }
     }
 
-    fn follow(&self, held: Vec<Placement>) {
-        let placements = held.into_iter().map(|held| (held.volume, held)).collect();
-        let (mut own, mut watch) = (Own { member: None, placements }, None);
+    fn follow(&self) {
+        let mut watch = None;
         while !self.lock().stopped {
-            let Err(error) = self.relay_news(&mut watch, &mut own) else { continue };
+            let Err(error) = self.relay_news(&mut watch) else { continue };
             if !self.is_down.swap(true, Relaxed) {
                 warn!("{error}; reads and fsyncs go on, but takeovers and moves wait for the map");
             }
@@ -267,14 +265,14 @@ impl Shared {
     }
 
     /// Passes on what a watch reports, until it fails or is no longer the one wanted.
-    fn relay_news(&self, last: &mut Option<Box<dyn Watch>>, own: &mut Own) -> Result<(), Error> {
+    fn relay_news(&self, last: &mut Option<Box<dyn Watch>>) -> Result<(), Error> {
         let is_curious = self.curiosity.is_aroused();
         if is_curious || !last.as_mut().map_or(Ok(false), |watch| watch.resume())? {
             *last = None;
         }
         let watch = match last {
             Some(resumed) => resumed,
-            None => last.insert(self.list((!is_curious).then_some(self.node), own)?),
+            None => last.insert(self.list((!is_curious).then_some(self.node))?),
         };
         self.lock().open = true;
         self.submitted.notify_all();
@@ -282,25 +280,26 @@ impl Shared {
             info!("the map answers again");
         }
         while !self.lock().stopped && self.curiosity.is_aroused() == is_curious {
-            self.relay(watch.next(WATCH_SLICE)?, own);
+            self.relay(watch.next(WATCH_SLICE)?);
         }
         Ok(())
     }
 
     /// Starts a watch, and passes on its listing. That comes in pages, and is never whole in memory.
-    fn list(&self, node: Option<NodeId>, own: &mut Own) -> Result<Box<dyn Watch>, Error> {
-        let (mut watch, mut missing) = (self.map.watch(node)?, own.clone());
+    fn list(&self, node: Option<NodeId>) -> Result<Box<dyn Watch>, Error> {
+        let (mut watch, mut gaps) = (self.map.watch(node)?, self.memory.gaps());
         loop {
             let page = watch.next(WATCH_SLICE)?;
-            missing.strike_out(&page);
-            self.relay(page, own);
+            gaps.strike_out(&page);
+            self.relay(page);
             if !watch.is_listing() {
-                return self.put_back(&missing).map(|()| watch);
+                gaps.fill(&*self.map)?;
+                return self.map.check_in(self.node).map(|()| watch);
             }
         }
     }
 
-    fn relay(&self, entries: Vec<Entry>, own: &mut Own) {
+    fn relay(&self, entries: Vec<Entry>) {
         let (mut members, mut placements) = (Vec::new(), Vec::new());
         for entry in entries {
             match entry {
@@ -308,40 +307,13 @@ impl Shared {
                 Entry::Placement(placement) => placements.push(placement),
             }
         }
-        if let Some(member) = members.iter().rfind(|member| member.node == self.node) {
-            own.member = Some(member.clone());
-        }
+        self.memory.keep_members(&mut members);
         if !members.is_empty() && self.members.send(members).is_ok() {
             (self.wake)();
         }
         placements.sort_by_key(|placement| Reverse(placement.path.len()));
         for placement in placements {
-            if placement.copies.contains(&self.node) {
-                own.placements.insert(placement.volume, placement.clone());
-            } else {
-                own.placements.remove(&placement.volume);
-            }
             self.emit(MapEvent::Seen(placement));
-        }
-    }
-
-    /// An entry that is merely old is put right by the volume's primary.
-    fn put_back(&self, missing: &Own) -> Result<(), Error> {
-        for (volume, placement) in &missing.placements {
-            warn!(%volume, "the map has lost a volume that this node holds; putting it back");
-            self.map.create(placement)?;
-        }
-        missing.member.as_ref().map_or(Ok(()), |member| self.map.set_member(member))
-    }
-}
-
-impl Own {
-    fn strike_out(&mut self, listed: &[Entry]) {
-        for entry in listed {
-            match entry {
-                Entry::Member(found) => drop(self.member.take_if(|own| own.node == found.node)),
-                Entry::Placement(found) => drop(self.placements.remove(&found.volume)),
-            }
         }
     }
 }

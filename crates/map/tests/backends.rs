@@ -9,7 +9,9 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use emberfs_harness::{EtcdCluster, wait_for};
-use emberfs_map::{Embedded, Entry, Error, EtcdSettings, Location, Map, Service, Swap, Watch};
+use emberfs_map::{
+    Embedded, Entry, Error, EtcdSettings, Location, Map, Memory, Service, Swap, Watch,
+};
 use emberfs_types::{
     Epoch, FileId, MapEvent, MapRequest, Member, MemberState, Name, NodeId, Placement, VolumeId,
 };
@@ -22,6 +24,7 @@ fn placement(volume: u32, epoch: u64, primary: u32) -> Placement {
         junction: Some((FileId::ROOT, Name::new(b"not UTF-8: \xff").unwrap())),
         way: Vec::new(),
         edition: emberfs_types::Edition::default(),
+        is_restored: false,
         epoch: Epoch(epoch),
         primary: NodeId(primary),
         copies: [1, 2, 3].map(NodeId).into(),
@@ -70,7 +73,8 @@ fn check_basics(map: &dyn Map) {
     assert_eq!(map.list().unwrap(), [placement(9, 0, 1), second]);
 
     for state in [MemberState::Active, MemberState::Draining] {
-        let member = Member { node: NodeId(7), address: "mail7:7400".into(), rack: None, state };
+        let member =
+            Member { node: NodeId(7), address: "mail7:7400".into(), rack: None, state, edition: 0 };
         map.set_member(&member).unwrap();
         assert_eq!(news(), Entry::from(&member));
         assert_eq!(map.members().unwrap(), [member]);
@@ -162,6 +166,37 @@ fn a_broken_watch_is_resumed_unless_etcd_has_been_restored() {
 }
 
 #[test]
+fn entries_are_restored_after_each_restore_of_a_snapshot_and_not_after_a_restart() {
+    let mut etcd = EtcdCluster::start(&[]).unwrap();
+    let location = Location::Etcd(settings(&etcd));
+    let (map, entry) = (location.open().unwrap(), placement(0, 1, 1));
+    let restored = Placement { is_restored: true, ..entry.clone() };
+    // A client that has just started, as a node's that could be misled has.
+    let read = || patiently(|| location.open()?.read(entry.volume)).unwrap();
+    patiently(|| map.create(&entry));
+    let mut snapshots = vec![etcd.save_snapshot().unwrap()];
+
+    // The first snapshot twice, and then one of a map that has been restored before.
+    for which in [0, 0, 1] {
+        (0..EtcdCluster::MEMBERS).for_each(|member| etcd.kill(member).unwrap());
+        (0..EtcdCluster::MEMBERS).for_each(|member| etcd.restart(member).unwrap());
+        assert_eq!(read(), entry);
+        let mut watch = patiently(|| map.watch(Some(NodeId(1))));
+        patiently(|| watch.next(Duration::ZERO));
+
+        etcd.restore_snapshot(&snapshots[which]).unwrap();
+        assert_eq!(read(), restored);
+        assert!(!patiently(|| watch.resume()));
+        patiently(|| map.check_in(NodeId(1)));
+        assert_eq!(patiently(|| map.unheard(&[NodeId(1), NodeId(2)])), [NodeId(2)]);
+        patiently(|| map.check_in(NodeId(2)));
+        patiently(|| map.swap(&restored, &entry));
+        assert_eq!(read(), entry);
+        snapshots.push(etcd.save_snapshot().unwrap());
+    }
+}
+
+#[test]
 fn in_etcd_a_node_hears_of_other_nodes_volumes_only_if_curious() {
     let etcd = EtcdCluster::start(&[]).unwrap();
     let map = Location::Etcd(settings(&etcd)).open().unwrap();
@@ -182,7 +217,7 @@ fn in_etcd_a_node_hears_of_other_nodes_volumes_only_if_curious() {
         assert_eq!(news(), [Entry::from(new)]);
     }
 
-    let curious = Service::start(map.clone(), NodeId(9), Vec::new(), || ()).unwrap();
+    let curious = Service::start(map.clone(), NodeId(9), Memory::default(), || ()).unwrap();
     wait_to_see(&curious, &moved);
     curious.curiosity().arouse();
     wait_to_see(&curious, &moved);
@@ -197,7 +232,8 @@ fn claims_and_news_go_on_whichever_member_of_etcd_is_lost() {
     let location = Location::Etcd(settings(&etcd));
     let map = location.open().unwrap();
     map.create(&placement(0, 0, 1)).unwrap();
-    let observer = Service::start(location.open().unwrap(), NodeId(1), Vec::new(), || ()).unwrap();
+    let observer =
+        Service::start(location.open().unwrap(), NodeId(1), Memory::default(), || ()).unwrap();
     wait_to_see(&observer, &placement(0, 0, 1));
     let claim_and_see = || {
         let new = patiently(|| {
@@ -330,7 +366,7 @@ fn a_request_that_hangs_fails_once_and_holds_up_no_other() {
     let dir = tempfile::tempdir().unwrap();
     let map = Arc::new(Hanging(Embedded::open(dir.path()).unwrap(), AtomicBool::new(true)));
     (0..=32).for_each(|volume| assert!(map.create(&placement(volume, 0, 1)).unwrap()));
-    let service = Service::start(map.clone(), NodeId(1), Vec::new(), || ()).unwrap();
+    let service = Service::start(map.clone(), NodeId(1), Memory::default(), || ()).unwrap();
 
     service.submit(MapRequest::Read(VolumeId::ROOT));
     let mut expected = BTreeMap::from([(VolumeId::ROOT, MapEvent::Failed(VolumeId::ROOT))]);

@@ -118,8 +118,9 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
         warn!(?damage, "the journal is damaged; what it has lost will come from the peers");
     }
     let charters = recovery.copies.values().filter_map(|copy| copy.charter.as_ref());
-    let held = charters.map(|charter| charter.placement.clone()).collect();
-    let map = emberfs_map::Service::start(config.map.open()?, config.node, held, bell.ringer())?;
+    let held = charters.map(|charter| charter.placement.clone());
+    let memory = emberfs_map::Memory::open(held, config.data_dir.join("nodes.json"));
+    let map = emberfs_map::Service::start(config.map.open()?, config.node, memory, bell.ringer())?;
     let ledger =
         MappedLedger::open(&config.runtime_dir()).map_err(|error| Error::Log("ledger", error))?;
 

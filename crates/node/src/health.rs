@@ -125,6 +125,11 @@ impl Status {
             WaitingFor::Map => {
                 "No primary until the map answers. If this lasts, check etcd.".into()
             }
+            WaitingFor::Confirmation => format!(
+                "The map has been restored, and may name former copies. Start every node that you \
+                 can, and then run: emberfs confirm-map {}",
+                self.mount.display()
+            ),
             WaitingFor::Promise(_) => "No primary until the old lease runs out, in seconds.".into(),
             WaitingFor::Quorum if !copy.replicas.is_empty() => format!(
                 "No second copy answers. Bring back one of nodes {}, or the network to it.",

@@ -14,7 +14,6 @@ use emberfs_types::{
     StoredCopy, VolumeId,
 };
 
-use crate::Notice;
 use crate::claim::Claim;
 use crate::context::Cx;
 use crate::digest::Area;
@@ -28,6 +27,7 @@ use crate::log::Log;
 use crate::map::MapReads;
 use crate::message::{Condition, Excuse, Topic, Trust};
 use crate::takeover::Takeover;
+use crate::{Notice, Output};
 
 /// How often to try a full journal. Room may be made by any volume, or by the journal itself.
 const JOURNAL_RETRY: Duration = Duration::from_millis(2);
@@ -44,6 +44,9 @@ pub(crate) struct VolumeCopy {
     pub volume: VolumeId,
     /// The map's entry as last heard, which may be old.
     pub placement: Placement,
+    /// The entry to put back should the map forget it, and whether the shell has yet to be told.
+    pub kept: Placement,
+    pub is_kept_news: bool,
     /// Which nodes hold the copies. This node may not be one: it may be joining, or have left.
     pub roster: Roster,
     /// As in [`Charter`](emberfs_types::Charter).
@@ -54,8 +57,8 @@ pub(crate) struct VolumeCopy {
     pub reign: Option<(Epoch, NodeId)>,
     pub role: Role,
     pub trust: Trust,
-    /// Whether the map has been read since this node started. Until then the copy may have
-    /// forgotten a seal, and takes no part in anything (R13).
+    /// Whether the map has been read since this node started, and was not restored. Until then the
+    /// copy may have forgotten a seal or a roster, and takes no part in anything (R13).
     pub has_read_map: bool,
     pub map: MapReads,
     pub promise: Promise,
@@ -82,15 +85,17 @@ impl VolumeCopy {
         started: Instant,
         now: Instant,
     ) -> Self {
-        let (roster, breaches) = match journal.charter.take() {
-            Some(charter) => (charter.roster, charter.breaches),
-            None => (Roster::from(&placement), Vec::new()),
+        let (kept, roster, breaches) = match journal.charter.take() {
+            Some(charter) => (charter.placement, charter.roster, charter.breaches),
+            None => (placement.clone(), Roster::from(&placement), Vec::new()),
         };
         let log = Log::recover(placement.volume, journal, stored.digested, now);
         let epoch =
             placement.epoch.max(log.sealed()).max(log.last().epoch).max(roster.edition.epoch);
         Self {
             volume: placement.volume,
+            kept,
+            is_kept_news: false,
             roster,
             breaches,
             placement,
@@ -180,6 +185,9 @@ impl VolumeCopy {
         deadline = deadline.min(self.map.advance(cx, self.volume));
         self.deadline = deadline.min(self.import(cx)).min(self.export(cx)).min(self.digest(cx));
         self.unstage(cx);
+        if std::mem::take(&mut self.is_kept_news) {
+            cx.outputs.push_back(Output::Remember(self.kept.clone().into()));
+        }
     }
 
     pub fn handle_topic(&mut self, cx: &mut Cx<'_>, from: NodeId, topic: Topic) {

@@ -48,7 +48,9 @@ mod status;
 mod takeover;
 mod vouch;
 
-use emberfs_types::{Epoch, Incarnation, Index, MapRequest, NodeId, Record, StoreJob, VolumeId};
+use emberfs_types::{
+    Epoch, Incarnation, Index, MapRequest, NodeId, Placement, Record, StoreJob, VolumeId,
+};
 
 pub use handover::Refusal;
 pub use message::Message;
@@ -75,6 +77,8 @@ pub enum Output {
     Store(StoreJob),
     /// Ask this of the map.
     Map(MapRequest),
+    /// Keep this entry, and put it back should the map forget it.
+    Remember(Box<Placement>),
     /// Tell this to whoever serves the volume.
     Notice(Notice),
 }

@@ -3,6 +3,11 @@
 //! Anything heard from the map may be old by the time that it arrives, and the map itself may have
 //! been restored from a backup. So an entry only ever raises the epoch and the roster, and what
 //! depends on its being current is done by compare-and-swap.
+//!
+//! A node that starts has only the map's word for who the copies are, and whether the volume has ever
+//! begun: it and the others that are named may all have lost what they knew. So it does not join under
+//! a restored entry. That is confirmed by copies that have stayed up, once a quorum of them stands
+//! behind a lease or a claim, or else by the operator, when every node has put back what it knows.
 
 use std::time::Duration;
 
@@ -18,6 +23,9 @@ use crate::message::Trust;
 /// How long to wait before asking the map again, when it has failed and when it is silent.
 const MAP_RETRY: Duration = Duration::from_millis(100);
 pub(crate) const MAP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How often a restored entry is read, until it has been confirmed.
+const RESTORED_RECHECK: Duration = Duration::from_secs(1);
 
 /// Reads of one volume's entry: one at a time, and repeated until answered.
 pub(crate) struct MapReads {
@@ -68,7 +76,9 @@ impl VolumeCopy {
                 (self.map.awaited_until, self.map.answered) = (None, cx.now);
                 self.adopt(cx, read);
                 self.takeover.end_swap(cx.now);
-                if !self.has_read_map {
+                if self.placement.is_restored {
+                    self.map.read_by(cx.now + RESTORED_RECHECK);
+                } else if !self.has_read_map {
                     self.join(cx);
                 }
                 self.confirm_map(cx);
@@ -105,7 +115,7 @@ impl VolumeCopy {
         }
     }
 
-    /// The first read of the map. A claim is in the map before any copy seals it, so the epoch
+    /// The first read of an entry that is not restored. A claim is in the map before any copy seals it, so the epoch
     /// now known is at least any that this node sealed, acknowledged or promised in a past life.
     /// If the map has been restored that is not so, which is what `vouch` is for.
     fn join(&mut self, cx: &mut Cx<'_>) {
@@ -134,7 +144,8 @@ impl VolumeCopy {
                 if is_renewal && self.placement.epoch == epoch {
                     new.edition = self.placement.edition;
                 }
-                if new == self.placement {
+                new.is_restored |= self.placement.is_restored && leading.lease(cx.now) <= cx.now;
+                if new == self.placement && !new.is_restored {
                     leading.vigil.handle_read(cx.now);
                     leading.handover.iter_mut().for_each(|handover| handover.has_read_map = true);
                 }

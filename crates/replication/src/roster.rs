@@ -86,18 +86,24 @@ impl VolumeCopy {
         !self.breaches.is_empty() && self.is_abandoned(self.committed_position())
     }
 
-    /// The map's entry, with the copies put right. The map is not told of an exchange.
+    /// The map's entry, with the copies put right. The map is not told of an exchange, and during
+    /// one this copy may not know what came before.
     pub fn entry(&self) -> Placement {
         let mut entry = self.placement.clone();
         if self.roster.exchange.is_none() {
             (entry.edition, entry.copies) = (self.roster.edition, self.roster.copies.clone());
+            entry.is_restored = false;
         }
         entry
     }
 
     fn keep_charter(&mut self) {
+        let entry = Placement { epoch: self.epoch, is_restored: true, ..self.entry() };
+        // During an exchange, what was kept before it may be later than what the map last said.
+        self.kept = entry.mended(&self.kept).unwrap_or(entry);
+        self.is_kept_news = true;
         self.log.keep(Charter {
-            placement: Placement { epoch: self.epoch, ..self.entry() },
+            placement: self.kept.clone(),
             roster: self.roster.clone(),
             breaches: self.breaches.clone(),
         });

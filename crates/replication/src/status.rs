@@ -121,6 +121,8 @@ pub struct ReplicaStatus {
 pub enum WaitingFor {
     /// The map must be read, or take a claim.
     Map,
+    /// The map has been restored, and its entry must be confirmed.
+    Confirmation,
     /// A promise must run out, which takes this much longer.
     Promise(Duration),
     /// Too few copies can be trusted without hearing from these.
@@ -133,6 +135,7 @@ impl fmt::Display for WaitingFor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Map => write!(f, "the map"),
+            Self::Confirmation => write!(f, "`emberfs confirm-map MOUNT`, after a restore"),
             Self::Promise(left) => write!(f, "the old lease to run out, in {left:.1?}"),
             Self::Quorum => write!(f, "a second copy to answer"),
             Self::Copies(nodes) => {
@@ -197,6 +200,7 @@ impl VolumeCopy {
     fn waiting_for(&self, cx: &Cx<'_>) -> Option<WaitingFor> {
         let left = self.promise.until - cx.now;
         match &self.role {
+            _ if !self.has_read_map && self.placement.is_restored => Some(WaitingFor::Confirmation),
             _ if !self.has_read_map => Some(WaitingFor::Map),
             _ if self.is_stranded() => None,
             Role::Leading(leading) if leading.is_serving && leading.lease(cx.now) > cx.now => None,

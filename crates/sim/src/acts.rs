@@ -90,6 +90,7 @@ impl World {
                     world.give(life, Input::GiveUp(gone));
                 }
             }
+            world.confirm_map();
             world.is_whole()
                 && world.nodes().all(|node| Some(node) == gone || world.is_repaired(node))
         })?;

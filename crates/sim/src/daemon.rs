@@ -119,6 +119,8 @@ impl World {
             log_bytes: setup.history_bytes.unwrap_or(setup.journal_bytes),
         };
         let started = machine.clock.read(now);
+        let charters = recovery.copies.values().filter_map(|copy| copy.charter.as_ref());
+        let held = charters.map(|charter| charter.placement.clone()).collect();
         let recovered = Recovered { journal: recovery.copies, stored: worker.stored(), started };
         let ledger = machine.ledger.clone();
         let rng = SmallRng::seed_from_u64(seed).into();
@@ -142,6 +144,7 @@ impl World {
             digested_bytes: 0,
         });
         self.coverage[Path::Repeats] += self.machine_mut(node).kernel.resend();
+        self.map.recall(node, held);
         self.watch_map(life);
         self.agenda.after(Duration::from_secs(1), Event::Scrub(life));
         self.wake(node);
@@ -300,6 +303,7 @@ impl World {
                 Deed::Output(Output::Send(to, message)) => self.send(life.node, to, &message),
                 Deed::Output(Output::Store(job)) => self.submit_job(life, job),
                 Deed::Output(Output::Map(request)) => self.ask_map(life, request),
+                Deed::Output(Output::Remember(entry)) => self.map.remember(life.node, *entry),
                 Deed::Output(Output::StoreDamaged) => self.set_store_aside(life.node),
                 Deed::Flush => self.begin_flush(life),
                 Deed::Answer(id, answer) => self.answer(life.node, id, answer),

@@ -1,7 +1,7 @@
 //! The map: linearizable, but slow, sometimes out of reach, apt to lose an answer, and now and
-//! then restored from a backup.
+//! then restored from a backup. The operator then confirms it, once it has heard from every node.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use emberfs_types::{
@@ -9,7 +9,7 @@ use emberfs_types::{
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::SliceRandom;
 
 use crate::daemon::{Input, Life};
 use crate::world::{Event, World};
@@ -20,18 +20,16 @@ const LATENCY: Duration = Duration::from_millis(3);
 /// How long the map's client takes to give up on a request, or to try its watch again.
 const PATIENCE: Duration = Duration::from_millis(500);
 
+#[derive(Default)]
 pub struct Map {
     /// By volume.
     pub placements: Vec<Placement>,
-    backups: Vec<Backup>,
-    /// The last backup restored, and the entries that it replaced.
-    restored: Option<(usize, Vec<Placement>)>,
-}
-
-struct Backup {
-    placements: Vec<Placement>,
-    /// The nodes that have lost data since.
-    losers: BTreeSet<NodeId>,
+    backups: Vec<Vec<Placement>>,
+    /// The entries that the last restore replaced, and the nodes that have not checked in since.
+    replaced: Vec<Placement>,
+    unheard: BTreeSet<NodeId>,
+    /// What each daemon would put back.
+    memories: BTreeMap<(NodeId, VolumeId), Placement>,
 }
 
 impl Map {
@@ -47,41 +45,45 @@ impl Map {
                 junction: Name::new(name.as_bytes()).ok().map(|name| (FileId::ROOT, name)),
                 way: Vec::new(),
                 edition: emberfs_types::Edition::default(),
+                is_restored: false,
                 epoch: Epoch(0),
                 primary: copies[0],
                 copies,
             }
         };
-        let placements = (0..setup.plan.volumes).map(place).collect();
-        Self { placements, backups: Vec::new(), restored: None }
+        let placements: Vec<_> = (0..setup.plan.volumes).map(place).collect();
+        Self { backups: vec![placements.clone()], placements, ..Self::default() }
     }
 
     /// Each volume's entry, or one with later copies that the map has forgotten.
     pub fn truth(&self) -> impl Iterator<Item = &Placement> {
         self.placements.iter().enumerate().map(|(volume, entry)| {
-            let replaced = self.restored.as_ref().map(|(_, replaced)| &replaced[volume]);
-            replaced.filter(|it| it.edition > entry.edition).unwrap_or(entry)
+            self.replaced.get(volume).filter(|it| it.edition > entry.edition).unwrap_or(entry)
         })
     }
 
     pub fn back_up(&mut self) {
-        let placements = self.truth().cloned().collect();
-        self.backups.push(Backup { placements, losers: BTreeSet::new() });
+        self.backups.push(self.truth().cloned().collect());
     }
 
-    fn misleads(&self, entries: &[Placement]) -> bool {
-        self.truth().zip(entries).any(|(truth, entry)| truth.copies != entry.copies)
+    /// A daemon starts, and knows only what its journal holds.
+    pub fn recall(&mut self, node: NodeId, held: Vec<Placement>) {
+        self.memories.retain(|&(owner, _), _| owner != node);
+        self.memories.extend(held.into_iter().map(|entry| ((node, entry.volume), entry)));
     }
 
-    /// Former copies remember that they are former, but not if two of them have lost their disks.
-    /// Returns whether this node may lose its own, and if so notes that it has.
-    pub fn admit_loss(&mut self, node: NodeId) -> bool {
-        let restored = self.restored.as_ref().filter(|_| self.misleads(&self.placements));
-        if restored.is_some_and(|&(at, _)| self.backups[at].losers.iter().any(|&it| it != node)) {
-            return false;
+    pub fn remember(&mut self, node: NodeId, entry: Placement) {
+        self.memories.insert((node, entry.volume), entry);
+    }
+
+    fn check_in(&mut self, node: NodeId) {
+        for entry in &mut self.placements {
+            let known = self.memories.get(&(node, entry.volume));
+            if let Some(mended) = known.and_then(|known| entry.mended(known)) {
+                *entry = mended;
+            }
         }
-        self.backups.iter_mut().for_each(|backup| _ = backup.losers.insert(node));
-        true
+        self.unheard.remove(&node);
     }
 }
 
@@ -130,10 +132,7 @@ impl World {
             let Placement { epoch, primary, copies, .. } = &new;
             trace!(self, "map: volume {volume} epoch {epoch} primary {primary} of {copies:?}");
             let audience = audience.unwrap_or_else(|| self.nodes().collect()).into_iter();
-            for watcher in audience.filter_map(|node| self.life(node)).collect::<Vec<_>>() {
-                let delay = self.about(LATENCY);
-                self.agenda.after(delay, Event::MapWatched(watcher));
-            }
+            audience.for_each(|node| self.watch_soon(node));
             answer = MapEvent::Swapped(new);
         }
         if !self.reaches_map(life.node) || self.is_noisy() {
@@ -145,22 +144,36 @@ impl World {
 
     /// Puts the map back as it once was. Every watch starts afresh.
     pub fn restore_map(&mut self) {
-        let map = &mut self.map;
-        let is_fair = |it: &Backup| it.losers.len() <= 1 || !map.misleads(&it.placements);
-        let fair: Vec<_> = (0..map.backups.len()).filter(|&at| is_fair(&map.backups[at])).collect();
         // The older, the more it has forgotten.
-        let draws = [(); 3].map(|()| fair.choose(&mut self.rng));
-        let &at = draws.into_iter().flatten().min().expect("a backup has just been made");
-        let replaced: Vec<_> = map.truth().cloned().collect();
-        map.placements.clone_from(&map.backups[at].placements);
-        for (old, new) in map.placements.iter().zip(&replaced) {
+        let draws = [(); 3].map(|()| self.rng.random_range(0..self.map.backups.len()));
+        let at = draws.into_iter().min().expect("there are three");
+        self.map.unheard = self.nodes().collect();
+        let map = &mut self.map;
+        map.replaced = map.truth().cloned().collect();
+        map.placements.clone_from(&map.backups[at]);
+        for (old, new) in map.placements.iter_mut().zip(&map.replaced) {
+            old.is_restored = true;
             self.coverage[Path::Restores] += u64::from(old.epoch < new.epoch);
             self.coverage[Path::RestoredCopies] += u64::from(old.copies != new.copies);
         }
-        map.restored = Some((at, replaced));
         trace!(self, "map: restored to {:?}", self.map.placements);
-        for life in self.nodes().filter_map(|node| self.life(node)).collect::<Vec<_>>() {
-            self.watch_map(life);
+        self.nodes().for_each(|node| self.watch_soon(node));
+    }
+
+    /// Does as `emberfs confirm-map` does, without any node that is gone for good.
+    pub fn confirm_map(&mut self) {
+        let is_due = self.map.unheard.iter().all(|&node| self.machine(node).is_gone);
+        if is_due && self.map.placements.iter().any(|entry| entry.is_restored) {
+            self.map.placements.iter_mut().for_each(|entry| entry.is_restored = false);
+            trace!(self, "map: confirmed as {:?}", self.map.placements);
+            self.nodes().for_each(|node| self.watch_soon(node));
+        }
+    }
+
+    fn watch_soon(&mut self, node: NodeId) {
+        if let Some(life) = self.life(node) {
+            let delay = self.about(LATENCY);
+            self.agenda.after(delay, Event::MapWatched(life));
         }
     }
 
@@ -170,6 +183,13 @@ impl World {
             let mean = if self.is_noisy() { PATIENCE } else { LATENCY };
             for placement in self.map.placements.clone() {
                 self.tell(life, mean, MapEvent::Seen(placement));
+            }
+            if self.life(life.node) == Some(life) && self.map.unheard.contains(&life.node) {
+                self.map.check_in(life.node);
+                // The operator takes a while, in which the copies that stayed up get there first.
+                let delay = self.about(PATIENCE);
+                self.calm_at = self.calm_at.max(self.now() + delay);
+                self.agenda.after(delay, Event::MapConfirmed);
             }
         } else if self.life(life.node) == Some(life) {
             self.agenda.after(PATIENCE, Event::MapWatched(life));

@@ -34,6 +34,8 @@ pub enum Event {
     },
     MapAsked(Life, MapRequest),
     MapWatched(Life),
+    /// The operator tries to confirm a restored map.
+    MapConfirmed,
     /// The supervisor stops waiting for a daemon, and fails the calls.
     Outage(NodeId),
     Step(u32),
@@ -149,6 +151,7 @@ impl World {
             Event::Arrival { from, to, message } => self.receive(from, to, &message),
             Event::MapAsked(life, request) => self.answer_map(life, request),
             Event::MapWatched(life) => self.watch_map(life),
+            Event::MapConfirmed => self.confirm_map(),
             Event::Outage(node) => self.refuse_calls(node),
             Event::Step(writer) => self.begin_step(writer),
             Event::Interrupt(node, call) => self.interrupt(node, call),

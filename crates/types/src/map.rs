@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Edition, Epoch, FileId, Name, NodeId, Timestamp, VolumeId};
+use crate::{Edition, Epoch, FileId, Name, NodeId, Roster, Timestamp, VolumeId};
 
 /// The map's entry for a volume.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,9 +24,13 @@ pub struct Placement {
     pub primary: NodeId,
     /// The nodes that hold a copy, the primary among them.
     pub copies: Vec<NodeId>,
-    /// That of a [`Roster`](crate::Roster) with just these copies.
+    /// That of a [`Roster`] with just these copies.
     #[serde(default)]
     pub edition: Edition,
+    /// Whether it comes from a backup, or from a node's memory, and nobody has confirmed it since.
+    /// Its copies may then be former ones. Only the map can say, so no journal or message holds this.
+    #[serde(skip)]
+    pub is_restored: bool,
 }
 
 impl Placement {
@@ -35,11 +39,20 @@ impl Placement {
         self.copies.is_empty()
     }
 
+    /// A restored entry with what a node knows better, if it knows anything better.
+    pub fn mended(&self, known: &Self) -> Option<Self> {
+        let is_later = Roster::from(known).supersedes(&Roster::from(self));
+        let best = if is_later { known } else { self };
+        let mended = Self { epoch: self.epoch.max(known.epoch), is_restored: true, ..best.clone() };
+        (self.is_restored && mended != *self).then_some(mended)
+    }
+
     /// The only nodes that need hear of this taking the place of `old`, unless everyone must, as
     /// when a path changes. The others find a volume by asking those that they know to have held it.
     pub fn audience(&self, old: &Self) -> Option<BTreeSet<NodeId>> {
-        let (&Self { epoch, primary, edition, .. }, copies) = (self, self.copies.clone());
-        let has_only_moved = *self == Self { epoch, primary, copies, edition, ..old.clone() };
+        let Self { epoch, primary, copies, edition, is_restored, .. } = self.clone();
+        let has_only_moved =
+            *self == Self { epoch, primary, copies, edition, is_restored, ..old.clone() };
         (has_only_moved && self.is_removed() == old.is_removed())
             .then(|| self.copies.iter().chain(&old.copies).copied().collect())
     }
@@ -71,6 +84,19 @@ pub struct Member {
     pub rack: Option<String>,
     /// What the operator wants of it.
     pub state: MemberState,
+    /// How often the entry has been changed. The latest wins, in the map or in a node's memory.
+    #[serde(default)]
+    pub edition: u32,
+}
+
+impl Member {
+    /// This entry, to be stored in place of `old`.
+    #[must_use]
+    pub fn replacing(self, old: Option<&Self>) -> Self {
+        let Some(old) = old else { return self };
+        let same = Self { edition: old.edition, ..self };
+        Self { edition: old.edition + u32::from(same != *old), ..same }
+    }
 }
 
 /// What the operator wants of a node.

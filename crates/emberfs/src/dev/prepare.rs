@@ -59,7 +59,8 @@ pub fn nodes(layout: &Layout, options: &Options) -> Result<Vec<(Config, Port)>> 
             let known = members.iter().find(|member| member.node == node);
             let rack = rack(node).or_else(|| known?.rack.clone());
             let state = known.map_or(MemberState::Active, |known| known.state);
-            map.set_member(&Member { node, address: address.clone(), rack, state })?;
+            let member = Member { node, address: address.clone(), rack, state, edition: 0 };
+            map.set_member(&member.replacing(known))?;
         }
     }
     let configure = |(node, port)| Ok((configure(layout, &blueprint, options, node, &port)?, port));

@@ -69,6 +69,7 @@ impl Table {
             primary: *primary,
             copies: copies.to_vec(),
             edition: Edition::default(),
+            is_restored: false,
         })
     }
 

@@ -98,6 +98,7 @@ impl Rig {
             junction: None,
             way: Vec::new(),
             edition: emberfs_types::Edition::default(),
+            is_restored: false,
             epoch: Epoch(0),
             primary: A,
             copies: vec![A, B, C],
@@ -284,6 +285,7 @@ impl Rig {
                         events.push(Event::Map(MapEvent::Failed(VolumeId::ROOT)));
                     }
                     Output::Map(request) => events.push(Event::Map(ask(&mut self.map, request))),
+                    Output::Remember(_) => {}
                     Output::StoreDamaged => panic!("nothing damages a store here"),
                 }
             }

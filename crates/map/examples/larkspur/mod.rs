@@ -30,7 +30,7 @@ pub fn placement(volume: u32) -> Placement {
 
 fn member(node: u32) -> Member {
     let (address, rack) = (format!("mail{node}.invalid:7400"), Some(format!("r{}", node / RACK)));
-    Member { node: NodeId(node), address, rack, state: MemberState::Active }
+    Member { node: NodeId(node), address, rack, state: MemberState::Active, edition: 0 }
 }
 
 /// Writes entries a hundred at a time, with no news of them. Nodes that are not among `nodes`, unless

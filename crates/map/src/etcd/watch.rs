@@ -2,8 +2,8 @@
 //!
 //! The listing is the one thing whose cost grows with the fleet, and 1,200 at once would keep etcd
 //! from the takeovers. So a watch that breaks is taken up where it left off, provided that etcd still
-//! has the history which it had been following. After a restore it may not, although the revisions
-//! have the same numbers: so the last news heard on each key is looked for again.
+//! has the history which it had been following. A new era says that it has not. But so might old disks,
+//! although the revisions have the same numbers: so the last news heard on each key is looked for again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,11 +13,13 @@ use etcd_client::{Client, EventType, GetOptions, KeyValue, WatchOptions, WatchSt
 use tokio::time::timeout;
 
 use super::{Etcd, NEWS, NODES, PAGE, VOLUMES, revision_of};
+use crate::format::Era;
 use crate::{Entry, Error, Watch, format};
 
 pub(super) struct Watcher {
     map: Etcd,
-    /// The revision of the listing.
+    /// The era and the revision of the listing.
+    era: Era,
     listed_at: i64,
     unlisted: Option<Unlisted>,
     /// The news for everyone, and then that for the node. With no node, every volume is watched.
@@ -68,6 +70,7 @@ impl Bookmark {
 
 impl Watcher {
     pub fn start(map: &Etcd, node: Option<NodeId>) -> Result<Self, Error> {
+        let era = map.look_for_restore()?;
         let everyone = Bookmark::read(map, &map.news_for_all(), 0)?;
         let listed_at = everyone.revision;
         let own = node.map(|node| Bookmark::read(map, &map.key(NEWS, node.0), listed_at));
@@ -80,6 +83,7 @@ impl Watcher {
         Ok(Self {
             stream: subscribe(map, &bookmarks)?,
             map: map.clone(),
+            era,
             listed_at,
             unlisted: Some(Unlisted { members, from, below: None }),
             bookmarks,
@@ -97,7 +101,7 @@ impl Watcher {
     }
 
     fn unless_overtaken(&mut self, news: &KeyValue) -> Result<Option<Entry>, Error> {
-        let (entry, revision) = (format::decode(news.value())?, news.mod_revision());
+        let (entry, revision) = (format::decode(news.value(), self.era)?, news.mod_revision());
         if let Some(mark) = self.bookmarks.iter_mut().find(|it| it.key.as_bytes() == news.key()) {
             (mark.revision, mark.last) = (revision, Some((revision, news.value().into())));
         }
@@ -136,7 +140,10 @@ impl Watch for Watcher {
     }
 
     fn resume(&mut self) -> Result<bool, Error> {
-        if self.is_listing() || is_for_no_node(&self.bookmarks) {
+        if self.is_listing()
+            || is_for_no_node(&self.bookmarks)
+            || self.map.look_for_restore()? != self.era
+        {
             return Ok(false);
         }
         for bookmark in &mut self.bookmarks {
@@ -161,9 +168,9 @@ fn subscribe(map: &Etcd, bookmarks: &[Bookmark]) -> Result<WatchStream, Error> {
         Some(own) => (own.key.clone(), after(own)),
         None => (map.table(VOLUMES), after(everyone).with_prefix()),
     };
-    map.runtime.block_on(map.last_to_answer().call(async |mut client: Client| {
+    map.call(async |mut client: Client| {
         let mut stream = client.watch(everyone.key.clone(), Some(after(everyone))).await?;
         stream.watch(key, Some(options)).await?;
         Ok(stream)
-    }))
+    })
 }

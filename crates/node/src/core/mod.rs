@@ -459,6 +459,7 @@ impl Core {
                     }
                     Output::Store(job) => self.jobs.push(job),
                     Output::Map(request) => self.map.submit(request),
+                    Output::Remember(entry) => self.map.remember(*entry),
                     Output::StoreDamaged => return Err(Error::StoreDamaged),
                 }
             }

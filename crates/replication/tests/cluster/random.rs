@@ -12,13 +12,16 @@ use emberfs_types::{Epoch, InodeId, NodeId, Placement, VolumeId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::world::{Disk, NODES, Setup, Weather, World, ms};
+use crate::world::{D, Disk, E, FOUNDERS, NODES, Setup, Weather, World, ms};
 
 struct Storm {
     world: World,
     volumes: Vec<VolumeId>,
     backups: BTreeMap<NodeId, Disk>,
     map_backup: BTreeMap<VolumeId, Placement>,
+    /// Whether the map is restored from snapshots, which spares no disk. Otherwise it goes back
+    /// without a trace, and the copies withstand that only within the limits below.
+    has_snapshots: bool,
     /// The nodes that have lost a disk since the map's backup, and since the one last restored.
     /// Former copies remember that they are former, but not if two of them have.
     lost_since_backup: BTreeSet<NodeId>,
@@ -52,6 +55,7 @@ impl Storm {
             volumes: world.map.keys().copied().collect(),
             backups: BTreeMap::new(),
             map_backup: world.map.clone(),
+            has_snapshots: false,
             lost_since_backup: BTreeSet::new(),
             lost_since_restored: BTreeSet::new(),
             misled: BTreeSet::new(),
@@ -145,7 +149,8 @@ impl Storm {
         if !self.misled.is_empty() && self.lost_since_restored.iter().any(|&lost| lost != node) {
             return;
         }
-        if self.world.map.clone().values().any(|entry| self.looks_new(entry, node)) {
+        let map = self.world.map.clone();
+        if !self.has_snapshots && map.values().any(|entry| self.looks_new(entry, node)) {
             return;
         }
         self.lost_since_backup.insert(node);
@@ -199,7 +204,9 @@ impl Storm {
     }
 
     fn restore_map(&mut self, is_instant: bool) {
-        if is_instant && self.is_bereft() {
+        if self.has_snapshots {
+            return self.world.restore_snapshot(&self.map_backup);
+        } else if is_instant && self.is_bereft() {
             return;
         } else if !is_instant {
             let was_down = std::mem::replace(&mut self.world.is_map_down, true);
@@ -234,6 +241,7 @@ impl Storm {
             world.set_space_low(id, false);
             world.scrub(id);
         }
+        world.confirm_map();
     }
 
     /// Every volume has a primary that commits, and two sound replicas that keep up with it.
@@ -277,7 +285,41 @@ impl Storm {
 }
 
 fn weather_a_storm(seed: u64) {
-    let mut storm = Storm::new(seed);
+    weather(Storm::new(seed));
+}
+
+/// Before the storm, copies move on unheard and disks are lost, so that a restore has much to undo.
+fn weather_a_storm_of_snapshots(seed: u64) {
+    let mut storm = Storm { has_snapshots: true, has_moves: true, ..Storm::new(seed) };
+    let unheard = storm.pick(&FOUNDERS);
+    storm.world.run(ms(seed % 2 * 1000));
+    storm.world.crash(unheard);
+    storm.world.run(ms(5000));
+    for (leaving, joining) in [(unheard, D), (storm.pick(&FOUNDERS), E)] {
+        for volume in storm.volumes.clone() {
+            let Some(primary) = storm.world.primary(volume) else { continue };
+            storm.world.act(primary, |core, now| core.replace_copy(now, volume, leaving, joining));
+        }
+        storm.world.run(ms(2000));
+    }
+    storm.world.each(World::crash);
+    storm.restore_map(false);
+    for node in FOUNDERS.into_iter().filter(|&node| node != unheard) {
+        // One that holds no copy any more has nothing to lose.
+        if storm.volumes.iter().all(|&it| !storm.world.holders(it).contains(&node)) {
+            storm.world.replace_disk(node, storm.world.empty_disk());
+        } else {
+            storm.lose_disk(node);
+        }
+    }
+    for node in FOUNDERS {
+        storm.world.start(node);
+    }
+    storm.world.run(ms(6000));
+    weather(storm);
+}
+
+fn weather(mut storm: Storm) {
     for _ in 0..60 {
         let lull = storm.pick(&[0, 1, 3, 30, 300, 1000, 4000, 4500]);
         let lull = ms(lull).mul_f64(storm.world.rng.random_range(0.9..1.1));
@@ -303,6 +345,12 @@ fn seeds() -> Range<u64> {
 fn random_faults_lose_nothing_and_everything_mends() {
     let failed = seeds().filter(|&seed| catch_unwind(|| weather_a_storm(seed)).is_err());
     assert_eq!(failed.take(10).collect::<Vec<_>>(), [0; 0], "these seeds failed");
+}
+
+#[test]
+fn a_snapshot_of_the_map_may_be_restored_whatever_disks_have_been_lost() {
+    let fails = |&seed: &u64| catch_unwind(|| weather_a_storm_of_snapshots(seed)).is_err();
+    assert_eq!(seeds().filter(fails).take(10).collect::<Vec<_>>(), [0; 0], "these seeds failed");
 }
 
 #[test]

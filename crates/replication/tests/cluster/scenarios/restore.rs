@@ -4,7 +4,7 @@ use emberfs_replication::{RoleName, WaitingFor};
 use emberfs_types::{Epoch, LEASE_TERM, NodeId, Placement};
 
 use super::{V, expect_identical_copies, expect_primary, running, status};
-use crate::world::{A, B, C, D, E, FOUNDERS, NODES, World, ms};
+use crate::world::{A, B, C, D, E, FOUNDERS, NODES, Setup, World, ms};
 
 #[track_caller]
 fn expect_no_primary(world: &mut World) {
@@ -69,6 +69,98 @@ fn former_copies_do_not_take_over_under_a_restored_map() {
     }
 }
 
+/// The nodes that are up wait, and say for what. Then all start, and the operator gives the word.
+#[track_caller]
+fn expect_to_wait_for_the_operator(world: &mut World, waiting: NodeId) {
+    expect_no_primary(world);
+    assert_eq!(status(world, waiting).waiting_for, Some(WaitingFor::Confirmation));
+    world.each(World::start);
+    world.confirm_map();
+    expect_primary(world, &NODES, ms(6000));
+    world.run(ms(1000));
+    expect_identical_copies(world);
+}
+
+#[test]
+fn former_copies_that_have_all_forgotten_wait_under_a_restored_snapshot() {
+    for (are_empty, third_has_stayed_up) in [(true, false), (false, false), (true, true)] {
+        let mut world = running();
+        let (backup, images) = (world.map.clone(), [world.image(A), world.image(B)]);
+        move_replicas_unheard(&mut world);
+        world.pause(C);
+        for node in NODES.into_iter().filter(|&node| !(node == C && third_has_stayed_up)) {
+            world.crash(node);
+        }
+        for (node, old) in [A, B].into_iter().zip(images) {
+            world.replace_disk(node, if are_empty { world.empty_disk() } else { old });
+        }
+        world.restore_snapshot(&backup);
+        world.cuts.clear();
+        world.resume(C);
+        for node in FOUNDERS {
+            world.start(node);
+        }
+        expect_to_wait_for_the_operator(&mut world, B);
+    }
+}
+
+#[test]
+fn a_former_primary_that_wakes_under_a_restored_snapshot_gets_no_followers() {
+    let mut world = running();
+    let backup = world.map.clone();
+    let (primary, other) = depose_unheard(&mut world);
+    for (leaving, joining) in [(A, D), (other, E)] {
+        world
+            .act(primary, |core, now| core.replace_copy(now, V, leaving, joining))
+            .unwrap()
+            .unwrap();
+        world.run(ms(1500));
+    }
+    world.crash(D);
+    world.crash(E);
+    for node in [B, C] {
+        world.replace_disk(node, world.empty_disk());
+    }
+    world.restore_snapshot(&backup);
+    world.cuts.clear();
+    world.resume(A);
+    for node in FOUNDERS {
+        world.start(node);
+    }
+    expect_to_wait_for_the_operator(&mut world, B);
+}
+
+#[test]
+fn a_snapshot_from_before_a_volumes_first_start_does_not_start_it_again() {
+    let mut world = World::unstarted(1, Setup::default());
+    let backup = world.map.clone();
+    world.start(A);
+    world.start(B);
+    world.run(ms(1000));
+    world.crash(A);
+    world.replace_disk(B, world.empty_disk());
+    world.restore_snapshot(&backup);
+    world.start(B);
+    world.start(C);
+    expect_to_wait_for_the_operator(&mut world, C);
+}
+
+#[test]
+fn copies_that_have_stayed_up_confirm_a_restored_snapshot_by_themselves() {
+    for primary_is_lost in [false, true] {
+        let mut world = running();
+        let backup = world.map.clone();
+        move_replicas_unheard(&mut world);
+        world.crash(if primary_is_lost { A } else { D });
+        world.restore_snapshot(&backup);
+        world.each(World::start);
+        world.run(LEASE_TERM + ms(1500));
+        assert!(!world.map[&V].is_restored);
+        assert_eq!(world.map[&V].copies, [A, E, D]);
+        expect_identical_copies(&mut world);
+    }
+}
+
 #[test]
 fn a_fork_that_two_lost_disks_allow_does_not_dismiss_the_true_copies() {
     let mut world = running();
@@ -78,7 +170,7 @@ fn a_fork_that_two_lost_disks_allow_does_not_dismiss_the_true_copies() {
         world.replace_disk(node, world.empty_disk());
     }
     world.run(LEASE_TERM);
-    // Nobody who is up knows of the moves, so the stream forks. What `D` holds can still be rescued.
+    // Nobody who is up knows of the moves, and the map shows no restore, so the stream forks. What `D` holds can still be rescued.
     let fork = world.node(C).disk.store.now[&V].prints.len();
     world.oracles.get_mut(&V).unwrap().stream.truncate(fork);
     world.map.insert(V, backup);

@@ -73,6 +73,8 @@ pub struct Node {
     pub job_time: Duration,
     pub is_disk_hung: bool,
     pub serving: BTreeMap<VolumeId, Serving>,
+    /// The entries that it would put back in a restored map.
+    memory: BTreeMap<VolumeId, Placement>,
     incarnation: Incarnation,
     speed: f64,
     /// What has come while it is paused.
@@ -150,6 +152,7 @@ impl World {
             job_time: ms(2),
             is_disk_hung: false,
             serving: BTreeMap::new(),
+            memory: BTreeMap::new(),
             incarnation: Incarnation(0),
             speed: if setup.has_drift { [0.996, 1.004][rng.random_range(0..2)] } else { 1.0 },
             backlog: None,
@@ -165,6 +168,7 @@ impl World {
             junction: None,
             way: Vec::new(),
             edition: emberfs_types::Edition::default(),
+            is_restored: false,
             epoch: Epoch(0),
             primary: FOUNDERS[volume.0 as usize % 3],
             copies: FOUNDERS.to_vec(),
@@ -233,12 +237,32 @@ impl World {
         self.replaced.get(&volume).filter(|it| it.edition > entry.edition).unwrap_or(entry)
     }
 
-    /// Puts an entry of the map back as it once was. That breaks every watch, so all hear of it.
+    /// Puts an entry back as it once was, without a trace, as old disks under etcd would. That breaks every watch, so all hear of it.
     pub fn restore(&mut self, backup: Placement) {
         self.replaced.insert(backup.volume, self.true_entry(backup.volume).clone());
         let cuts = std::mem::take(&mut self.cuts);
         self.store_in_map(backup);
         self.cuts = cuts;
+    }
+
+    /// Restores the map as `etcdctl` does, which takes a while, and shows.
+    pub fn restore_snapshot(&mut self, backup: &BTreeMap<VolumeId, Placement>) {
+        let was_down = std::mem::replace(&mut self.is_map_down, true);
+        self.run(ms(2100));
+        self.is_map_down = was_down;
+        for it in backup.values() {
+            self.restore(Placement { is_restored: true, ..it.clone() });
+        }
+    }
+
+    /// Does as `emberfs confirm-map` does, once every node has put back what it knows.
+    pub fn confirm_map(&mut self) {
+        assert!(NODES.into_iter().all(|id| self.is_up(id)));
+        for entry in self.map.clone().into_values().filter(|entry| entry.is_restored) {
+            let known = self.nodes.values().filter_map(|node| node.memory.get(&entry.volume));
+            let best = known.fold(entry.clone(), |best, known| best.mended(known).unwrap_or(best));
+            self.store_in_map(Placement { is_restored: false, ..best });
+        }
     }
 
     /// The nodes that hold a copy, or that something under way may yet give one.
@@ -302,6 +326,8 @@ impl World {
         let Disk { journal, store } = &node.disk;
         let stored = store.now.iter().map(|(&volume, copy)| (volume, copy.stored)).collect();
         let found = journal.durable.clone();
+        let charters = found.iter().filter_map(|(&volume, it)| Some((volume, it.charter.clone()?)));
+        node.memory = charters.map(|(volume, charter)| (volume, charter.placement)).collect();
         let mut core = Replicator::new(config, journal.clone(), found, stored, now, now);
         for placement in self.map.values() {
             core.handle_event(now, Event::Map(MapEvent::Seen(placement.clone())));

@@ -192,6 +192,7 @@ impl World {
                 let (delay, incarnation) = (self.transit(), self.node(id).incarnation);
                 self.after(delay + self.map_delay, Happening::Map(id, incarnation, request));
             }
+            Output::Remember(entry) => drop(self.node(id).memory.insert(entry.volume, *entry)),
             Output::Notice(notice) => self.take_notice(id, notice),
         }
     }

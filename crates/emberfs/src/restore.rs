@@ -1,0 +1,74 @@
+//! `emberfs confirm-map`.
+//!
+//! Each node puts back what it knows of a restored map, and then checks in. Once all have, the map
+//! names the true copies. Only the operator knows whether there are nodes that the map has never heard of.
+
+use std::path::PathBuf;
+use std::thread;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use emberfs_map::Swap;
+use emberfs_types::{MemberState, NodeId, Placement};
+
+use crate::cluster::{Cluster, patiently};
+use crate::{list, node_id, print};
+
+/// How many entries are written side by side.
+const AT_ONCE: usize = 32;
+
+#[derive(Args)]
+pub struct Confirm {
+    /// The mount of any node that is up
+    mount: PathBuf,
+    /// Goes on without these nodes. A volume whose true copies only they know of will lose writes
+    #[arg(long, value_name = "NODES", value_delimiter = ',', value_parser = node_id)]
+    without: Vec<NodeId>,
+}
+
+impl Confirm {
+    pub fn run(&self) -> Result<()> {
+        let cluster = Cluster::behind(&self.mount)?;
+        let mut members = patiently(|| cluster.map.members())?;
+        members.retain(|it| it.state != MemberState::Forgotten && !self.without.contains(&it.node));
+        let nodes: Vec<_> = members.iter().map(|member| member.node).collect();
+        let unheard = patiently(|| cluster.map.unheard(&nodes))?;
+        ensure!(
+            unheard.is_empty(),
+            "the map has not heard from node {} since it was restored; start what you can, and \
+             name the rest with --without",
+            list(unheard)
+        );
+        // A node that has checked in has put back the others that it knows, which may be news.
+        let is_known = |node| nodes.contains(&node) || self.without.contains(&node);
+        let now = patiently(|| cluster.map.members())?;
+        ensure!(
+            now.iter().all(|it| it.state == MemberState::Forgotten || is_known(it.node)),
+            "nodes are still being put back in the map; try again"
+        );
+
+        let mut restored = cluster.volumes()?;
+        restored.retain(|entry| entry.is_restored);
+        thread::scope(|scope| {
+            let shares = restored.chunks(restored.len().div_ceil(AT_ONCE).max(1));
+            let confirm =
+                |share: &[Placement]| share.iter().try_for_each(|it| confirm(&cluster, it));
+            let workers: Vec<_> = shares.map(|share| scope.spawn(move || confirm(share))).collect();
+            workers.into_iter().try_for_each(|worker| worker.join().expect("it does not panic"))
+        })?;
+        print(&format!("The map is confirmed. {} volumes were waiting for that.", restored.len()));
+        Ok(())
+    }
+}
+
+fn confirm(cluster: &Cluster, entry: &Placement) -> Result<()> {
+    let mut old = entry.clone();
+    while old.is_restored {
+        let new = Placement { is_restored: false, ..old.clone() };
+        old = match patiently(|| cluster.map.swap(&old, &new))? {
+            Swap::Won => new,
+            Swap::Lost(found) => found,
+        };
+    }
+    Ok(())
+}
