@@ -42,7 +42,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         self.primaries.insert(volume, Primary::load(volume, promotion, notes, cache, env));
         let (node, now) = (self.shared.config.node, self.shared.now);
         let route = self.routes.entry(volume).or_insert_with(|| Route::new(volume, now));
-        route.follow(node, epoch, &mut self.shared);
+        route.follow_winner(node, epoch, &mut self.shared);
         route.handle_promoted(&mut self.shared);
     }
 

@@ -40,7 +40,7 @@ pub use message::Message;
 pub use status::{Counters, Status, VolumeUse};
 
 use fetching::Promotion;
-use message::{Body, Mail, Response};
+use message::{Body, Mail, Request, Response};
 use namespace::Namespace;
 use primary::Primary;
 use route::Route;
@@ -583,10 +583,10 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 }
             }
             Body::Request(request) => match self.primaries.get(&volume).map(Primary::epoch) {
-                Some(led) if led == epoch => {
+                Some(led) if led == epoch && !matches!(request, Request::Search) => {
                     self.with_primary(volume, |primary, env| primary.handle(from, request, env));
                 }
-                Some(led) if led > epoch => {
+                Some(led) if led >= epoch => {
                     let moved = Response::Moved { primary: self.shared.config.node };
                     self.shared.send(from, volume, led, Body::Response(moved));
                 }

@@ -81,12 +81,24 @@ impl Route {
     /// hears of takeovers from the map, and its callers must not start their wait afresh (R11).
     pub fn follow(&mut self, primary: NodeId, epoch: Epoch, shared: &mut Shared) {
         if epoch > self.epoch || self.primary.is_none() {
-            let since = self.backlog.map_or(self.epoch, |backlog| backlog.since);
-            self.backlog = self.leased.back().map(|_| Backlog { since, upto: self.leased_count });
-            self.primary = Some(primary);
-            self.epoch = epoch;
-            self.lose_primary(shared);
+            self.turn_to(primary, epoch, shared);
         }
+    }
+
+    /// Takes a primary's own word. That outranks hearsay: a restored map can name another for its epoch.
+    pub fn follow_winner(&mut self, primary: NodeId, epoch: Epoch, shared: &mut Shared) {
+        if epoch == self.epoch && self.primary != Some(primary) {
+            self.turn_to(primary, epoch, shared);
+        }
+        self.follow(primary, epoch, shared);
+    }
+
+    fn turn_to(&mut self, primary: NodeId, epoch: Epoch, shared: &mut Shared) {
+        let since = self.backlog.map_or(self.epoch, |backlog| backlog.since);
+        self.backlog = self.leased.back().map(|_| Backlog { since, upto: self.leased_count });
+        self.primary = Some(primary);
+        self.epoch = epoch;
+        self.lose_primary(shared);
     }
 
     pub fn handle_promoted(&mut self, shared: &mut Shared) {
@@ -237,8 +249,12 @@ impl Route {
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
-        if let Response::Moved { primary } = response {
-            self.follow(primary, epoch, shared);
+        match response {
+            Response::Moved { primary } if primary == from => {
+                self.follow_winner(from, epoch, shared);
+            }
+            Response::Moved { primary } => self.follow(primary, epoch, shared),
+            _ => {}
         }
         if (Some(from), epoch) != (self.primary, self.epoch) {
             return;

@@ -54,3 +54,10 @@ fn a_lookup_that_came_before_the_map_is_answered_by_the_map() {
     rig.tell(D, rig.entry());
     assert!(matches!(rig.finish(lookup), Ok(Reply::Found(found, _)) if found == mail));
 }
+
+#[test]
+fn a_primary_is_found_although_a_restored_map_has_named_another_for_its_epoch() {
+    let mut rig = Rig::with_map_known_to(&[A, B, C]);
+    rig.tell(D, Placement { primary: B, ..rig.entry() });
+    rig.call(TOP, Op::GetAttr).unwrap();
+}
