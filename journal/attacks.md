@@ -186,11 +186,8 @@ The first four have tests in `tests/library`, which were seen to fail before the
 
 ## Open
 
-The first two were seen. The others were found by reading.
+The first was seen. The others were found by reading.
 
-- **A frozen supervisor is worse than a frozen daemon.** Its node's sessions live on, so its watches do
-  not end. A write from another node to a file that is open there gave `EIO` after 4.6 s, each time
-  until the supervisor woke. Such a timeout ends the *writer's* session, and with it that node's locks.
 - **Each raise leaves a page.** 5,000 appends of 4 KiB through one blank left 5,000 in the page cache.
 - If the daemon is killed in the very moment for which 1 holds it up, it never finishes dying, and the
   mount needs `umount -f`.

@@ -42,10 +42,10 @@ dead node would add that wait to every takeover. That leaves a moment, which sem
   `stat` still does it in the kernel's order.
 - **Answers wait for it.** The kernel does not keep attributes if it has been told anything since it
   asked for them. So a `stat` or `lseek` is answered only once its kernel has taken in all earlier news.
-- **From the supervisor.** All three wait for a page's lock, and so perhaps for a read that the daemon
+- **From another process.** All three wait for a page's lock, and so perhaps for a read that the daemon
   has yet to answer. A daemon killed in that wait could never exit, and no successor would start. The
-  supervisor is also who is left when the daemon freezes. If it is itself killed in such a wait, the
-  mount needs `umount -f` ([seen](audit.md#what-was-found), under load).
+  warden is also who is left when the daemon freezes. At first it was threads of the supervisor, which then
+  could not be killed either.
 
 ## What a hot file pays
 

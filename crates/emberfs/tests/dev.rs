@@ -44,11 +44,6 @@ fn is_running(pid: u32) -> bool {
     fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|text| !text.contains("State:\tZ"))
 }
 
-fn supervisor_of(daemon: u32) -> u32 {
-    let status = fs::read_to_string(format!("/proc/{daemon}/status")).unwrap();
-    status.lines().find_map(|line| line.strip_prefix("PPid:\t")).unwrap().parse().unwrap()
-}
-
 /// Runs a command that must fail, and returns all that it said.
 fn refusal(args: &[&dyn AsRef<OsStr>]) -> String {
     let output = Command::new(EMBERFS).args(args).output().unwrap();
@@ -116,9 +111,9 @@ fn what_a_killed_run_left_behind_is_cleared_away() {
     deliver(&cluster.mount(1).join("mail"), "kept").unwrap();
     // One node cannot react to the end of the run, and another leaves a dead mount.
     let frozen = cluster.pid(1).unwrap();
-    send_signal(supervisor_of(frozen), Signal::STOP).unwrap();
+    send_signal(cluster.supervisor(1).unwrap(), Signal::STOP).unwrap();
     send_signal(frozen, Signal::STOP).unwrap();
-    send_signal(supervisor_of(cluster.pid(2).unwrap()), Signal::KILL).unwrap();
+    send_signal(cluster.supervisor(2).unwrap(), Signal::KILL).unwrap();
     cluster.stop(Signal::KILL).unwrap();
 
     cluster.run().unwrap();
@@ -171,7 +166,7 @@ fn a_killed_node_stays_down_until_started_and_may_come_back_with_any_disk() {
 
     // This time the supervisor goes too, as when a server loses power.
     let daemon = cluster.pid(3).unwrap();
-    send_signal(supervisor_of(daemon), Signal::KILL).unwrap();
+    send_signal(cluster.supervisor(3).unwrap(), Signal::KILL).unwrap();
     cluster.kill(3).unwrap();
     wait_for("the daemon to end", || (!is_running(daemon)).then_some(())).unwrap();
     cluster.restore_disk(3, &old).unwrap();

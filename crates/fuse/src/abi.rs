@@ -57,7 +57,6 @@ pub mod opcode {
 
 /// Features, offered by the kernel and chosen by the daemon.
 pub mod feature {
-    pub const ASYNC_READ: u64 = 1 << 0;
     pub const POSIX_LOCKS: u64 = 1 << 1;
     pub const BIG_WRITES: u64 = 1 << 5;
     pub const FLOCK_LOCKS: u64 = 1 << 10;

@@ -3,7 +3,7 @@
 //! A supervisor calls [`mount()`] and keeps the descriptor. Each daemon that it starts makes a
 //! [`Session`] of a copy, and drives it from the thread that runs the engine, which never waits
 //! here. The daemon may have other threads help with replies. What has to wait for the kernel is
-//! done by the supervisor's [warden](start_warden).
+//! done by another process, the [warden](be_warden).
 //!
 //! Invariants:
 //! - The kernel is allowed to cache no name, attribute or data (R10). What it remembers all the
@@ -37,4 +37,4 @@ pub use notifier::Notifier;
 pub use outage::Outage;
 pub use processes::Processes;
 pub use session::{Request, Session, Space};
-pub use warden::start_warden;
+pub use warden::{Tether, be_warden};

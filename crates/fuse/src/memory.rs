@@ -188,6 +188,7 @@ impl Memory {
         if now >= self.round_at {
             self.round_at = now + ROUND;
             self.order(Order::Stand);
+            self.warden.iter().for_each(|it| warden::rouse(it.pid));
             for refresh in self.refreshes.values_mut().flatten() {
                 refresh.rounds += 1;
                 if refresh.rounds > HOLD_ROUNDS {

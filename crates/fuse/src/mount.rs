@@ -25,8 +25,8 @@ const FEATURES: u64 = feature::POSIX_LOCKS
     | feature::MAX_PAGES
     | feature::PARALLEL_DIROPS
     | feature::HANDLE_KILLPRIV_V2
-    // These two concern the pages behind mappings, which are all that the kernel caches.
-    | feature::ASYNC_READ
+    // This concerns the pages behind mappings, which are all that the kernel caches. They are not
+    // read in the background, so that killing their reader unlocks them for the warden.
     | feature::AUTO_INVAL_DATA;
 
 /// How a mount is made.

@@ -139,7 +139,7 @@ impl Session {
         Self { fail_stop, ..self }
     }
 
-    /// Calls the warden that [`crate::start_warden`] started, without which no page is dropped.
+    /// Calls the [warden](crate::be_warden), without which no page is dropped.
     /// Gives a descriptor that is readable when it is time for [`Self::hear_warden`].
     pub fn call_warden(&mut self, runtime_dir: &Path) -> io::Result<BorrowedFd<'_>> {
         self.memory.connect(runtime_dir)

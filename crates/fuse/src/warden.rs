@@ -1,16 +1,22 @@
-//! The warden: threads of the supervisor that make the kernel forget, on a daemon's orders.
+//! The warden: a process beside the supervisor that makes the kernel forget, on a daemon's orders.
 //!
 //! Whatever touches a page waits for any read of it, and so for the daemon. A daemon that did this itself
 //! could be killed in that wait, and would then never finish dying. And one that is frozen or dead
 //! gives no orders at all, so the warden keeps its own list of the files that have pages, and drops
 //! them when the daemon falls silent (R10).
+//!
+//! A thread in that wait keeps the mount alive, and only an answer to the read frees it. So when the
+//! supervisor is gone the warden fails every request itself, until the last of its threads is out.
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::fd::BorrowedFd;
+use std::net::Shutdown;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
@@ -20,11 +26,11 @@ use std::{fs, thread};
 use emberfs_types::FileId;
 use rustix::io::ioctl_fionread;
 use rustix::net::sockopt::socket_peercred;
-use rustix::process::geteuid;
+use rustix::process::{Pid, Signal, geteuid, kill_process};
 use serde::{Deserialize, Serialize};
 
 use crate::device::Device;
-use crate::intent;
+use crate::{FailStop, Outage, intent, sys};
 
 /// Where the warden listens, in a node's runtime directory.
 pub const SOCKET: &str = "warden.sock";
@@ -39,6 +45,9 @@ const SETTLING: Duration = Duration::from_millis(1);
 /// How long the next order is polled for, where that is asked. A hot file brings one with each
 /// commit, and waking a thread for it takes three times as long as carrying it out.
 const POLLING: Duration = Duration::from_millis(2);
+
+/// How often requests are failed once the supervisor is gone.
+const WINDING_UP: Duration = Duration::from_millis(1);
 
 /// The most orders that are carried out at once. Each may wait for a volume that is down.
 const THREADS_MAX: usize = 256;
@@ -85,25 +94,78 @@ pub fn looked_for(name: &[u8]) -> Option<FileId> {
     Some(FileId::from_number(number))
 }
 
-/// Starts a warden for the mount at `mount`, which serves one daemon after another for as long as
-/// this process lives.
-pub fn start_warden(device: BorrowedFd, mount: &Path, runtime_dir: &Path) -> io::Result<()> {
+/// The supervisor's hold on a warden, which ends when this does. As a descriptor, it is readable if
+/// the warden has died.
+#[derive(Debug)]
+pub struct Tether {
+    warden: Child,
+    line: UnixStream,
+}
+
+impl Tether {
+    /// Starts a program that will call [`be_warden`], and waits until a daemon can call it.
+    pub fn start(mut program: Command, device: BorrowedFd) -> io::Result<Self> {
+        // With a device of its own, it does not keep alive what a dead daemon has read.
+        let own = Device::open()?;
+        sys::attach(own.as_fd(), device)?;
+        let (line, theirs) = UnixStream::pair()?;
+        // What stops or kills the supervisor's process group must leave it to drop the pages.
+        let warden = program.stdin(OwnedFd::from(theirs)).stdout(own).process_group(0).spawn()?;
+        drop(program);
+        let tether = Self { warden, line };
+        (&tether.line).read_exact(&mut [0]).map(|()| tether)
+    }
+}
+
+impl AsFd for Tether {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.line.as_fd()
+    }
+}
+
+impl Drop for Tether {
+    fn drop(&mut self) {
+        _ = self.line.shutdown(Shutdown::Write);
+        rouse(self.warden.id());
+        _ = self.warden.wait();
+    }
+}
+
+/// Has a warden go on, if it has been stopped. Nobody else can do its work, and other machines wait.
+pub fn rouse(warden: u32) {
+    _ = Pid::from_raw(warden.cast_signed()).map(|pid| kill_process(pid, Signal::CONT));
+}
+
+/// Serves one daemon after another on the mount at `mount`, for as long as the [`Tether`] lasts.
+pub fn be_warden(mount: &Path, runtime_dir: &Path) -> io::Result<()> {
     let path = runtime_dir.join(SOCKET);
     _ = fs::remove_file(&path);
     let listener = UnixListener::bind(&path)?;
     fs::set_permissions(&path, PermissionsExt::from_mode(0o600))?;
-    let device = Device::new(device.try_clone_to_owned()?)?;
-    let mount = mount.to_owned();
+    let device = Device::new(io::stdout().as_fd().try_clone_to_owned()?)?;
+    let (mount, duty) = (mount.to_owned(), Arc::new(()));
+    let (on_duty, duties) = (Arc::downgrade(&duty), Arc::downgrade(&duty));
     let serve = move || {
         for daemon in listener.incoming().flatten() {
             if socket_peercred(&daemon).is_ok_and(|peer| peer.uid == geteuid()) {
-                let (device, mount) = (device.clone(), mount.clone());
+                let (device, mount, duty) = (device.clone(), mount.clone(), duties.upgrade());
                 let (desk, threads, idle) = Default::default();
-                Arc::new(Warden { device, mount, daemon, desk, threads, idle }).hire();
+                Arc::new(Warden { device, mount, daemon, desk, threads, idle, _duty: duty }).hire();
             }
         }
     };
-    thread::Builder::new().name("warden".into()).spawn(serve).map(drop)
+    thread::Builder::new().name("warden".into()).spawn(serve)?;
+    let mut supervisor = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    _ = supervisor.write_all(&[0]).and_then(|()| supervisor.read_to_end(&mut Vec::new()));
+
+    drop(duty);
+    // Either fails only if the mount has ended, which frees every thread.
+    if let Ok(mut outage) = Outage::begin(io::stdout().as_fd(), FailStop::default()) {
+        while on_duty.strong_count() > 0 && outage.refuse().is_ok() {
+            thread::sleep(WINDING_UP);
+        }
+    }
+    Ok(())
 }
 
 /// The threads that serve one daemon. Whichever holds the desk takes the next order, and then
@@ -116,6 +178,8 @@ struct Warden {
     threads: AtomicUsize,
     /// How many of them hold the desk or wait for it.
     idle: AtomicUsize,
+    /// Keeps the process from ending.
+    _duty: Option<Arc<()>>,
 }
 
 #[derive(Default)]

@@ -177,6 +177,13 @@ impl Cluster {
         Ok(fs::read_to_string(self.node_dir(node).join("pid"))?.trim().parse()?)
     }
 
+    /// The pid of a node's supervisor, while it has a daemon.
+    pub fn supervisor(&self, node: u32) -> Result<u32> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid(node)?))?;
+        let parent = status.lines().find_map(|line| line.strip_prefix("PPid:\t"));
+        Ok(parent.context("the daemon has no parent")?.parse()?)
+    }
+
     /// Where a node serves HTTP, as `host:port`.
     pub fn http(&self, node: u32) -> Result<String> {
         let config = fs::read_to_string(self.node_dir(node).join("config.toml"))?;

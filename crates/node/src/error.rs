@@ -50,6 +50,8 @@ pub enum Error {
     Map(#[from] emberfs_map::Error),
     #[error("the daemon could not start ({0}): its reason is logged above")]
     DaemonFailed(ExitStatus),
+    #[error("the mount cannot go on without its warden: {0}")]
+    Warden(io::Error),
     #[error("the system refused: {0}")]
     System(#[from] io::Error),
 }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! supervisor ── holds /dev/fuse; starts the daemon, and fails calls while it stays down
+//!   ├─ warden ── makes the kernel forget, and ends the mount when the supervisor is gone
 //!   └─ daemon
 //!        core thread ── the engine, the mount, the peers, the journal: the whole commit path
 //!        other threads ── whatever waits: flushes, the shared area, the map, DNS, admin, logging;
@@ -38,7 +39,7 @@ pub use error::Error;
 /// Runs a node until SIGINT or SIGTERM.
 ///
 /// The daemon is this same program, run again with the same arguments, so it must come here again.
-/// There this function does not return. So is the process that opens blanks for it.
+/// There this function does not return. So are the warden, and the process that opens blanks.
 pub fn run(config: &Path) -> Result<(), Error> {
     if let Some(mount) = std::env::var_os(daemon::OPENER_VARIABLE) {
         emberfs_server::opener::main(mount.as_ref());
@@ -46,6 +47,9 @@ pub fn run(config: &Path) -> Result<(), Error> {
     }
     match daemon::supervisor() {
         Some(supervisor) => daemon::main(config, supervisor),
+        None if std::env::var_os(supervisor::WARDEN_VARIABLE).is_some() => {
+            supervisor::warden(&Config::load(config)?)
+        }
         None => supervisor::main(&Config::load(config)?),
     }
 }

@@ -1,16 +1,17 @@
 //! The process that holds the mount, so that it outlives a crash or an upgrade of the daemon.
 //!
 //! While no daemon runs, calls queue in the kernel, and a quick restart serves them as if nothing
-//! had happened. After [`GRACE`] they fail with `EIO` instead (R11). Only the warden's threads touch
-//! the mount, and nothing is held in the data directory, which may be replaced meanwhile.
+//! had happened. After [`GRACE`] they fail with `EIO` instead (R11). It never touches the mount,
+//! and nothing is held in the data directory, which may be replaced meanwhile.
 
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ExitStatus};
 use std::time::{Duration, Instant};
-use std::{env, fs};
+use std::{env, fs, io};
 
-use emberfs_fuse::{Options, Outage};
+use emberfs_fuse::{DeviceError, Options, Outage, Tether};
 use emberfs_log::MappedLedger;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -20,7 +21,10 @@ use tracing::{error, info, warn};
 use crate::admin::{self, Outcome, Request, Response, Server};
 use crate::daemon::{self, Exit};
 use crate::process::{StopSignals, again, start_logging};
-use crate::{Config, Error, dirs};
+use crate::{Config, Error, dirs, mounts};
+
+/// Is set in the environment of a supervisor's warden.
+pub const WARDEN_VARIABLE: &str = "EMBERFS_WARDEN";
 
 /// How long calls wait for a daemon that is down.
 const GRACE: Duration = Duration::from_secs(3);
@@ -44,6 +48,13 @@ pub fn main(config: &Config) -> Result<(), Error> {
     outcome
 }
 
+/// The warden's process. Signals to stop are for the supervisor, which it must outlast.
+pub fn warden(config: &Config) -> Result<(), Error> {
+    let _log = start_logging(config.log_format);
+    let _signals = StopSignals::catch()?;
+    emberfs_fuse::be_warden(&config.mount, &config.runtime_dir()).map_err(Error::Warden)
+}
+
 fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Error> {
     // The daemon will check again, but these mistakes are best reported before anything is mounted.
     drop(dirs::claim_data(config)?);
@@ -56,16 +67,23 @@ fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Err
     let source = config.runtime_dir().to_string_lossy().into_owned();
     let program = env::current_exe()?;
     let options = Options { source, shared_mappings: config.shared_mappings };
+    // Its supervisor is gone. If its warden was killed in a wait, it would hang whoever touched it.
+    if let Some(old) = mounts::all()?.iter().find(|it| it.runtime_dir == config.runtime_dir()) {
+        _ = emberfs_fuse::unmount(&old.point);
+    }
     let device = emberfs_fuse::mount(&config.mount, &options)?;
-    emberfs_fuse::start_warden(device.as_fd(), &config.mount, &config.runtime_dir())?;
+    let mut warden = again(&program);
+    warden.arg0("emberfs-warden").env(WARDEN_VARIABLE, "");
+    let warden = Tether::start(warden, device.as_fd()).map_err(Error::Warden)?;
     info!(mount = %config.mount.display(), "mounted");
 
     let now = Instant::now();
     let state = State::Down { since: now, restart: Some(now), outage: None };
-    let mut supervisor = Supervisor { config, program, device, state, starts: 0, deaths: 0 };
+    let mut supervisor =
+        Supervisor { config, program, device, warden, state, starts: 0, deaths: 0 };
     let outcome = supervisor.run(signals, &mut server);
     let stopped = supervisor.stop();
-    if !matches!(outcome, Err(Error::Device(emberfs_fuse::DeviceError::Unmounted)))
+    if !matches!(outcome, Err(Error::Device(DeviceError::Unmounted)))
         && let Err(error) = emberfs_fuse::unmount(&config.mount)
     {
         warn!("cannot unmount {}: {error}", config.mount.display());
@@ -78,6 +96,7 @@ struct Supervisor<'a> {
     /// Remembered by name, so that a restart runs a version that has been installed since.
     program: PathBuf,
     device: OwnedFd,
+    warden: Tether,
     state: State,
     starts: u64,
     /// How many daemons in a row have died young.
@@ -96,6 +115,10 @@ impl Supervisor<'_> {
             if signals.take() {
                 return Ok(());
             }
+            // Only it knew which files have pages, so none of them could be trusted again (R10).
+            if wait_until(&mut [PollFd::new(&self.warden, PollFlags::IN)], Some(Instant::now()))? {
+                return Err(Error::Warden(io::Error::other("it has died")));
+            }
             self.tend()?;
             server.serve(|request| self.handle(&request));
         }
@@ -110,7 +133,7 @@ impl Supervisor<'_> {
             }
         };
         let mut fds = server.poll_fds();
-        let ours = watched.into_iter().chain([signals.as_fd()]);
+        let ours = watched.into_iter().chain([signals.as_fd(), self.warden.as_fd()]);
         fds.extend(ours.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
         wait_until(&mut fds, deadline).map(drop)
     }
@@ -144,7 +167,7 @@ impl Supervisor<'_> {
         self.state = State::Down { since: now, restart, outage: None };
         self.deaths += 1;
         if has(Exit::Unmounted) {
-            return Err(emberfs_fuse::DeviceError::Unmounted.into());
+            return Err(DeviceError::Unmounted.into());
         }
         if has(Exit::CannotStart) && self.starts == 1 {
             return Err(Error::DaemonFailed(status));

@@ -192,16 +192,19 @@ fn clear(layout: &Layout, node: NodeId) -> Result<()> {
 }
 
 fn clear_processes(layout: &Layout, node: NodeId) -> Result<()> {
+    let point = layout.mount(node);
     // Twice, for a daemon that was being started as its supervisor was killed.
     for _ in 0..2 {
-        Process::all(layout, node).iter().try_for_each(Process::kill)?;
+        let processes = Process::all(layout, node);
+        processes.iter().try_for_each(|process| process.signal(Signal::KILL))?;
+        // A warden may be unable to die until the mount has gone.
+        for _ in mounts::all()?.iter().filter(|mount| mount.point == point) {
+            let advice = || format!("cannot unmount {0}; try `umount -l {0}`", point.display());
+            emberfs_fuse::unmount(&point).with_context(advice)?;
+        }
+        processes.iter().try_for_each(Process::kill)?;
     }
     let _ = fs::remove_file(layout.pid(node));
-    let point = layout.mount(node);
-    for _ in mounts::all()?.iter().filter(|mount| mount.point == point) {
-        emberfs_fuse::unmount(&point)
-            .with_context(|| format!("cannot unmount {0}; try `umount -l {0}`", point.display()))?;
-    }
     Ok(())
 }
 

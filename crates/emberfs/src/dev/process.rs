@@ -20,7 +20,7 @@ use rustix::process::{self, Pid, PidfdFlags, Signal};
 use super::Layout;
 use crate::blueprint::Blueprint;
 
-/// A supervisor or a daemon.
+/// A supervisor, a warden or a daemon.
 pub struct Process {
     pid: Pid,
     fd: OwnedFd,

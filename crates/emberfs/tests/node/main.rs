@@ -5,6 +5,7 @@ mod capacity;
 mod damage;
 mod moves;
 mod restart;
+mod warden;
 
 use std::fs;
 

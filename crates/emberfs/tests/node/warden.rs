@@ -1,0 +1,113 @@
+//! A node's processes are killed or frozen while its kernel must be told of changes.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use emberfs_harness::{Cluster, Signal, send_signal, wait_for};
+
+use crate::small_cluster;
+
+/// Further into a file than the kernel reads ahead.
+const FAR: u64 = 8 << 20;
+
+/// Reads a byte by way of the kernel's pages.
+fn page_in(file: &File, mut offset: u64) -> io::Result<String> {
+    let (reader, writer) = io::pipe()?;
+    rustix::fs::sendfile(writer, file, Some(&mut offset), 1)?;
+    io::read_to_string(reader)
+}
+
+/// A cluster, and a file of which node 2 has the first page.
+fn paged() -> (Cluster, File) {
+    let cluster = small_cluster().start().unwrap();
+    let file = File::create(cluster.mount(1).join("inbox")).unwrap();
+    file.write_all_at(b"a", 0).and_then(|()| file.write_all_at(b"z", FAR)).unwrap();
+    let file = File::open(cluster.mount(2).join("inbox")).unwrap();
+    assert_eq!(page_in(&file, 0).unwrap(), "a");
+    (cluster, file)
+}
+
+/// The supervisor and the warden.
+fn keepers(cluster: &Cluster, node: u32) -> Vec<u32> {
+    let supervisor = cluster.supervisor(node).unwrap();
+    let children = fs::read_to_string(format!("/proc/{supervisor}/task/{supervisor}/children"));
+    let children = children.unwrap();
+    let children = children.split_whitespace().map(|pid| pid.parse().unwrap());
+    let daemon = cluster.pid(node).unwrap();
+    children.chain([supervisor]).filter(|&pid| pid != daemon).collect()
+}
+
+/// The letter for the state of each of a process's threads.
+fn states(pid: u32) -> String {
+    let state = |task: &Path| {
+        let status = fs::read_to_string(task.join("status")).ok()?;
+        status.split_once("State:\t")?.1.chars().next()
+    };
+    let tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    tasks.filter_map(|task| state(&task.path())).collect()
+}
+
+fn have_ended(processes: &[u32]) -> Option<()> {
+    processes.iter().all(|&pid| matches!(&*states(pid), "" | "Z")).then_some(())
+}
+
+/// After a truncation the warden asks the mount for the size, and no signal ends that wait.
+#[test]
+fn a_node_can_be_killed_while_its_warden_waits_for_its_daemon() {
+    // With no disk to wait for, some truncation is at that step at most times.
+    let cluster = small_cluster().logs_under("/dev/shm").start().unwrap();
+    let (all, truncations) = (keepers(&cluster, 2), AtomicUsize::new(0));
+    let stop = AtomicBool::new(false);
+    let truncate = |name: u32| {
+        let file = File::create(cluster.mount(3).join(name.to_string())).unwrap();
+        let _watched = File::open(cluster.mount(2).join(name.to_string())).unwrap();
+        while !stop.load(SeqCst) && file.set_len(1).and_then(|()| file.set_len(0)).is_ok() {
+            truncations.fetch_add(1, SeqCst);
+        }
+    };
+    thread::scope(|scope| {
+        (0..32).for_each(|name| _ = scope.spawn(move || truncate(name)));
+        let busy = wait_for("truncations", || (truncations.load(SeqCst) > 500).then_some(()));
+        send_signal(cluster.pid(1).unwrap(), Signal::STOP).unwrap();
+        thread::sleep(Duration::from_millis(100));
+        stop.store(true, SeqCst);
+        for &pid in &all {
+            _ = send_signal(pid, Signal::KILL);
+        }
+        cluster.resume(1).unwrap();
+        let ended = wait_for("the node to end", || have_ended(&all));
+        _ = emberfs_fuse::unmount(&cluster.mount(2));
+        busy.and(ended).unwrap();
+    });
+}
+
+#[test]
+fn a_node_that_is_killed_while_its_warden_waits_for_a_page_leaves_nobody_waiting() {
+    let (cluster, file) = paged();
+    let all = keepers(&cluster, 2);
+    cluster.pause(2).unwrap();
+    let reader = thread::spawn(move || page_in(&file, FAR));
+    let is_stuck = || all.iter().any(|&pid| states(pid).contains('D')).then_some(());
+    wait_for("the warden to meet the page that is being read", is_stuck).unwrap();
+
+    // The daemon dies with it.
+    send_signal(cluster.supervisor(2).unwrap(), Signal::KILL).unwrap();
+    wait_for("the node to end", || have_ended(&all)).unwrap();
+    reader.join().unwrap().unwrap_err();
+}
+
+#[test]
+fn a_frozen_supervisor_or_warden_keeps_nobody_from_changing_a_file() {
+    let (cluster, file) = paged();
+    for pid in keepers(&cluster, 2) {
+        send_signal(pid, Signal::STOP).unwrap();
+    }
+    let other = File::options().write(true).open(cluster.mount(3).join("inbox")).unwrap();
+    other.write_all_at(b"b", 0).and_then(|()| other.sync_all()).unwrap();
+    assert_eq!(page_in(&file, 0).unwrap(), "b");
+}
