@@ -224,16 +224,11 @@ impl Link {
     fn poll(&self, waiter: &Waiter, began: Instant) -> Option<Outcome> {
         let unused = (began - Instant(self.tight_used.load(Relaxed))).min(TIGHT_SHARE * TIGHT_MAX);
         let tight = if self.board.spin().is_zero() { Duration::ZERO } else { unused / TIGHT_SHARE };
-        let tight = if v('n') { tight.min(Duration::from_micros(100)) } else { tight };
         loop {
             let spent = now() - began;
             match waiter.outcome() {
                 None if spent < tight && self.board.runs_elsewhere() => std::hint::spin_loop(),
-                None if spent < self.board.spin()
-                    && !(v('s') && spent > Duration::from_micros(100)) =>
-                {
-                    rustix::thread::sched_yield()
-                }
+                None if spent < self.board.spin() => rustix::thread::sched_yield(),
                 outcome => {
                     let left = unused.saturating_sub(TIGHT_SHARE * spent);
                     self.tight_used.store(began.0 - left.as_nanos() as u64, Relaxed);
@@ -322,9 +317,4 @@ pub fn conclude<T>(outcome: Outcome, success: impl FnOnce(Outcome) -> Option<T>)
 /// The result of a call that gives nothing.
 pub fn done(outcome: Outcome) -> Served<()> {
     conclude(outcome, |_| Some(()))
-}
-fn v(c: char) -> bool {
-    static V: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("V").unwrap_or_default());
-    V.contains(c)
 }

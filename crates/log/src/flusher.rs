@@ -50,11 +50,7 @@ impl Flusher {
         let (jobs, queue) = mpsc::sync_channel::<Job>(1);
         let (report, spin) = (shared.clone(), if spin { SPIN } else { Duration::ZERO });
         let thread = thread::Builder::new().name("flusher".into()).spawn(move || {
-            for (flush, delay) in emberfs_patience::jobs(
-                &queue,
-                spin,
-                if crate::mapping::v('y') { thread::yield_now } else { std::hint::spin_loop },
-            ) {
+            for (flush, delay) in emberfs_patience::jobs(&queue, spin, std::hint::spin_loop) {
                 thread::sleep(delay);
                 let errno = |error: io::Error| error.raw_os_error().unwrap_or(libc::EIO);
                 report.outcome.store(disk(&flush).map_or_else(errno, |()| 0), SeqCst);

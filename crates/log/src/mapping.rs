@@ -46,39 +46,6 @@ impl Pages {
     }
 
     pub fn flush(&self, mut pages: Range<u64>) -> io::Result<()> {
-        if !self.volatile && (v('a') || v('f')) && pages.end - pages.start < 1 << 20 {
-            thread_local! {static C:u64={let mut c=0u64; unsafe{assert_eq!(0,libc::syscall(libc::SYS_io_setup,1i64,&raw mut c))}; c}};
-            let c = C.with(|c| *c);
-            let len = pages.end - pages.start;
-            let mut q: libc::iocb = unsafe { std::mem::zeroed() };
-            q.aio_lio_opcode = 1;
-            q.aio_fildes = self.file.as_raw_fd() as u32;
-            q.aio_buf = self.pointer(pages.start, len as usize) as u64;
-            q.aio_nbytes = len;
-            q.aio_offset = pages.start as i64;
-            q.aio_rw_flags = if v('a') { libc::RWF_DSYNC } else { 0 };
-            let mut qq = &raw mut q;
-            let mut e = [0i64; 4];
-            let z = [0i64; 2];
-            unsafe {
-                assert_eq!(1, libc::syscall(libc::SYS_io_submit, c, 1i64, &raw mut qq));
-                while libc::syscall(
-                    libc::SYS_io_getevents,
-                    c,
-                    1i64,
-                    1i64,
-                    e.as_mut_ptr(),
-                    z.as_ptr(),
-                ) != 1
-                {
-                    if v('y') {
-                        thread::yield_now();
-                    }
-                }
-            }
-            assert_eq!(e[2] as u64, len);
-            return if v('f') { self.file.sync_data() } else { Ok(()) };
-        }
         while !self.volatile && !pages.is_empty() {
             let iov_len = (pages.end - pages.start) as usize;
             let from = libc::iovec { iov_base: self.pointer(pages.start, iov_len).cast(), iov_len };
@@ -172,9 +139,4 @@ impl Medium for Mapping {
     fn flush_inherited(&mut self) -> io::Result<()> {
         self.0.file.sync_data()
     }
-}
-pub fn v(c: char) -> bool {
-    static V: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("V").unwrap_or_default());
-    V.contains(c)
 }
