@@ -86,11 +86,13 @@ impl Receiver {
     }
 
     /// The place after the last record that has been published.
+    #[inline]
     pub fn end(&self) -> u64 {
         self.end.unwrap_or_else(|| Tail(self.memory.u64(TAIL).load(SeqCst)).place())
     }
 
     /// Whether there is anything to take.
+    #[inline]
     pub fn has_more(&self) -> bool {
         self.end() != self.taken
     }

@@ -190,7 +190,9 @@ impl Server {
         let mut gathered = std::mem::take(&mut self.gathered);
         for &id in &self.awake {
             let channel = self.channels.get_mut(&id).expect("only channels that exist are awake");
-            while let Some(record) = channel.take(now) {
+            while channel.log.receiver.has_more()
+                && let Some(record) = channel.take(now)
+            {
                 gathered.push((id, record));
             }
         }

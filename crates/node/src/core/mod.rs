@@ -303,7 +303,9 @@ impl Core {
             self.poller.note_traffic(now);
         }
         self.report_flush()?;
-        self.exchange_calls();
+        while let Some((id, call)) = self.library.next_call() {
+            self.admit(id, call);
+        }
         for (from, wire) in inputs.messages.drain(..) {
             match wire {
                 Wire::Engine(message) => self.engine.handle_message(from, message),
