@@ -84,11 +84,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("usage: commit DIR RATE SECONDS".into());
     };
     let (rate, seconds) = (rate.parse()?, seconds.parse()?);
-    let options = Options { spin: true, ..Options::default() };
     let (mut cores, mut opening) = (Vec::new(), Duration::ZERO);
     for (number, flushed) in FLUSHED.iter().enumerate() {
         let (dir, began) = (Path::new(dir).join(number.to_string()), Instant::now());
-        let (journal, recovery) = FileJournal::open(&dir, options)?;
+        let (mut journal, recovery) = FileJournal::open(&dir, Options::default())?;
+        journal.set_polling(true);
         opening = opening.max(began.elapsed());
         drop(recovery);
         cores.push(thread::spawn(move || core(journal, flushed)));

@@ -12,7 +12,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::fs::FallocateFlags;
 
-use crate::flusher::Flusher;
+use crate::aio::Aio;
+use crate::flusher::{Flusher, Manner};
 use crate::format::{self, Ring};
 use crate::mapping::Mapping;
 use crate::medium::SECTOR;
@@ -30,8 +31,6 @@ const FLUSHED: &str = "journal.flushed";
 pub struct Options {
     /// The size of its file, at least [`Self::SIZE_MIN`]. It may differ from one start to the next.
     pub size: u64,
-    /// Whether a core can be spared for the flusher to poll on while there is traffic.
-    pub spin: bool,
     /// Whether to keep what [`lose_unflushed`] needs.
     pub faults: bool,
 }
@@ -43,7 +42,7 @@ impl Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { size: 256 << 20, spin: false, faults: false }
+        Self { size: 256 << 20, faults: false }
     }
 }
 
@@ -55,7 +54,7 @@ impl Default for Options {
 pub struct FileJournal {
     flusher: Flusher,
     log: Log<Mapping>,
-    delay: Duration,
+    manner: Manner,
     reported: JournalMark,
     flushed_note: Option<Mapping>,
     _lock: File,
@@ -98,12 +97,13 @@ impl FileJournal {
             remove_if_present(&dir.join(FLUSHED))?;
             None
         };
-        let pages = log.medium().pages();
-        let flusher = Flusher::new(options.spin, move |flush| {
-            flush.pages().try_for_each(|range| pages.flush(range))
+        let (pages, mut aio) = (log.medium().pages(), None);
+        let flusher = Flusher::new(move |flush, Manner { polls, .. }| {
+            let mut aio = polls.then(|| aio.get_or_insert_with(Aio::new).as_mut().ok()).flatten();
+            flush.pages().try_for_each(|range| pages.flush(range, aio.as_deref_mut()))
         })?;
-        let (delay, reported) = (Duration::ZERO, JournalMark(0));
-        Ok((Self { flusher, log, delay, reported, flushed_note, _lock: lock }, recovery))
+        let (manner, reported) = (Manner::default(), JournalMark(0));
+        Ok((Self { flusher, log, manner, reported, flushed_note, _lock: lock }, recovery))
     }
 
     /// Whether the journal is on tmpfs. There it emulates persistent memory: flushing is free, and
@@ -119,10 +119,10 @@ impl FileJournal {
             return;
         }
         let Some(flush) = self.log.begin_flush() else { return };
-        if self.is_volatile() && self.delay.is_zero() {
+        if self.is_volatile() && self.manner.delay.is_zero() {
             self.confirm(&flush);
         } else {
-            self.flusher.start(flush, self.delay);
+            self.flusher.start(flush, self.manner);
         }
     }
 
@@ -149,7 +149,12 @@ impl FileJournal {
 
     /// Makes every flush take this much longer, like a slow disk.
     pub fn set_flush_delay(&mut self, delay: Duration) {
-        self.delay = delay;
+        self.manner.delay = delay;
+    }
+
+    /// Says whether a core can be spared for the flusher to poll on. At first none can.
+    pub fn set_polling(&mut self, polls: bool) {
+        self.manner.polls = polls;
     }
 
     fn confirm(&mut self, flush: &Flush) {

@@ -11,6 +11,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use emberfs_patience::jobs;
 use rustix::event::{EventfdFlags, eventfd};
 
 use crate::Flush;
@@ -21,8 +22,16 @@ const SPIN: Duration = Duration::from_millis(5);
 /// The outcome while there is none. A batch that has ended leaves 0, or an error number.
 const BUSY: i32 = -1;
 
-/// A batch, and how long to pretend that the disk is slow.
-type Job = (Flush, Duration);
+/// How to flush a batch.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Manner {
+    /// Whether to poll for the disk, and then for the next batch.
+    pub polls: bool,
+    /// How long to pretend that the disk is slow.
+    pub delay: Duration,
+}
+
+type Job = (Flush, Manner);
 
 #[derive(Debug)]
 struct Shared {
@@ -42,35 +51,36 @@ pub(crate) struct Flusher {
 
 impl Flusher {
     pub fn new(
-        spin: bool,
-        disk: impl Fn(&Flush) -> io::Result<()> + Send + 'static,
+        mut disk: impl FnMut(&Flush, Manner) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
         let wake = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let shared = Arc::new(Shared { outcome: BUSY.into(), core_sleeps: false.into(), wake });
-        let (jobs, queue) = mpsc::sync_channel::<Job>(1);
-        let (report, spin) = (shared.clone(), if spin { SPIN } else { Duration::ZERO });
+        let (sender, queue) = mpsc::sync_channel::<Job>(1);
+        let report = shared.clone();
         let thread = thread::Builder::new().name("flusher".into()).spawn(move || {
-            for (flush, delay) in emberfs_patience::jobs(&queue, spin, std::hint::spin_loop) {
-                thread::sleep(delay);
+            let mut patience = Duration::ZERO;
+            while let Some((flush, manner)) = jobs(&queue, patience, thread::yield_now).next() {
+                patience = if manner.polls { SPIN } else { Duration::ZERO };
+                thread::sleep(manner.delay);
                 let errno = |error: io::Error| error.raw_os_error().unwrap_or(libc::EIO);
-                report.outcome.store(disk(&flush).map_or_else(errno, |()| 0), SeqCst);
+                report.outcome.store(disk(&flush, manner).map_or_else(errno, |()| 0), SeqCst);
                 if report.core_sleeps.swap(false, SeqCst) {
                     // It fails only if the counter is full, and then the core is awake anyway.
                     let _ = rustix::io::write(&report.wake, &1u64.to_ne_bytes());
                 }
             }
         })?;
-        Ok(Self { thread: Some((jobs, thread)), shared, under_way: None })
+        Ok(Self { thread: Some((sender, thread)), shared, under_way: None })
     }
 
     pub fn is_idle(&self) -> bool {
         self.under_way.is_none()
     }
 
-    pub fn start(&mut self, flush: Flush, delay: Duration) {
+    pub fn start(&mut self, flush: Flush, manner: Manner) {
         assert!(self.under_way.replace(flush.clone()).is_none(), "one batch at a time");
         let (jobs, _) = self.thread.as_ref().expect("not dropped");
-        jobs.send((flush, delay)).expect("the thread outlives its queue");
+        jobs.send((flush, manner)).expect("the thread outlives its queue");
     }
 
     /// The batch under way, if it is now durable. One that failed stays under way for ever.
@@ -117,11 +127,11 @@ mod tests {
 
     #[test]
     fn a_failed_flush_is_never_confirmed_or_followed_by_another() {
-        let disk = |_: &Flush| Err(io::Error::from_raw_os_error(libc::ENOSPC));
-        let mut flusher = Flusher::new(false, disk).unwrap();
+        let disk = |_: &Flush, _| Err(io::Error::from_raw_os_error(libc::ENOSPC));
+        let mut flusher = Flusher::new(disk).unwrap();
         let (mut log, _) = Log::open(SimMedium::new(1 << 20), 1).unwrap();
         log.append(VolumeId::ROOT, &JournalEntry::Seal(Epoch(1))).unwrap();
-        flusher.start(log.begin_flush().unwrap(), Duration::ZERO);
+        flusher.start(log.begin_flush().unwrap(), Manner::default());
         while flusher.arm() {
             thread::yield_now();
         }

@@ -7,6 +7,7 @@
 //! What is assumed of a disk: a flush that succeeds makes its pages durable, and writing one page
 //! never harms another. A page that is written but not yet flushed may come back as anything.
 
+mod aio;
 mod file;
 mod flusher;
 mod format;

@@ -1,4 +1,4 @@
-//! Files as memory: the only unsafe code of this crate.
+//! Files as memory.
 //!
 //! A file on tmpfs is mapped, as persistent memory would be. A file on a disk has an image in
 //! anonymous memory instead, and its flush point is a direct, synchronous write from that image.
@@ -12,7 +12,7 @@
 
 use std::fs::File;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::{io, thread};
@@ -22,6 +22,7 @@ use rustix::fs::{self, OFlags};
 use rustix::io::Errno;
 
 use crate::Medium;
+use crate::aio::Aio;
 
 /// How many threads read an image in. Most of their time goes on faulting its memory in.
 const READERS: usize = 8;
@@ -45,19 +46,29 @@ impl Pages {
         self.memory.as_mut_ptr().wrapping_add(offset as usize)
     }
 
-    pub fn flush(&self, mut pages: Range<u64>) -> io::Result<()> {
+    /// Polls for the disk if it is given the means.
+    pub fn flush(&self, mut pages: Range<u64>, mut aio: Option<&mut Aio>) -> io::Result<()> {
         while !self.volatile && !pages.is_empty() {
             let iov_len = (pages.end - pages.start) as usize;
             let from = libc::iovec { iov_base: self.pointer(pages.start, iov_len).cast(), iov_len };
-            let (fd, at) = (self.file.as_raw_fd(), pages.start.cast_signed());
-            // SAFETY: `pointer` checked the bounds, and the kernel only reads.
-            match unsafe { libc::pwritev2(fd, &raw const from, 1, at, libc::RWF_DSYNC) } {
-                written @ 1.. => pages.start += written.cast_unsigned() as u64,
-                0 => return Err(io::ErrorKind::WriteZero.into()),
-                _ => return Err(io::Error::last_os_error()),
+            let at = pages.start.cast_signed();
+            let written = match &mut aio {
+                Some(aio) => aio.write(self.file.as_fd(), from, at)?,
+                None => self.write(from, at)?,
+            };
+            if written == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
             }
+            pages.start += written as u64;
         }
         Ok(())
+    }
+
+    fn write(&self, from: libc::iovec, at: i64) -> io::Result<usize> {
+        let fd = self.file.as_raw_fd();
+        // SAFETY: the kernel only reads.
+        let written = unsafe { libc::pwritev2(fd, &raw const from, 1, at, libc::RWF_DSYNC) };
+        written.try_into().map_err(|_| io::Error::last_os_error())
     }
 }
 
@@ -79,6 +90,8 @@ impl Mapping {
         if fs::fstatfs(&file)?.f_type == libc::TMPFS_MAGIC {
             return Self::volatile(file);
         }
+        // An asynchronous write can outlive its daemon, and keeps this lock until it has landed.
+        file.lock()?;
         match fs::fcntl_setfl(&file, OFlags::DIRECT) {
             // Without direct I/O the same writes go through the page cache, and are as durable.
             Ok(()) | Err(Errno::INVAL) => {}
@@ -133,7 +146,7 @@ impl Medium for Mapping {
     }
 
     fn flush(&mut self, pages: Range<u64>) -> io::Result<()> {
-        self.0.flush(pages)
+        self.0.flush(pages, None)
     }
 
     fn flush_inherited(&mut self) -> io::Result<()> {

@@ -7,7 +7,7 @@ use emberfs_log::{FileJournal, OpenError, Options, Recovery, lose_unflushed};
 use emberfs_types::{Epoch, Index, Journal, JournalEntry, Position, Record, VolumeId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-const OPTIONS: Options = Options { size: Options::SIZE_MIN, spin: false, faults: true };
+const OPTIONS: Options = Options { size: Options::SIZE_MIN, faults: true };
 
 fn on_each_medium(test: impl Fn(&Path)) {
     for parent in [env!("CARGO_TARGET_TMPDIR"), "/dev/shm"] {
@@ -24,9 +24,11 @@ fn append(journal: &mut FileJournal, index: u64) {
     journal.append(VolumeId::ROOT, &JournalEntry::Record(record(index))).unwrap();
 }
 
-/// Runs the loop of a core that sleeps whenever it may, until all is flushed.
+/// Runs the loop of a core that sleeps whenever it may, until all is flushed. Its flusher polls
+/// for every other record.
 fn commit(journal: &mut FileJournal, index: u64) {
     let mark = journal.append(VolumeId::ROOT, &JournalEntry::Record(record(index))).unwrap();
+    journal.set_polling(index.is_multiple_of(2));
     loop {
         journal.start_flush();
         if journal.may_sleep() {

@@ -21,7 +21,7 @@ use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use signal_hook::low_level::exit;
 use tracing::{error, info, warn};
 
-use crate::core::{self, Bell, Core, Parts};
+use crate::core::{Bell, Core, Parts};
 use crate::moves::Moves;
 use crate::process::{StopSignals, again, start_logging};
 use crate::{Config, ConfigError, Error, dirs, http};
@@ -104,11 +104,8 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     .ok();
     let bell = Bell::new()?;
 
-    let options = emberfs_log::Options {
-        size: config.journal_bytes() as u64,
-        spin: core::flusher_may_poll(config.polling),
-        faults: config.faults,
-    };
+    let options =
+        emberfs_log::Options { size: config.journal_bytes() as u64, faults: config.faults };
     let (journal, recovery) = FileJournal::open(&config.journal_dir(), options)
         .map_err(|error| Error::Log("journal", error))?;
     if journal.is_volatile() {

@@ -54,7 +54,6 @@ pub use errands::Bell;
 use errands::{Errand, Errands};
 use keeping::Keeper;
 use polling::Poller;
-pub use polling::flusher_may_poll;
 use stopping::{LINGER, Stopping};
 use wire::Wire;
 
@@ -175,7 +174,7 @@ impl Core {
         epoll::add(&epoll, flushes, EventData::new_u64(token::JOURNAL), once)?;
 
         let Config { cluster, node, listen, peers, .. } = config.clone();
-        let pumps = flusher_may_poll(config.polling);
+        let pumps = polling::helpers_may_poll(config.polling);
         let settings = Settings { cluster, node, listen, peers, tls, pumps };
         let net = Net::new(settings, epoll.clone(), token::NET).map_err(|error| {
             let fix = "stop what has the port, or give a free port on an address of this machine";
@@ -255,9 +254,9 @@ impl Core {
     }
 
     fn wait(&mut self, now: Instant, ready: &mut Vec<epoll::Event>) -> Result<(), Error> {
-        let sleeps = !self.poller.polls(now)
-            && self.engine.journal_mut().may_sleep()
-            && self.library.may_sleep();
+        let (polls, journal) = (self.poller.polls(now), self.engine.journal_mut());
+        journal.set_polling(polls && self.poller.helpers_too);
+        let sleeps = !polls && journal.may_sleep() && self.library.may_sleep();
         let longest = if self.stopping.is_some() { LINGER } else { SLEEP_MAX };
         let timeout = if sleeps { (self.deadline - now).min(longest) } else { Duration::ZERO };
         let timeout = timeout.try_into().expect("a second is a valid timeout");

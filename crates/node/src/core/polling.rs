@@ -29,12 +29,12 @@ const CONTENDED: u32 = 10;
 const RETREAT: Duration = Duration::from_secs(2);
 /// With fewer cores than this, one cannot be spared.
 const CORES_FOR_CORE: usize = 6;
-const CORES_FOR_FLUSHER: usize = 16;
+const CORES_FOR_HELPERS: usize = 16;
 const COURIERS: usize = 3;
 
-/// Whether the journal's flusher may have a core to poll on as well.
-pub fn flusher_may_poll(polling: Polling) -> bool {
-    polling == Polling::Always || (polling == Polling::Auto && cores() >= CORES_FOR_FLUSHER)
+/// Whether the journal's flusher, and other threads that help the core, may poll as well.
+pub fn helpers_may_poll(polling: Polling) -> bool {
+    polling == Polling::Always || (polling == Polling::Auto && cores() >= CORES_FOR_HELPERS)
 }
 
 /// How long a process polls for its answer before it sleeps, when many are waiting.
@@ -45,7 +45,7 @@ pub fn waiters_poll_for(polling: Polling) -> Duration {
 
 /// How many threads may help the core to wake processes.
 pub fn couriers(polling: Polling) -> usize {
-    if flusher_may_poll(polling) { COURIERS } else { 0 }
+    if helpers_may_poll(polling) { COURIERS } else { 0 }
 }
 
 fn cores() -> usize {
@@ -54,6 +54,7 @@ fn cores() -> usize {
 
 pub struct Poller {
     mode: Polling,
+    pub helpers_too: bool,
     judge: Judge,
     /// The scheduler's account of this thread, if the kernel keeps one.
     schedstat: Option<File>,
@@ -65,6 +66,7 @@ impl Poller {
         let is_cramped = mode == Polling::Auto && cores() < CORES_FOR_CORE;
         Self {
             mode: if is_cramped { Polling::Never } else { mode },
+            helpers_too: helpers_may_poll(mode),
             judge: Judge::default(),
             schedstat: File::open("/proc/thread-self/schedstat").ok(),
         }
