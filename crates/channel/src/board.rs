@@ -2,7 +2,7 @@
 //! doing anything else to it.
 //!
 //! ```text
-//!    0 │ asleep 4 │ spin 4 │ processor 4 │
+//!    0 │ asleep 4 │ spin 4 │ processor 4 │ tight 4 │
 //!   64 │ pulse 8  │
 //! 4096 │ 1024 × permit: volume 8, epoch 8, until 8, spare 8
 //! ```
@@ -23,6 +23,7 @@ use crate::memory::Memory;
 const ASLEEP: usize = 0;
 const SPIN: usize = 4;
 const PROCESSOR: usize = 8;
+const TIGHT: usize = 12;
 const PULSE: usize = 64;
 const PERMITS_START: usize = 4096;
 const PERMITS: usize = 1024;
@@ -55,8 +56,12 @@ impl Board {
 
     /// Tells waiters how long to poll before they sleep.
     pub fn set_spin(&self, spin: Duration) {
-        let nanos = spin.as_nanos().try_into().unwrap_or(u32::MAX);
-        self.update(SPIN, nanos);
+        self.update(SPIN, spin.as_nanos().try_into().unwrap_or(u32::MAX));
+    }
+
+    /// Tells waiters for how much of a wait they may keep their processor from other threads.
+    pub fn set_tight(&self, tight: Duration) {
+        self.update(TIGHT, tight.as_nanos().try_into().unwrap_or(u32::MAX));
     }
 
     /// Shows waiters which processor the calling thread is on.
@@ -137,6 +142,11 @@ impl BoardView {
     /// How long to poll for an answer before sleeping.
     pub fn spin(&self) -> Duration {
         Duration::from_nanos(self.0.u32(SPIN).load(Relaxed).into())
+    }
+
+    /// How long to poll without yielding.
+    pub fn tight(&self) -> Duration {
+        Duration::from_nanos(self.0.u32(TIGHT).load(Relaxed).into())
     }
 
     /// When the node was last seen running.

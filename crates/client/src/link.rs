@@ -33,8 +33,8 @@ const SILENCE_MAX: Duration = CALL_DEADLINE;
 /// How often a sleeping waiter makes sure that its node is still there.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// A waiter that lets another thread have its core may not get it back for milliseconds. So a process
-/// polls without doing that for up to one part in so many of its time, and this long at a stretch.
-/// That covers all the waits of one that delivers mail, and few of one that is flat out.
+/// polls without doing that for up to one part in so many of its time, and saves up no more than
+/// this. That covers all the waits of one that delivers mail, and few of one that is flat out.
 const TIGHT_SHARE: u32 = 10;
 const TIGHT_MAX: Duration = Duration::from_millis(1);
 /// A call is slow if it takes this many times as long as a waiter polls.
@@ -223,7 +223,7 @@ impl Link {
 
     fn poll(&self, waiter: &Waiter, began: Instant) -> Option<Outcome> {
         let unused = (began - Instant(self.tight_used.load(Relaxed))).min(TIGHT_SHARE * TIGHT_MAX);
-        let tight = if self.board.spin().is_zero() { Duration::ZERO } else { unused / TIGHT_SHARE };
+        let tight = self.board.tight().min(unused / TIGHT_SHARE);
         loop {
             let spent = now() - began;
             match waiter.outcome() {

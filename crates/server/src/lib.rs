@@ -150,6 +150,11 @@ impl Server {
         Ok(server)
     }
 
+    /// Lets processes poll for so long without yielding. At first they may not.
+    pub fn allow_tight_polling(&self, tight: Duration) {
+        self.board.set_tight(tight);
+    }
+
     /// The processes that have a channel, and whose exits must be reported.
     pub fn processes(&self) -> impl Iterator<Item = ProcessId> {
         self.by_process.keys().copied()

@@ -154,6 +154,9 @@ impl Core {
         let (runtime_dir, (kernel, backlog)) = (config.runtime_dir(), session.notifier()?);
         let library =
             Server::start(&runtime_dir, &config.mount, spin, config.fail_stop(), kernel, opener)?;
+        if !spin.is_zero() {
+            library.allow_tight_polling(polling::tight(engine.journal_mut().is_volatile()));
+        }
         for (source, token) in [
             (library.as_fd(), token::LIBRARY),
             (session.as_fd(), token::MOUNT),

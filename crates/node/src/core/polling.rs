@@ -43,6 +43,12 @@ pub fn waiters_poll_for(polling: Polling) -> Duration {
     if may { Duration::from_micros(300) } else { Duration::ZERO }
 }
 
+/// How long a process may poll without yielding. Others that wake on its processor wait for as long,
+/// so this covers a commit only if that needs no disk.
+pub const fn tight(is_volatile: bool) -> Duration {
+    Duration::from_micros(if is_volatile { 1000 } else { 100 })
+}
+
 /// How many threads may help the core to wake processes.
 pub fn couriers(polling: Polling) -> usize {
     if helpers_may_poll(polling) { COURIERS } else { 0 }
