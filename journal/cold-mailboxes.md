@@ -119,7 +119,6 @@ finds nothing else, and the same turn takes 9 µs.
 
 ## Open
 
-- The ratio of three, above, on an idle machine with journals on disk.
 - A miss costs the core the wake-up of a thread. We did not try `io_uring`.
 - A call that waits behind a parked logged write, and is not in the same route's queue, is looked at
   again only at the next tick, up to 10 ms later.
