@@ -1,6 +1,6 @@
 //! One client process: makes the steps of a [`Client`] as system calls, and notes each on its tape.
 //!
-//! Every call goes through libc, so that a preloaded library sees it, and none is ever retried.
+//! Every call goes through libc, so that a preloaded library sees it, and none that fails is retried.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -14,7 +14,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use emberfs_history::{Action, Client, File, LockKind, Outcome, Place, Plan, Process, Stamp, Step};
+use emberfs_types::IO_MAX;
 use nix::fcntl::{FcntlArg, fcntl};
+use rustix::param::page_size;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
@@ -161,7 +163,9 @@ impl Files<'_> {
             Action::Sync => self.open[&file].sync_all()?,
             Action::Read { cell, count } => {
                 let mut bytes = vec![0; plan.offset(count.into()) as usize];
-                let length = self.open[&file].read_at(&mut bytes, plan.offset(cell))?;
+                let file = &self.open[&file];
+                let read = |into: &mut [u8], at| file.read_at(into, plan.offset(cell) + at as u64);
+                let length = read_pieces(&mut bytes, read)?;
                 return Ok(plan.cells(&bytes[..length]));
             }
             Action::Stat => return Ok(plan.length(fs::metadata(path)?.len())),
@@ -184,6 +188,23 @@ impl Files<'_> {
     }
 }
 
+/// Makes one read, and reads on if that ends just where the kernel cuts a long one, since it then
+/// hides the next piece's error. Any other short read is left to be judged as the end of the file.
+fn read_pieces(
+    bytes: &mut [u8],
+    mut read: impl FnMut(&mut [u8], usize) -> io::Result<usize>,
+) -> io::Result<usize> {
+    let mut length = 0;
+    loop {
+        let into = &mut bytes[length..];
+        let (got, skew) = (read(into, length)?, into.as_ptr().addr() % page_size());
+        length += got;
+        if got == 0 || got == into.len() || !(skew + got).is_multiple_of(IO_MAX) {
+            return Ok(length);
+        }
+    }
+}
+
 fn stamp(entry: io::Result<fs::DirEntry>) -> io::Result<Stamp> {
     let name = entry?.file_name();
     name.to_str().and_then(Stamp::parse).ok_or_else(|| io::Error::other("a name of nobody's"))
@@ -201,5 +222,25 @@ fn lock(file: &fs::File, kind: LockKind, mode: i32, wait: bool) -> io::Result<()
             fs::TryLockError::WouldBlock => io::Error::from_raw_os_error(libc::EAGAIN),
             fs::TryLockError::Error(error) => error,
         }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_read_that_ends_with_a_whole_piece_is_continued() {
+        let mut bytes = vec![0; 2 * IO_MAX];
+        let piece = IO_MAX - bytes.as_ptr().addr() % page_size();
+        let mut after = |first, second: Option<usize>| {
+            let mut counts = [Some(first), second].into_iter();
+            read_pieces(&mut bytes, |_, _| counts.next().unwrap().ok_or(io::Error::other(""))).ok()
+        };
+        assert_eq!(after(piece, None), None);
+        assert_eq!(after(piece, Some(0)), Some(piece));
+        assert_eq!(after(piece, Some(7)), Some(piece + 7));
+        assert_eq!(after(piece - 1, Some(7)), Some(piece - 1));
+        assert_eq!(after(piece + 1, None), Some(piece + 1));
     }
 }
