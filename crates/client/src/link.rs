@@ -15,7 +15,7 @@ use emberfs_channel::{
     Binding, BoardView, FileCall, Generation, Greeting, Knock, Mark, Outcome, Published, Request,
     Sender, Waiter, now, post,
 };
-use emberfs_types::{CALL_DEADLINE, Errno, FileId, Instant};
+use emberfs_types::{Errno, FileId, Instant, WAIT_MAX};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::{Errno as Raw, fcntl_dupfd_cloexec, retry_on_intr};
@@ -29,7 +29,7 @@ use crate::process::Process;
 use crate::sys::{self, Hidden};
 
 /// A call fails when its node has not run for this long (R11).
-const SILENCE_MAX: Duration = CALL_DEADLINE;
+const SILENCE_MAX: Duration = WAIT_MAX;
 /// How often a sleeping waiter makes sure that its node is still there.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// A waiter that lets another thread have its core may not get it back for milliseconds. So a process

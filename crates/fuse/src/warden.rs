@@ -23,7 +23,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use emberfs_types::FileId;
+use emberfs_types::{FileId, LEASE_TERM};
 use rustix::io::ioctl_fionread;
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{Pid, Signal, geteuid, kill_process};
@@ -36,7 +36,7 @@ use crate::{FailStop, Outage, intent, sys};
 pub const SOCKET: &str = "warden.sock";
 
 /// A daemon that has given no order for this long is frozen.
-pub const PATIENCE: Duration = Duration::from_secs(1);
+pub const PATIENCE: Duration = Duration::from_millis(LEASE_TERM.as_millis() as u64 / 4);
 
 /// Between dropping pages and raising the size. A thread that has just taken hold of the last page
 /// reads the size next, and would take that page's padding for data if it were already raised.

@@ -42,7 +42,7 @@ pub fn run(&Options { fault, format, way, messages }: &Options) -> Result<()> {
 accepted  {accepted} messages
 found     {found} on every node, each once and intact; Dovecot logged no index corruption
 refused   {refused}, which a sender would try again ({kept_anyway} of them were stored)
-gap       {:.1} s with no delivery; the lost node's lease ran for up to 4 s of that",
+gap       {:.1} s with no delivery; the lost node's lease ran for up to 3 s of that",
         gap.as_secs_f64()
     );
     if reindexed > 0 {

@@ -63,7 +63,7 @@ fn main() -> Result<()> {
     // A member that fails with the node has been gone for a lease's term when the claims are made.
     // The worst cases are those that fail just before them, and among them.
     for (when, head_start, lag) in [
-        ("4 s before", LEASE_TERM, 0),
+        ("a term before", LEASE_TERM, 0),
         ("just before", Duration::ZERO, 0),
         ("among", Duration::ZERO, 2),
     ] {

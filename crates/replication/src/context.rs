@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use emberfs_types::{
-    ExportId, Instant, Journal, JournalMark, LEASE_TERM, MapRequest, NodeId, StoreJob, VolumeId,
+    ExportId, Instant, Journal, JournalMark, MapRequest, NodeId, StoreJob, VolumeId,
 };
 
 use crate::digest::{Checkpoints, Jobs};
@@ -19,6 +19,9 @@ const PAUSE: Duration = Duration::from_secs(1);
 
 /// A flush or a read that takes this long is a hung disk, not a slow one.
 const FLUSH_STALL: Duration = Duration::from_millis(2500);
+
+/// The same for a job of the shared area.
+const DIGEST_STALL: Duration = Duration::from_secs(8);
 
 /// The context, with the kind of journal forgotten so that the protocol need not be generic.
 pub(crate) type Cx<'j> = Context<dyn Journal + 'j>;
@@ -130,7 +133,7 @@ impl<J: Journal + ?Sized> Context<J> {
     pub fn is_stalled(&self) -> bool {
         self.unflushed.front().is_some_and(|oldest| self.now - oldest.at > FLUSH_STALL)
             || self.fetches.silence(self.now) > FLUSH_STALL
-            || (self.checkpoints.jobs.silence(self.now) > 2 * LEASE_TERM
+            || (self.checkpoints.jobs.silence(self.now) > DIGEST_STALL
                 && self.journal.fill() >= FILL_STOP)
     }
 

@@ -44,11 +44,16 @@ pub struct Timestamp {
     pub nanos: u32,
 }
 
-/// How long a promise binds the node that gave it.
-pub const LEASE_TERM: Duration = Duration::from_secs(4);
+/// How long a promise binds the node that gave it. Every node must have the same, so it changes
+/// only with the version of the wire protocol.
+pub const LEASE_TERM: Duration = Duration::from_secs(3);
 
-/// How long a call waits for an unreachable node. The rest of the promised five seconds is slack.
-pub const CALL_DEADLINE: Duration = Duration::from_millis(4600);
+/// How long a call waits for an unreachable node: a term, and time for a takeover. The rest of the
+/// promised five seconds is for the kernel's queues, in which it may stand before it comes.
+pub const CALL_DEADLINE: Duration = LEASE_TERM.saturating_add(Duration::from_millis(800));
+
+/// How long a system call waits in all, if it meets one fault after another.
+pub const WAIT_MAX: Duration = Duration::from_millis(4600);
 
 /// What the holder of a lease may count on when the grantor's clock measures `span`: clocks are
 /// assumed to run within 1% of each other.

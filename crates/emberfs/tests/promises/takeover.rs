@@ -6,6 +6,7 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
 
 use emberfs_harness::{Cluster, Direction, wait_for};
+use emberfs_types::LEASE_TERM;
 use nix::fcntl::{FcntlArg, fcntl};
 
 use crate::{assert_eio, assert_everywhere, cluster, in_time, inbox, read, save, until_leased};
@@ -92,7 +93,7 @@ fn descriptors_and_locks_on_other_machines_carry_on_through_a_takeover() {
 
     cluster.kill(1).unwrap();
     // The call must be waiting when the takeover comes, with time in hand for a slow machine.
-    thread::sleep(Duration::from_secs(3));
+    thread::sleep(LEASE_TERM.saturating_sub(Duration::from_secs(1)));
     save(&holder, " through").unwrap();
     assert_eq!(read(&rival).unwrap(), "saved through");
     assert_eq!(read(&unlinked).unwrap(), "nameless");
