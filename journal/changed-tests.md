@@ -172,3 +172,14 @@ These were changed by whoever changed the code, and nobody else has judged them 
 | --- | --- |
 | `a_volume_that_the_map_forgets_while_its_nodes_are_down…` | It runs `emberfs confirm-map` before it reads the old mail. The volume used to start without, on the word of whichever node put it back. |
 | The simulator's restores | They are all snapshots now, so an operator confirms the map once every node has been heard. No backup and no disk is spared any more, and there is one from before the first start. A map that goes back without a trace is left to replication's scenarios and random test, which are unchanged. |
+
+# The changes for the five seconds
+
+These are their author's account, for another to check.
+
+| test | what changed | |
+| --- | --- | --- |
+| The checker's **Deadline**, which the simulator shares | The 5 s no longer start again at a second fault, and a slow disk no longer doubles them. | stricter |
+| The recorder's read | It reads on if the count ends exactly where the kernel cuts a read at 1 MiB, and records the whole or the error. Any other short read is still judged as the end of the file. Reading on after *every* short read would have hidden a stale size. If the second piece fails, the first is no longer judged. | as strict, but for that |
+| The simulator's reading back | It begins no sooner than 750 ms after the last call that failed. Seed 1164 began it 11 ms after a timeout and during a destroyed node's term, and an open was taken to have queued behind that timeout. Runs without so late a failure are unchanged. | looser, narrowly |
+| `descriptors_and_locks_on_other_machines_carry_on…`, `waits_for_a_journal_that_stays_full…` | Their pauses count from the term and the deadline, with the margins that they had. | as strict |

@@ -55,8 +55,7 @@ fn has_wrong_error(history: &History, op: &Operation) -> bool {
     }
 }
 
-/// How near the fifth promise came to being broken. The rules let a call wait for two faults in turn,
-/// and this shows how often one did.
+/// How near the fifth promise came to being broken.
 fn waits(history: &History) -> String {
     let is_timed = |op: &&Operation| {
         let excuses = |fault: &Fault| {

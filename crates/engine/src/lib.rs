@@ -19,8 +19,8 @@ mod message;
 mod namespace;
 mod primary;
 mod route;
+mod stalls;
 mod status;
-mod walks;
 mod writers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -44,7 +44,7 @@ use message::{Body, Mail, Request, Response};
 use namespace::Namespace;
 use primary::Primary;
 use route::Route;
-use walks::Walks;
+use stalls::Stalls;
 use writers::Writers;
 
 /// How often deadlines are looked at while anything waits.
@@ -106,7 +106,7 @@ struct Shared {
     batch: u64,
     /// How many logged writes to each file have returned to their processes, and not been made yet.
     logged: FxHashMap<FileId, u32>,
-    walks: Walks,
+    stalls: Stalls,
     /// Until when crowds must leave room for ordinary mail, in any volume that is led here.
     mail_until: Instant,
     /// When timers are next looked at.
@@ -191,7 +191,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 wall: Timestamp::default(),
                 batch: 0,
                 logged: FxHashMap::default(),
-                walks: Walks::default(),
+                stalls: Stalls::default(),
                 mail_until: now,
                 wake: now,
                 origin: now,
@@ -220,7 +220,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         if now - self.shared.wake > PAUSE {
             self.routes.values_mut().for_each(|route| route.handle_pause(now));
             self.primaries.values_mut().for_each(|primary| primary.handle_pause(now));
-            self.shared.wake = now;
+            (self.shared.wake, self.shared.stalls) = (now, Stalls::default());
         }
         self.shared.now = now;
         self.shared.wall = wall;
@@ -372,7 +372,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         self.resume_fetched();
         if self.shared.now >= self.shared.wake {
             self.shared.wake = Instant::NEVER;
-            self.shared.walks.forget_ended(self.shared.now);
+            self.shared.stalls.forget_old(self.shared.now);
             for route in self.routes.values_mut() {
                 route.tick(&mut self.writers, &mut self.shared);
                 route.search(&self.namespace, &mut self.shared);

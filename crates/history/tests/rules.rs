@@ -240,10 +240,11 @@ fn only_a_lock_or_a_stopped_node_may_keep_a_call_waiting() {
     assert_verdict(&slow(LOCK, FaultKind::Cut), &[]);
     assert_verdict(&slow(Sync, FaultKind::Disk), &[Undivided, Deadline]);
     assert_verdict(&slow(Open, FaultKind::Cut), &[Undivided, Deadline]);
-    assert_verdict(&slow(Open, FaultKind::Disk), &[]);
-    let mut both = slow(Open, FaultKind::Disk);
-    both.faults.push(Fault { node: 2, kind: FaultKind::Cut, start: 100, end: 300 });
-    assert_verdict(&both, &[Undivided, Deadline]);
+    assert_verdict(&slow(Open, FaultKind::Disk), &[Undivided, Deadline]);
+    let mut in_turn = slow(Sync, FaultKind::Cut);
+    let start = 3_000_000_000;
+    in_turn.faults.push(Fault { node: 2, kind: FaultKind::Cut, start, end: start + 300 });
+    assert_verdict(&in_turn, &[Undivided, Deadline]);
 }
 
 #[test]

@@ -21,6 +21,9 @@ const GLANCE: Duration = Duration::from_millis(50);
 /// How long the workers go on after the cluster has recovered.
 const ENCORE: Duration = Duration::from_millis(700);
 
+/// For this long after a call has timed out, others are taken to have queued behind it (R11).
+const AFTERMATH: Duration = Duration::from_millis(750);
+
 /// Why a run failed.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages explain the variants")]
@@ -99,7 +102,11 @@ impl World {
         self.processes.values_mut().for_each(|process| process.client.finish());
         self.wait_until("every call is answered", |world| {
             world.processes.is_empty() && world.machines.iter().all(|it| it.kernel.is_idle())
-        })
+        })?;
+        let failed = self.history.operations.iter().rfind(|op| op.outcome.is_in_doubt());
+        let failed = Duration::from_nanos(failed.map_or(0, |op| op.end));
+        self.run_until(self.now().max(failed + AFTERMATH));
+        Ok(())
     }
 
     fn audit(&mut self) -> Result<(), Failure> {

@@ -154,7 +154,7 @@ impl World {
         if !unanswered.is_awaited() {
             return;
         }
-        // The history cannot be this strict, since one system call may be several calls here.
+        // The history excuses a call whose node was stopped at any time. This excuses only that time.
         let Unanswered { call, since, .. } = unanswered;
         let waited = now.saturating_sub(since.max(kernel.stopped_until));
         if waited > DEADLINE && !matches!(call.op, Op::Lock { wait: true, .. }) {

@@ -101,7 +101,7 @@ impl Route {
         for pending in std::mem::take(&mut self.queued) {
             if let Some(id) = pending.id.filter(|_| is_misrouted(&pending.call)) {
                 self.barriers.lower(&pending.call);
-                shared.walks.note_answer(&pending.call, pending.arrived, shared.now);
+                pending.note_answer(shared);
                 withdrawn.push((id, pending.call, pending.role));
             } else {
                 self.queued.push_back(pending);
@@ -124,9 +124,10 @@ impl Route {
     ) {
         let arrived = shared.now;
         let deadline = self.silent_since.unwrap_or(arrived).min(arrived) + CALL_DEADLINE;
-        let deadline = deadline.min(shared.walks.deadline_of(&call, arrived));
-        let pending =
-            Pending { id, call, role, arrived, deadline, interrupted: false, crossed: false };
+        let behind = id.and_then(|_| shared.stalls.behind(&call, role, arrived));
+        let deadline = behind.map_or(deadline, |stall| deadline.min(stall.deadline(arrived)));
+        let (interrupted, crossed) = (false, false);
+        let pending = Pending { id, call, role, arrived, deadline, behind, interrupted, crossed };
         let call = &pending.call;
         let blocked = self.barriers.block(call);
         self.barriers.raise(call);
@@ -142,7 +143,7 @@ impl Route {
         } else if call.arrival == Arrival::Repeated && call.op.mutates() {
             return self.finish_in_doubt(pending, writers, shared);
         }
-        if self.unreachable {
+        if self.unreachable || shared.stalls.is_doomed(call, role, arrived) {
             self.time_out(pending, writers, shared);
         } else if blocked || !self.can_send(call) || self.outruns_a_write(&pending, writers) {
             self.queued.push_back(pending);
@@ -366,13 +367,17 @@ impl Route {
 
     fn finish<L: Ledger>(
         &mut self,
-        Pending { id, call, role, arrived, .. }: Pending,
+        pending: Pending,
         answer: Answer,
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
+        pending.note_answer(shared);
+        let Pending { id, call, role, arrived, deadline, .. } = pending;
+        if answer == Err(Errno::EIO) {
+            shared.stalls.note_failure(&call, role, (arrived, deadline), shared.now);
+        }
         self.barriers.lower(&call);
-        shared.walks.note_answer(&call, arrived, shared.now);
         if let Arrival::Logged(_) = call.arrival {
             count_down(&mut shared.logged, &call.file);
         }
@@ -503,7 +508,8 @@ impl Route {
             return shared.wake_at(deadline);
         }
 
-        if now >= self.valid_until && !self.unreachable {
+        let is_silent = now >= self.valid_until || now - self.heard > 2 * RENEW;
+        if is_silent && !self.unreachable {
             tracing::warn!(volume = %self.volume, "no primary answers: calls fail until one does");
             self.unreachable = true;
         }
@@ -560,6 +566,13 @@ fn unlocking(call: &Call, lock: Lock) -> Call {
 }
 
 impl Pending {
+    fn note_answer(&self, shared: &mut Shared) {
+        if self.id.is_some() {
+            let Self { call, role, behind, arrived, .. } = self;
+            shared.stalls.note_answer(call, *role, (*behind, *arrived), shared.now);
+        }
+    }
+
     fn waits_for_lock(&self) -> bool {
         matches!(self.call.op, Op::Lock { wait: true, .. }) && !self.interrupted
     }

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use emberfs_types::{Answer, Call, CallId, Epoch, InodeId, Instant, NodeId, Role, VolumeId};
 
 use crate::message::{Ask, Backlog, Body, InSession, Once, Request, SLOTS, Ticket};
+use crate::stalls::Stall;
 use crate::writers::Slot;
 use crate::{Shared, VolumeUse};
 use barriers::Barriers;
@@ -33,6 +34,8 @@ struct Pending {
     role: Role,
     arrived: Instant,
     deadline: Instant,
+    /// What its system call may have waited for already.
+    behind: Option<Stall>,
     /// It was a wait for a lock, and a signal has turned it into a last try.
     interrupted: bool,
     /// A wait for a lock is in no order with its owner's other calls, and has crossed this one, an

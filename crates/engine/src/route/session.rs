@@ -116,7 +116,7 @@ impl Route {
     pub fn handle_pause(&mut self, now: Instant) {
         self.forgive_silence();
         for pending in self.pending_mut() {
-            pending.arrived = now;
+            (pending.arrived, pending.behind) = (now, None);
             pending.deadline = pending.deadline.max(now + WAKING_GRACE);
         }
     }

@@ -2,9 +2,31 @@
 
 use std::time::Duration;
 
-use emberfs_types::{CALL_DEADLINE, Errno, FileId, Name, Op, Write};
+use emberfs_types::{Answer, CALL_DEADLINE, Cookie, Errno, FileId, Instant, Name, Op, Role, Write};
 
 use crate::rig::{A, B, C, D, Open, Rig, create, write};
+
+fn durable() -> Op {
+    Op::Write(Write { offset: None, data: "x".into(), sync: true, drop_setid: false })
+}
+
+fn lookup(name: &str) -> Op {
+    Op::Lookup(Name::new(name.as_bytes()).unwrap())
+}
+
+/// Makes a call whose messages are lost for so long.
+fn delayed(rig: &mut Rig, open: Open, op: Op, millis: u64) -> Answer {
+    rig.lose(|_, _, message| message.contains("Ask"));
+    let call = rig.begin_mounted(open, op);
+    rig.run(Duration::from_millis(millis));
+    rig.heal();
+    rig.finish(call)
+}
+
+#[track_caller]
+fn assert_in_time(rig: &Rig, began: Instant) {
+    assert!(rig.now() - began < Duration::from_secs(5), "it took {:?}", rig.now() - began);
+}
 
 #[test]
 fn news_of_a_takeover_does_not_restart_the_wait_of_a_node_that_is_cut_off() {
@@ -28,7 +50,7 @@ fn waits_for_a_journal_that_stays_full_do_not_add_up() {
         let data = vec![1; 4 << 10].into();
         rig.begin(open, Op::Write(Write { offset: None, data, sync: false, drop_setid: false }));
     }
-    rig.run(Duration::from_secs(4));
+    rig.run(CALL_DEADLINE.saturating_sub(Duration::from_millis(600)));
     let late = rig.begin(open, write("late"));
     rig.run(Duration::from_secs(1));
     rig.digests = true;
@@ -44,10 +66,8 @@ fn waits_for_replicas_that_answer_heartbeats_but_cannot_flush_do_not_add_up() {
         let open = rig.create(node);
         rig.call(open, Op::Sync).unwrap();
         rig.hung = vec![B, C];
-        let durable =
-            Op::Write(Write { offset: None, data: "x".into(), sync: true, drop_setid: false });
-        assert_eq!(rig.call(open, durable.clone()), Err(Errno::EIO));
-        let late = rig.begin(Open { pid: 1000, ..open }, durable);
+        assert_eq!(rig.call(open, durable()), Err(Errno::EIO));
+        let late = rig.begin(Open { pid: 1000, ..open }, durable());
         rig.run(Duration::from_millis(300));
         assert_eq!(rig.answer(late), Some(Err(Errno::EIO)));
 
@@ -64,12 +84,72 @@ fn an_open_does_not_start_afresh_after_a_lookup_that_was_answered_late() {
     let mut rig = Rig::new();
     let open = rig.create(D);
     rig.lose(|_, _, message| message.contains("Lookup"));
-    let name = Name::new(b"absent").unwrap();
-    let lookup = rig.begin(Open { file: FileId::ROOT, ..open }, Op::Lookup(name));
+    let lookup = rig.begin(Open { file: FileId::ROOT, ..open }, lookup("absent"));
     rig.run(Duration::from_secs(3));
     rig.lose(|_, _, message| message.contains("Create"));
     assert_eq!(rig.finish(lookup), Err(Errno::ENOENT));
     let creating = rig.begin(Open { file: FileId::ROOT, ..open }, create("absent"));
     rig.run(Duration::from_millis(1800));
     assert_eq!(rig.answer(creating), Some(Err(Errno::EIO)));
+}
+
+#[test]
+fn a_directorys_queue_drains_behind_the_first_timeout_although_the_primary_is_heard() {
+    let mut rig = Rig::new();
+    let open = rig.create(D);
+    let dir = |pid| Open { pid, file: FileId::ROOT, ..open };
+    rig.lose(|_, _, message| message.contains("Ask"));
+    let began = rig.now();
+    for pid in 100..120 {
+        assert_eq!(rig.call_as(Role::Plain, dir(pid), create("new")), Err(Errno::EIO));
+    }
+    let list = Op::List { after: Cookie::START, limit: 8 };
+    assert_eq!(rig.call_as(Role::Plain, dir(99), list.clone()), Err(Errno::EIO));
+    assert_in_time(&rig, began);
+
+    rig.heal();
+    rig.run(Duration::from_millis(500));
+    rig.call_as(Role::Plain, dir(99), list).unwrap();
+}
+
+#[test]
+fn whoever_has_queued_through_a_takeover_does_not_start_afresh_at_a_second_fault() {
+    let mut rig = Rig::new();
+    let first = rig.create(D);
+    let [second, third] = [(); 2].map(|()| rig.open(D, first.file));
+    rig.lose(|from, to, _| from == A || to == A);
+    let began = rig.now();
+    rig.call_as(Role::Plain, first, durable()).unwrap();
+    rig.run(Duration::from_millis(300));
+    rig.lose(|_, to, _| to != D);
+    for open in [second, third] {
+        assert_eq!(rig.call_as(Role::Plain, open, durable()), Err(Errno::EIO));
+    }
+    assert_in_time(&rig, began);
+}
+
+#[test]
+fn a_path_has_five_seconds_however_many_of_its_steps_are_held_up() {
+    let mut rig = Rig::new();
+    let dir = Open { file: FileId::ROOT, ..rig.create(D) };
+    let began = rig.now();
+    for name in ["a", "b"] {
+        assert_eq!(delayed(&mut rig, dir, lookup(name), 1600), Err(Errno::ENOENT));
+        rig.call_as(Role::Plain, dir, Op::GetAttr).unwrap();
+    }
+    rig.lose(|_, _, message| message.contains("Ask"));
+    assert_eq!(rig.call_as(Role::Plain, dir, create("c")), Err(Errno::EIO));
+    assert_in_time(&rig, began);
+}
+
+#[test]
+fn calls_that_are_only_slow_do_not_fail_however_long_that_lasts() {
+    let mut rig = Rig::new();
+    let open = rig.create(D);
+    rig.lose(|from, to, _| from == A || to == A);
+    rig.call_as(Role::Plain, open, durable()).unwrap();
+    rig.heal();
+    for millis in [400, 400, 400, 400, 400, 1200, 1200, 1200, 1200, 1200] {
+        delayed(&mut rig, open, durable(), millis).unwrap();
+    }
 }

@@ -200,6 +200,15 @@ impl Rig {
         self.hand_in(open, op, Arrival::Waiting, Role::None)
     }
 
+    /// The same, for a call that has come through the kernel.
+    pub fn begin_mounted(&mut self, open: Open, op: Op) -> CallId {
+        self.hand_in(open, op, Arrival::Waiting, Role::Plain)
+    }
+
+    pub fn now(&self) -> Instant {
+        self.now
+    }
+
     /// Makes a call as a kernel does.
     pub fn call_as(&mut self, role: Role, open: Open, op: Op) -> Answer {
         let id = self.hand_in(open, op, Arrival::Waiting, role);

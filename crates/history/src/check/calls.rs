@@ -1,36 +1,16 @@
 //! What can be said of a call by itself: how long it took, and whether it had a right to fail.
 
-use super::{Checker, Op};
+use super::Checker;
 use crate::{Action, FaultKind, Nanos, Operation, Outcome, Place, Rule};
 
 /// The lease timeout of the fifth promise.
 const DEADLINE: Nanos = 5_000_000_000;
 
 impl Checker<'_> {
-    /// A call that looks a name up first, or lists in pages, asks twice of the primary. If a disk is
-    /// slow that may answer both slowly, without ever being unreachable. Any other fault ends the excuse.
-    fn deadline(&self, op: Op) -> Nanos {
-        let faults = self.history.faults.iter().filter(|fault| {
-            !matches!(fault.kind, FaultKind::Frozen(_))
-                && fault.start <= self.end(op)
-                && fault.end > self.start(op)
-        });
-        let only_disks = faults.map(|fault| fault.kind == FaultKind::Disk).reduce(|a, b| a && b);
-        match self.ops[op].step.action {
-            Action::Open | Action::Stat | Action::Create | Action::List
-                if only_disks == Some(true) =>
-            {
-                2 * DEADLINE
-            }
-            _ => DEADLINE,
-        }
-    }
-
     pub(super) fn check_calls(&mut self) {
         let faults = &self.history.faults;
         let of_nodes = faults.iter().filter(|fault| !matches!(fault.kind, FaultKind::Frozen(_)));
-        let starts = of_nodes.map(|fault| fault.start);
-        let first_fault = starts.clone().min().unwrap_or(Nanos::MAX);
+        let first_fault = of_nodes.map(|fault| fault.start).min().unwrap_or(Nanos::MAX);
         for (op, Operation { by, start, end, step, outcome }) in self.ops.iter().enumerate() {
             let was_stopped = || {
                 faults.iter().any(|fault| {
@@ -41,13 +21,7 @@ impl Checker<'_> {
                 })
             };
             let may_wait = matches!(step.action, Action::Lock { wait: true, .. });
-            // The deadline runs from when the peer fell silent, and a second may during the wait.
-            let silences = starts.clone().filter(|at| at < end);
-            if end - start > DEADLINE
-                && !may_wait
-                && !was_stopped()
-                && end - silences.fold(*start, Nanos::max) > self.deadline(op)
-            {
+            if end - start > DEADLINE && !may_wait && !was_stopped() {
                 self.violation(&[Rule::Deadline, Rule::Undivided], "a call takes over 5 s", &[op]);
             }
             let is_message = matches!(step.file.place, Place::Message(..));
