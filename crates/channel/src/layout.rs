@@ -37,7 +37,7 @@ const DATA_START: usize = RING_START + RING_BYTES;
 pub const SLOTS: usize = 8;
 /// The longest read. Beyond this the mount's cost is small beside the copying.
 pub const READ_MAX: usize = 32 << 10;
-/// The longest write.
+/// The longest payload. A longer write is staged in several.
 pub const WRITE_MAX: usize = 64 << 10;
 /// The size of a process log.
 pub const LOG_BYTES: usize = DATA_START + SLOTS * READ_MAX;

@@ -31,7 +31,11 @@ pub enum Request {
 #[expect(missing_docs, reason = "the variants explain their fields")]
 pub enum FileCall {
     /// Writes the payload, or without an offset appends it. Gives [`Outcome::Written`].
+    /// Without a payload it writes what has been staged.
     Write { offset: Option<u64>, sync: bool },
+    /// Has the node keep the payload, as the bytes from `at` on of a write of `len`. A channel
+    /// stages one write at a time.
+    Stage { at: u32, len: u32 },
     /// Gives [`Outcome::Data`].
     Read { offset: u64, len: u32 },
     /// `fsync`.
@@ -54,6 +58,7 @@ impl FileCall {
         match self {
             Self::Read { .. } | Self::Lock { mode: LockMode::Shared, .. } => libc::R_OK as u8,
             Self::Write { .. }
+            | Self::Stage { .. }
             | Self::Truncate { .. }
             | Self::Lock { mode: LockMode::Exclusive, .. } => libc::W_OK as u8,
             _ => 0,

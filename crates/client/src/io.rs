@@ -5,9 +5,10 @@
 
 use std::io::IoSlice;
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::MutexGuard;
 
 use emberfs_channel::{FileCall, Outcome, READ_MAX, Request, WRITE_MAX, now};
-use emberfs_types::{Errno, Lock, LockMode};
+use emberfs_types::{Errno, IO_MAX, Lock, LockMode};
 use rustix::fs::{OFlags, SeekFrom, fcntl_getfl, seek, tell};
 use rustix::io::ReadWriteFlags;
 use rustix::process::{Resource, getrlimit};
@@ -15,6 +16,9 @@ use rustix::process::{Resource, getrlimit};
 use crate::descriptors::{Descriptor, leave_to_kernel, look};
 use crate::link::{Heard, Link, conclude, done};
 use crate::{Served, Stat, sys};
+
+/// Each buffer of a long write costs a round trip, so one of more than these is left to the kernel.
+const STAGED_BUFFERS_MAX: usize = 16;
 
 /// A descriptor and the link that serves it.
 struct Open<'a> {
@@ -61,9 +65,30 @@ impl Open<'_> {
             && getrlimit(Resource::Fsize).current.is_none()
     }
 
+    /// Hands the node a long write's data, in steps between which it can serve others. Through the
+    /// mount it would have to copy all in one.
+    fn stage(&self, data: &[IoSlice], len: usize) -> Option<MutexGuard<'_, ()>> {
+        (data.len() <= STAGED_BUFFERS_MAX).then_some(())?;
+        let (turn, mut at) = (self.link.staging.try_lock().ok()?, 0);
+        for step in data.iter().flat_map(|buffer| buffer.chunks(WRITE_MAX)) {
+            let heard = self.ask(FileCall::Stage { at, len: len as u32 }, &[IoSlice::new(step)])?;
+            (heard.outcome == Outcome::Done).then_some(())?;
+            at += step.len() as u32;
+        }
+        Some(turn)
+    }
+
     /// Gives the end of what was written.
-    fn write_and_wait(&self, data: &[IoSlice], offset: Option<u64>, sync: bool) -> Served<u64> {
-        let heard = self.ask(FileCall::Write { offset, sync }, data)?;
+    fn write_and_wait(
+        &self,
+        data: &[IoSlice],
+        len: usize,
+        offset: Option<u64>,
+        sync: bool,
+    ) -> Served<u64> {
+        let (_staged, payload) =
+            if len > WRITE_MAX { (Some(self.stage(data, len)?), &[][..]) } else { (None, data) };
+        let heard = self.ask(FileCall::Write { offset, sync }, payload)?;
         conclude(heard.outcome, |outcome| {
             let Outcome::Written { end, seal } = outcome else { return None };
             self.descriptor.grant(self.link, heard.waiter.published.generation, seal);
@@ -74,6 +99,7 @@ impl Open<'_> {
     fn write_at(&self, data: &[IoSlice], len: usize, offset: u64, sync: bool) -> Served<usize> {
         let Descriptor { file, binding, .. } = self.descriptor;
         if !sync
+            && len <= WRITE_MAX
             && let Some((generation, seal)) = self.descriptor.granted(self.link)
             && let Some(epoch) = self.link.board.permit(file.volume, now())
             && self.link.log(
@@ -84,7 +110,7 @@ impl Open<'_> {
         {
             return Some(Ok(len));
         }
-        Some(self.write_and_wait(data, Some(offset), sync)?.map(|_| len))
+        Some(self.write_and_wait(data, len, Some(offset), sync)?.map(|_| len))
     }
 
     /// Takes a range from the descriptor's offset, and writes there.
@@ -102,7 +128,7 @@ impl Open<'_> {
 
     /// An append waits for the node, which alone knows where it ends and so what the offset is.
     fn append(&self, data: &[IoSlice], len: usize, moves: bool, sync: bool) -> Served<usize> {
-        Some(self.write_and_wait(data, None, sync)?.map(|end| {
+        Some(self.write_and_wait(data, len, None, sync)?.map(|end| {
             if moves {
                 let _ = seek(self.descriptor.fd, SeekFrom::Start(end));
             }
@@ -178,8 +204,8 @@ pub fn write_as(
     serve(fd, |open| {
         let flags = open.flags_for(OFlags::WRONLY)? | extra;
         let len = data.iter().try_fold(0_usize, |len, piece| len.checked_add(piece.len()))?;
-        let fits = offset.is_none_or(|offset| offset <= Lock::END - WRITE_MAX as u64);
-        let can = (1..=WRITE_MAX).contains(&len) && fits && open.is_plain();
+        let fits = offset.is_none_or(|offset| offset <= Lock::END - IO_MAX as u64);
+        let can = (1..=IO_MAX).contains(&len) && fits && open.is_plain();
         // `O_SYNC` includes this bit.
         let sync = flags.bits() & libc::O_DSYNC.cast_unsigned() != 0;
         if flags.contains(OFlags::APPEND) {

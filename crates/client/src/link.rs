@@ -72,6 +72,8 @@ pub struct Link {
     _mark: Option<Mark>,
     /// Blanks are taken in the order in which they are bound, so by one thread at a time.
     blanks: Mutex<()>,
+    /// The node keeps one staged write.
+    pub staging: Mutex<()>,
     /// Whether the last fsync, and the last other call, outlasted polling by far. The next is then
     /// likely to, and hundreds of processes that poll in vain take every core from the rest.
     was_slow: [AtomicBool; 2],
@@ -158,6 +160,7 @@ impl Link {
             socket: Hidden::new(socket)?,
             _mark: sys::keeping_errno(|| Mark::new(greeting.channel).ok()),
             blanks: Mutex::new(()),
+            staging: Mutex::new(()),
             was_slow: Default::default(),
             tight_used: AtomicU64::new(0),
         })

@@ -80,6 +80,8 @@ pub struct Channel {
     pub bound: HashMap<Binding, Bound>,
     pub tickets: VecDeque<Ticket>,
     pub stock: Stock,
+    /// What has come so far of a write that is too long for one record.
+    pub staged: Vec<u8>,
     /// Bindings made from a ticket, and not used since.
     pub fresh: VecDeque<Binding>,
     /// The kernel's token for the process as an owner of `fcntl` locks.
@@ -103,6 +105,7 @@ impl Channel {
             bound: HashMap::new(),
             tickets: VecDeque::new(),
             stock: Stock::default(),
+            staged: Vec::new(),
             fresh: VecDeque::new(),
             lock_owner: None,
             witness: None,
@@ -119,6 +122,7 @@ impl Channel {
 
     /// Tries to stop being polled.
     pub fn doze(&mut self) -> bool {
+        self.staged = Vec::new();
         let receiver = &self.log.receiver;
         self.dozing = self.socket.is_some() && !receiver.is_closing() && receiver.doze();
         self.dozing

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use emberfs_channel::{Binding, FileCall, Outcome, READ_MAX, Seal};
 use emberfs_types::{
-    Answer, Arrival, Call, Caller, Epoch, Errno, FileId, Handle, Lock, LockOwner, Op, Reply,
-    SetAttr, SetTime, Write,
+    Answer, Arrival, Call, Caller, Epoch, Errno, FileId, Handle, IO_MAX, Lock, LockOwner, Op,
+    Reply, SetAttr, SetTime, Write,
 };
 
 use crate::channel::{Bound, Channel};
@@ -41,6 +41,21 @@ impl Channel {
         self.call(file, handle, write(Some(offset), data, false), Arrival::Logged(epoch))
     }
 
+    /// Keeps the next bytes of a long write. Once any are declined, so is all that follows.
+    fn stage(&mut self, at: u32, len: u32, bytes: &[u8]) -> Outcome {
+        let len = IO_MAX.min(len as usize);
+        if at == 0 {
+            self.staged = Vec::with_capacity(len);
+        }
+        if at as usize != self.staged.len() || self.staged.len() + bytes.len() > len {
+            self.staged = Vec::new();
+            return Outcome::Declined;
+        }
+        self.staged.extend_from_slice(bytes);
+        Outcome::Done
+    }
+
+    /// The call for the engine, or else the outcome of one that needs none.
     pub fn file_call(
         &mut self,
         file: FileId,
@@ -59,8 +74,17 @@ impl Channel {
         };
         let op = match call {
             FileCall::Write { offset, sync } if offset.is_none_or(|offset| offset <= Lock::END) => {
-                write(offset, payload, sync)
+                let data = if payload.is_empty() {
+                    std::mem::take(&mut self.staged).into()
+                } else {
+                    payload
+                };
+                if data.is_empty() {
+                    return Err(Outcome::Declined);
+                }
+                write(offset, data, sync)
             }
+            FileCall::Stage { at, len } => return Err(self.stage(at, len, &payload)),
             FileCall::Read { offset, len } if offset <= Lock::END && len as usize <= READ_MAX => {
                 Op::Read { offset, len }
             }

@@ -52,6 +52,30 @@ fn calls_on_an_open_file_ask_the_kernel_nothing() {
 }
 
 #[test]
+fn long_appends_ask_the_kernel_nothing_and_are_whole_however_many_threads_make_them() {
+    const LEN: usize = 900_001;
+    check(|dir, other| {
+        let message = |mark: u8| (0..LEN).map(|at| mark ^ (at % 251) as u8).collect::<Vec<_>>();
+        let file = create(&dir.join("file"));
+        fcntl_setfl(&file, OFlags::APPEND).unwrap();
+        let append = |mark| {
+            let message = message(mark);
+            let buffers = [&message[..100], &message[100..]].map(IoSlice::new);
+            assert_eq!((&file).write_vectored(&buffers).unwrap(), LEN);
+        };
+        append(0);
+        served(dir, || append(1));
+        thread::scope(|scope| (2..8).for_each(|mark| drop(scope.spawn(move || append(mark)))));
+        file.sync_all().unwrap();
+
+        let contents = raw_contents(&other.join("file"));
+        assert!(contents.chunks(LEN).all(|found| found == message(found[0])));
+        let marks: BTreeSet<_> = contents.iter().step_by(LEN).copied().collect();
+        assert_eq!((marks, contents.len()), ((0..8).collect(), 8 * LEN));
+    });
+}
+
+#[test]
 fn one_offset_is_shared_through_dup_raw_calls_stdio_fork_exec_and_sockets() {
     check(|dir, other| {
         let file = create(&dir.join("file"));

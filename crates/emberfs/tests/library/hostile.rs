@@ -360,6 +360,7 @@ fn random_request(scene: &Scene, own: FileId, rng: &mut SmallRng) -> (Request, V
     let mode = *[LockMode::Shared, LockMode::Exclusive, LockMode::Unlocked].choose(rng).unwrap();
     let on_file = [
         FileCall::Write { offset: rng.random::<bool>().then_some(a), sync: rng.random() },
+        FileCall::Stage { at: b as u32 * u32::from(rng.random::<bool>()), len: a as u32 },
         FileCall::Read { offset: a, len: b as u32 },
         FileCall::Truncate { size: a },
         FileCall::Lock { mode, start: a, end: b },
