@@ -15,7 +15,11 @@ use crate::segments::Usage;
 use crate::service::Shared;
 use crate::{Config, lock};
 
-const TICK: Duration = Duration::from_millis(250);
+const TICK: Duration = Duration::from_millis(100);
+
+/// How much is deleted in a tick, unless space is low. Checkpoints wait while the file system frees
+/// blocks, and writers wait for checkpoints. This keeps up with any burst.
+const REAP_MAX: u64 = 64 << 20;
 
 /// How long cleaning rests after it could not finish, as when a segment holds a damaged file, or
 /// what an import has staged.
@@ -60,7 +64,7 @@ pub fn clean(shared: &Shared) {
 /// Deletes what can be deleted, takes the figures, and says whether space is low.
 fn keep_house(shared: &Shared) -> bool {
     let disk = &shared.disk;
-    disk.segments().reap();
+    disk.segments().reap(if shared.space().low { u64::MAX } else { REAP_MAX });
     let usage = disk.usage();
     let index = disk.figure(properties::TOTAL_SST_FILES_SIZE);
     let cache =

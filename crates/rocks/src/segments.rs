@@ -79,7 +79,7 @@ pub struct Segments {
     /// The pin that new views share. It is replaced whenever segments are retired.
     pin: Mutex<Pin>,
     /// Segments that wait, in order, for the views that hold a pin.
-    retired: Mutex<VecDeque<(Weak<()>, Vec<u64>)>>,
+    retired: Mutex<VecDeque<(Weak<()>, u64)>>,
 }
 
 impl Segments {
@@ -166,16 +166,20 @@ impl Segments {
         if !segments.is_empty() {
             let mut retired = lock(&self.retired);
             let pin = std::mem::take(&mut *lock(&self.pin));
-            retired.push_back((Arc::downgrade(&pin), segments));
+            retired.extend(segments.into_iter().map(|segment| (Arc::downgrade(&pin), segment)));
         }
     }
 
-    /// Deletes the retired segments that no view can reach.
-    pub fn reap(&self) {
+    /// Deletes about so many bytes of the retired segments that no view can reach.
+    pub fn reap(&self, mut bytes: u64) {
         let unpinned = || lock(&self.retired).pop_front_if(|(pin, _)| pin.strong_count() == 0);
-        for segment in std::iter::from_fn(unpinned).flat_map(|(_, segments)| segments) {
+        while bytes > 0
+            && let Some((_, segment)) = unpinned()
+        {
+            let path = self.path(segment);
+            bytes = bytes.saturating_sub(fs::metadata(&path).map_or(0, |file| file.len()));
             self.open.remove(&segment);
-            if let Err(error) = fs::remove_file(self.path(segment)) {
+            if let Err(error) = fs::remove_file(path) {
                 tracing::warn!(segment, %error, "cannot delete an empty segment");
             }
         }

@@ -216,7 +216,7 @@ impl Service {
 
     /// How full the disk was a moment ago.
     pub fn space(&self) -> Space {
-        *lock(&self.shared.space)
+        self.shared.space()
     }
 
     /// Figures for the operator.
@@ -264,6 +264,11 @@ impl Shared {
         if self.findings.send((id, finding)).is_ok() {
             (self.wake)();
         }
+    }
+
+    /// The gauge's last reading.
+    pub fn space(&self) -> Space {
+        *lock(&self.space)
     }
 
     /// Measures the disk, and reports when space becomes low or stops being so.
