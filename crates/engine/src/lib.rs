@@ -14,6 +14,7 @@
 
 #![forbid(unsafe_code)]
 
+mod admission;
 mod fetching;
 mod message;
 mod namespace;
@@ -35,6 +36,7 @@ use emberfs_types::{
 };
 use rustc_hash::FxHashMap;
 
+pub use admission::{Admission, Admitted, Piece};
 pub use emberfs_replication::Refusal;
 pub use message::Message;
 pub use status::{Counters, Status, VolumeUse};
@@ -263,6 +265,11 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         }
         route.handle_call(id, call, role, &mut self.writers, &mut self.shared);
         self.deliver_loopback();
+    }
+
+    /// Takes a piece of a write whose call is yet to come. It is of use only to a primary here.
+    pub fn handle_piece(&mut self, Piece { volume, data, range }: Piece) {
+        self.with_primary(volume, |primary, env| primary.send_ahead(&data, range, env));
     }
 
     /// Ends a wait for a lock with `EINTR`, unless the lock has been granted already.

@@ -167,7 +167,7 @@ impl Tail {
                 Change::Punch { inode, start, end } => {
                     self.set_bytes(*inode, *start..*end, None, index)
                 }
-                Change::PutNote(..) | Change::RemoveNote(_) => continue,
+                Change::PutNote(..) | Change::RemoveNote(_) | Change::InPieces(_) => continue,
             };
             self.changes.push_back((index, key));
         }

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Change, Edit, Errno, Index, Inode, InodeId, Kind, NoteKey, Op, Query, Reading, Record, Reply,
-    SharedArea, Timestamp, VolumeId, read_note,
+    Change, Edit, Errno, Index, Inode, InodeId, Kind, NoteKey, Op, Pieces, Query, Reading, Record,
+    Reply, SharedArea, Timestamp, VolumeId, read_note,
 };
 
 use crate::cache::{Cache, Section};
@@ -70,8 +70,9 @@ impl Volume {
         for (&key, value) in &notes {
             volume.put_note(key, value);
         }
+        let mut pieces = Pieces::default();
         for record in tail {
-            let edit = Edit::decode(&record.body).expect("a checksummed record holds an edit");
+            let edit = pieces.decode(record);
             volume.numbers.enter(record.position.epoch);
             volume.apply(record.position.index, &edit, None);
             for change in edit.changes {

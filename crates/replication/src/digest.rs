@@ -62,8 +62,14 @@ impl VolumeCopy {
         if cx.now < due && self.log.weight(after, through) < enough {
             return due;
         }
-        let records: Vec<_> = self.log.batch(after, through, 2 * enough).collect();
-        self.area.offered = Index(after.0 + records.len() as u64);
+        let through = self.log.stop_by(through);
+        if through <= after {
+            return Instant::NEVER;
+        }
+        let mut records: Vec<_> = self.log.batch(after, through, 2 * enough).collect();
+        let cut = Index(after.0 + records.len() as u64);
+        self.area.offered = self.log.stop_from(cut);
+        records.extend(self.log.batch(cut, self.area.offered, u64::MAX));
         cx.checkpoints.jobs.begin(cx.now);
         cx.store(StoreJob::Digest(self.volume, records));
         Instant::NEVER

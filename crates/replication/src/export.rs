@@ -62,7 +62,7 @@ impl VolumeCopy {
         // again until the importer has its snapshot. The importer's need is proof enough.
         self.learn_epoch(cx, fetch.epoch);
         if matches!(&self.role, Role::Leading(leading) if !leading.is_serving) {
-            self.committed = self.committed.max(fetch.at_least.min(self.log.last().index));
+            self.committed = self.committed.max(self.log.stop_from(fetch.at_least));
         }
         let excuse = if self.must_import() { Excuse::Lacking } else { Excuse::NotNow };
         match self.exports.running.get_mut(&from) {

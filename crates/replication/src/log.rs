@@ -160,6 +160,26 @@ impl Log {
         self.position_at(position.index) == Some(position)
     }
 
+    fn is_amid_pieces(&self, index: Index) -> bool {
+        self.held(index).is_some_and(|held| held.record.is_amid_pieces())
+    }
+
+    /// The last index up to `index` at which a digest may end, or else the base.
+    pub fn stop_by(&self, mut index: Index) -> Index {
+        while self.is_amid_pieces(index) {
+            index.0 -= 1;
+        }
+        index
+    }
+
+    /// The first index from `index` on at which a digest may end, or else the last.
+    pub fn stop_from(&self, mut index: Index) -> Index {
+        while self.is_amid_pieces(index) {
+            index = index.next();
+        }
+        index.min(self.last().index)
+    }
+
     /// When a record reached this node, if it is still in memory.
     pub fn arrival(&self, index: Index) -> Option<Instant> {
         self.held(index).map(|held| held.arrived)

@@ -66,10 +66,13 @@ impl Awaited {
         }
     }
 
-    /// The first of these records, if the awaited position is among them and is not the last.
-    pub fn prefix<'a>(&self, volume: VolumeId, records: &'a [Record]) -> Option<&'a [Record]> {
-        let order = self.order.filter(|order| order.volume == volume)?;
-        let last = records.iter().position(|record| record.position.index == order.at)?;
+    /// The first of these records, if the awaited position is among them and is not the last. No copy
+    /// ever stands amid the pieces of a write, so there all go on to the first place where they can.
+    pub fn prefix<'a>(&mut self, volume: VolumeId, records: &'a [Record]) -> Option<&'a [Record]> {
+        let order = self.order.as_mut().filter(|order| order.volume == volume)?;
+        let named = records.iter().position(|record| record.position.index == order.at)?;
+        let last = (named..records.len()).find(|&at| !records[at].is_amid_pieces())?;
+        order.at = records[last].position.index;
         (last + 1 < records.len()).then(|| &records[..=last])
     }
 

@@ -7,10 +7,10 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
-use emberfs_rocks::set_aside;
+use emberfs_rocks::{Finding, SurveyOrder, set_aside};
 use emberfs_types::{
-    Damage, Edit, Epoch, ExportId, Fetch, Index, InodeId, Kind, Query, SharedArea, StoreEvent,
-    StoreJob, Wanted,
+    Change, Damage, Edit, Epoch, ExportId, Fetch, Index, InodeId, Kind, Position, Query, Record,
+    SharedArea, Stage, StoreEvent, StoreJob, Wanted,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -32,6 +32,37 @@ fn mailboxes(count: usize, bytes: usize) -> (History, Vec<InodeId>) {
 fn damage_reported(store: &mut Store) -> bool {
     store.checkpoint();
     store.others.iter().any(|event| matches!(event, StoreEvent::Damaged(_)))
+}
+
+#[test]
+fn a_survey_that_is_ordered_amid_the_pieces_of_a_write_takes_in_the_write() {
+    let (history, _) = mailboxes(2, 3000);
+    let mut edits: Vec<_> =
+        history.records.iter().map(|it| Edit::decode(&it.body).unwrap()).collect();
+    let at = edits.iter().position(|edit| !edit.data.is_empty()).unwrap();
+    let data = edits[at].data.split_to(1000);
+    edits[at].changes.insert(0, Change::InPieces(Stage::End(1000)));
+    edits.insert(at, Edit { changes: vec![Change::InPieces(Stage::Piece)], data });
+    let record = |(edit, index): (Edit, u64)| {
+        let position = Position { index: Index(index), ..history.records[0].position };
+        Record { position, body: edit.encode() }
+    };
+    let records: Vec<_> = edits.into_iter().zip(1..).map(record).collect();
+
+    let [amid, after] = [at, at + 1].map(|at| {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::start(dir.path());
+        let at = records[at].position.index;
+        store.service.survey(SurveyOrder { id: 1, volume: VOLUME, at, mb_per_second: 100 });
+        store.service.submit(StoreJob::Digest(VOLUME, records.clone()));
+        let mut found = None;
+        eventually(|| {
+            found = store.service.try_recv_finding();
+            matches!(found, Some((_, Finding::Done(_))))
+        });
+        found
+    });
+    assert_eq!(amid, after);
 }
 
 #[test]

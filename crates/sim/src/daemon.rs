@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use emberfs_engine::{Config, Message, Output, Recovered};
+use emberfs_engine::{Admission, Admitted, Config, Message, Output, Recovered};
 use emberfs_log::{Flush, Log, SimMedium};
 use emberfs_store::{Memory, Worker};
 use emberfs_types::{
@@ -24,6 +24,9 @@ use crate::world::{Event, World};
 const WAKING: Duration = Duration::from_micros(20);
 
 const INPUTS_PER_TURN: usize = 16;
+
+/// The longest time between the pieces of a write. It is drawn out so that mishaps strike there.
+const PIECE: Duration = Duration::from_millis(3);
 
 /// The mean time that a job of the shared area takes.
 const JOB: Duration = Duration::from_millis(2);
@@ -62,6 +65,7 @@ pub struct Daemon {
     pub engine: Engine,
     pub paused_until: Time,
     worker: Worker,
+    admission: Admission,
     inputs: Vec<Input>,
     deeds: VecDeque<Deed>,
     /// When the earliest turn on the agenda is.
@@ -81,6 +85,19 @@ fn role_of(call: &Call, life: Life) -> Role {
         }
         Op::Open { .. } | Op::Create(_) if call.handle.is_some() => Role::Remember,
         _ => Role::Plain,
+    }
+}
+
+/// Hands in what admission lets through.
+fn drain(admission: &mut Admission, engine: &mut Engine, life: Life) {
+    while let Some(admitted) = admission.pop() {
+        match admitted {
+            Admitted::Call(id, call) => {
+                let role = role_of(&call, life);
+                engine.handle_kernel_call(id, call, role);
+            }
+            Admitted::Piece(piece) => engine.handle_piece(piece),
+        }
     }
 }
 
@@ -136,6 +153,7 @@ impl World {
             engine,
             paused_until: Time::ZERO,
             worker,
+            admission: Admission::with_share(setup.piece_bytes),
             inputs: Vec::new(),
             deeds: VecDeque::new(),
             turn_at: Time::MAX,
@@ -234,9 +252,11 @@ impl World {
     fn decide(&mut self, life: Life) -> usize {
         let (node, now) = (life.node, self.now());
         let machine = &mut self.machines[node.0 as usize - 1];
-        let Daemon { engine, inputs, deeds, .. } = machine.daemon.as_mut().expect("it is running");
+        let Daemon { engine, admission, inputs, deeds, .. } =
+            machine.daemon.as_mut().expect("it is running");
         let wall = Timestamp { seconds: now.as_secs().cast_signed(), nanos: now.subsec_nanos() };
-        engine.set_time(machine.clock.read(now), wall);
+        let clock = machine.clock.read(now);
+        engine.set_time(clock, wall);
 
         // The processes' logs come first, so that any request about a file finds them drained (R9).
         let is_logged = |request: &Request| matches!(request, Request::Call(_, call) if matches!(call.arrival, Arrival::Logged(_)));
@@ -247,15 +267,19 @@ impl World {
         // A turn takes only so much from each source. So a daemon that wakes from a pause may answer
         // calls before it has heard what it missed.
         let taken = inputs.len().min(self.rng.random_range(1..=INPUTS_PER_TURN));
-        let hand_in = |engine: &mut Engine, request: Request| {
+        let mut hand_in = |engine: &mut Engine, request: Request| {
             trace!(self, "node {node} is asked {request}");
             match request {
                 Request::Call(id, call) => {
-                    let role = role_of(&call, life);
-                    engine.handle_kernel_call(id, *call, role);
+                    admission.push(id, *call, clock);
+                    drain(admission, engine, life);
                 }
                 Request::Interrupt(id) => engine.handle_interrupt(id),
-                Request::Exit(process) => engine.handle_exit(process),
+                Request::Exit(process) => {
+                    admission.handle_exit(process);
+                    drain(admission, engine, life);
+                    engine.handle_exit(process);
+                }
             }
         };
         for request in first {
@@ -276,13 +300,15 @@ impl World {
         for request in last {
             hand_in(engine, request);
         }
+        admission.admit_share(clock);
+        drain(admission, engine, life);
 
         let mut deadline = engine.turn();
         while let Some(outdated) = engine.pop_outdated() {
             engine.handle_refreshed(&outdated);
             deadline = engine.turn();
         }
-        let deadline = machine.clock.when(deadline);
+        let deadline = machine.clock.when(deadline.min(admission.deadline().max(clock + PIECE)));
         let deadline = if inputs.is_empty() { deadline.max(now + WAKING) } else { now + WAKING };
         deeds.extend(std::iter::from_fn(|| engine.poll()).map(Deed::Output));
         deeds.push_back(Deed::Flush);

@@ -21,6 +21,9 @@ struct Arguments {
     /// Has every process queue for locks, and do nothing else.
     #[arg(long)]
     contended: bool,
+    /// Has writes enter in pieces, as large ones do.
+    #[arg(long)]
+    heavy: bool,
     /// Breaks a rule on purpose, as in `--plant SkipFlush`.
     #[arg(long, value_parser = bug)]
     plant: Option<Bug>,
@@ -35,9 +38,10 @@ fn bug(name: &str) -> Result<Bug, String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, trace, contended, plant, failures } = Arguments::parse();
+    let Arguments { seed, count, trace, contended, heavy, plant, failures } = Arguments::parse();
     let scenario = |seed| {
         let scenario = Scenario::random(seed);
+        let scenario = if heavy { scenario.heavy() } else { scenario };
         if contended { scenario.contended() } else { scenario }
     };
     if trace {

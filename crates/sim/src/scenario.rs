@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use emberfs_history::Plan;
-use emberfs_types::LEASE_TERM;
+use emberfs_types::{IO_MAX, LEASE_TERM};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -51,6 +51,8 @@ pub struct Setup {
     pub has_visitors: bool,
     /// Whether every process does nothing but take locks, so that there is always a queue.
     pub has_contenders: bool,
+    /// How much of a write enters the stream at a time.
+    pub piece_bytes: usize,
     /// The mean time that a message takes.
     pub latency: Duration,
     /// The mean time that a flush takes.
@@ -262,6 +264,13 @@ impl Scenario {
         self
     }
 
+    /// The same troubles, while writes enter in pieces.
+    #[must_use]
+    pub fn heavy(mut self) -> Self {
+        self.setup.piece_bytes = self.setup.plan.cell_bytes / 4;
+        self
+    }
+
     /// A scenario with only these kinds of trouble.
     pub fn of(seed: u64, troubles: &[Trouble]) -> Self {
         let rng = &mut SmallRng::seed_from_u64(seed.rotate_left(17));
@@ -322,6 +331,7 @@ impl Setup {
             logging: pick(rng, &[0.0, 0.5, 1.0]),
             has_visitors: rng.random_bool(0.3),
             has_contenders: false,
+            piece_bytes: IO_MAX,
             latency: Duration::from_micros(pick(rng, &[50, 500, 4000])),
             flush: Duration::from_micros(pick(rng, &[50, 1000, 6000])),
             resident: pick(rng, &[0.0, 0.7, 1.0]),

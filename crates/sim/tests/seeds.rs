@@ -21,6 +21,12 @@ fn locks_that_are_fought_over_keep_every_promise() {
 }
 
 #[test]
+fn writes_that_enter_in_pieces_keep_every_promise() {
+    let sweep = sweep(0..200, |seed| Scenario::random(seed).heavy(), None, 5);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+}
+
+#[test]
 fn journals_that_hold_different_volumes_uncommitted_records_do_not_wait_for_each_other() {
     let sweep = sweep(22_482..22_483, Scenario::random, None, 1);
     assert!(sweep.failures.is_empty(), "{sweep}");

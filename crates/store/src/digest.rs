@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use emberfs_types::{Change, Damage, Edit, InodeId, Record, VolumeId};
+use emberfs_types::{Change, Damage, Edit, InodeId, Pieces, Record, VolumeId};
 
 use crate::contents::Contents;
 use crate::key::{self, Key, Versioned};
@@ -12,6 +12,7 @@ pub struct Digest {
     volume: VolumeId,
     rows: BTreeMap<Key, Fate>,
     files: BTreeMap<InodeId, Contents>,
+    pieces: Pieces,
 }
 
 /// What becomes of an inode's, an entry's or a note's row.
@@ -24,13 +25,12 @@ enum Fate {
 
 impl Digest {
     pub fn new(volume: VolumeId) -> Self {
-        Self { volume, rows: BTreeMap::new(), files: BTreeMap::new() }
+        Self { volume, rows: BTreeMap::new(), files: BTreeMap::new(), pieces: Pieces::default() }
     }
 
     pub fn fold(&mut self, record: &Record) {
         let (volume, index) = (self.volume, record.position.index);
-        let Edit { changes, data } =
-            Edit::decode(&record.body).expect("a committed record holds an edit");
+        let Edit { changes, data } = self.pieces.decode(record);
         for change in changes {
             match change {
                 Change::PutInode(id, inode) => {
@@ -54,6 +54,7 @@ impl Digest {
                 Change::Punch { inode, start, end } => self.file(inode).punch(start..end),
                 Change::PutNote(note, value) => self.put(key::note(volume, note), value.into()),
                 Change::RemoveNote(note) => self.remove(key::note(volume, note)),
+                Change::InPieces(_) => {}
             }
         }
     }

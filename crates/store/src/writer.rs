@@ -106,6 +106,7 @@ impl<M: Medium> Writer<M> {
         self.unless_broken(|this| {
             let mut copy = this.copy(volume);
             assert!(copy.is_readable(), "digesting into unreadable volume {volume}");
+            assert!(!records.last().is_some_and(Record::is_amid_pieces), "pieces would be lost");
             this.imports.remove(&volume);
             let mut digest = Digest::new(volume);
             let known = copy.digested.index;

@@ -32,6 +32,12 @@ impl Record {
         let note = Change::put_note(NoteKey::EpochStart(position.epoch), &position.index);
         Self { position, body: Edit { changes: vec![note], data: Bytes::new() }.encode() }
     }
+
+    /// Whether a write is still arriving in [`Pieces`] after this record.
+    pub fn is_amid_pieces(&self) -> bool {
+        let first = postcard::from_bytes::<(usize, Change)>(&self.body);
+        matches!(first, Ok((1.., Change::InPieces(Stage::Piece | Stage::Aside))))
+    }
 }
 
 /// Changes that take effect together, in order.
@@ -87,6 +93,8 @@ pub enum Change {
     PutNote(NoteKey, Bytes),
     /// Removes a note.
     RemoveNote(NoteKey),
+    /// Changes nothing. It comes first, and says what the edit is to a write in [`Pieces`].
+    InPieces(Stage),
 }
 
 impl Change {
@@ -100,6 +108,53 @@ impl Change {
 /// that does not decode is a bug.
 pub fn read_note<T: DeserializeOwned>(value: &[u8]) -> T {
     postcard::from_bytes(value).expect("a note holds what its key says")
+}
+
+/// Puts together the writes of a stream that came in pieces.
+///
+/// Whatever is behind a record waits for all of it, so most of a large write's data goes ahead, in
+/// records that change nothing. Others can pass between them, and the write is still one step.
+///
+/// ```text
+///  Piece   Piece   Aside   Piece   End
+///  64 KB   64 KB   mail    64 KB   the write, and the rest of its data
+/// ```
+///
+/// A record without a [`Stage`] drops the pieces before it, as the next primary's opening does.
+/// Pieces are kept nowhere but in the stream, so a digest never ends [amid](Record::is_amid_pieces)
+/// them, and whoever reads on from a digest's end meets all that a write needs.
+#[derive(Debug, Default)]
+pub struct Pieces(Vec<Bytes>);
+
+/// What an edit is to a write in [`Pieces`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// Its data is the next piece.
+    Piece,
+    /// It is somebody else's, and more is to come.
+    Aside,
+    /// It makes the write. So many bytes of pieces come before its own data.
+    End(u32),
+}
+
+impl Pieces {
+    /// The edit of the stream's next record, with all its data. Records are checksummed wherever
+    /// they are kept, so one that does not fit is a bug.
+    pub fn decode(&mut self, record: &Record) -> Edit {
+        let mut edit = Edit::decode(&record.body).expect("a record holds an edit");
+        match edit.changes.first() {
+            Some(Change::InPieces(Stage::Piece)) => self.0.push(std::mem::take(&mut edit.data)),
+            Some(Change::InPieces(Stage::Aside)) => {}
+            Some(&Change::InPieces(Stage::End(ahead))) => {
+                let len = ahead as usize + edit.data.len();
+                self.0.push(edit.data);
+                edit.data = std::mem::take(&mut self.0).concat().into();
+                assert_eq!(edit.data.len(), len, "the pieces of {:?}", record.position);
+            }
+            _ => self.0.clear(),
+        }
+        edit
+    }
 }
 
 /// Names a note: a small fact about a volume, which a new primary must know and loads at once.

@@ -16,6 +16,7 @@ pub(crate) mod lock_files;
 mod locks;
 mod orphans;
 mod pacing;
+mod pieces;
 mod sessions;
 mod watches;
 
@@ -40,6 +41,7 @@ use hints::Hints;
 use locks::LockWait;
 use orphans::Reaper;
 use pacing::Pacer;
+use pieces::Ahead;
 use sessions::Session;
 use watches::Watched;
 
@@ -139,6 +141,7 @@ pub(crate) struct Primary {
     locks_unsettled: BTreeSet<InodeId>,
     locks_unnoted: BTreeSet<InodeId>,
 
+    ahead: Option<Ahead>,
     crowds: Crowds,
     pacer: Pacer,
     reaper: Reaper,
@@ -185,6 +188,7 @@ impl Primary {
             heirs: BTreeSet::new(),
             locks_unsettled: BTreeSet::new(),
             locks_unnoted: BTreeSet::new(),
+            ahead: None,
             crowds: Crowds::default(),
             pacer: Pacer::default(),
             // A node that is restarting needs a moment to say which orphans it has open.
@@ -314,6 +318,7 @@ impl Primary {
         let now = env.shared.now;
         self.expire_sessions(env);
         self.reap(env);
+        self.drop_stale_pieces(env);
         if now >= self.chores_at {
             self.chores_at = env.shared.next_beat(CHORES);
             self.leases.cool(now);
@@ -369,14 +374,22 @@ impl Primary {
         author: Option<Author>,
         env: &mut Env<'_, J, S>,
     ) -> Index {
+        let body = self.encode(&mut edit);
+        self.push(body, &edit, author, env)
+    }
+
+    fn push<J: Journal, S>(
+        &mut self,
+        body: Bytes,
+        edit: &Edit,
+        author: Option<Author>,
+        env: &mut Env<'_, J, S>,
+    ) -> Index {
         if self.last == self.committed {
             self.awaited_since = env.shared.now;
         }
-        let body = edit.encode();
-        // The tail shares the record's memory rather than keep a second copy.
-        edit.data = body.slice(body.len() - edit.data.len()..);
         self.last = env.replicator.append_lingering(self.volume, body).index;
-        self.fs.apply(self.last, &edit, author);
+        self.fs.apply(self.last, edit, author);
         self.full_since = None;
         self.last
     }

@@ -9,5 +9,6 @@ mod lock_files;
 mod locks;
 mod map;
 mod orphans;
+mod pieces;
 mod rig;
 mod watches;

@@ -6,8 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use emberfs_engine::{Config, Engine, Message, Output, Recovered};
+use emberfs_engine::{Admission, Admitted, Config, Engine, Message, Output, Recovered};
 use emberfs_log::{Log, MemoryLedger, SimMedium};
+use emberfs_replication::VolumeStatus;
 use emberfs_store::{Memory, Reader, Worker};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Create, Damage, Epoch, Event, FileId, Handle,
@@ -243,6 +244,28 @@ impl Rig {
         engine.handle_kernel_call(CallId(self.serial), call, role);
         self.answers.extend(std::iter::from_fn(|| engine.pop_answer()));
         CallId(self.serial)
+    }
+
+    /// Sends the first `count` quarters of a write ahead, as a shell does while it holds the call.
+    pub fn send_ahead(&mut self, Open { node, file, .. }: Open, op: &Op, count: usize) {
+        let Op::Write(write) = op else { panic!("only a write has pieces") };
+        let mut admission = Admission::with_share(write.data.len() / 4);
+        let (caller, arrival) = (Caller::default(), Arrival::Waiting);
+        admission.push(
+            CallId(0),
+            Call { caller, file, handle: None, op: op.clone(), arrival },
+            self.now,
+        );
+        for _ in 0..count {
+            admission.admit_share(self.now);
+            let Some(Admitted::Piece(piece)) = admission.pop() else { panic!("no piece") };
+            self.nodes.get_mut(&node).unwrap().engine.handle_piece(piece);
+        }
+    }
+
+    /// How a node's copy of the root volume stands.
+    pub fn copy(&self, node: NodeId) -> VolumeStatus {
+        self.nodes[&node].engine.copies().remove(0)
     }
 
     pub fn interrupt(&mut self, node: NodeId, id: CallId) {

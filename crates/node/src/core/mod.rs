@@ -11,7 +11,6 @@
 //! simply comes in the next turn, after the others have had theirs.
 
 mod admin;
-mod admission;
 mod couriers;
 mod errands;
 mod fleet;
@@ -28,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use emberfs_channel::now;
-use emberfs_engine::Output;
+use emberfs_engine::{Admission, Admitted, Output};
 use emberfs_fuse::{Handles, Processes, Request, Session, Space};
 use emberfs_log::{FileJournal, MappedLedger};
 use emberfs_net::{Lane, Net, Settings, Tls};
@@ -48,7 +47,6 @@ use crate::activity::Activity;
 use crate::moves::Herald;
 use crate::process::StopSignals;
 use crate::{Config, ConfigError, Error};
-use admission::Admission;
 use couriers::{Couriers, Delivery};
 pub use errands::Bell;
 use errands::{Errand, Errands};
@@ -370,9 +368,14 @@ impl Core {
     }
 
     fn hand_in_admitted(&mut self) {
-        while let Some((id, call)) = self.admission.pop() {
-            let role = self.role(id, &call);
-            self.engine.handle_kernel_call(id, call, role);
+        while let Some(admitted) = self.admission.pop() {
+            match admitted {
+                Admitted::Call(id, call) => {
+                    let role = self.role(id, &call);
+                    self.engine.handle_kernel_call(id, call, role);
+                }
+                Admitted::Piece(piece) => self.engine.handle_piece(piece),
+            }
         }
     }
 

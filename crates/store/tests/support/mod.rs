@@ -207,6 +207,7 @@ impl Model {
                 Change::Punch { inode, start, end } => self.bytes(inode, start, end).fill(HOLE),
                 Change::PutNote(note, value) => drop(self.notes.insert(note, value)),
                 Change::RemoveNote(note) => drop(self.notes.remove(&note)),
+                Change::InPieces(_) => unreachable!("histories have whole writes"),
             }
         }
     }

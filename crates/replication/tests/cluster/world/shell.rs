@@ -74,7 +74,8 @@ impl World {
     /// may depend on one.
     pub fn append(&mut self, id: NodeId, volume: VolumeId) {
         let mut body = vec![0; self.setup.record_bytes];
-        self.rng.fill(&mut body[..8]);
+        // An edit without changes, and with data of its own.
+        self.rng.fill(&mut body[1..9]);
         let (luck, now) = (self.rng.random::<f64>(), self.now);
         let node = self.node(id);
         let Some(core) = node.core.as_mut().filter(|_| node.backlog.is_none()) else { return };

@@ -1,10 +1,12 @@
-//! Gives mail the right of way over heavy writers.
+//! Gives mail the right of way over heavy writers. The shell passes calls through here on their way
+//! to the engine.
 //!
 //! A record waits for all that is before it: on the core, on the link and on the replica. If heavy
 //! writes were taken as they came, a few kilobytes of mail would often be behind megabytes. But a
 //! write that has not returned is in no order with anyone else's calls, so it can wait here instead,
 //! where mail can pass it. Heavy writes enter the stream a *share* at a time, with a turn of the core
-//! between shares, and none enters for a moment after a light one.
+//! between shares, and none enters for a moment after a light one. A write that is more than a share
+//! enters in [pieces](emberfs_types::Pieces).
 //!
 //! Invariants:
 //! - Only a write whose caller is still waiting is held back.
@@ -13,33 +15,81 @@
 //! - A share enters between any two pauses, so mail cannot starve a heavy writer.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
-use emberfs_types::{Arrival, Call, CallId, Instant, Op, ProcessId};
+use bytes::Bytes;
+use emberfs_types::{Arrival, Call, CallId, Instant, Op, ProcessId, VolumeId};
 use rustc_hash::FxHashMap;
 
-/// A share ends with the write that takes it to this size.
+/// A share ends with the write, or the piece, that takes it to this size.
 const SHARE: usize = 64 << 10;
+
 /// About as long as a light write takes to commit, if its way is clear and the journal is in memory.
 const PAUSE: Duration = Duration::from_micros(100);
 
-/// A process is heavy while it is this far ahead of a byte every so often, which is 2 MB/s: ten
-/// times what a mailbox process writes.
-const ALLOWANCE: Duration = Duration::from_millis(16);
-const PER_BYTE: Duration = Duration::from_nanos(500);
+/// The core can put out shares faster than a link and a replica take them, and mail would wait behind
+/// the difference. So for this long after a light write, they enter at no more than a byte every so
+/// often, which is 1 GB/s.
+const CARE: Duration = Duration::from_millis(100);
+const ENTRY_PER_BYTE: Duration = Duration::from_nanos(1);
 
-#[derive(Default)]
+/// A process is heavy while it is half a share ahead of a byte every so often, which is 2 MB/s: ten
+/// times what a mailbox process writes.
+const LIGHT_PER_BYTE: Duration = Duration::from_nanos(500);
+
+/// What is to be handed to the engine next.
+#[derive(Debug)]
+pub enum Admitted {
+    /// A call.
+    Call(CallId, Call),
+    /// For [`Engine::handle_piece`](crate::Engine::handle_piece).
+    Piece(Piece),
+}
+
+/// Part of a write that is still held.
+#[derive(Debug)]
+pub struct Piece {
+    pub(crate) volume: VolumeId,
+    pub(crate) data: Bytes,
+    pub(crate) range: Range<usize>,
+}
+
+struct Held {
+    id: CallId,
+    call: Call,
+    /// How much of its data has entered in pieces.
+    entered: usize,
+}
+
+/// Where heavy writes wait.
 pub struct Admission {
+    share: usize,
     /// When each process that has written will have paid for it.
     paid: FxHashMap<ProcessId, Instant>,
     /// Bounded by the threads that wait in the kernel and in the library.
-    held: VecDeque<(CallId, Call)>,
-    admitted: VecDeque<(CallId, Call)>,
+    held: VecDeque<Held>,
+    admitted: VecDeque<Admitted>,
     /// The end of the pause, if there has been one since the last share.
     pause_ends: Option<Instant>,
+    care_ends: Instant,
+    /// When the last share is out of the way.
+    share_ends: Instant,
+}
+
+impl Default for Admission {
+    fn default() -> Self {
+        Self::with_share(SHARE)
+    }
 }
 
 impl Admission {
+    /// With shares of another size than the usual, so that small writes can stand for large ones.
+    pub fn with_share(share: usize) -> Self {
+        let (paid, held, admitted, pause_ends, care_ends, share_ends) = Default::default();
+        Self { share, paid, held, admitted, pause_ends, care_ends, share_ends }
+    }
+
     /// Takes a call, which comes out of [`Self::pop`] now or after [`Self::admit_share`].
     pub fn push(&mut self, id: CallId, call: Call, now: Instant) {
         let Call { caller, handle, .. } = &call;
@@ -47,18 +97,20 @@ impl Admission {
             held.caller.process == caller.process || (handle.is_some() && held.handle == *handle)
         });
         if let Op::Write(write) = &call.op {
+            let allowance = LIGHT_PER_BYTE * (self.share / 2) as u32;
             let paid = self.paid.entry(caller.process).or_default();
-            let owed = *paid - now + PER_BYTE * write.data.len() as u32;
-            *paid = now + owed.min(4 * ALLOWANCE);
-            if owed <= ALLOWANCE {
+            let owed = *paid - now + LIGHT_PER_BYTE * write.data.len() as u32;
+            *paid = now + owed.min(4 * allowance);
+            if owed < allowance {
+                self.care_ends = now + CARE;
                 if self.held.is_empty() || self.pause_ends.is_none() {
                     self.pause_ends = Some(now + PAUSE);
                 }
             } else if call.arrival == Arrival::Waiting {
-                return self.held.push_back((id, call));
+                return self.held.push_back(Held { id, call, entered: 0 });
             }
         }
-        self.admitted.push_back((id, call));
+        self.admitted.push_back(Admitted::Call(id, call));
     }
 
     /// Admits what a process that has exited left here. The engine must have that before the news.
@@ -68,31 +120,48 @@ impl Admission {
     }
 
     fn admit_all(&mut self, wanted: impl Fn(&Call) -> bool) {
-        while let Some(at) = self.held.iter().position(|(_, held)| wanted(held)) {
-            self.admitted.extend(self.held.remove(at));
+        while let Some(at) = self.held.iter().position(|held| wanted(&held.call)) {
+            self.admitted.extend(self.held.remove(at).map(|it| Admitted::Call(it.id, it.call)));
         }
     }
 
     /// When the next share is due.
     pub fn deadline(&self) -> Instant {
-        if self.held.is_empty() { Instant::NEVER } else { self.pause_ends.unwrap_or_default() }
+        if self.held.is_empty() {
+            return Instant::NEVER;
+        }
+        self.share_ends.max(self.pause_ends.unwrap_or_default())
     }
 
     /// Admits the next share, if it is due.
     pub fn admit_share(&mut self, now: Instant) {
+        if now < self.deadline() {
+            return;
+        }
         let mut bytes = 0;
-        while bytes < SHARE && self.deadline() <= now {
-            let (id, call) = self.held.pop_front().expect("something is due");
-            if let Op::Write(write) = &call.op {
-                bytes += write.data.len();
+        while bytes < self.share
+            && let Some(mut held) = self.held.pop_front()
+        {
+            let Op::Write(write) = &held.call.op else { unreachable!("only writes are held") };
+            let range = held.entered..write.data.len().min(held.entered + self.share);
+            bytes += range.len();
+            if range.end == write.data.len() {
+                self.admitted.push_back(Admitted::Call(held.id, held.call));
+            } else {
+                held.entered = range.end;
+                let (volume, data) = (held.call.file.volume, write.data.clone());
+                self.admitted.push_back(Admitted::Piece(Piece { volume, data, range }));
+                self.held.push_front(held);
             }
-            self.admitted.push_back((id, call));
-            self.pause_ends = None;
+        }
+        self.pause_ends = None;
+        if now < self.care_ends {
+            self.share_ends = now + ENTRY_PER_BYTE * bytes as u32;
         }
     }
 
-    /// The next call for the engine.
-    pub fn pop(&mut self) -> Option<(CallId, Call)> {
+    /// What the engine is to have next.
+    pub fn pop(&mut self) -> Option<Admitted> {
         self.admitted.pop_front()
     }
 }
@@ -104,6 +173,8 @@ mod tests {
     use super::*;
 
     const LIGHT: usize = 8 << 10;
+    /// Stands for a piece, among callers.
+    const PIECE: u32 = u32::MAX;
     const START: Instant = Instant(1 << 40);
 
     fn process(pid: u32) -> ProcessId {
@@ -128,7 +199,11 @@ mod tests {
             admission.push(CallId(0), call, now);
         }
         admission.admit_share(now);
-        std::iter::from_fn(|| admission.pop()).map(|(_, call)| call.caller.process.pid).collect()
+        let pid = |admitted| match admitted {
+            Admitted::Call(_, call) => call.caller.process.pid,
+            Admitted::Piece(_) => PIECE,
+        };
+        std::iter::from_fn(|| admission.pop()).map(pid).collect()
     }
 
     #[test]
@@ -140,8 +215,20 @@ mod tests {
         );
         assert_eq!(admission.deadline(), START + PAUSE);
         assert_eq!(turn(admission, START + PAUSE, []), [1]);
-        assert_eq!(turn(admission, START + PAUSE, []), [2]);
+        let next = START + PAUSE + ENTRY_PER_BYTE * SHARE as u32;
+        assert_eq!(admission.deadline(), next);
+        assert_eq!(turn(admission, next, []), [2]);
         assert_eq!(admission.deadline(), Instant::NEVER);
+    }
+
+    #[test]
+    fn mail_passes_between_the_pieces_of_a_large_write() {
+        let admission = &mut Admission::default();
+        assert_eq!(turn(admission, START, [write(1, 3 * SHARE), write(2, SHARE)]), [PIECE]);
+        assert_eq!(turn(admission, START, []), [PIECE]);
+        assert_eq!(turn(admission, START, [write(3, LIGHT)]), [3]);
+        assert_eq!(turn(admission, START + PAUSE, []), [1]);
+        assert_eq!(turn(admission, START + CARE, []), [2]);
     }
 
     #[test]
@@ -156,7 +243,7 @@ mod tests {
     fn many_small_writes_make_a_process_heavy_until_it_rests() {
         let admission = &mut Admission::default();
         assert_eq!(turn(admission, START, [0; 4].map(|_| write(1, LIGHT))), [1; 3]);
-        let later = START + 4 * ALLOWANCE;
+        let later = START + LIGHT_PER_BYTE * 2 * SHARE as u32;
         assert_eq!(turn(admission, later, [write(2, SHARE), write(1, LIGHT)]), [1, 1, 2]);
     }
 
