@@ -7,9 +7,10 @@ blamed the 750,000 mailboxes: cold reads, or compaction after they were made.
 ## Finding it
 
 We timed each of a delivery's four calls, and read from `/proc/thread-self/schedstat` how long the caller
-had been ready to run without a processor. On the AMD machine, in twelve rounds with 5,000 or 750,000
+had been ready to run without a processor. On the AMD machine, in fifteen rounds with 5,000 or 750,000
 mailboxes, `close` took 0.09 to 0.16 ms at the median and **1.2 to 2.3 ms** at p99. The wait for a processor
-had the same p99, with 20 or more processors idle. The number of mailboxes hardly mattered.
+had the same p99, with 20 or more processors idle. That did not depend on the number of mailboxes.
+(The fsync's own p99 did rise just after 750,000 had been made, on a day when the floor's was noisy too.)
 
 A close sleeps, and this kernel packs those who wake onto few processors. There they found another
 caller, polling for its flush without yielding. That was our own cure for a burst on tmpfs
