@@ -610,3 +610,4 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         }
     }
 }
+pub use message::{op_label, variant};

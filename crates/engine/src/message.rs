@@ -226,3 +226,41 @@ pub(crate) struct Grant {
     /// Bytes that the holder is likely to read, by offset.
     pub contents: Vec<(u64, Bytes)>,
 }
+
+impl Message {
+    /// TRACE
+    pub fn label(&self) -> (&'static str, &'static str) {
+        match &self.0 {
+            Kind::Replication(m) if m.is_heartbeat() => ("", ""),
+            Kind::Replication(m) if m.is_ack() => ("ack", ""),
+            Kind::Replication(_) => ("append", ""),
+            Kind::Session(mail) => match &mail.body {
+                Body::Request(Request::In(_, InSession::Ask(ask))) => ("ask", op_label(&ask.op)),
+                Body::Request(Request::In(_, InSession::Return(..))) => ("return", ""),
+                Body::Request(Request::In(_, InSession::Refreshed(..))) => ("refreshed", ""),
+                Body::Response(Response::In(_, ToSession::Answered(a))) => ("answered", if a.grants.is_empty() { "" } else { "grant" }),
+                Body::Response(Response::In(_, ToSession::Outdated(_))) => ("outdated", ""),
+                Body::Response(Response::In(_, ToSession::Recall(_))) => ("recall", ""),
+                _ => ("other", ""),
+            },
+        }
+    }
+}
+/// TRACE
+pub fn op_label(op: &Op) -> &'static str {
+    match op {
+        Op::Write(_) => "write",
+        Op::Read { .. } => "read",
+        Op::Sync => "sync",
+        Op::Lock { lock, .. } if lock.mode == emberfs_types::LockMode::Unlocked => "unlock",
+        Op::Lock { wait: true, .. } => "lockwait",
+        Op::Lock { .. } => "trylock",
+        Op::GetAttr => "getattr",
+        _ => "op",
+    }
+}
+/// TRACE
+pub fn variant(letter: char) -> bool {
+    static V: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("V").unwrap_or_default());
+    V.contains(letter)
+}
