@@ -610,4 +610,3 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         }
     }
 }
-pub use message::{op_label, variant};

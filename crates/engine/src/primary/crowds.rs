@@ -35,7 +35,6 @@ pub(super) struct Crowds {
     /// The crowded files, each with when it last was, and the writes that wait. A session's calls
     /// in hand bound those.
     queues: BTreeMap<InodeId, (Instant, VecDeque<Job>)>,
-    convoys: FxHashMap<InodeId, (emberfs_types::Index, BTreeMap<emberfs_types::NodeId, (emberfs_types::Index, Instant)>)>,
 }
 
 impl Crowds {
@@ -53,15 +52,6 @@ impl Crowds {
 }
 
 impl Primary {
-    pub(super) fn awaits_company(&mut self, job: &Job, now: Instant) -> bool {
-        let (urged, members) = self.crowds.convoys.entry(job.ask.inode).or_default();
-        members.insert(job.node, (self.last, now));
-        members.retain(|_, (_, at)| now - *at < Duration::from_millis(3));
-        let gone = if crate::variant('G') { self.committed.max(*urged) } else { self.committed };
-        let waits = members.values().any(|&(index, _)| index <= gone);
-        if !waits { *urged = self.last; }
-        waits
-    }
     /// Gives a new call back, unless it must wait its turn in a crowd.
     pub(super) fn pass_crowd<J: Journal, S: SharedArea>(
         &mut self,

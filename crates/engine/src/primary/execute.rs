@@ -334,7 +334,7 @@ impl Primary {
         outcome: Outcome,
         env: &mut Env<'_, J, S>,
     ) {
-        let Outcome { answer, edit, shows, grants, mut urgency } = outcome;
+        let Outcome { answer, edit, shows, grants, urgency } = outcome;
         let mut shows = shows.max(self.last_ending);
         let Job { node, session, ref ask, .. } = *job;
         let now = env.shared.now;
@@ -368,17 +368,6 @@ impl Primary {
             if let Some(size) = size.filter(|_| ask.op.changes_contents()) {
                 self.tell_watchers(job, size, env.shared);
             }
-            let is_convoy = !hurried && !ask.told && awaited.is_some() && ask.role != Role::None && matches!(ask.op, Op::Write(_));
-            if is_convoy && (crate::variant('g') || crate::variant('G')) && self.awaits_company(job, now) {
-                urgency = Urgency::Patient;
-            }
-            if is_convoy && (crate::variant('w') || crate::variant('n') || crate::variant('e')) {
-                awaited = None;
-            }
-            if is_convoy && crate::variant('e') {
-                if urgency != Urgency::Patient { env.replicator.urge(self.volume, index); }
-                (self.told, shows, urgency) = (index, Index(0), Urgency::Foretold);
-            }
             if hurried || ask.told {
                 self.told = index;
             }
@@ -398,9 +387,7 @@ impl Primary {
         }
         let response = Response::In(session, ToSession::Answered(answered));
         if let Some(needs) = awaited {
-            if urgency != Urgency::Patient && (ask.op != Op::Sync || !(crate::variant('g') || crate::variant('G'))) {
-                env.replicator.urge(self.volume, self.last);
-            }
+            env.replicator.urge(self.volume, self.last);
             self.respond_after_watchers(job, (needs, shows), response, env.shared);
         } else if urgency == Urgency::Patient {
             self.hold(shows, node, response, env.shared);

@@ -220,7 +220,7 @@ impl Primary {
     /// It is asked before the call's own record is appended.
     pub(super) fn awaited_by(&self, job: &Job) -> Option<Awaited> {
         let watched = self.watches.get(&job.ask.inode)?;
-        let told = |only| Some(Awaited { upto: if crate::variant('w') { self.told.max(self.committed) } else { self.told }, only }).filter(|&it| watched.lags(it));
+        let told = |only| Some(Awaited { upto: self.told, only }).filter(|&it| watched.lags(it));
         match &job.ask.op {
             // Others' calls may be queued behind the first, and dropping pages waits for the second.
             _ if job.ask.told || job.ask.role == Role::WriteBack => None,

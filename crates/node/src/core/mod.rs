@@ -19,7 +19,6 @@ mod polling;
 mod roll_call;
 mod stopping;
 mod surveys;
-mod trace;
 mod wire;
 
 use std::os::fd::{AsFd, OwnedFd};
@@ -223,7 +222,6 @@ impl Core {
             std::mem::forget(self);
             return Err(error);
         }
-        trace::dump(self.about.config.node.0.to_string());
         self.store.shutdown();
         info!("stopped");
         Ok(())
@@ -235,7 +233,6 @@ impl Core {
         inputs.exits.retain(|&process| !self.processes.watch(process));
         let mut ready = Vec::with_capacity(SOURCES_PER_TURN);
         let mut now = now();
-        let mut worked = false;
         while !self.has_stopped(now) {
             self.wait(now, &mut ready)?;
             let mut is_due = !ready.is_empty();
@@ -246,14 +243,12 @@ impl Core {
             is_due |= now >= self.deadline || self.library.has_records();
             if self.advance_journal()? || is_due {
                 self.now = now;
-                worked = true;
                 self.engine.set_time(now, wall_clock());
                 self.activity.set_time(now);
                 self.hand_in(&mut inputs, now)?;
                 self.carry_out(now)?;
             } else {
                 self.engine.use_lull();
-                if emberfs_engine::variant('y') || (now - self.now < Duration::from_micros(150) && emberfs_engine::variant('Z')) || (std::mem::take(&mut worked) && emberfs_engine::variant('z')) { std::thread::yield_now(); }
             }
         }
         Ok(())
@@ -267,7 +262,6 @@ impl Core {
         let timeout = if sleeps { (self.deadline - now).min(longest) } else { Duration::ZERO };
         let timeout = timeout.try_into().expect("a second is a valid timeout");
         let woken = epoll::wait(&self.epoll, spare_capacity(ready), Some(&timeout));
-        if sleeps { trace::note("core", ("woke", ""), (self::now() - now).as_micros() as u64); }
         self.library.woke();
         match woken {
             Ok(_) | Err(Errno::INTR) => Ok(()),
@@ -314,7 +308,7 @@ impl Core {
         }
         for (from, wire) in inputs.messages.drain(..) {
             match wire {
-                Wire::Engine(message) => { trace::note("recv", message.label(), from.0.into()); self.engine.handle_message(from, message) }
+                Wire::Engine(message) => self.engine.handle_message(from, message),
                 Wire::Survey(word) => self.hear_of_survey(from, word),
                 Wire::GiveUp(node) => self.engine.give_up_on(node),
                 Wire::Missing(node) => self.answer_roll_call(from, node),
@@ -368,7 +362,6 @@ impl Core {
     }
 
     fn admit(&mut self, id: CallId, call: Call) {
-        trace::call(id.0, emberfs_engine::op_label(&call.op), call.caller.process.pid);
         self.activity.begin(id, &call);
         self.admission.push(id, call, self.now);
         self.hand_in_admitted();
@@ -402,7 +395,6 @@ impl Core {
         loop {
             called |= self.refresh_kernel();
             while let Some((id, answer)) = self.engine.pop_answer() {
-                trace::answer(id.0);
                 self.activity.end(id, answer.is_err(), now);
                 if Server::owns(id) {
                     self.library.handle_answer(id, answer);
@@ -467,7 +459,6 @@ impl Core {
             while let Some(output) = self.engine.poll() {
                 match output {
                     Output::Send(to, message) => {
-                        trace::note("send", message.label(), to.0.into());
                         let aside = message.is_heartbeat()
                             || (message.is_ack() && self.net.is_receiving_bulk(to, now));
                         let lane = if aside { Lane::Heartbeat } else { Lane::Data };
@@ -511,7 +502,6 @@ impl Core {
         let mark = self.engine.journal_mut().flushed().map_err(Error::Flush)?;
         let is_news = std::mem::replace(&mut self.flushed, mark) != mark;
         if is_news {
-            trace::note("disk", ("flushed", ""), 0);
             self.engine.handle_event(Event::Flushed(mark));
         }
         Ok(is_news)

@@ -34,7 +34,7 @@ const COURIERS: usize = 3;
 
 /// Whether the journal's flusher, and other threads that help the core, may poll as well.
 pub fn helpers_may_poll(polling: Polling) -> bool {
-    emberfs_engine::variant('S') || !emberfs_engine::variant('F') && (polling == Polling::Always || (polling == Polling::Auto && cores() >= CORES_FOR_HELPERS))
+    polling == Polling::Always || (polling == Polling::Auto && cores() >= CORES_FOR_HELPERS)
 }
 
 /// How long a process polls for its answer before it sleeps, when many are waiting.
@@ -142,15 +142,14 @@ impl Judge {
             let is_contended = waited > period / CONTENDED;
             if std::mem::replace(&mut self.was_contended, is_contended) && is_contended {
                 self.retreat_ends = now + RETREAT;
- super::trace::note("core", ("retreat", ""), 0);
             } else {
                 self.should_move = waited > period / JOSTLED;
             }
             self.queued = queued;
         }
         (self.was_dense || self.turns >= DENSE)
-            && now - self.last_traffic < if emberfs_engine::variant('q') { PERIOD / 2 } else { WINDOW }
-            && (now >= self.retreat_ends || emberfs_engine::variant('r'))
+            && now - self.last_traffic < WINDOW
+            && now >= self.retreat_ends
     }
 }
 
