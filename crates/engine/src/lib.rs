@@ -111,6 +111,8 @@ struct Shared {
     stalls: Stalls,
     /// Until when crowds must leave room for ordinary mail, in any volume that is led here.
     mail_until: Instant,
+    /// See [`Engine::take_lock_passed`].
+    lock_passed: bool,
     /// When timers are next looked at.
     wake: Instant,
     /// When the engine started, from which beats are counted.
@@ -195,6 +197,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 logged: FxHashMap::default(),
                 stalls: Stalls::default(),
                 mail_until: now,
+                lock_passed: false,
                 wake: now,
                 origin: now,
                 answers: VecDeque::new(),
@@ -416,6 +419,11 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     /// The next answer to a call.
     pub fn pop_answer(&mut self) -> Option<(CallId, Answer)> {
         self.shared.answers.pop_front()
+    }
+
+    /// Whether a lock that calls are queueing for has changed hands here, since this was last asked.
+    pub fn take_lock_passed(&mut self) -> bool {
+        std::mem::take(&mut self.shared.lock_passed)
     }
 
     /// The next change that the kernel must be told of. Other machines' calls wait for that, and so

@@ -315,6 +315,8 @@ impl Route {
                     let key = Some((call.file.inode, lock.owner));
                     for other in self.sent.values_mut().filter(|_| wait).map(|it| &mut it.pending) {
                         other.crossed |= is_unlock(&other.call) && lock_barrier(&other.call) == key;
+                        shared.lock_passed |=
+                            other.call.file == call.file && other.waits_for_lock();
                     }
                 }
                 None if (lock.start, lock.end) == (0, Lock::END) && !sent.pending.crossed => {

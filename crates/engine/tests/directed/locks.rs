@@ -61,6 +61,26 @@ fn wait_for_lock(owner: u64) -> Op {
     Op::Lock { lock, wait: true }
 }
 
+/// The shell polls differently for a queue, which must not happen for every lock that mail takes.
+#[test]
+fn a_lock_counts_as_passed_on_only_where_others_still_wait() {
+    let mut rig = Rig::new();
+    let holder = rig.create(B);
+    let [next, last] = [(); 2].map(|()| rig.open(D, holder.file));
+    rig.call(holder, wait_for_lock(1)).unwrap();
+    let waits = [rig.begin(next, wait_for_lock(2)), rig.begin(last, wait_for_lock(3))];
+    rig.run(SETTLE);
+    assert_eq!(rig.saw_lock_pass(), []);
+
+    rig.call(holder, set(LockOwner::Range(1), LockMode::Unlocked)).unwrap();
+    rig.finish(waits[0]).unwrap();
+    assert_eq!(rig.saw_lock_pass(), [A, D]);
+
+    rig.call(next, set(LockOwner::Range(2), LockMode::Unlocked)).unwrap();
+    rig.finish(waits[1]).unwrap();
+    assert_eq!(rig.saw_lock_pass(), []);
+}
+
 #[test]
 fn a_lock_that_is_granted_after_its_file_was_closed_is_freed() {
     let mut rig = Rig::new();

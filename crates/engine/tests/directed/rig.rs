@@ -268,6 +268,12 @@ impl Rig {
         self.nodes[&node].engine.copies().remove(0)
     }
 
+    /// The nodes that have seen a contended lock change hands, since this was last asked.
+    pub fn saw_lock_pass(&mut self) -> Vec<NodeId> {
+        let nodes = self.nodes.iter_mut();
+        nodes.filter_map(|(&id, node)| node.engine.take_lock_passed().then_some(id)).collect()
+    }
+
     pub fn interrupt(&mut self, node: NodeId, id: CallId) {
         self.nodes.get_mut(&node).unwrap().engine.handle_interrupt(id);
     }

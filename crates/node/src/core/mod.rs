@@ -249,6 +249,7 @@ impl Core {
                 self.carry_out(now)?;
             } else {
                 self.engine.use_lull();
+                self.poller.idle(now);
             }
         }
         Ok(())
@@ -420,6 +421,9 @@ impl Core {
     fn refresh_kernel(&mut self) -> bool {
         let mut refreshed = false;
         while let Some(outdated) = self.engine.pop_outdated() {
+            if outdated.foreign {
+                self.poller.note_relay(self.now);
+            }
             self.session.refresh(outdated, self.poller.polls(self.now));
         }
         while let Some(outdated) = self.session.pop_refreshed() {
@@ -475,6 +479,9 @@ impl Core {
             self.engine.journal_mut().start_flush();
             again = self.report_flush()?;
             again |= self.exchange_calls();
+        }
+        if self.engine.take_lock_passed() {
+            self.poller.note_relay(now);
         }
         self.deadline = self.deadline.min(self.admission.deadline());
         let tend_at = self.session.tend(now, |file| self.engine.watched_until(file));

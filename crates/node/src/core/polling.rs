@@ -3,10 +3,14 @@
 //! Waking a sleeping thread costs more than the rest of a replicated fsync, so a node with mail to
 //! carry polls through the gaps between calls. It sleeps when traffic is too thin to be worth a
 //! core, and when others want the core: a mail server's cores are there for its mail processes.
+//!
+//! Processes that take turns at a file, for its lock or behind the kernel's, run a *relay*: all wait
+//! for the one that has just been woken. The scheduler often puts that one behind the poller that
+//! woke it, for milliseconds. So during a relay the core yields whenever it has nothing to do.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::thread::available_parallelism;
+use std::thread::{available_parallelism, yield_now};
 use std::time::Duration;
 
 use emberfs_types::Instant;
@@ -16,6 +20,8 @@ use crate::Polling;
 
 /// At 1,667 calls a second the mean gap is 0.6 ms, and about one in 600,000 is longer than this.
 const WINDOW: Duration = Duration::from_millis(8);
+/// The same in a relay, where a node may have to sit out many turns of the others.
+const RELAY_WINDOW: Duration = Duration::from_millis(50);
 /// Traffic and contention are judged over periods of this length.
 const PERIOD: Duration = Duration::from_millis(100);
 /// With fewer turns of traffic in a period, the node counts as idle.
@@ -25,6 +31,9 @@ const DENSE: u32 = 12;
 const JOSTLED: u32 = 100;
 /// Waiting for more than one part in so many, before and after a move, shows that none is spare.
 const CONTENDED: u32 = 10;
+/// A thread that yields also waits for others that only poll. It gives up only when it has had its
+/// core for less than one part in so many.
+const STARVED: u32 = 4;
 /// How long the core then sleeps between calls, before it tries polling again.
 const RETREAT: Duration = Duration::from_secs(2);
 /// With fewer cores than this, one cannot be spared.
@@ -83,6 +92,18 @@ impl Poller {
         self.judge.note_traffic(now);
     }
 
+    /// Notes that a file has passed from one process to the next, and that more wait their turn.
+    pub fn note_relay(&mut self, now: Instant) {
+        self.judge.relay_ends = now + RELAY_WINDOW;
+    }
+
+    /// Ends a pass of the loop that found nothing to do.
+    pub fn idle(&self, now: Instant) {
+        if now < self.judge.relay_ends {
+            yield_now();
+        }
+    }
+
     pub fn polls(&mut self, now: Instant) -> bool {
         let polls = match self.mode {
             Polling::Always => true,
@@ -124,6 +145,7 @@ struct Judge {
     should_move: bool,
     queued: Duration,
     retreat_ends: Instant,
+    relay_ends: Instant,
 }
 
 impl Judge {
@@ -136,10 +158,16 @@ impl Judge {
         let period = now - self.period_began;
         if period >= PERIOD {
             self.was_dense = self.turns >= DENSE && period < 2 * PERIOD;
+            let has_yielded = self.period_began < self.relay_ends;
             (self.period_began, self.turns) = (now, 0);
             let queued = time_queued().unwrap_or_default();
             let waited = queued.saturating_sub(self.queued);
-            let is_contended = waited > period / CONTENDED;
+            let bearable = if has_yielded {
+                period.saturating_sub(period / STARVED)
+            } else {
+                period / CONTENDED
+            };
+            let is_contended = waited > bearable;
             if std::mem::replace(&mut self.was_contended, is_contended) && is_contended {
                 self.retreat_ends = now + RETREAT;
             } else {
@@ -148,7 +176,7 @@ impl Judge {
             self.queued = queued;
         }
         (self.was_dense || self.turns >= DENSE)
-            && now - self.last_traffic < WINDOW
+            && (now - self.last_traffic < WINDOW || now < self.relay_ends)
             && now >= self.retreat_ends
     }
 }
@@ -159,13 +187,29 @@ mod tests {
 
     /// The percentage of ten seconds spent polling, with a call every `gap` ms.
     fn share_polling(gap: u64, percent_queued: u32) -> usize {
+        share_polling_after(percent_queued, |judge, ms, now| {
+            if ms % gap == 0 {
+                judge.note_traffic(now);
+            }
+        })
+    }
+
+    /// The same in a relay that comes by every 20 ms, for a few calls.
+    fn share_polling_in_relay(percent_queued: u32) -> usize {
+        share_polling_after(percent_queued, |judge, ms, now| {
+            if ms % 20 < 4 {
+                judge.note_traffic(now);
+                judge.relay_ends = now + RELAY_WINDOW;
+            }
+        })
+    }
+
+    fn share_polling_after(percent_queued: u32, step: impl Fn(&mut Judge, u64, Instant)) -> usize {
         let mut judge = Judge::default();
         let polls = |&ms: &u64| {
             let elapsed = Duration::from_millis(ms);
             let now = Instant::default() + elapsed;
-            if ms % gap == 0 {
-                judge.note_traffic(now);
-            }
+            step(&mut judge, ms, now);
             judge.polls(now, || Some(elapsed * percent_queued / 100))
         };
         (0..10_000).filter(polls).count() / 100
@@ -184,6 +228,12 @@ mod tests {
     #[test]
     fn polling_is_given_up_if_one_move_finds_no_free_core() {
         assert_eq!(share_polling(1, 30), 1);
+    }
+
+    #[test]
+    fn a_relay_is_polled_for_between_turns_unless_the_core_is_starved() {
+        assert_eq!(share_polling_in_relay(50), 99);
+        assert_eq!(share_polling_in_relay(90), 1);
     }
 
     #[test]
