@@ -6,8 +6,9 @@
 //!   write cannot harm what was confirmed. Each batch therefore starts on a fresh page.
 //! - The tail moves in three steps, with a flush after each of the first two: what is live in the
 //!   oldest segments is copied forward, an anchor names the new tail, and the space is reused.
-//! - Records stop short of the ring's end, leaving room for the other entries. Those stop short
-//!   too, leaving room to copy forward. So a volume that releases nothing costs only its own bytes.
+//! - Records stop short of the ring's end, leaving room for openings and the other entries. Those
+//!   stop short too, leaving room to copy forward. So a volume that releases nothing costs only its
+//!   own bytes.
 
 use std::io;
 use std::ops::Range;
@@ -314,6 +315,7 @@ impl<M: Medium> Journal for Log<M> {
         let (kind, epoch, index, body, reserve) = match entry {
             JournalEntry::Record(record) => {
                 let position = record.position;
+                let reserve = if record.makes_room() { copy_reserve } else { reserve };
                 (kind::RECORD, position.epoch.0, position.index.0, &record.body[..], reserve)
             }
             JournalEntry::Truncate(index) => (kind::TRUNCATE, 0, index.0, &[][..], copy_reserve),

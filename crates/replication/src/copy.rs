@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Epoch, Index, Instant, JournalCopy, LEASE_TERM, NodeId, Placement, Position, Roster, StoreJob,
-    StoredCopy, VolumeId,
+    Epoch, Index, Instant, JournalCopy, JournalFull, LEASE_TERM, NodeId, Placement, Position,
+    Roster, StoreJob, StoredCopy, VolumeId,
 };
 
 use crate::claim::Claim;
@@ -167,14 +167,14 @@ impl VolumeCopy {
 
     /// Does whatever has become possible, and sets the deadline.
     pub fn advance(&mut self, cx: &mut Cx<'_>) {
+        self.credit_checkpoint(cx);
+        self.drop_unwritten(cx);
         let mut deadline = self.linger(cx);
         if self.has_read_map && !self.is_stranded() {
             deadline = deadline.min(self.take_over(cx)).min(self.claim(cx));
         }
         deadline = deadline.min(self.erase(cx));
-        // A checkpoint may be reported ahead of the import that it covers.
-        self.log.release(cx, self.area.durable.min(self.area.digested));
-        if self.log.write(cx).is_err() {
+        if self.write(cx).is_err() {
             deadline = deadline.min(cx.now + JOURNAL_RETRY);
         }
         match self.role {
@@ -188,6 +188,12 @@ impl VolumeCopy {
         if std::mem::take(&mut self.is_kept_news) {
             cx.outputs.push_back(Output::Remember(self.kept.clone().into()));
         }
+    }
+
+    /// Brings the journal up to date, as far as this copy may have room in it.
+    pub fn write(&mut self, cx: &mut Cx<'_>) -> Result<(), JournalFull> {
+        let is_following = matches!(self.role, Role::Following(_));
+        self.log.write(cx, is_following.then_some(self.committed))
     }
 
     pub fn handle_topic(&mut self, cx: &mut Cx<'_>, from: NodeId, topic: Topic) {

@@ -51,25 +51,29 @@ impl VolumeCopy {
     /// Starts a digest if one is due. Returns when the next will be.
     pub fn digest(&mut self, cx: &mut Cx<'_>) -> Instant {
         self.forget_history(cx, self.everywhere, u64::MAX);
-        let (after, through) = (self.area.offered, self.committed.min(self.log.written()));
-        let is_busy = self.area.is_digesting() || self.imports.is_active();
-        if through <= after || is_busy || !self.area.is_readable() {
+        if self.area.is_digesting() || self.imports.is_active() || !self.area.is_readable() {
             return Instant::NEVER;
         }
+        let (after, through) = (self.area.offered, self.committed);
         let enough = DIGEST_WEIGHT.min(cx.config.log_bytes as u64 / 16).max(1);
-        let due =
-            self.log.arrival(after.next()).expect("undigested records are held") + DIGEST_DELAY;
-        if cx.now < due && self.log.weight(after, through) < enough {
-            return due;
-        }
-        let through = self.log.stop_by(through);
-        if through <= after {
+        let weight = self.log.weight(after, through);
+        self.area.offered = if let Some(end) = self.bypass().filter(|_| weight < 2 * enough) {
+            end
+        } else if through > after {
+            let arrived = self.log.arrival(after.next()).expect("undigested records are held");
+            if cx.now < arrived + DIGEST_DELAY && weight < enough {
+                return arrived + DIGEST_DELAY;
+            }
+            let through = self.log.stop_by(through);
+            if through <= after {
+                return Instant::NEVER;
+            }
+            let count = self.log.batch(after, through, 2 * enough).count();
+            self.log.stop_from(Index(after.0 + count as u64))
+        } else {
             return Instant::NEVER;
-        }
-        let mut records: Vec<_> = self.log.batch(after, through, 2 * enough).collect();
-        let cut = Index(after.0 + records.len() as u64);
-        self.area.offered = self.log.stop_from(cut);
-        records.extend(self.log.batch(cut, self.area.offered, u64::MAX));
+        };
+        let records = self.log.batch(after, self.area.offered, u64::MAX).collect();
         cx.checkpoints.jobs.begin(cx.now);
         cx.store(StoreJob::Digest(self.volume, records));
         Instant::NEVER
@@ -86,8 +90,9 @@ impl VolumeCopy {
 
     /// Drops digested records up to `through` from memory, but no more than weigh `limit`.
     pub fn forget_history(&mut self, cx: &mut Cx<'_>, through: Index, limit: u64) {
-        self.log.forget(through.min(self.area.digested), limit);
-        let history = self.log.weight(Index(0), self.area.digested);
+        let done = self.area.digested.min(self.log.written()).min(self.committed);
+        self.log.forget(through.min(done), limit);
+        let history = self.log.weight(Index(0), done);
         cx.history = cx.history - self.area.history + history;
         self.area.history = history;
     }

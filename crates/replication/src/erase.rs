@@ -45,8 +45,7 @@ impl VolumeCopy {
         if !self.has_read_map || !self.has_left(cx) {
             self.erasure = Erasure::None;
             return Instant::NEVER;
-        } else if self.area.is_digesting() || self.imports.is_active() || self.area.staged.is_some()
-        {
+        } else if self.is_area_busy() || self.area.staged.is_some() {
             return Instant::NEVER;
         }
         let holds = self.committed.max(self.area.incomplete.unwrap_or_default());

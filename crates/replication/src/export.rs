@@ -65,6 +65,7 @@ impl VolumeCopy {
             self.committed = self.committed.max(self.log.stop_from(fetch.at_least));
         }
         let excuse = if self.must_import() { Excuse::Lacking } else { Excuse::NotNow };
+        let is_source = self.area.is_readable() && !self.is_ahead_of_commit();
         match self.exports.running.get_mut(&from) {
             Some(export) if export.transfer > transfer => {}
             Some(export)
@@ -85,10 +86,7 @@ impl VolumeCopy {
                     cx.send(from, self.volume, Topic::Piece(piece.clone()));
                 }
             }
-            _ if fetch.export.is_some()
-                || !self.area.is_readable()
-                || self.committed < fetch.at_least =>
-            {
+            _ if fetch.export.is_some() || !is_source || self.committed < fetch.at_least => {
                 cx.send(from, self.volume, Topic::NoExport(transfer, excuse));
             }
             // It soon will have been digested, and the importer will ask again.

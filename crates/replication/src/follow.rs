@@ -19,6 +19,8 @@ pub(crate) struct Following {
     pub echo: Option<Instant>,
     /// This log is known to be the primary's up to here.
     matched: Index,
+    /// As in [`Append`].
+    decisive: Index,
     /// The end of the primary's log at some moment after it vouched for this node. Whatever that
     /// acknowledged in a past life lies before it (R13).
     goal: Option<Index>,
@@ -30,6 +32,11 @@ pub(crate) struct Following {
 }
 
 impl Following {
+    /// How far the stream is committed once this copy has made durable what it has.
+    pub fn decisive(&self) -> Index {
+        self.decisive.min(self.matched)
+    }
+
     /// An import has brought the copy to `index`. The primary is told without waiting to be asked.
     pub fn resume(&mut self, index: Index) {
         self.matched = self.matched.max(index);
@@ -65,6 +72,7 @@ impl VolumeCopy {
             epoch,
             echo: None,
             matched: self.committed,
+            decisive: Index(0),
             goal: None,
             is_briefed: false,
             round: None,
@@ -84,6 +92,7 @@ impl VolumeCopy {
             self.trust = Trust::Unproven;
             return self.step_down(cx);
         }
+        let irrevocable = self.irrevocable();
         let Role::Following(following) = &mut self.role else { return };
         if let Some(briefing) = &append.briefing {
             following.is_briefed = true;
@@ -112,7 +121,7 @@ impl VolumeCopy {
             if record.position.index != matched.next() {
                 break;
             }
-            if record.position.index > self.committed && !self.log.holds(record.position) {
+            if record.position.index > irrevocable && !self.log.holds(record.position) {
                 self.log.truncate(matched);
                 self.log.push(record, cx.now);
                 is_news = true;
@@ -121,6 +130,7 @@ impl VolumeCopy {
         }
         following.matched = following.matched.max(matched).max(self.committed);
         following.round = following.round.max(Some(round));
+        following.decisive = following.decisive.max(append.decisive);
         if !is_news {
             // No flush is coming to prompt an answer.
             following.reported = None;
@@ -163,6 +173,7 @@ impl VolumeCopy {
             epoch: following.epoch,
             round,
             flushed,
+            held: following.matched,
             committed: self.committed,
             noted,
             trusted: self.trust == Trust::Proven,

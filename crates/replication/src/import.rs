@@ -144,6 +144,11 @@ impl VolumeCopy {
         self.area.incomplete.is_some() || self.imports.behind.is_some()
     }
 
+    /// Whether the shared area must be left to finish something, before an import or an erasure.
+    pub fn is_area_busy(&self) -> bool {
+        self.imports.is_active() || self.area.is_digesting() || self.is_ahead_of_commit()
+    }
+
     /// Begins, continues or abandons an import. Returns when there is next something to do.
     pub fn import(&mut self, cx: &mut Cx<'_>) -> Instant {
         let is_urgent = self.must_import();
@@ -169,8 +174,7 @@ impl VolumeCopy {
         if primary.is_some() && self.imports.failures == 0 {
             self.imports.current.take_if(|it| it.received == 0 && Some(it.source) != primary);
         }
-        let is_idle = !self.imports.is_active() && !self.area.is_digesting();
-        if is_idle && self.area.staged.is_none() && self.has_read_map {
+        if !self.is_area_busy() && self.area.staged.is_none() && self.has_read_map {
             let doublings = if is_urgent { 0 } else { self.imports.failures.min(16) };
             let retry_at = self.imports.failed + (RETRY_MIN * (1 << doublings)).min(RETRY_MAX);
             if now < retry_at {

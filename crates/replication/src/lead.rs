@@ -22,6 +22,7 @@ use crate::linger::Lingering;
 use crate::log::Log;
 use crate::membership::Replacement;
 use crate::message::{Ack, Mismatch, Trust};
+use crate::pacing::FILL_EASY;
 use crate::ship::{Peer, Stream};
 use crate::vouch::Vigil;
 
@@ -86,6 +87,22 @@ impl Leading {
     /// How far a majority of trusted copies have flushed, when this one has flushed to `own`.
     pub fn flushed_without(&self, outsider: Option<NodeId>, own: Index) -> Index {
         self.reached_without(outsider, own, |peer| peer.is_trusted.then_some(peer.flushed))
+    }
+
+    /// How far the commit would reach if `replica` had flushed all that this copy has. Only one
+    /// whose journal is filling has a use for that.
+    fn decisive_for(&self, cx: &Cx<'_>, replica: &Peer, own: Index) -> Index {
+        if !replica.is_vouched || cx.health_of(replica.node).fill.share() < FILL_EASY {
+            return Index(0);
+        }
+        let flushed = |peer: &Peer| {
+            if peer.node == replica.node {
+                Some(own)
+            } else {
+                peer.is_trusted.then_some(peer.flushed)
+            }
+        };
+        self.least_over_sets(|outsider| self.reached_without(outsider, own, flushed))
     }
 
     /// The greatest value that a majority of the copies but `outsider` reach.
@@ -189,16 +206,21 @@ impl VolumeCopy {
         self.commit(cx);
         let deadline = deadline.min(self.replace(cx)).min(self.hand_over(cx));
         let Role::Leading(leading) = &mut self.role else { return cx.now };
-        let stream = Stream {
+        let mut stream = Stream {
             volume: self.volume,
             epoch: self.epoch,
             log: &self.log,
             committed: self.committed,
+            decisive: Index(0),
+            is_serving: leading.is_serving,
             everywhere: self.everywhere,
             roster: &self.roster,
             breaches: &self.breaches,
         };
-        leading.peers.iter_mut().map(|peer| peer.ship(cx, &stream)).fold(deadline, Instant::min)
+        (0..leading.peers.len()).fold(deadline, |deadline, at| {
+            stream.decisive = leading.decisive_for(cx, &leading.peers[at], self.log.flushed());
+            deadline.min(leading.peers[at].ship(cx, &stream))
+        })
     }
 
     fn commit(&mut self, cx: &mut Cx<'_>) {

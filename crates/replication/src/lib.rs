@@ -16,6 +16,7 @@
 //! | `roster`, `vouch` | staying right when the map is restored from a backup | R12, R13 |
 //! | `erase` | freeing the space of a copy that has left | R14 |
 //! | `digest` | folding records into the shared area, and freeing the journal | R4 |
+//! | `bypass` | deciding records when the journals have no room for them | R1, R4 |
 //! | `import`, `export` | catching up beyond the log's reach, and repair | R14 |
 //! | `pacing` | how hard writers should be held back | |
 //!
@@ -25,6 +26,7 @@
 
 #![forbid(unsafe_code)]
 
+mod bypass;
 mod claim;
 mod context;
 mod copy;

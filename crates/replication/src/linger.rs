@@ -68,6 +68,6 @@ impl VolumeCopy {
             self.log.push(Record { position, body }, cx.now);
         }
         // If the journal is full after all, the records wait in memory and the turn tries again.
-        let _ = self.log.write(cx);
+        let _ = self.write(cx);
     }
 }

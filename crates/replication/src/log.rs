@@ -9,6 +9,7 @@
 //! a full journal shows only as a late acknowledgement. Others bound the memory: a primary stops
 //! admitting, and sends a replica only so much beyond what it has flushed. `committed` may be on
 //! either side of `flushed` and `written`, since two other copies can commit without this one.
+//! So may `digested`: what finds no room is digested from memory (`bypass`).
 
 use std::collections::VecDeque;
 
@@ -19,6 +20,7 @@ use emberfs_types::{
 };
 
 use crate::context::{Cx, Unflushed};
+use crate::pacing::{FILL_SPARE, NEEDED};
 
 /// What a record costs beyond its body, roughly, in memory and in the journal alike.
 const RECORD_OVERHEAD: u64 = 64;
@@ -238,8 +240,6 @@ impl Log {
             (self.written, self.flushed) = (snapshot.index, snapshot.index);
             self.owe_truncation(Index(0));
         }
-        self.written = self.written.max(snapshot.index);
-        self.flushed = self.flushed.max(snapshot.index);
     }
 
     /// Forgets every record, as on an empty disk. The seal stays.
@@ -277,8 +277,9 @@ impl Log {
         }
     }
 
-    /// Brings the journal up to date, as far as it has room.
-    pub fn write(&mut self, cx: &mut Cx<'_>) -> Result<(), JournalFull> {
+    /// Brings the journal up to date, as far as it has room. A copy that follows says how much is
+    /// `committed` without it, and leaves the last of the room to others unless it is needed.
+    pub fn write(&mut self, cx: &mut Cx<'_>, committed: Option<Index>) -> Result<(), JournalFull> {
         if let Some(index) = self.owed_truncation {
             self.append(cx, &JournalEntry::Truncate(index))?;
         }
@@ -289,6 +290,10 @@ impl Log {
             self.append(cx, &JournalEntry::Charter(charter))?;
         }
         while let Some(held) = self.held(self.written.next()) {
+            let is_spare = |committed| self.written < committed || cx.now - held.arrived < NEEDED;
+            if cx.journal.fill() > FILL_SPARE && committed.is_some_and(is_spare) {
+                return Err(JournalFull);
+            }
             self.append(cx, &JournalEntry::Record(held.record.clone()))?;
         }
         Ok(())
@@ -323,9 +328,11 @@ impl Log {
         }
     }
 
-    /// Lets the journal reuse the records up to `durable`. That waits for any truncation: without
-    /// it, and without the records before them, divergent records would seem to follow on.
+    /// The shared area durably has the records up to `durable`, so the journal need not take them,
+    /// and may reuse those that it has. That waits for any truncation: without it, and without the
+    /// records before them, divergent records would seem to follow on.
     pub fn release(&mut self, cx: &mut Cx<'_>, durable: Index) {
+        (self.written, self.flushed) = (self.written.max(durable), self.flushed.max(durable));
         if durable > self.released && self.truncations_flushed == self.truncations {
             cx.journal.release(self.volume, durable);
             self.released = durable;

@@ -119,6 +119,8 @@ pub(crate) struct Append {
     /// The end of the primary's log.
     pub end: Index,
     pub committed: Index,
+    /// The commit would reach this far if the receiver had flushed everything.
+    pub decisive: Index,
     /// Every copy has flushed this far, so none need keep it in memory for another.
     pub everywhere: Index,
     /// Repeated until the receiver has noted it, and is trusted.
@@ -140,6 +142,8 @@ pub(crate) struct Ack {
     pub round: u32,
     /// The sender's log is the primary's, and durable, up to here.
     pub flushed: Index,
+    /// It has the records up to here, if only in memory.
+    pub held: Index,
     pub committed: Index,
     /// The roster that it has been briefed on, once that is durable.
     pub noted: Option<Edition>,

@@ -15,11 +15,16 @@ use crate::ship::{LAG_MAX, Peer, WINDOW};
 pub(crate) const FILL_EASY: f64 = 0.5;
 pub(crate) const FILL_STOP: f64 = 0.9;
 
-/// Nothing is admitted beyond this fill. The rest is for other primaries' records and takeovers.
-const FILL_MAX: f64 = 0.92;
+/// Beyond this fill a replica writes only a record that has waited so long for its commit. The others
+/// can bypass the journal, which the records of this node's own volumes cannot.
+pub(crate) const FILL_SPARE: f64 = 0.91;
+pub(crate) const NEEDED: Duration = Duration::from_millis(30);
 
-/// A volume's uncommitted records get one part in so many of a journal. Nothing but a commit frees
-/// them, so journals that were full of different volumes' could each wait for the others for ever.
+/// No new change is admitted beyond this fill. The rest is the reserve, and for takeovers.
+const FILL_MAX: f64 = 0.94;
+
+/// A volume's uncommitted records get one part in so many of a journal, so that one which has lost
+/// both replicas leaves room for the others.
 const UNDECIDED_SHARE: u64 = 4;
 
 /// How lately a spare replica must have flushed something for writers to wait for it.
@@ -34,12 +39,15 @@ fn ramp(value: f64, from: f64, to: f64) -> f64 {
 
 impl VolumeCopy {
     pub fn can_append(&self, cx: &Cx<'_>, len: usize) -> bool {
+        self.has_reserve(cx, len) && cx.journal.fill() <= FILL_MAX
+    }
+
+    pub fn has_reserve(&self, cx: &Cx<'_>, len: usize) -> bool {
         let undecided_max = cx.config.log_bytes as u64 / UNDECIDED_SHARE;
         self.serving().is_some_and(|leading| !leading.is_draining())
             && self.log.written() == self.log.last().index
             && self.log.weight(self.committed, self.log.last().index) <= undecided_max
             && len < cx.journal.room()
-            && cx.journal.fill() <= FILL_MAX
     }
 
     pub fn pressure(&self, cx: &Cx<'_>) -> f64 {

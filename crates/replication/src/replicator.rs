@@ -14,6 +14,7 @@ use crate::digest::checkpoint;
 use crate::heartbeat::{HEARTBEAT_INTERVAL, Link};
 use crate::lead::Leading;
 use crate::message::{Body, Excuse, Heartbeat, Promises, Topic};
+use crate::pacing::FILL_STOP;
 use crate::{Config, Message, Output, Refusal, Status};
 
 /// The most ranges in one hint of what is being read.
@@ -351,6 +352,12 @@ impl<J: Journal> Replicator<J> {
         self.copies.all.get(&volume).is_some_and(|copy| copy.can_append(&self.cx, len))
     }
 
+    /// The same for a record that may use up the last of the journal, since more than its own
+    /// writer would have to wait with it.
+    pub fn has_reserve(&self, volume: VolumeId, len: usize) -> bool {
+        self.copies.all.get(&volume).is_some_and(|copy| copy.has_reserve(&self.cx, len))
+    }
+
     /// Adds a record to the volume's stream, and to the journal. The next turn ships it.
     ///
     /// # Panics
@@ -394,6 +401,11 @@ impl<J: Journal> Replicator<J> {
     /// How hard to hold back the volume's writers, from 0 (not at all) to 1 (stop them).
     pub fn pressure(&self, volume: VolumeId) -> f64 {
         self.copies.all.get(&volume).map_or(0.0, |copy| copy.pressure(&self.cx))
+    }
+
+    /// Whether this node's journal is so full that writers should have stopped.
+    pub fn is_nearly_full(&self) -> bool {
+        self.cx.journal.fill() >= FILL_STOP
     }
 
     /// Whether this node's disk, or that of a live replica, has room only for deleting.

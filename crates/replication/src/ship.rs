@@ -40,6 +40,9 @@ pub(crate) struct Stream<'a> {
     pub epoch: Epoch,
     pub log: &'a Log,
     pub committed: Index,
+    /// As in [`Append`], for the replica at hand.
+    pub decisive: Index,
+    pub is_serving: bool,
     pub everywhere: Index,
     pub roster: &'a Roster,
     pub breaches: &'a [Position],
@@ -60,6 +63,8 @@ pub(crate) struct Peer {
     /// Unknown until it has answered.
     pub condition: Option<Condition>,
     pub flushed: Index,
+    /// How much it last had, if only in memory.
+    held: Index,
     /// How much it knows to be committed.
     committed: Index,
     sent: Index,
@@ -89,6 +94,7 @@ impl Peer {
             noted: None,
             condition: None,
             flushed: Index(0),
+            held: Index(0),
             committed: Index(0),
             sent: last,
             round: 0,
@@ -161,7 +167,7 @@ impl Peer {
         }
         self.noted = self.noted.max(ack.noted);
         self.is_streaming |= ack.round == self.round;
-        self.condition = Some(ack.condition);
+        (self.condition, self.held) = (Some(ack.condition), ack.held);
         self.committed = self.committed.max(ack.committed);
         if ack.flushed > self.flushed {
             self.flushed = ack.flushed;
@@ -198,8 +204,9 @@ impl Peer {
         if self.sent < log.base().index {
             self.seek(log.base().index);
         }
-        while self.is_streaming && self.sent < last && log.weight(self.flushed, self.sent) < WINDOW
-        {
+        // A replica with a full journal can do nothing with a new primary's log short of the opening.
+        let taken = if stream.is_serving { self.flushed } else { self.flushed.max(self.held) };
+        while self.is_streaming && self.sent < last && log.weight(taken, self.sent) < WINDOW {
             self.send(cx, stream, log.batch(self.sent, last, BATCH).collect());
         }
 
@@ -248,6 +255,7 @@ impl Peer {
             records,
             end: stream.log.last().index,
             committed: stream.committed,
+            decisive: stream.decisive,
             everywhere: stream.everywhere,
             briefing: self.needs_briefing(stream).then(|| {
                 let (roster, breaches) = (stream.roster.clone(), stream.breaches.to_vec());

@@ -206,7 +206,7 @@ impl VolumeCopy {
             settled.index > self.committed && settled < self.log.last() && !self.log.holds(settled);
         let is_idle = matches!(self.role, Role::Waiting | Role::Claiming(_));
         if is_rival && is_idle && self.trust == Trust::Unproven && !self.is_abandoned(settled) {
-            self.log.truncate(self.committed);
+            self.log.truncate(self.irrevocable());
         }
     }
 

@@ -16,6 +16,9 @@ pub const IO_MAX: usize = 1 << 20;
 /// The largest body of a record.
 pub const RECORD_MAX: usize = 2 * IO_MAX;
 
+/// No opening has a larger body, and few other records have one as small.
+const OPENING_MAX: usize = 32;
+
 /// One atomic step of a stream.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
@@ -37,6 +40,13 @@ impl Record {
     pub fn is_amid_pieces(&self) -> bool {
         let first = postcard::from_bytes::<(usize, Change)>(&self.body);
         matches!(first, Ok((1.., Change::InPieces(Stage::Piece | Stage::Aside))))
+    }
+
+    /// Whether the records before it may stay in a journal until it is there too. So it is with an
+    /// opening, and with the empty edit that drops [`Pieces`].
+    pub fn makes_room(&self) -> bool {
+        self.body.len() <= OPENING_MAX
+            && (*self == Self::opening(self.position) || self.body == Edit::default().encode())
     }
 }
 

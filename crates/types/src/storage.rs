@@ -36,7 +36,8 @@ pub struct JournalFull;
 /// The node's persistent update log. The shell flushes whatever has been appended, and reports it
 /// with [`Event::Flushed`]. After a crash, a prefix of the entries remains, with all flushed ones.
 pub trait Journal {
-    /// Appends an entry. Room is kept for entries other than records.
+    /// Appends an entry. Room is kept for entries other than records, and for those that
+    /// [make room](Record::makes_room).
     fn append(
         &mut self,
         volume: VolumeId,

@@ -85,7 +85,8 @@ impl Journal for FakeJournal {
         volume: VolumeId,
         entry: &JournalEntry,
     ) -> Result<JournalMark, JournalFull> {
-        if size(entry) > 0 && self.used + size(entry) > self.capacity {
+        let needs_room = matches!(entry, JournalEntry::Record(record) if !record.makes_room());
+        if needs_room && self.used + size(entry) > self.capacity {
             return Err(JournalFull);
         }
         self.used += size(entry);

@@ -48,6 +48,10 @@ impl Storm {
             record_bytes: 100,
             has_drift: true,
         };
+        Self::with(seed, setup)
+    }
+
+    fn with(seed: u64, setup: Setup) -> Self {
         let mut world = World::unstarted(seed, setup);
         world.write_interval = Some(ms(25));
         world.each(World::start);
@@ -319,6 +323,12 @@ fn weather_a_storm_of_snapshots(seed: u64) {
     weather(storm);
 }
 
+/// So many volumes share such small journals that any outage fills them.
+fn weather_a_storm_in_a_crowd(seed: u64) {
+    let setup = Setup { volumes: 12, log_bytes: 16 << 10, record_bytes: 300, has_drift: true };
+    weather(Storm::with(seed, setup));
+}
+
 fn weather(mut storm: Storm) {
     for _ in 0..60 {
         let lull = storm.pick(&[0, 1, 3, 30, 300, 1000, 4000, 4500]);
@@ -351,6 +361,14 @@ fn random_faults_lose_nothing_and_everything_mends() {
 fn a_snapshot_of_the_map_may_be_restored_whatever_disks_have_been_lost() {
     let fails = |&seed: &u64| catch_unwind(|| weather_a_storm_of_snapshots(seed)).is_err();
     assert_eq!(seeds().filter(fails).take(10).collect::<Vec<_>>(), [0; 0], "these seeds failed");
+}
+
+/// Each of these takes as long as several others, so only one seed in seven is run.
+#[test]
+fn random_faults_jam_no_journals_for_good() {
+    let fails = |&seed: &u64| catch_unwind(|| weather_a_storm_in_a_crowd(seed)).is_err();
+    let failed: Vec<_> = seeds().step_by(7).filter(fails).take(10).collect();
+    assert_eq!(failed, [0; 0], "these seeds failed");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod commit;
+mod full;
 mod moves;
 mod recovery;
 mod restore;

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use emberfs_replication::{Config, Message, Notice, Replicator, VolumeStatus};
 use emberfs_types::{
-    Damage, Epoch, Event, Incarnation, InodeId, Instant, JournalMark, MapEvent, MapRequest, NodeId,
-    Placement, StoreEvent, StoreJob, VolumeId,
+    Damage, Epoch, Event, Incarnation, Index, InodeId, Instant, JournalMark, MapEvent, MapRequest,
+    NodeId, Placement, StoreEvent, StoreJob, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -83,6 +83,8 @@ pub struct Node {
     flush_asked: JournalMark,
     is_flushing: bool,
     jobs: VecDeque<StoreJob>,
+    /// Where the batches end that it has digested beyond the commit, and that are not durable yet.
+    unwitnessed: BTreeMap<VolumeId, Index>,
 }
 
 pub struct Serving {
@@ -160,6 +162,7 @@ impl World {
             flush_asked: JournalMark(0),
             is_flushing: false,
             jobs: VecDeque::new(),
+            unwitnessed: BTreeMap::new(),
         };
         let nodes = NODES.into_iter().map(|id| (id, node())).collect();
         let placement = |volume: VolumeId| Placement {
@@ -308,6 +311,8 @@ impl World {
         (node.is_flushing, node.is_disk_hung) = (false, false);
         node.serving.clear();
         node.jobs.clear();
+        self.witness_durable(id);
+        self.node(id).unwitnessed.clear();
     }
 
     pub fn replace_disk(&mut self, id: NodeId, disk: Disk) {

@@ -114,15 +114,14 @@ impl World {
         let node = self.nodes.get_mut(&id).unwrap();
         let job = node.jobs.pop_front().unwrap();
         if let StoreJob::Digest(volume, records) = &job {
-            let oracle = self.oracles.get_mut(volume).unwrap();
-            for record in records {
-                oracle.witness(print(record));
-            }
+            self.check_digest(id, *volume, records);
         }
+        let node = self.nodes.get_mut(&id).unwrap();
         let (events, job_time) = (node.disk.store.run(job), node.job_time);
         if !node.jobs.is_empty() {
             self.soon(id, job_time, Input::Job);
         }
+        self.witness_durable(id);
         for event in events {
             if let StoreEvent::Unstaged(volume, None) = &event
                 && let Contents { stored, prints, .. } = &self.nodes[&id].disk.store.now[volume]
@@ -133,6 +132,40 @@ impl World {
             // Late enough for reports to overtake each other.
             self.soon(id, 2 * job_time, Input::Event(Event::Store(event)));
         }
+    }
+
+    /// What a node digests is in the stream for good. Only a batch that bypasses the journal may go
+    /// beyond what is committed, and then another copy must have flushed it.
+    fn check_digest(&mut self, id: NodeId, volume: VolumeId, records: &[Record]) {
+        let node = self.nodes.get_mut(&id).unwrap();
+        let (committed, oracle) =
+            (node.core.as_ref().unwrap().committed(volume), self.oracles.get_mut(&volume).unwrap());
+        let earlier = node.disk.store.now.get(&volume).map_or(&[][..], |copy| &copy.prints);
+        let unseen = earlier.iter().copied().skip(oracle.stream.len());
+        let known = committed.0.max(oracle.stream.len() as u64);
+        for print in unseen.chain(records.iter().map(print)).filter(|it| it.0.index.0 <= known) {
+            oracle.witness(print);
+        }
+        let end = records.last().unwrap().position;
+        node.unwitnessed.extend((end.index > committed).then_some((volume, end.index)));
+        let is_elsewhere = |other| other != id && self.node(other).holds(volume, end);
+        assert!(
+            end.index <= committed || NODES.into_iter().any(is_elsewhere) || self.has_lost_a_disk
+        );
+    }
+
+    /// Such a batch is in the stream for good once it is durable.
+    pub(super) fn witness_durable(&mut self, id: NodeId) {
+        let Node { disk, unwitnessed, .. } = self.nodes.get_mut(&id).unwrap();
+        unwitnessed.retain(|volume, end| {
+            let prints = disk.store.durable.get(volume).map_or(&[][..], |copy| &copy.prints);
+            let Some(prints) = prints.get(..end.0 as usize) else { return true };
+            let oracle = self.oracles.get_mut(volume).unwrap();
+            for &print in prints {
+                oracle.witness(print);
+            }
+            false
+        });
     }
 
     pub(super) fn turn(&mut self, id: NodeId) {

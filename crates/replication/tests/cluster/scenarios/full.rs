@@ -1,0 +1,115 @@
+//! Journals that are full of many volumes' undecided records, and so have no room for each other's.
+
+use std::time::Duration;
+
+use emberfs_types::{
+    Epoch, Index, Journal, JournalEntry, LEASE_TERM, NodeId, Position, Record, VolumeId,
+};
+
+use crate::world::{A, B, C, FOUNDERS, Setup, World, ms};
+
+const VOLUMES: u32 = 32;
+
+/// A cluster that is down, in which each of `holders` has the only copy of some volumes' records,
+/// and not a byte of room.
+fn jammed(setup: Setup, holders: &[NodeId]) -> World {
+    let mut world = World::unstarted(1, setup);
+    world.map.values_mut().for_each(|entry| entry.epoch = Epoch(1));
+    for (first, &node) in holders.iter().enumerate() {
+        let volumes = (0..setup.volumes).skip(first).step_by(holders.len()).map(VolumeId);
+        let journal = &mut world.node(node).disk.journal;
+        for (index, volume) in (1..).flat_map(|index| volumes.clone().map(move |it| (index, it))) {
+            let position = Position { epoch: Epoch(1), index: Index(index) };
+            let record = Record { position, body: vec![1; setup.record_bytes].into() };
+            if journal.append(volume, &JournalEntry::Record(record)).is_err() {
+                break;
+            }
+        }
+        journal.flush(journal.written);
+    }
+    world
+}
+
+#[track_caller]
+fn expect_progress(world: &mut World, within: Duration) {
+    world.run(within);
+    let lengths = |world: &World| world.oracles.values().map(|it| it.stream.len()).collect();
+    let before: Vec<_> = lengths(world);
+    world.run(ms(1000));
+    for ((volume, before), after) in world.map.keys().zip(before).zip(lengths(world)) {
+        assert!(world.primary(*volume).is_some() && after > before, "volume {volume} is stuck");
+    }
+}
+
+fn many_volumes() -> Setup {
+    Setup { volumes: VOLUMES, record_bytes: 192, ..Setup::default() }
+}
+
+#[test]
+fn three_journals_full_of_different_volumes_do_not_wait_for_each_other() {
+    let mut world = jammed(many_volumes(), &FOUNDERS);
+    world.each(World::start);
+    expect_progress(&mut world, LEASE_TERM + ms(1000));
+}
+
+#[test]
+fn two_journals_full_of_different_volumes_do_not_wait_for_each_other() {
+    let mut world = jammed(many_volumes(), &[B, C]);
+    for node in [B, C] {
+        world.start(node);
+        world.act(node, |core, now| core.give_up_on(now, A));
+    }
+    expect_progress(&mut world, LEASE_TERM + ms(1000));
+}
+
+#[test]
+fn a_full_replica_is_sent_more_than_a_window_to_reach_the_opening() {
+    let setup = Setup { volumes: 3, log_bytes: 16 << 20, record_bytes: 65_472, ..Setup::default() };
+    let mut world = jammed(setup, &FOUNDERS);
+    world.write_interval = Some(ms(100));
+    world.each(World::start);
+    expect_progress(&mut world, LEASE_TERM + ms(1000));
+}
+
+/// The same without any contrivance: two nodes are cut off in turn, and the third never returns.
+#[test]
+fn volumes_that_filled_their_journals_while_cut_off_are_taken_over() {
+    let mut world = World::unstarted(1, many_volumes());
+    world.each(World::start);
+    world.run(ms(1000));
+    world.each(World::isolate);
+    world.run(ms(1000));
+    world.each(World::crash);
+    world.cuts.clear();
+    for node in [B, C] {
+        world.start(node);
+        world.act(node, |core, now| core.give_up_on(now, A));
+    }
+    expect_progress(&mut world, LEASE_TERM + ms(1000));
+}
+
+/// The checkpoint is the replica's flush, and a crash may come on either side of it.
+#[test]
+fn a_crash_at_any_moment_of_unjamming_loses_nothing() {
+    for (victims, step) in
+        [&[B][..], &FOUNDERS].into_iter().flat_map(|it| (0..20).map(move |step| (it, step)))
+    {
+        let mut world = jammed(Setup { volumes: 6, ..many_volumes() }, &FOUNDERS);
+        world.each(World::start);
+        world.run(LEASE_TERM + ms(2 * step));
+        for &node in victims {
+            world.crash(node);
+            world.start(node);
+        }
+        expect_progress(&mut world, 2 * LEASE_TERM + ms(1000));
+    }
+}
+
+#[test]
+fn other_primaries_leave_a_slow_node_room_for_its_own_volume() {
+    let mut world = super::running_with(Setup { volumes: 3, ..Setup::default() });
+    world.node(A).job_time = ms(500);
+    let is_shut_out =
+        |world: &mut World| !world.act(A, |core, _| core.can_append(VolumeId(0), 200)).unwrap();
+    assert_eq!(world.run_until(ms(3000), is_shut_out), None);
+}
