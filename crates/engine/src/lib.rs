@@ -45,6 +45,7 @@ use fetching::Promotion;
 use message::{Body, Mail, Request, Response};
 use namespace::Namespace;
 use primary::Primary;
+use primary::room::Shortage;
 use route::Route;
 use stalls::Stalls;
 use writers::Writers;
@@ -109,6 +110,8 @@ struct Shared {
     /// How many logged writes to each file have returned to their processes, and not been made yet.
     logged: FxHashMap<FileId, u32>,
     stalls: Stalls,
+    /// The volumes led here in which changes wait for room.
+    shortages: BTreeMap<VolumeId, Shortage>,
     /// Until when crowds must leave room for ordinary mail, in any volume that is led here.
     mail_until: Instant,
     /// See [`Engine::take_lock_passed`].
@@ -196,6 +199,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 batch: 0,
                 logged: FxHashMap::default(),
                 stalls: Stalls::default(),
+                shortages: BTreeMap::new(),
                 mail_until: now,
                 lock_passed: false,
                 wake: now,
@@ -379,6 +383,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
 
     /// Runs timers and ships what the last inputs appended. Returns when it must next be called.
     pub fn turn(&mut self) -> Instant {
+        self.offer_room();
         self.resume_fetched();
         if self.shared.now >= self.shared.wake {
             self.shared.wake = Instant::NEVER;
@@ -398,6 +403,14 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             if !self.settle() {
                 return deadline.min(self.shared.wake);
             }
+        }
+    }
+
+    fn offer_room(&mut self) {
+        let mut queue: Vec<_> = self.shared.shortages.iter().map(|(&id, &it)| (it, id)).collect();
+        queue.sort_unstable();
+        for (first, volume) in queue {
+            self.with_primary(volume, |primary, env| primary.offer_room(first, env));
         }
     }
 
@@ -452,8 +465,9 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     /// that they logged before any message. A permit that has been taken back is then out of use.
     pub fn permit(&self, volume: VolumeId) -> Option<(Epoch, Instant)> {
         let epoch = self.routes.get(&volume)?.permit()?;
-        let open =
-            self.primaries.get(&volume)?.allows_logging() && !self.replicator.space_low(volume);
+        let open = self.primaries.get(&volume)?.allows_logging()
+            && !self.replicator.space_low(volume)
+            && !self.replicator.is_nearly_full();
         open.then(|| (epoch, self.replicator.lease(volume)))
     }
 
@@ -554,6 +568,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 tracing::info!(%volume, planned, "no longer the primary");
                 self.primaries.remove(&volume);
                 self.promotions.remove(&volume);
+                self.shared.shortages.remove(&volume);
                 if let Some(route) = self.routes.get_mut(&volume) {
                     route.handle_deposed(planned, &mut self.shared);
                 }

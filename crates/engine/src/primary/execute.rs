@@ -65,27 +65,39 @@ impl Primary {
     pub fn retry_parked<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         let is_full = !self.can_append(0, env);
         self.full_since = is_full.then(|| self.full_since.unwrap_or(env.shared.now));
-        let mut jobs = std::mem::take(&mut self.parked);
-        // Calls that came out of order wait for leased writes that are now among the parked.
-        // All others keep their turn, or a full journal would starve the nodes that have had leases.
-        let applied = |node| self.sessions.get(&node).map_or(0, |session| session.leased);
-        jobs.sort_by_key(|job| job.ask.after.saturating_sub(applied(job.node)));
-        for job in jobs {
-            if self.session_mut(job.node, job.session).is_none() {
+        while self.pass_over_parked(env) {}
+        self.fs.forget_fetched(!self.parked.is_empty());
+        self.send_recalls(env.shared);
+    }
+
+    /// Tries the parked calls in order of arrival. Returns whether to do so again, because a leased
+    /// write was made that had been overtaken by calls which wait for it.
+    fn pass_over_parked<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) -> bool {
+        let shortage = env.shared.shortages.remove(&self.volume);
+        let (mut is_any_early, mut is_worth_repeating) = (false, false);
+        for job in std::mem::take(&mut self.parked) {
+            let Some(session) = self.session_mut(job.node, job.session) else { continue };
+            is_any_early |= job.ask.after > session.leased;
+            let is_leased = job.ask.once == Once::Leased;
+            let is_logged = job.ask.told && !is_leased;
+            let Some(job) = self.execute(job, env) else {
+                // Its route sends the next only now, and that is older than most who wait here.
+                env.shared
+                    .shortages
+                    .extend(shortage.filter(|_| is_logged).map(|it| (self.volume, it)));
+                is_worth_repeating |= is_leased && is_any_early;
                 continue;
-            }
-            let Some(job) = self.execute(job, env) else { continue };
+            };
             let full_since = self.full_since.filter(|_| job.ask.op.mutates());
             let since = full_since.map_or(job.arrived, |since| since.min(job.arrived));
-            let may_fail = job.ask.once != Once::Leased && !self.may_be_noted_as_heir(&job);
+            let may_fail = !is_leased && !self.may_be_noted_as_heir(&job);
             if may_fail && env.shared.now - since >= PARKED_MAX {
                 self.conclude(&job, Outcome::plain(Err(Errno::EIO), Index(0)), env);
             } else {
                 self.parked.push(job);
             }
         }
-        self.fs.forget_fetched(!self.parked.is_empty());
-        self.send_recalls(env.shared);
+        is_worth_repeating
     }
 
     /// Answers a question from this node, unless it or its answer would have to wait. The call is
@@ -132,15 +144,14 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) -> Option<Job> {
         let ask = &job.ask;
-        let len = if let Op::Write(write) = &ask.op { write.data.len() } else { 0 };
         if ask.after > self.sessions[&job.node].leased
             || !self.holds_lease(env)
             || self.follows_logged_write(&job, env.shared)
-            || (ask.op.mutates() && !self.can_append(len, env))
         {
             return Some(job);
         }
         let outcome = match ask.op {
+            Op::Lock { .. } if !self.ask_for_room(&job, env) => Ok(None),
             Op::Lock { lock, wait } => return self.lock(job, lock, wait, env),
             Op::TestLock(lock) => {
                 let conflict = self.locks.test(ask.inode, job.session, &lock);
@@ -202,7 +213,7 @@ impl Primary {
         self.respond(job.node, Response::In(job.session, ToSession::Ended), shared);
     }
 
-    /// Works out what a call to the file system does, or `None` if leases must come back first.
+    /// Works out what a call to the file system does, or `None` if it must wait for leases or room.
     fn plan<J: Journal, S: SharedArea>(
         &mut self,
         job: &Job,
@@ -247,6 +258,7 @@ impl Primary {
             || self.reaches_logged_write(ask, &touches, env.shared)
             // Of a file's last writer and the heir to its lock, only one can have had the lease.
             || (!leased && self.awaits_backlog(&touches, session, env)?)
+            || (edit.is_some() && !self.ask_for_room(job, env))
         {
             return Ok(None);
         }

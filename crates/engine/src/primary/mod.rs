@@ -17,6 +17,7 @@ mod locks;
 mod orphans;
 mod pacing;
 mod pieces;
+pub(crate) mod room;
 mod sessions;
 mod watches;
 
@@ -50,10 +51,6 @@ const CHORES: Duration = Duration::from_millis(200);
 
 /// How many digested changes are freed at a tick, if lulls have left any.
 const TIDY_TICK: usize = 256;
-
-/// Room asked of the journal for a record, beyond the data that it carries: enough for any one
-/// call's inodes, names, link target and receipt.
-const RECORD_SLACK: usize = 8 << 10;
 
 /// Commits that have not advanced for this long are stuck, and not merely slow.
 const STUCK: Duration = Duration::from_millis(2500);
@@ -360,10 +357,6 @@ impl Primary {
     fn stuck_for(&self, now: Instant) -> Duration {
         let waited = now - self.awaited_since;
         if self.committed < self.last && waited > STUCK { waited } else { Duration::ZERO }
-    }
-
-    fn can_append<J: Journal, S>(&self, len: usize, env: &Env<'_, J, S>) -> bool {
-        env.replicator.can_append(self.volume, len + RECORD_SLACK)
     }
 
     /// Appends a record, for which [`Self::can_append`] has found room. A small one lingers until

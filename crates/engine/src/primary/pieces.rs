@@ -47,7 +47,7 @@ impl Primary {
         piece: Range<usize>,
         env: &mut Env<'_, J, S>,
     ) {
-        if !self.can_append(piece.len(), env) {
+        if !self.has_unwanted_room(piece.len(), env) {
             return;
         }
         let span = RECORD_MAX.min(env.shared.config.log_bytes / JOURNAL_SHARE);

@@ -235,7 +235,7 @@ impl Primary {
             }
             earlier => {
                 let keeps_orphans = earlier.is_some_and(|session| session.keeps_orphans);
-                if !self.end_session(node, env) || !self.can_append(0, env) {
+                if !self.end_session(node, env) || !self.has_reserve(0, env) {
                     return;
                 }
                 let id = SessionId(self.last.next().0);
@@ -260,7 +260,7 @@ impl Primary {
         let slots = session.receipts.keys().copied().chain([LEASED_SLOT]);
         let notes = slots.map(|slot| NoteKey::Receipt(node, slot)).chain([NoteKey::Session(node)]);
         let edit = Edit { changes: notes.map(Change::RemoveNote).collect(), ..Edit::default() };
-        if !self.can_append(edit.encode().len(), env) {
+        if !self.has_reserve(edit.encode().len(), env) {
             return false;
         }
         let id = session.id;

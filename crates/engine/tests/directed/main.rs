@@ -11,4 +11,5 @@ mod map;
 mod orphans;
 mod pieces;
 mod rig;
+mod room;
 mod watches;

@@ -1,0 +1,98 @@
+//! Who gets the room in a primary's journal when there is too little.
+
+use std::time::Duration;
+
+use emberfs_types::{CallId, Op, Reply, Write};
+
+use crate::rig::{A, B, D, Open, Rig, write};
+
+fn append(len: usize) -> Op {
+    Op::Write(Write { offset: None, data: vec![1; len].into(), sync: false, drop_setid: false })
+}
+
+/// A file of `D`'s on which it has the write lease.
+fn leased_file(rig: &mut Rig) -> Open {
+    let open = rig.create(D);
+    for _ in 0..4 {
+        rig.call(open, write("again")).unwrap();
+        rig.call(open, Op::Sync).unwrap();
+    }
+    open
+}
+
+/// Stops digestion, and has `A` write until some of its writes wait for room.
+fn fill_journal(rig: &mut Rig) {
+    let open = rig.create(A);
+    rig.digests = false;
+    for _ in 0..60 {
+        rig.begin(open, append(60_000));
+        rig.run(Duration::from_millis(5));
+    }
+}
+
+fn write_under_lease(rig: &mut Rig, open: Open) {
+    let id = rig.begin(open, append(60_000));
+    assert!(rig.answer(id).is_some(), "the write has no lease");
+}
+
+fn end_of(rig: &mut Rig, id: CallId) -> u64 {
+    match rig.finish(id) {
+        Ok(Reply::Written { end }) => end,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The audit's silence: the others were answered at once, and this node not at all.
+#[test]
+fn a_full_journal_does_not_silence_the_node_that_has_made_a_leased_write() {
+    let mut rig = Rig::new();
+    let (leased, other) = (leased_file(&mut rig), rig.create(A));
+    rig.create(B);
+    fill_journal(&mut rig);
+    write_under_lease(&mut rig, leased);
+    for node in [B, D] {
+        assert!(
+            rig.call(Open { node, ..other }, Op::GetAttr).is_ok(),
+            "node {node} is not answered"
+        );
+    }
+}
+
+#[test]
+fn a_node_without_a_session_can_read_from_a_primary_whose_journal_is_full() {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    fill_journal(&mut rig);
+    rig.open(D, file);
+}
+
+#[test]
+fn calls_behind_leased_writes_keep_their_turn_for_room() {
+    let mut rig = Rig::new();
+    let (leased, log) = (leased_file(&mut rig), rig.create(A));
+    let log_on_d = rig.open(D, log.file);
+    fill_journal(&mut rig);
+    (0..8).for_each(|_| write_under_lease(&mut rig, leased));
+    let early = rig.begin(log_on_d, append(1));
+    rig.run(Duration::from_millis(100));
+    let late = rig.begin(log, append(1));
+    rig.digests = true;
+    assert_eq!([early, late].map(|id| end_of(&mut rig, id)), [1, 2]);
+}
+
+#[test]
+fn a_new_call_does_not_take_the_room_that_another_has_waited_for() {
+    for pause in 0..10 {
+        let mut rig = Rig::new();
+        let log = rig.create(A);
+        fill_journal(&mut rig);
+        let early = rig.begin(log, append(1));
+        rig.run(Duration::from_millis(pause));
+        rig.digests = true;
+        for _ in 0..100 {
+            rig.begin(log, append(1));
+            rig.run(Duration::from_millis(1));
+        }
+        assert_eq!(end_of(&mut rig, early), 1);
+    }
+}
