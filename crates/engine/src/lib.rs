@@ -392,6 +392,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 route.tick(&mut self.writers, &mut self.shared);
                 route.search(&self.namespace, &mut self.shared);
             }
+            self.deliver_loopback();
             let Self { shared, replicator, area, .. } = self;
             for primary in self.primaries.values_mut() {
                 primary.tick(&mut primary::Env { shared, replicator, area });

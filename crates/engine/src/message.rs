@@ -94,6 +94,8 @@ pub(crate) enum InSession {
         watched: Option<(Ticket, Vec<InodeId>)>,
     },
     Ask(Ask),
+    /// The node has given the session up, and nothing that it asked in it may be done any more.
+    Close,
     /// Gives back file leases, up to these grants, and goes on watching some of the files.
     Return(Vec<(InodeId, GrantNumber)>, (Ticket, Vec<InodeId>)),
     /// Ends the watches that were begun before this ticket.

@@ -41,7 +41,8 @@ pub(super) struct Session {
     /// How many of its leased writes have been applied.
     pub leased: u64,
     pub owed: Owed,
-    /// One of them has been refused, so the session is only waiting to be replaced or to expire.
+    /// One of them has been refused, or the node has closed the session. So it is only waiting to
+    /// be replaced or to expire.
     pub refused: bool,
     /// Calls taken on and not yet answered.
     pub in_hand: BTreeSet<Ticket>,
@@ -173,6 +174,7 @@ impl Primary {
                 }
             }
             InSession::Ask(ask) => self.take_on(Job { node, session: id, ask, arrived: now }, env),
+            InSession::Close => session.refused = true,
             InSession::Unwatch(at, inodes) => {
                 for inode in inodes {
                     self.unwatch(node, inode, at, env.shared);

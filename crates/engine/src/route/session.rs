@@ -342,6 +342,8 @@ impl Route {
 
     /// Stops using the session, and fences whoever depended on it (R6).
     pub(super) fn end_session<L: Ledger>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
+        // Its logged writes hold nobody back from now on, so none that is parked may still be made.
+        self.tell(InSession::Close, shared);
         let replaces = self.session.id();
         self.session = Session::Closed;
         self.lose_primary(shared);

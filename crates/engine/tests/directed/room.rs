@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{CallId, Op, Reply, Write};
+use emberfs_types::{CALL_DEADLINE, CallId, Op, Reply, Write};
 
 use crate::rig::{A, B, D, Open, Rig, write};
 
@@ -95,4 +95,34 @@ fn a_new_call_does_not_take_the_room_that_another_has_waited_for() {
         }
         assert_eq!(end_of(&mut rig, early), 1);
     }
+}
+
+fn size_of(rig: &mut Rig, open: Open) -> u64 {
+    match rig.call(open, Op::GetAttr) {
+        Ok(Reply::Found(_, inode)) => inode.size,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Others wait for a logged write only until its route gives it up.
+#[test]
+fn a_logged_write_that_has_been_given_up_does_not_turn_up_when_there_is_room() {
+    let mut rig = Rig::new();
+    let open = rig.create(A);
+    let reader = rig.open(D, open.file);
+    size_of(&mut rig, reader);
+    // A slow recall uses up part of their time, so the route loses patience before the primary.
+    rig.lose(|_, _, message| message.contains("Recall"));
+    rig.digests = false;
+    (0..49).for_each(|_| rig.log(open, append(60_000)));
+    (0..3000).for_each(|_| rig.log(open, append(1)));
+    rig.run(Duration::from_secs(1));
+    rig.heal();
+    rig.run(CALL_DEADLINE);
+
+    let size = size_of(&mut rig, reader);
+    assert!((49 * 60_000..49 * 60_000 + 3000).contains(&size), "the journal did not fill");
+    rig.digests = true;
+    rig.run(Duration::from_secs(1));
+    assert_eq!(size_of(&mut rig, reader), size);
 }
