@@ -71,6 +71,7 @@ pub(crate) enum Request {
     Open {
         attempt: Attempt,
         replaces: Option<SessionId>,
+        sent: Instant,
     },
     In(SessionId, InSession),
     /// Asks nothing. Like any request, it is answered by whoever knows of a later epoch.
@@ -159,6 +160,12 @@ pub(crate) enum Response {
     /// The volume is served by this node, or soon will be, in the epoch of this message.
     Moved {
         primary: NodeId,
+    },
+    /// The answer to an `Open` waits for a commit. Meanwhile this says what `Renewed` would.
+    Opening {
+        sent: Instant,
+        term: Duration,
+        stuck: Duration,
     },
     /// The session is open, and committed.
     Opened {

@@ -130,7 +130,10 @@ impl Primary {
     ) {
         let (now, volume) = (env.shared.now, self.volume);
         let (id, request) = match request {
-            Request::Open { attempt, replaces } => return self.open(node, attempt, replaces, env),
+            Request::Open { attempt, replaces, sent } => {
+                self.open(node, attempt, replaces, env);
+                return self.show_life(node, sent, env);
+            }
             Request::In(id, request) => (id, request),
             Request::Search => return,
         };
@@ -250,6 +253,17 @@ impl Primary {
             }
         };
         self.respond_after(Index(session.0), node, Response::Opened { attempt, session }, env);
+    }
+
+    /// A node whose session is not committed yet gets no renewals. It would go on failing calls at
+    /// once, as it did while this primary was out of its reach.
+    fn show_life<J: Journal, S>(&self, node: NodeId, sent: Instant, env: &mut Env<'_, J, S>) {
+        let is_undecided = |session: &Session| Index(session.id.0) > self.committed;
+        if self.sessions.get(&node).is_some_and(is_undecided) && self.holds_lease(env) {
+            let now = env.shared.now;
+            let (term, stuck) = (env.replicator.lease(self.volume) - now, self.stuck_for(now));
+            self.respond(node, Response::Opening { sent, term, stuck }, env.shared);
+        }
     }
 
     /// Ends a node's session, if it has one. Returns false if the journal has no room to say so.

@@ -223,7 +223,7 @@ impl Route {
             self.session = Session::Opening { attempt, replaces: None };
         }
         if let Session::Opening { attempt, replaces } = self.session {
-            self.request(Request::Open { attempt, replaces }, shared);
+            self.request(Request::Open { attempt, replaces, sent: shared.now }, shared);
         } else {
             let history = writers.oldest_appended(self.volume).filter(|&it| it < self.epoch);
             let (sent, heard, backlog) = (shared.now, self.heard, self.backlog);
@@ -261,6 +261,10 @@ impl Route {
         }
         match (response, self.session) {
             (Response::Moved { .. }, _) => self.renew_now(shared),
+            (Response::Opening { sent, term, stuck }, Session::Opening { .. }) => {
+                self.unreachable &= shared.now >= sent + less_drift(term);
+                self.note_sign_of_life(sent, term, stuck);
+            }
             (Response::Opened { attempt, session }, Session::Opening { attempt: ours, .. })
                 if attempt == ours =>
             {

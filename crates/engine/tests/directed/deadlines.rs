@@ -153,3 +153,23 @@ fn calls_that_are_only_slow_do_not_fail_however_long_that_lasts() {
         delayed(&mut rig, open, durable(), millis).unwrap();
     }
 }
+
+/// The simulator's seed 69642.
+#[test]
+fn a_node_that_hears_its_primary_again_waits_for_a_commit_that_is_a_little_late() {
+    let mut rig = Rig::new();
+    let open = rig.create(D);
+    rig.call(open, Op::Sync).unwrap();
+    rig.lose(|from, to, _| from == D || to == D);
+    assert_eq!(rig.call(open, Op::Sync), Err(Errno::EIO));
+    rig.run(Duration::from_secs(1));
+
+    // Its session has ended, and the next one cannot be committed yet.
+    rig.hung = vec![B, C];
+    rig.heal();
+    rig.run(Duration::from_millis(500));
+    let waiting = rig.begin(Open { pid: 1000, file: FileId::ROOT, ..open }, Op::GetAttr);
+    rig.run(Duration::from_millis(200));
+    rig.hung.clear();
+    assert!(rig.finish(waiting).is_ok());
+}
