@@ -32,6 +32,8 @@ pub enum Failure {
     Wrong(Box<Report>),
     #[error("at {at:?} node {node} answered after {waited:?}: {call:.300}")]
     Late { node: NodeId, call: String, waited: Duration, at: Duration },
+    #[error("at {at:?} node {node} was refused, while node {other} was served later: {call:.300}")]
+    Starved { node: NodeId, other: NodeId, call: String, at: Duration },
     #[error("all is well, and yet a call fails: {0}")]
     Refused(Operation),
     #[error("all is well, and yet at {at:?} it has not come about that {hope}\n{state}")]

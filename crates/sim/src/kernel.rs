@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use emberfs_types::{
@@ -20,6 +21,9 @@ pub const OUTAGE: Duration = Duration::from_secs(3);
 
 /// R11.
 const DEADLINE: Duration = Duration::from_secs(5);
+
+/// A call that began this much before another should not lose its turn to it.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 pub enum Request {
     Call(CallId, Box<Call>),
@@ -68,6 +72,8 @@ pub struct Kernel {
     pub loggers: BTreeSet<ProcessId>,
     /// Until when no daemon was running, or it was frozen.
     pub stopped_until: Time,
+    /// When a logged write was last made.
+    logged_at: Time,
     requests: Vec<Request>,
     unanswered: BTreeMap<CallId, Unanswered>,
 }
@@ -151,6 +157,9 @@ impl World {
         let now = self.now();
         let kernel = &mut self.machine_mut(node).kernel;
         let unanswered = kernel.unanswered.remove(&id).expect("a call is answered once");
+        if matches!(unanswered.call.arrival, Arrival::Logged(_)) && answer.is_ok() {
+            kernel.logged_at = now;
+        }
         if !unanswered.is_awaited() {
             return;
         }
@@ -161,7 +170,32 @@ impl World {
             let call = Request::Call(id, Box::new(call.clone())).to_string();
             self.failure.get_or_insert(Failure::Late { node, call, waited, at: now });
         }
+        self.check_turns(node, id, &call, since, &answer);
         self.continue_step(&call, answer);
+    }
+
+    /// A slow disk may have too little room for everyone. But no call may wait until it fails while
+    /// the primary makes a change that another node asked for well after it, and long before its end.
+    fn check_turns(&mut self, node: NodeId, id: CallId, call: &Call, since: Time, answer: &Answer) {
+        let (volume, at) = (call.file.volume, self.now());
+        if self.is_harmed {
+            return;
+        } else if call.op.changes_names() && answer.is_ok() {
+            return self.served.push((volume, node, since..at));
+        }
+        // A call joins the queue only once the logged writes before it have had their turns.
+        let since = since.max(self.machine(node).kernel.logged_at);
+        let is_preferred = |(place, other, wait): &&(VolumeId, NodeId, Range<Time>)| {
+            (*place, *other != node) == (volume, true)
+                && since + HEAD_START < wait.start
+                && wait.end + HEAD_START < at
+        };
+        if *answer == Err(Errno::EIO)
+            && let Some(&(_, other, _)) = self.served.iter().find(is_preferred)
+        {
+            let call = Request::Call(id, Box::new(call.clone())).to_string();
+            self.failure.get_or_insert(Failure::Starved { node, other, call, at });
+        }
     }
 
     /// While there is no daemon, the supervisor fails the calls that have waited long enough.

@@ -8,6 +8,7 @@ use emberfs_types::planted::Bug;
 
 /// Runs simulated clusters under faults, and checks each against the promises.
 #[derive(Parser)]
+#[expect(clippy::struct_excessive_bools, reason = "they are flags")]
 struct Arguments {
     /// The first seed.
     #[arg(default_value_t = 0)]
@@ -24,6 +25,12 @@ struct Arguments {
     /// Has writes enter in pieces, as large ones do.
     #[arg(long)]
     heavy: bool,
+    /// Has many volumes share small journals.
+    #[arg(long)]
+    cramped: bool,
+    /// Has a busy primary's disks crawl, and nothing else go wrong.
+    #[arg(long)]
+    crawling: bool,
     /// Breaks a rule on purpose, as in `--plant SkipFlush`.
     #[arg(long, value_parser = bug)]
     plant: Option<Bug>,
@@ -38,9 +45,11 @@ fn bug(name: &str) -> Result<Bug, String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, trace, contended, heavy, plant, failures } = Arguments::parse();
+    let Arguments { seed, count, trace, contended, heavy, cramped, crawling, plant, failures } =
+        Arguments::parse();
     let scenario = |seed| {
-        let scenario = Scenario::random(seed);
+        let scenario = if crawling { Scenario::crawling(seed) } else { Scenario::random(seed) };
+        let scenario = if cramped { scenario.cramped() } else { scenario };
         let scenario = if heavy { scenario.heavy() } else { scenario };
         if contended { scenario.contended() } else { scenario }
     };

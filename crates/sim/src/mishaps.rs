@@ -358,10 +358,10 @@ impl World {
     }
 
     fn slowness(&mut self, node: NodeId, until: Time) -> Slowness {
+        let by = Duration::from_millis([30, 400, 10_000][self.rng.random_range(0..3)]);
+        let is_harmed = self.is_harmed || by > Duration::from_secs(1);
         self.note_fault(node, FaultKind::Disk, until);
-        Slowness {
-            until,
-            by: Duration::from_millis([30, 400, 10_000][self.rng.random_range(0..3)]),
-        }
+        self.is_harmed = is_harmed;
+        Slowness { until, by }
     }
 }

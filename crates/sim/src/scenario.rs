@@ -14,6 +14,9 @@ use rand::{Rng, SeedableRng};
 /// Keeps the number of calls within reason where the disks are quick.
 const CONTENDER_REST: Duration = Duration::from_millis(10);
 
+/// Enough for each node to lead more volumes than it takes to fill its journal with undecided records.
+const CRAMPED_VOLUMES: u32 = 12;
+
 /// Everything that decides a run.
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -269,6 +272,30 @@ impl Scenario {
     pub fn heavy(mut self) -> Self {
         self.setup.piece_bytes = self.setup.plan.cell_bytes / 4;
         self
+    }
+
+    /// The same troubles, with so many volumes and such large writes that any outage fills journals.
+    #[must_use]
+    pub fn cramped(mut self) -> Self {
+        let Setup { plan, journal_bytes, chunk_bytes, .. } = &mut self.setup;
+        (plan.volumes, plan.seats, plan.cell_bytes) = (CRAMPED_VOLUMES, 16, 16_000);
+        (plan.rest, *journal_bytes) = (Duration::from_millis(150), 512 << 10);
+        *chunk_bytes = plan.cell_bytes.max(*chunk_bytes);
+        self
+    }
+
+    /// A busy cluster in which nothing goes wrong but that primaries' disks crawl for a long time.
+    pub fn crawling(seed: u64) -> Self {
+        let mishaps = [Trouble::SlowStore, Trouble::SlowJournal].map(|trouble| Mishap {
+            at: Duration::from_millis(1500),
+            lasts: Duration::from_secs(12),
+            victim: if trouble == Trouble::SlowStore { Victim::Primary } else { Victim::Same },
+            trouble,
+        });
+        let setup = Setup { has_visitors: false, ..Setup::random(seed) };
+        let mut scenario = Self { setup, mishaps: mishaps.into(), loses_a_node: false }.cramped();
+        scenario.setup.plan.volumes = 3;
+        scenario
     }
 
     /// A scenario with only these kinds of trouble.

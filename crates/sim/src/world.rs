@@ -1,6 +1,7 @@
 //! The state of a run, and the loop that moves it on.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use emberfs_history::{Fault, FaultKind, File, History};
@@ -68,6 +69,10 @@ pub struct World {
     pub stalked: Option<(NodeId, Disk, Time)>,
     /// When the last mishap so far will be over.
     pub calm_at: Time,
+    /// Whether anything worse has happened than disks that are slow, and yet work.
+    pub is_harmed: bool,
+    /// The changes of names that have been made until then: where, for whom, and over what time.
+    pub served: Vec<(VolumeId, NodeId, Range<Time>)>,
     pub history: History,
     pub coverage: Coverage,
     /// What has gone wrong that the history cannot show.
@@ -92,6 +97,8 @@ impl World {
             last_victim: NodeId(1),
             stalked: None,
             calm_at: Time::ZERO,
+            is_harmed: false,
+            served: Vec::new(),
             history: History::default(),
             coverage: Coverage::default(),
             failure: None,
@@ -130,6 +137,7 @@ impl World {
         let [start, end] = [self.now(), until].map(|time| time.as_nanos() as u64);
         self.history.faults.push(Fault { node: node.0, kind, start, end });
         self.calm_at = self.calm_at.max(until);
+        self.is_harmed = true;
     }
 
     pub fn run_until(&mut self, limit: Time) {

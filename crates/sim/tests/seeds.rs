@@ -33,6 +33,18 @@ fn journals_that_hold_different_volumes_uncommitted_records_do_not_wait_for_each
 }
 
 #[test]
+fn many_volumes_in_small_journals_keep_every_promise() {
+    let sweep = sweep(0..30, |seed| Scenario::random(seed).cramped(), None, 5);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+}
+
+#[test]
+fn a_primary_whose_disk_crawls_starves_no_node() {
+    let sweep = sweep(0..150, Scenario::crawling, None, 5);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+}
+
+#[test]
 fn a_seed_always_gives_the_same_run() {
     for seed in 0..5 {
         let [first, second] = [(); 2].map(|()| run(&Scenario::random(seed), None, false));
