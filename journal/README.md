@@ -35,6 +35,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 
 - [Replication: one way for an epoch to begin](replication.md)
 - [Imports: never give up a state before the next is whole](imports.md)
+- [Full journals: no deadlock, and no node left waiting](full-journals.md)
 - [The primary's view of a volume](volume-tail.md)
 - [The shared area: where the contents of files live](shared-area.md)
 - [Figures for takeover, rejoin and a hot file](takeover-figures.md)

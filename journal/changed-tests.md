@@ -164,6 +164,9 @@ The last column is the same scenario with four volumes led by the node that is c
 bound of 0.8. It passes on 56c0952, so the system is right in that case, and it has been added, as
 `copies_that_have_left_do_not_pin_a_journal_that_they_fill`. The two together are as strict as the old one.
 
+The limit has stayed, although [the deadlock is gone](full-journals.md): it keeps one dead volume from stopping the
+others. So these two tests stay as they are.
+
 # Noticing a restored map
 
 These were changed by whoever changed the code, and nobody else has judged them yet.
@@ -183,3 +186,15 @@ These are their author's account, for another to check.
 | The recorder's read | It reads on if the count ends exactly where the kernel cuts a read at 1 MiB, and records the whole or the error. Any other short read is still judged as the end of the file. Reading on after *every* short read would have hidden a stale size. If the second piece fails, the first is no longer judged. | as strict, but for that |
 | The simulator's reading back | It begins no sooner than 750 ms after the last call that failed. Seed 1164 began it 11 ms after a timeout and during a destroyed node's term, and an open was taken to have queued behind that timeout. Runs without so late a failure are unchanged. | looser, narrowly |
 | `descriptors_and_locks_on_other_machines_carry_on…`, `waits_for_a_journal_that_stays_full…` | Their pauses count from the term and the deadline, with the margins that they had. | as strict |
+
+# The changes for full journals
+
+Judged by their author only. They have yet to be checked by another.
+
+**The replication world's oracle for digests.** It took every digested record to be in the stream for good, and
+so demanded it on two disks at each swap of the map. That is no longer true of a batch that bypasses the journal, until
+its checkpoint: the oracle failed the new scenarios with "is on 1 of the copies". Records that the node knows to
+be committed, which were all of them before, are judged as they were, at once. Any others must be on another node's
+disk when they are digested, and join the stream as soon as they are durable. Its journal also takes an opening
+when full, as the real one now does. So the two tests of journals too full for an opening no longer need the rule
+that they were written for, and `scenarios/full.rs` asks more of the same situation.

@@ -65,7 +65,7 @@ seeks a primary also says what it knows to be committed, and an untrusted copy t
 this drops its tail. Both cases are now named tests in `scenarios/recovery.rs`.
 
 And "all" left the deadlock in place when one node was gone for good. A copy that the operator has given
-up is no longer waited for here either.
+up is no longer waited for here either. Nor was that the end of it: [full-journals.md](full-journals.md).
 
 ## Importing without losing a vote
 
