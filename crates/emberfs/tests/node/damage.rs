@@ -19,10 +19,14 @@ fn find(dir: &Path, bytes: &[u8]) -> Vec<(PathBuf, u64)> {
     places
 }
 
+fn wait_until_stored(dir: &Path, bytes: &[u8]) -> Vec<(PathBuf, u64)> {
+    let stored = || Some(find(dir, bytes)).filter(|places| !places.is_empty());
+    wait_for("the mail to be stored", stored).unwrap()
+}
+
 /// Waits for these bytes to reach a directory, and then changes one of them.
 fn spoil(dir: &Path, bytes: &[u8]) {
-    let stored = || Some(find(dir, bytes)).filter(|places| !places.is_empty());
-    for (path, offset) in wait_for("the mail to be stored", stored).unwrap() {
+    for (path, offset) in wait_until_stored(dir, bytes) {
         let file = File::options().write(true).open(path).unwrap();
         file.write_all_at(&[!bytes[100]], offset + 100).unwrap();
     }
@@ -43,11 +47,14 @@ fn a_damaged_record_is_not_replayed() {
     let cluster = small_cluster().start().unwrap();
     cluster.wait_until_healthy().unwrap();
     let messages = [1, 2, 3].map(|seed| mail(seed, 3000));
+    let journal = config(&cluster, 1).journal_dir();
     for message in &messages {
         deliver(&cluster.mount(1).join("inbox"), message).unwrap();
+        // The other two can commit it, and only a later flush here shows damage for what it is.
+        wait_until_stored(&journal, message);
     }
     cluster.nodes().for_each(|node| cluster.kill(node).unwrap());
-    spoil(&config(&cluster, 1).journal_dir(), &messages[0]);
+    spoil(&journal, &messages[0]);
     cluster.nodes().for_each(|node| cluster.start(node).unwrap());
     wait_for_log(&cluster, 1, "the journal is damaged");
     assert_everywhere(&cluster, "inbox", &messages.concat());
