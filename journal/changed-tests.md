@@ -198,3 +198,9 @@ be committed, which were all of them before, are judged as they were, at once. A
 disk when they are digested, and join the stream as soon as they are durable. Its journal also takes an opening
 when full, as the real one now does. So the two tests of journals too full for an opening no longer need the rule
 that they were written for, and `scenarios/full.rs` asks more of the same situation.
+
+**`jobs_wait_out_a_disk…`.** It took the warning that space is low for a sign that the ballast had gone. But the
+warning comes at 7 MB and the ballast goes at 3, so a look at the disk while it was being filled gave the one
+without the other. Now it waits for the ballast to go, still with no job to prompt that, and then for an empty job,
+which cannot end before the blocks are free. The rest is unchanged. On a very busy machine the old test failed 8 of 60
+runs at that line, and the new one none. With the filling paused at 5 MB, it was 10 of 10 against none.

@@ -87,9 +87,12 @@ fn jobs_wait_out_a_disk_with_no_room_at_all_and_lose_nothing() {
 
     let (ballast, hoard) = (disk.path().join("shared/ballast"), disk.path().join("hog"));
     hog(&hoard);
-    // The ballast's name goes before its blocks do, and the warning comes after both.
+    // The warning may be from a look taken while the disk was filling, which kept the ballast.
     store.wait_for(&StoreEvent::Space { low: true });
-    assert!(!ballast.exists());
+    eventually(|| !ballast.exists());
+    // Its name goes before its blocks do. A job looks at the disk too, and so waits for both.
+    store.service.submit(StoreJob::Digest(VOLUME, Vec::new()));
+    store.wait_for(&StoreEvent::Digested(VOLUME, history.records[1].position));
     hog(&hoard);
     store.service.submit(StoreJob::Checkpoint);
     eventually(|| store.service.counters().waits_for_room > 0);
