@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -77,9 +77,6 @@ impl Cluster {
 
     /// Has the node put a step in a volume's stream.
     pub fn keep(&self, dir: FileId, step: Keeping) -> Result<Answer> {
-        // It takes one request at a time, and a wait behind the others must not pass for its silence.
-        static TURN: Mutex<()> = Mutex::new(());
-        let _turn = TURN.lock().expect("asking does not panic");
         match admin::ask_at(&self.config.runtime_dir(), &Request::Keep(dir, step))? {
             Response::Kept(answer) => Ok(answer),
             other => bail!("the node answered {other:?}"),

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::activity::{Busiest, Histogram};
 use crate::mounts;
 pub use emberfs_rocks::{Difference, Finding, Survey};
-pub(crate) use server::Server;
+pub(crate) use server::{Progress, Server};
 
 /// The daemon's socket, in the runtime directory.
 pub(crate) const DAEMON_SOCKET: &str = "admin.sock";

@@ -1,7 +1,8 @@
 //! The node's end of an admin socket. It never waits for a client.
 //!
 //! Requests are carried out in the order that their connections were made, even if the asker has
-//! gone: faults that were injected into a paused node take effect when it wakes.
+//! gone: faults that were injected into a paused node take effect when it wakes. One that waits for
+//! a commit holds up none that follows.
 
 use std::collections::VecDeque;
 use std::fs;
@@ -10,6 +11,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
+use std::sync::mpsc::{Receiver, TryRecvError};
 
 use rustix::event::{PollFd, PollFlags};
 use rustix::net::sockopt::socket_peercred;
@@ -17,7 +19,7 @@ use rustix::net::sockopt::socket_peercred;
 use super::{Outcome, Request, Verdict, line};
 use crate::Error;
 
-/// Beyond this many unfinished clients, the oldest is dropped.
+/// Beyond this many unfinished clients, the oldest is dropped, if possible of those not being served.
 const CLIENTS_MAX: usize = 64;
 const REQUEST_MAX: u64 = 64 << 10;
 
@@ -29,8 +31,27 @@ pub struct Server {
 struct Client {
     stream: UnixStream,
     request: Vec<u8>,
-    /// What is left to send, once the request has been carried out.
-    response: Option<VecDeque<u8>>,
+    stage: Stage,
+}
+
+enum Stage {
+    Asking,
+    Waiting(Receiver<Outcome>),
+    /// With what is left to send.
+    Answered(VecDeque<u8>),
+}
+
+/// What comes of a request.
+pub enum Progress {
+    Done(Outcome),
+    /// Nothing wakes the server for this: see [`Server::is_waiting`].
+    Begun(Receiver<Outcome>),
+}
+
+impl From<Outcome> for Progress {
+    fn from(outcome: Outcome) -> Self {
+        Self::Done(outcome)
+    }
 }
 
 impl Server {
@@ -46,60 +67,89 @@ impl Server {
 
     /// What to wait on before [`Self::serve`].
     pub fn poll_fds(&self) -> Vec<PollFd<'_>> {
-        let clients = self.clients.iter().map(|client| {
-            let wanted = if client.response.is_some() { PollFlags::OUT } else { PollFlags::IN };
-            PollFd::new(&client.stream, wanted)
+        let clients = self.clients.iter().filter_map(|client| match client.stage {
+            Stage::Asking => Some(PollFd::new(&client.stream, PollFlags::IN)),
+            Stage::Waiting(_) => None,
+            Stage::Answered(_) => Some(PollFd::new(&client.stream, PollFlags::OUT)),
         });
         clients.chain([PollFd::new(&self.listener, PollFlags::IN)]).collect()
     }
 
+    /// Whether a request has been begun, so that [`Self::serve`] must soon look for its outcome.
+    pub fn is_waiting(&self) -> bool {
+        self.clients.iter().any(Client::is_waiting)
+    }
+
     /// Does whatever can be done without waiting.
-    pub fn serve(&mut self, mut handle: impl FnMut(Request) -> Outcome) {
+    pub fn serve<P: Into<Progress>>(&mut self, mut handle: impl FnMut(Request) -> P) {
         if let Ok((stream, _)) = self.listener.accept()
             && stream.set_nonblocking(true).is_ok()
         {
             if self.clients.len() == CLIENTS_MAX {
-                self.clients.pop_front();
+                let idle = self.clients.iter().position(|client| !client.is_waiting());
+                self.clients.remove(idle.unwrap_or(0));
             }
-            self.clients.push_back(Client { stream, request: Vec::new(), response: None });
+            self.clients.push_back(Client { stream, request: Vec::new(), stage: Stage::Asking });
         }
         self.clients.retain_mut(|client| {
-            client.advance(&mut handle).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+            client
+                .advance(|request| handle(request).into())
+                .is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
         });
     }
 }
 
 impl Client {
+    fn is_waiting(&self) -> bool {
+        matches!(self.stage, Stage::Waiting(_))
+    }
+
     /// Goes on until the exchange is over, or would have to wait.
-    fn advance(&mut self, handle: impl FnOnce(Request) -> Outcome) -> io::Result<()> {
-        if self.response.is_none() {
+    fn advance(&mut self, handle: impl FnOnce(Request) -> Progress) -> io::Result<()> {
+        if let Stage::Asking = self.stage {
             let room = REQUEST_MAX - self.request.len() as u64;
             let read = (&self.stream).take(room).read_to_end(&mut self.request);
             if !self.request.ends_with(b"\n") {
                 return read.map(drop);
             }
-            self.response = Some(line(&self.judge(handle))?.into());
+            self.stage = match self.judge(handle) {
+                None => answered(&Verdict::Forbidden)?,
+                Some(Progress::Done(outcome)) => answered(&Verdict::Heard(outcome))?,
+                Some(Progress::Begun(outcome)) => Stage::Waiting(outcome),
+            };
         }
-        let response = self.response.as_mut().expect("it was just set");
-        while !response.is_empty() {
+        if let Stage::Waiting(outcome) = &self.stage {
+            self.stage = answered(&Verdict::Heard(match outcome.try_recv() {
+                Ok(outcome) => outcome,
+                Err(TryRecvError::Empty) => return Err(ErrorKind::WouldBlock.into()),
+                Err(TryRecvError::Disconnected) => Err("the node is stopping".into()),
+            }))?;
+        }
+        while let Stage::Answered(response) = &mut self.stage
+            && !response.is_empty()
+        {
             let sent = self.stream.write(response.as_slices().0)?;
             response.drain(..sent);
         }
         Ok(())
     }
 
-    fn judge(&self, handle: impl FnOnce(Request) -> Outcome) -> Verdict {
+    /// Has the request handled, if the client may make it.
+    fn judge(&self, handle: impl FnOnce(Request) -> Progress) -> Option<Progress> {
         let is_trusted = socket_peercred(&self.stream)
             .is_ok_and(|peer| peer.uid.is_root() || peer.uid == rustix::process::geteuid());
-        Verdict::Heard(match serde_json::from_slice(&self.request) {
+        match serde_json::from_slice(&self.request) {
             Ok(request @ (Request::Status | Request::Activity | Request::Locate(_))) => {
-                handle(request)
+                Some(handle(request))
             }
-            Ok(request) if is_trusted => handle(request),
-            Ok(_) => return Verdict::Forbidden,
-            Err(error) => Err(format!("the node does not know this request: {error}")),
-        })
+            Ok(request) => is_trusted.then(|| handle(request)),
+            Err(error) => Some(Err(format!("the node does not know this request: {error}")).into()),
+        }
     }
+}
+
+fn answered(verdict: &Verdict) -> io::Result<Stage> {
+    Ok(Stage::Answered(line(verdict)?.into()))
 }
 
 #[cfg(test)]

@@ -9,13 +9,16 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::{io, thread};
 
 use emberfs_types::NodeId;
-use rustix::event::{EventfdFlags, eventfd, poll};
+use rustix::event::{EventfdFlags, Timespec, eventfd, poll};
 
 use crate::Error;
-use crate::admin::{self, Outcome, Request, Server};
+use crate::admin::{self, Outcome, Progress, Request, Server};
 
 /// Further lookups are dropped. The network asks again for as long as it needs one.
 const LOOKUPS_MAX: usize = 64;
+
+/// How often the admin thread looks whether a request that it has begun has ended.
+const GLANCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 
 /// Readable from when it is rung until it is taken. Whoever rings it has queued its news first.
 #[derive(Clone)]
@@ -97,11 +100,17 @@ fn resolve(wanted: Receiver<(NodeId, String)>, tell: impl Fn(Errand)) {
 
 fn attend(mut server: Server, tell: impl Fn(Errand)) {
     loop {
-        _ = poll(&mut server.poll_fds(), None);
+        let timeout = server.is_waiting().then_some(&GLANCE);
+        _ = poll(&mut server.poll_fds(), timeout);
         server.serve(|request| {
             let (reply, outcome) = mpsc::sync_channel(1);
+            // The others wait their turn, so that no user can pile up work for the core.
+            let waits_for_a_commit = matches!(request, Request::Keep(..));
             tell(Errand::Admin(request, reply));
-            outcome.recv().unwrap_or_else(|_| Err("the node is stopping".into()))
+            if waits_for_a_commit {
+                return Progress::Begun(outcome);
+            }
+            outcome.recv().unwrap_or_else(|_| Err("the node is stopping".into())).into()
         });
     }
 }
