@@ -167,7 +167,7 @@ bound of 0.8. It passes on 56c0952, so the system is right in that case, and it 
 The limit has stayed, although [the deadlock is gone](full-journals.md): it keeps one dead volume from stopping the
 others. So these two tests stay as they are.
 
-# Noticing a restored map
+# Noticing a restored map, and claiming early
 
 These were changed by whoever changed the code, and nobody else has judged them yet.
 
@@ -175,6 +175,8 @@ These were changed by whoever changed the code, and nobody else has judged them 
 | --- | --- |
 | `a_volume_that_the_map_forgets_while_its_nodes_are_down…` | It runs `emberfs confirm-map` before it reads the old mail. The volume used to start without, on the word of whichever node put it back. |
 | The simulator's restores | They are all snapshots now, so an operator confirms the map once every node has been heard. No backup and no disk is spared any more, and there is one from before the first start. A map that goes back without a trace is left to replication's scenarios and random test, which are unchanged. |
+| `a_claim_that_cannot_win…`, `late_copies_of_a_claim…` | A claim now comes before the promise ends, so their set-up brings the late records sooner, and then waits for that end. Their limits count from it, as before. |
+| `move_replicas_unheard`, in `restore.rs` | The moves are quicker, as a copy that is cut off now reads the map sooner. It asserts that both have heard nothing, which it used to assume. |
 
 # The changes for the five seconds
 

@@ -72,8 +72,19 @@ finds the old one, the swap is sent again. Comparing by value also spared the re
 
 With etcd's defaults, a frozen leader now costs 1.0 to 1.9 s, which is its election, and once 2.8 s,
 which we take for two. So the flags are needed too: with them the worst of 27 was 1.3 s
-([docs/scale.md](../docs/scale.md)). Claiming before the lease has run out would hide an election, but
-would depose a primary that is only slow.
+([docs/scale.md](../docs/scale.md)).
+
+## Claiming early
+
+We had ruled out claiming before the lease has run out, since it would depose a primary that is only slow.
+But the promise is about etcd as it is installed, and the price is small. Replicas now agree and claim a
+second early, and only the seals wait for the promises to end. An election of up to a second costs nothing,
+and one of 2.8 s costs 1.8. A primary that neither replica has heard for two seconds is now replaced even
+if it returns in the third, which costs its callers up to a second that they would not have waited.
+
+A claim that only *reserves* the epoch would spare that primary. It needs a second kind of entry, which a
+node that restarts must treat as a claim and everyone else must ignore, so it was not built. Hedging across
+members cannot help: without a leader none takes a write.
 
 ## What a node keeps
 

@@ -41,11 +41,17 @@ impl Claim {
     }
 }
 
+/// Who asks this copy to seal which epoch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Petition {
+    epoch: Epoch,
+    claimant: (NodeId, Option<Incarnation>),
+}
+
 /// For whom this copy sealed an epoch. It is not kept on disk: after a restart, an epoch that was
 /// sealed is granted to nobody.
 pub(crate) struct Grant {
-    epoch: Epoch,
-    claimant: (NodeId, Option<Incarnation>),
+    petition: Petition,
     is_owed: bool,
 }
 
@@ -104,7 +110,7 @@ impl VolumeCopy {
         for node in self.others(cx.config.node).filter(|_| should_ask) {
             cx.send(node, self.volume, Topic::Claim(own.clone()));
         }
-        claim.ask_at
+        if claim.is_sealed { claim.ask_at } else { claim.ask_at.min(self.promise.until) }
     }
 
     /// Whether a voter is ahead, and the votes that may yet come could not make up for that.
@@ -139,31 +145,44 @@ impl VolumeCopy {
             return;
         }
         self.takeover.make_way(cx.now);
-        if cx.now < self.promise.until {
+        let claimant = (from, cx.links.get(&from).and_then(|link| link.incarnation));
+        self.takeover.petition = Some(Petition { epoch, claimant });
+        self.consider_petition(cx);
+    }
+
+    /// Seals the epoch that was last asked for, if no promise forbids that any longer.
+    fn consider_petition(&mut self, cx: &Cx<'_>) {
+        let Some(petition) = self.takeover.petition.take_if(|_| cx.now >= self.promise.until)
+        else {
+            return;
+        };
+        let is_live = petition.epoch == self.epoch && !self.takeover.is_withdrawn(self.epoch);
+        if !is_live || !matches!(self.role, Role::Waiting) {
             return;
         }
-        let claimant = (from, cx.links.get(&from).and_then(|link| link.incarnation));
-        if epoch > self.log.sealed() {
-            self.log.seal(epoch);
-            self.takeover.grant = Some(Grant { epoch, claimant, is_owed: true });
+        if petition.epoch > self.log.sealed() {
+            self.log.seal(petition.epoch);
+            self.takeover.grant = Some(Grant { petition, is_owed: true });
         } else if let Some(grant) = &mut self.takeover.grant {
-            grant.is_owed |= (grant.epoch, grant.claimant) == (epoch, claimant);
+            grant.is_owed |= grant.petition == petition;
         }
     }
 
-    /// Answers a claim, once the seal is durable.
-    pub fn send_vote(&mut self, cx: &mut Cx<'_>) {
+    /// Answers a claim, once the seal is durable. Returns when there is next something to do.
+    pub fn vote(&mut self, cx: &mut Cx<'_>) -> Instant {
+        self.consider_petition(cx);
         if let Some(grant) = &mut self.takeover.grant
             && grant.is_owed
-            && grant.epoch == self.epoch
+            && grant.petition.epoch == self.epoch
             && self.log.is_seal_flushed()
         {
             grant.is_owed = false;
-            let (node, incarnation) = grant.claimant;
+            let (node, incarnation) = grant.petition.claimant;
             if cx.links.get(&node).is_some_and(|link| link.incarnation == incarnation) {
                 cx.send(node, self.volume, Topic::Vote(self.standing(cx)));
             }
         }
+        self.takeover.petition.map_or(Instant::NEVER, |_| self.promise.until)
     }
 
     pub fn handle_vote(&mut self, cx: &mut Cx<'_>, from: NodeId, standing: Standing) {

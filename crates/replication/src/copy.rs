@@ -171,7 +171,7 @@ impl VolumeCopy {
         self.drop_unwritten(cx);
         let mut deadline = self.linger(cx);
         if self.has_read_map && !self.is_stranded() {
-            deadline = deadline.min(self.take_over(cx)).min(self.claim(cx));
+            deadline = deadline.min(self.vote(cx)).min(self.take_over(cx)).min(self.claim(cx));
         }
         deadline = deadline.min(self.erase(cx));
         if self.write(cx).is_err() {

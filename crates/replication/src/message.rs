@@ -43,7 +43,7 @@ pub(crate) enum Topic {
     Mismatch(Mismatch),
     /// The receiver spoke in an epoch before this one.
     Outdated(Epoch),
-    /// The sender is bound by no promise, and looks for a new primary. The echo, as in a
+    /// The sender's promise is at an end, or nearly, and it looks for a new primary. The echo, as in a
     /// [`Heartbeat`], shows how lately that was so.
     Seeking(Standing, Option<Instant>),
     /// The sender has claimed `Standing::epoch` in the map, and asks the receiver to seal it.

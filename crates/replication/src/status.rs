@@ -77,7 +77,7 @@ pub struct VolumeStatus {
     pub bytes_exported: u64,
     /// Why the volume has no working primary, as far as this copy can tell.
     pub waiting_for: Option<WaitingFor>,
-    /// When a promise of this copy's last ran out.
+    /// When a promise of this copy's last ran out, or will if it has begun to seek.
     pub promise_expired: Option<Instant>,
     /// When it was last promoted. A takeover lasts from `promise_expired` to this.
     pub promoted: Option<Instant>,
@@ -210,6 +210,7 @@ impl VolumeCopy {
                 let silent = self.others(cx.config.node).filter(|&node| !cx.is_live(node));
                 Some(WaitingFor::Copies(silent.collect()))
             }
+            Role::Claiming(_) if !left.is_zero() => Some(WaitingFor::Promise(left)),
             Role::Leading(_) | Role::Claiming(_) => Some(WaitingFor::Quorum),
             Role::Following(following) if cx.is_live(following.primary) => None,
             _ if !left.is_zero() => Some(WaitingFor::Promise(left)),

@@ -1,6 +1,6 @@
 //! The first half of a takeover: agreeing that there should be one, and who should try.
 //!
-//! A copy whose promise has run out says so to the others, with how far its log goes. Only one
+//! A copy whose promise is running out says so to the others, with how far its log goes. Only one
 //! that hears the same from enough others claims an epoch in the map, so a copy that is merely cut
 //! off disturbs nobody. Nothing here is needed for safety, which rests on the seals in `claim`:
 //! this half makes it likely that one copy claims, once, and that its claim succeeds.
@@ -12,13 +12,17 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{Epoch, Instant, MapRequest, NodeId, Placement, Position};
+use emberfs_types::{Epoch, Instant, LEASE_TERM, MapRequest, NodeId, Placement, Position};
 
-use crate::claim::Grant;
+use crate::claim::{Grant, Petition};
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 use crate::map::MAP_TIMEOUT;
 use crate::message::{Release, Standing, Topic, Trust};
+
+/// A copy begins to seek this long before its promise ends, so that the map has that much longer
+/// to take the claim: an election in etcd can last nearly three seconds. It seals nothing early.
+const HEAD_START: Duration = LEASE_TERM.checked_div(3).unwrap();
 
 /// A copy says that it is seeking this often at first, and less often as the outage goes on.
 const ANNOUNCE_MIN: Duration = Duration::from_millis(20);
@@ -64,6 +68,7 @@ pub(crate) struct Takeover {
     pub ousted: Option<NodeId>,
     /// Claims that have come to nothing since there was last a primary.
     pub failures: u32,
+    pub petition: Option<Petition>,
     pub grant: Option<Grant>,
     /// For the status: when the last promise ran out, and when this copy was last promoted.
     pub lapsed: Option<Instant>,
@@ -214,7 +219,10 @@ impl VolumeCopy {
     /// nothing about the primary.
     fn free_at(&self, cx: &Cx<'_>) -> Instant {
         let awake = if cx.woke == Instant(0) { cx.woke } else { cx.woke + GRACE };
-        self.promise.until.max(self.takeover.quiet_until).max(awake)
+        let early = if self.is_member(cx) { HEAD_START.as_nanos() as u64 } else { 0 };
+        Instant(self.promise.until.0.saturating_sub(early))
+            .max(self.takeover.quiet_until)
+            .max(awake)
     }
 
     pub fn handle_seeking(
@@ -240,7 +248,6 @@ impl VolumeCopy {
 
     /// Seeks a new primary if it is time to. Returns when there is next something to do.
     pub fn take_over(&mut self, cx: &mut Cx<'_>) -> Instant {
-        self.send_vote(cx);
         let free_at = match self.role {
             Role::Waiting | Role::Following(_) => self.free_at(cx),
             Role::Claiming(_) | Role::Leading(_) => Instant::NEVER,

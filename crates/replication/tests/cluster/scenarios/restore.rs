@@ -18,9 +18,11 @@ fn move_replicas_unheard(world: &mut World) -> Placement {
     for (leaving, joining) in [(C, D), (B, E)] {
         world.isolate(leaving);
         world.act(A, |core, now| core.replace_copy(now, V, leaving, joining)).unwrap().unwrap();
-        world.run(ms(1500));
+        // Any longer, and the first would begin to seek, and read the map.
+        world.run(LEASE_TERM / 4);
     }
     assert_eq!(world.map[&V].copies, [A, E, D]);
+    assert!([B, C].into_iter().all(|node| status(world, node).role == RoleName::Replica));
     backup
 }
 

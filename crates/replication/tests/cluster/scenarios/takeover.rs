@@ -1,6 +1,6 @@
 //! The lease, and replacing a primary that has failed.
 
-use emberfs_replication::{Notice, RoleName, WaitingFor};
+use emberfs_replication::{Notice, RoleName, VolumeStatus, WaitingFor};
 use emberfs_types::{Epoch, LEASE_TERM};
 
 use super::{
@@ -19,6 +19,24 @@ fn a_dead_primary_is_replaced_just_after_its_lease_ends() {
     assert_eq!(world.map[&V].epoch, Epoch(2), "one claim was enough");
     let (.., promotion) = world.notices.last().unwrap();
     assert!(matches!(promotion, Notice::Promoted { previous: Some(A), planned: false, .. }));
+}
+
+#[test]
+fn the_longest_election_in_the_map_delays_a_takeover_by_less_than_two_seconds() {
+    for before_expiry in (0..=20).map(|step| ms(100) * step) {
+        let mut world = running();
+        let lease_left = status(&world, A).lease_left;
+        world.crash(A);
+        world.run(lease_left.saturating_sub(before_expiry));
+        world.is_map_down = true;
+        let mut waited = world.run_until(ms(2800), |world| world.primary(V).is_some());
+        world.is_map_down = false;
+        waited = waited.or_else(|| Some(ms(2800) + expect_primary(&mut world, &[B, C], ms(500))));
+        assert!(
+            waited < Some(before_expiry + ms(2000)),
+            "{waited:?}, from {before_expiry:?} before"
+        );
+    }
 }
 
 #[test]
@@ -183,8 +201,8 @@ fn a_complaint_that_was_held_up_for_seconds_is_no_agreement_to_a_takeover() {
     assert_eq!(world.primary(V), Some(A));
 }
 
-/// `B` and `C` have agreed to a takeover, and `B` has just claimed. But records that were held up
-/// have meanwhile put `C` ahead of it.
+/// `B` and `C` have agreed to a takeover, `B` has claimed, and its promise has just ended. But records
+/// that were held up have meanwhile put `C` ahead of it.
 fn after_a_claim_that_cannot_win() -> World {
     let mut world = running();
     world.write_interval = None;
@@ -195,7 +213,8 @@ fn after_a_claim_that_cannot_win() -> World {
     let late = world.tap.take().unwrap();
     world.crash(A);
     world.map_delay = ms(50);
-    world.run_until(LEASE_TERM, |world| status(world, B).waiting_for == Some(WaitingFor::Map));
+    let before = status(&world, B).promise_expired;
+    world.run_until(LEASE_TERM, |world| status(world, B).promise_expired != before);
     world.run(ms(10));
     for (from, to, message) in late.into_iter().filter(|&(_, to, _)| to == C) {
         world.act(to, |core, now| core.handle_message(now, from, message));
@@ -203,6 +222,8 @@ fn after_a_claim_that_cannot_win() -> World {
     (world.tap, world.map_delay) = (Some(Vec::new()), ms(0));
     world.run_until(ms(100), |world| status(world, B).role == RoleName::Candidate).unwrap();
     assert!(status(&world, C).last > status(&world, B).last);
+    let is_bound = |it: VolumeStatus| matches!(it.waiting_for, Some(WaitingFor::Promise(_)));
+    world.run_until(LEASE_TERM, |world| !is_bound(status(world, B))).unwrap();
     world
 }
 
