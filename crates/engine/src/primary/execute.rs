@@ -147,6 +147,7 @@ impl Primary {
         if ask.after > self.sessions[&job.node].leased
             || !self.holds_lease(env)
             || self.follows_logged_write(&job, env.shared)
+            || (ask.role == Role::Remember && !self.may_begin_watch(job.node, env))
         {
             return Some(job);
         }

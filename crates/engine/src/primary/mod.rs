@@ -129,6 +129,8 @@ pub(crate) struct Primary {
 
     leases: LeaseTable,
     watches: BTreeMap<InodeId, Watched>,
+    /// The nodes that may have watches and have not named them, and until when each is waited for.
+    strangers: BTreeMap<NodeId, Instant>,
     withdrawal: Option<Withdrawal>,
     locks: LockTable<(NodeId, Ticket)>,
     lock_waits: BTreeMap<(NodeId, Ticket), LockWait>,
@@ -179,6 +181,7 @@ impl Primary {
             held_count: 0,
             leases: LeaseTable::default(),
             watches: BTreeMap::new(),
+            strangers: BTreeMap::new(),
             withdrawal: None,
             locks: LockTable::default(),
             lock_waits: BTreeMap::new(),
@@ -213,7 +216,10 @@ impl Primary {
         this.drop_ended_locks();
         this.heirs = this.locks.heirs().collect();
         let moved = Response::Moved { primary: env.shared.config.node };
-        for &node in this.sessions.keys() {
+        for (&node, session) in &this.sessions {
+            if session.is_noted_watcher && fallen != Some(node) {
+                this.strangers.insert(node, now + LEASE_TERM);
+            }
             this.respond(node, moved.clone(), env.shared);
         }
         this.tick(env);
@@ -243,7 +249,11 @@ impl Primary {
     ) -> Result<(), Refusal> {
         env.shared.wake_soon();
         let is_leaving = self.tenure == Tenure::Leaving;
-        if is_leaving || (self.leases.is_empty() && self.has_made_logged_writes(env)) {
+        if is_leaving
+            || (self.leases.is_empty()
+                && self.has_made_logged_writes(env)
+                && self.note_watchers(true, env))
+        {
             if !is_leaving {
                 self.tenure = Tenure::Staying;
             }
@@ -314,6 +324,7 @@ impl Primary {
     pub fn tick<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         let now = env.shared.now;
         self.expire_sessions(env);
+        self.expire_strangers(env.shared);
         self.reap(env);
         self.drop_stale_pieces(env);
         if now >= self.chores_at {
@@ -322,6 +333,9 @@ impl Primary {
             self.withdrawal.take_if(|it| now >= it.until && !self.leases.has_writers());
             self.leases.repeat_recalls();
             self.remind_watchers(env.shared);
+            if self.is_staying() {
+                self.note_watchers(false, env);
+            }
             self.pacer.forget_idle(now);
             if let Some(reads) = self.hints.take(now) {
                 env.replicator.hint_reads(self.volume, reads);

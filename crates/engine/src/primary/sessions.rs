@@ -21,6 +21,8 @@ use crate::message::{
 
 /// The receipt of this slot, beyond the others, is the count of leased writes.
 const LEASED_SLOT: u16 = SLOTS;
+/// That of this one is whether the next primary must wait for the session to name its watches.
+const WATCHER_SLOT: u16 = SLOTS + 1;
 
 /// What the sessions get to make themselves heard after this node has itself been paused.
 const WAKING_GRACE: Duration = Duration::from_millis(400);
@@ -44,6 +46,8 @@ pub(super) struct Session {
     /// One of them has been refused, or the node has closed the session. So it is only waiting to
     /// be replaced or to expire.
     pub refused: bool,
+    /// What the stream says in [`WATCHER_SLOT`].
+    pub is_noted_watcher: bool,
     /// Calls taken on and not yet answered.
     pub in_hand: BTreeSet<Ticket>,
 }
@@ -69,6 +73,7 @@ impl Session {
             leased: 0,
             owed,
             refused: false,
+            is_noted_watcher: false,
             in_hand,
         }
     }
@@ -76,6 +81,8 @@ impl Session {
     pub fn restore_receipt(&mut self, slot: u16, note: &[u8]) {
         if slot == LEASED_SLOT {
             self.leased = read_note(note);
+        } else if slot == WATCHER_SLOT {
+            self.is_noted_watcher = read_note(note);
         } else {
             let (ticket, answer) = read_note(note);
             self.receipts.insert(slot, Receipt { ticket, answer });
@@ -162,6 +169,9 @@ impl Primary {
                 }
                 self.resolve_heirs(id, &waiting, env);
                 if let Some(watched) = watched {
+                    if !watched.1.is_empty() && !self.may_begin_watch(node, env) {
+                        return;
+                    }
                     self.resume_watches(node, watched, env);
                 }
                 if is_first {
@@ -216,7 +226,14 @@ impl Primary {
         let earlier = session.earlier_answer(&job.ask);
         if let Some(answer) = earlier.filter(|_| !is_planted(Bug::ApplyResendTwice)) {
             let answered = ToSession::Answered(Answered::plain(ticket, answer));
-            self.respond_after(self.last, job.node, Response::In(job.session, answered), env);
+            let response = Response::In(job.session, answered);
+            match self.awaited_by(&job) {
+                Some(needs) => {
+                    env.replicator.urge(self.volume, self.last);
+                    self.respond_after_watchers(&job, (needs, self.last), response, env.shared);
+                }
+                None => self.respond_after(self.last, job.node, response, env),
+            }
         } else if session.in_hand.len() < IN_HAND_MAX {
             session.in_hand.insert(ticket);
             if let Some(job) = self.pass_crowd(job, env) {
@@ -240,6 +257,9 @@ impl Primary {
             }
             earlier => {
                 let keeps_orphans = earlier.is_some_and(|session| session.keeps_orphans);
+                if let Some(earlier) = earlier.filter(|_| self.is_watcher(node)) {
+                    self.strangers.entry(node).or_insert(earlier.expires);
+                }
                 if !self.end_session(node, env) || !self.has_reserve(0, env) {
                     return;
                 }
@@ -266,6 +286,44 @@ impl Primary {
         }
     }
 
+    /// Whether a successor would wait for the node, if it is to have one soon.
+    pub(super) fn may_begin_watch<J: Journal, S>(
+        &mut self,
+        node: NodeId,
+        env: &mut Env<'_, J, S>,
+    ) -> bool {
+        self.is_staying() || self.note_watcher(node, true, env)
+    }
+
+    /// Tells a successor which nodes to wait for: the strangers, and all watchers if the lease is to
+    /// be given up early. Returns false if the journal has no room.
+    pub(super) fn note_watchers<J: Journal, S>(
+        &mut self,
+        is_leaving: bool,
+        env: &mut Env<'_, J, S>,
+    ) -> bool {
+        let nodes: Vec<_> = self.sessions.keys().copied().collect();
+        nodes.into_iter().all(|node| {
+            let awaited = self.strangers.contains_key(&node) || is_leaving && self.is_watcher(node);
+            self.note_watcher(node, awaited, env)
+        })
+    }
+
+    fn note_watcher<J: Journal, S>(
+        &mut self,
+        node: NodeId,
+        watches: bool,
+        env: &mut Env<'_, J, S>,
+    ) -> bool {
+        if self.sessions[&node].is_noted_watcher != watches && self.has_reserve(0, env) {
+            let session = self.sessions.get_mut(&node).expect("the caller found the session");
+            session.is_noted_watcher = watches;
+            let change = Change::put_note(NoteKey::Receipt(node, WATCHER_SLOT), &watches);
+            self.append(Edit { changes: vec![change], ..Edit::default() }, None, env);
+        }
+        self.sessions[&node].is_noted_watcher || !watches
+    }
+
     /// Ends a node's session, if it has one. Returns false if the journal has no room to say so.
     fn end_session<J: Journal, S: SharedArea>(
         &mut self,
@@ -273,7 +331,7 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) -> bool {
         let Some(session) = self.sessions.get(&node) else { return true };
-        let slots = session.receipts.keys().copied().chain([LEASED_SLOT]);
+        let slots = session.receipts.keys().copied().chain([LEASED_SLOT, WATCHER_SLOT]);
         let notes = slots.map(|slot| NoteKey::Receipt(node, slot)).chain([NoteKey::Session(node)]);
         let edit = Edit { changes: notes.map(Change::RemoveNote).collect(), ..Edit::default() };
         if !self.has_reserve(edit.encode().len(), env) {

@@ -6,7 +6,9 @@
 //! its answer waits until each has put its kernel right, or its session has ended. A change whose
 //! author does not wait is waited for by the next fsync or lock instead.
 //!
-//! Watches are not in the stream. A route names its own to each new primary.
+//! Watches are not in the stream. A route names its own to each new primary, and in each new session.
+//! Until then its node is a *stranger*, which counts as watching every file. A handover notes in the
+//! stream which nodes watch at all. A takeover need not: no watch outlasts the volume lease.
 
 use std::collections::BTreeMap;
 
@@ -62,9 +64,9 @@ impl Watched {
 }
 
 impl Watch {
-    fn owe(&mut self, change: Outdated) -> Outdated {
+    fn owe(&mut self, from: Index, change: Outdated) -> Outdated {
         self.disturbed |= change.foreign;
-        let owed = self.owed.get_or_insert(Owed { from: change.position.index, all: change });
+        let owed = self.owed.get_or_insert(Owed { from, all: change });
         owed.all = owed.all.followed_by(change);
         owed.all
     }
@@ -101,8 +103,34 @@ impl Primary {
             let size = file.map_or(0, |file| file.size);
             let all = Outdated { shrunk: foreign, foreign, ..self.outdated(inode, size) };
             let watched = self.watches.get_mut(&inode).expect("it has just been watched");
-            watched.by.get_mut(&node).expect("by this node").owe(all);
+            watched.by.get_mut(&node).expect("by this node").owe(Index(0), all);
             self.tell_watcher(node, all, env.shared);
+        }
+        self.stop_awaiting(node, env.shared);
+    }
+
+    /// Whether a node watches any file, or may.
+    pub(super) fn is_watcher(&self, node: NodeId) -> bool {
+        self.strangers.contains_key(&node)
+            || self.watches.values().any(|it| it.by.contains_key(&node))
+    }
+
+    /// Gives up on the strangers whose watches have run out.
+    pub(super) fn expire_strangers(&mut self, shared: &mut Shared) {
+        for (node, until) in self.strangers.clone() {
+            if until <= shared.now {
+                self.stop_awaiting(node, shared);
+            } else {
+                shared.wake_at(until);
+            }
+        }
+    }
+
+    fn stop_awaiting(&mut self, node: NodeId, shared: &mut Shared) {
+        if self.strangers.remove(&node).is_some() {
+            for inode in self.watches.keys().copied().collect::<Vec<_>>() {
+                self.release_waiting(inode, shared);
+            }
         }
     }
 
@@ -120,7 +148,7 @@ impl Primary {
         }
     }
 
-    /// Ends the watches of a node whose session has ended. Its pages are gone by then.
+    /// Ends the watches of a node whose session has ended.
     pub(super) fn end_watches(&mut self, node: NodeId, shared: &mut Shared) {
         for inode in self.watches.keys().copied().collect::<Vec<_>>() {
             self.unwatch(node, inode, Ticket::MAX, shared);
@@ -185,7 +213,7 @@ impl Primary {
         for (&node, watch) in &mut watched.by {
             // What is still owed may be sent again, and must not bring back an old size.
             if node != job.node || job.ask.role == Role::None {
-                news.push((node, watch.owe(change)));
+                news.push((node, watch.owe(change.position.index, change)));
             } else if let Some(owed) = &mut watch.owed {
                 owed.all.size = owed.all.size.min(size);
             }
@@ -219,12 +247,16 @@ impl Primary {
     /// The changes that the watchers must know of before a call is answered, if they do not yet.
     /// It is asked before the call's own record is appended.
     pub(super) fn awaited_by(&self, job: &Job) -> Option<Awaited> {
-        let watched = self.watches.get(&job.ask.inode)?;
-        let told = |only| Some(Awaited { upto: self.told, only }).filter(|&it| watched.lags(it));
+        let (watched, has_strangers) =
+            (self.watches.get(&job.ask.inode), !self.strangers.is_empty());
+        let lags = |&needs: &Awaited| {
+            (has_strangers && needs.only.is_none()) || watched.is_some_and(|it| it.lags(needs))
+        };
+        let told = |only| Some(Awaited { upto: self.told, only }).filter(lags);
         match &job.ask.op {
             // Others' calls may be queued behind the first, and dropping pages waits for the second.
             _ if job.ask.told || job.ask.role == Role::WriteBack => None,
-            _ if self.outdates_a_kernel(job) => {
+            op if self.outdates_a_kernel(job) || (has_strangers && op.changes_contents()) => {
                 Some(Awaited { upto: self.last.next(), only: None })
             }
             Op::Lock { lock, .. } if lock.mode == LockMode::Unlocked => None,
@@ -243,7 +275,7 @@ impl Primary {
         response: Response,
         shared: &mut Shared,
     ) {
-        let watched = self.watches.get_mut(&job.ask.inode).expect("the call awaits its watchers");
+        let watched = self.watches.entry(job.ask.inode).or_default();
         watched.waiting.push(Waiting { needs, shows, node: job.node, response });
         self.release_waiting(job.ask.inode, shared);
     }
@@ -251,9 +283,11 @@ impl Primary {
     fn release_waiting(&mut self, inode: InodeId, shared: &mut Shared) {
         let watched = self.watches.get_mut(&inode).expect("the caller found it");
         let all = std::mem::take(&mut watched.waiting).into_iter();
-        let (waiting, free): (_, Vec<_>) = all.partition(|it| watched.lags(it.needs));
+        let (waiting, free): (_, Vec<_>) = all.partition(|Waiting { needs, .. }| {
+            watched.lags(*needs) || (needs.only.is_none() && !self.strangers.is_empty())
+        });
         watched.waiting = waiting;
-        if watched.by.is_empty() {
+        if watched.by.is_empty() && watched.waiting.is_empty() {
             self.watches.remove(&inode);
         }
         for Waiting { shows, node, response, .. } in free {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use emberfs_types::{Errno, Op, Role};
 
 use crate::locks::lock;
-use crate::rig::{A, B, D, Open, Rig, write};
+use crate::rig::{A, B, C, D, Open, Rig, write};
 
 /// Long enough for anything that was lost to have been sent again.
 const A_WHILE: Duration = Duration::from_secs(1);
@@ -112,6 +112,51 @@ fn a_watch_outlasts_a_takeover() {
     rig.refresh(D);
     let writer = rig.open(B, first.file);
     let call = rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    assert_eq!(rig.answer(call), None);
+    assert_eq!(rig.refresh(D), Some(3));
+    rig.finish(call).unwrap();
+}
+
+#[test]
+fn a_new_primary_answers_no_change_before_it_knows_who_watches() {
+    let mut rig = Rig::new();
+    let (first, _) = watched(&mut rig);
+    rig.run(A_WHILE);
+    rig.lose(|from, to, _| (from, to) == (D, B));
+    rig.hand_over(A, B);
+    let writer = rig.open(B, first.file);
+    let call = rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    assert_eq!(rig.answer(call), None);
+    rig.heal();
+    rig.run(A_WHILE);
+    assert_eq!(rig.answer(call), None);
+    assert_eq!(rig.refresh(D), Some(3));
+    rig.finish(call).unwrap();
+}
+
+#[test]
+fn a_new_primary_does_not_wait_for_a_node_that_watches_nothing() {
+    let mut rig = Rig::new();
+    let first = rig.create(A);
+    rig.create(D);
+    rig.lose(|from, to, _| (from, to) == (D, B));
+    rig.hand_over(A, B);
+    let writer = rig.open(B, first.file);
+    let call = rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    assert!(rig.answer(call).is_some());
+}
+
+#[test]
+fn a_change_whose_answer_went_with_the_last_primary_still_waits_for_the_watchers() {
+    let mut rig = Rig::new();
+    let (first, _) = watched(&mut rig);
+    let writer = rig.open(C, first.file);
+    let call = rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    rig.hand_over(A, B);
     rig.run(A_WHILE);
     assert_eq!(rig.answer(call), None);
     assert_eq!(rig.refresh(D), Some(3));
