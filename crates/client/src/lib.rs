@@ -41,8 +41,8 @@ pub mod calls {
         flock, fstat, lock, offset, read, refresh, sync, test_lock, truncate, write, write_as,
     };
     pub use crate::names::{
-        At, access, is_mount, leave_paths_to_kernel, link, mkdir, open, readlink, rename, stat,
-        symlink, unlink,
+        At, access, is_mount, leave_paths_to_kernel, link, mkdir, open, own_flags, readlink,
+        rename, stat, symlink, unlink,
     };
 }
 

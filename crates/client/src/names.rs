@@ -31,6 +31,22 @@ const USUAL_FLAGS: i32 = libc::O_ACCMODE
     | libc::O_TRUNC
     | OFlags::LARGEFILE.bits().cast_signed();
 
+/// With `O_DIRECT`, even `sendfile` and `splice` ask the node, so the file need not be watched. It
+/// changes nothing else on a mount. The other flag only tells this from a program's own `O_DIRECT`.
+const READING_TICKET: OFlags = OFlags::DIRECT.union(OFlags::NOFOLLOW);
+
+/// Those of a descriptor's `flags` that are there only because the library opened it.
+pub fn own_flags(fd: BorrowedFd, flags: i32) -> i32 {
+    let flags = OFlags::from_bits_retain(flags.cast_unsigned());
+    let own = match flags {
+        // No other file on a mount is made so.
+        _ if flags.contains(OFlags::TMPFILE) => flags & (OFlags::TMPFILE | OFlags::DIRECT),
+        _ if flags.contains(READING_TICKET) => READING_TICKET,
+        _ => return 0,
+    };
+    look(fd).map_or(0, |_| own.bits().cast_signed())
+}
+
 static LEFT_TO_KERNEL: AtomicBool = AtomicBool::new(false);
 
 /// Leaves all further calls on paths to the kernel. It is for a process whose threads are about to
@@ -170,6 +186,8 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
             Some(blank) => blanks.and_then(|blanks| blanks.take(blank, flags)).map(Ok),
             None => ticket(link).and_then(|path| {
                 let path = CStr::from_bytes_with_nul(path.as_bytes()).ok()?;
+                let reads = flags & OFlags::ACCMODE != OFlags::WRONLY;
+                let flags = if reads { flags | READING_TICKET } else { flags };
                 Some(rustix::fs::open(path, flags, Mode::empty()).map_err(errno))
             }),
         };

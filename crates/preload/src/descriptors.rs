@@ -89,15 +89,21 @@ unsafe fn lock_range(fd: c_int, command: c_int, lock: *mut libc::flock) -> Serve
     Some(free.map(|()| unsafe { (*lock).l_type = libc::F_UNLCK as i16 }))
 }
 
+fn own_flags(fd: c_int, flags: c_int) -> c_int {
+    descriptor(fd).filter(|_| flags >= 0).map_or(0, |fd| calls::own_flags(fd, flags))
+}
+
 hook!(fcntl | fcntl64(fd: c_int, command: c_int, argument: *mut libc::flock) -> c_int, |next| {
     match command {
         libc::F_SETLK | libc::F_SETLKW | libc::F_GETLK => status(|| lock_range(fd, command, argument), next),
         libc::F_DUPFD | libc::F_DUPFD_CLOEXEC => duplicated(fd, next()),
-        // The kernel remembers how a blank was made. No other file on a mount is made so.
-        libc::F_GETFL => match next() {
-            flags @ 0.. if flags & libc::O_TMPFILE == libc::O_TMPFILE
-                && descriptor(fd).and_then(calls::offset).is_some() => flags & !libc::O_TMPFILE,
-            flags => flags,
+        libc::F_GETFL => {
+            let flags = next();
+            flags & !own_flags(fd, flags)
+        }
+        libc::F_SETFL => match own_flags(fd, libc::syscall(libc::SYS_fcntl, fd, libc::F_GETFL) as c_int) {
+            0 => next(),
+            own => libc::syscall(libc::SYS_fcntl, fd, command, argument.addr().cast_signed() as c_int | own) as c_int,
         },
         libc::F_SETLEASE => {
             descriptor(fd).map(calls::untag);
