@@ -454,10 +454,14 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         self.deliver_loopback();
     }
 
-    /// Until when no change to a file can be answered without [`Self::pop_outdated`] giving it.
-    /// `None` if it is not watched.
-    pub fn watched_until(&self, file: FileId) -> Option<Instant> {
-        self.routes.get(&file.volume)?.watched_until(file.inode)
+    /// Whether [`Self::pop_outdated`] tells of the changes to a file.
+    pub fn is_watched(&self, file: FileId) -> bool {
+        self.routes.get(&file.volume).is_some_and(|route| route.is_watched(file.inode))
+    }
+
+    /// Until when no change to a volume's watched files can be answered without that.
+    pub fn watched_until(&self, volume: VolumeId) -> Instant {
+        self.routes.get(&volume).map(Route::watched_until).unwrap_or_default()
     }
 
     /// Until when local processes may put writes to a volume in their logs without waiting.

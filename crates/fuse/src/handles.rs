@@ -1,7 +1,8 @@
 //! Names for open files.
 
 use emberfs_types::Handle;
-use rustix::time::{ClockId, clock_gettime};
+
+use crate::guards::now;
 
 /// Gives out the handles of one machine, for both ways in.
 ///
@@ -15,9 +16,7 @@ pub struct Handles {
 impl Handles {
     /// A handle greater than all before it.
     pub fn allocate(&mut self) -> Handle {
-        let now = clock_gettime(ClockId::Boottime);
-        let now = now.tv_sec.cast_unsigned() * 1_000_000_000 + now.tv_nsec.cast_unsigned();
-        self.last = now.max(self.last + 1);
+        self.last = now().0.max(self.last + 1);
         Handle(self.last)
     }
 }

@@ -12,10 +12,12 @@
 //!   [`emberfs_types::Handle`]. No table stands behind either, so a new daemon inherits nothing.
 
 mod abi;
+mod blinding;
 mod decode;
 mod device;
 mod encode;
 mod fail_stop;
+mod guards;
 mod handles;
 mod intent;
 mod memory;
@@ -27,14 +29,16 @@ mod powers;
 mod processes;
 mod session;
 mod sys;
+mod tether;
 mod warden;
 
 pub use device::{DeviceError, Parcel};
 pub use fail_stop::FailStop;
 pub use handles::Handles;
+pub use memory::Watches;
 pub use mount::{MountError, Options, mount, unmount};
 pub use notifier::Notifier;
 pub use outage::Outage;
 pub use processes::Processes;
 pub use session::{Request, Session, Space};
-pub use warden::{Tether, be_warden};
+pub use tether::{Tether, be_warden};

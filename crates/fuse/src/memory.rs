@@ -5,22 +5,27 @@
 //! Invariants:
 //! - A size is raised only after the pages that were read at a smaller one are gone. The last of
 //!   them is padded with zeros, which would otherwise pass for data.
-//! - No page outlives the engine's word that it will tell of the file's changes (R10).
+//! - No page or size outlives the engine's word that it will tell of the file's changes (R10).
+//! - While a file may be [blind](crate::blinding), no reply is given that would show it.
 
-use std::collections::VecDeque;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
-use emberfs_types::{FileId, Instant, Outdated, Position};
-use rustc_hash::{FxHashMap, FxHashSet};
+use emberfs_types::{FileId, Instant, Outdated, Position, VolumeId};
+use rustc_hash::FxHashMap;
 
 use crate::device::Parcel;
-use crate::warden::{self, FRAME, Order, PATIENCE, Report};
+use crate::guards::{Guards, MARGIN, now};
+use crate::intent::Intent;
+use crate::tether::rouse;
+use crate::warden::{self, FRAME, Order, Report};
 
-/// How often the files that have pages are looked over, and the warden hears from us.
+/// How often the guarded files are looked over, and their deadlines put off.
 const ROUND: Duration = Duration::from_millis(200);
 
 /// No reply is held for more rounds than this. Its caller may have a lock of the kernel's that the
@@ -30,14 +35,19 @@ const HOLD_ROUNDS: u32 = 5;
 /// Beyond this many sizes, all are forgotten. An open needs only those from just before it.
 const SHOWN_MAX: usize = 1 << 12;
 
-/// Pages go this long before the engine's word runs out, as we may freeze just short of a round.
-const MARGIN: Duration = PATIENCE.saturating_mul(2);
+/// A volume is *lapsing* from this long before its deadline. Callers that get no replies from then
+/// on are not in the midst of using one when their files are blinded, and begin no new append.
+const LAPSING: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub struct Memory {
     warden: Option<Link>,
-    /// The open files of which the kernel has read pages.
-    paged: FxHashSet<FileId>,
+    /// As the warden has been told.
+    guards: Guards,
+    /// The files that may have been blinded, and those that the warden has been told to reveal since.
+    blind: BTreeSet<FileId>,
+    /// A file that is in both has been blinded again meanwhile.
+    revealing: BTreeSet<FileId>,
     /// The least and the greatest size in the answers since each file was last opened.
     shown: FxHashMap<FileId, (u64, u64)>,
     /// By file, the refresh that the warden is making, and at most one more to come.
@@ -46,6 +56,16 @@ pub struct Memory {
     /// Whether the warden may poll for news of other writers.
     pub may_poll: bool,
     round_at: Instant,
+    /// A deadline cannot wait for the next round.
+    is_due: bool,
+}
+
+/// What the engine says of its watches.
+pub trait Watches {
+    /// Whether it tells of the changes to a file.
+    fn covers(&self, file: FileId) -> bool;
+    /// Until when it is sure to, for the files of a volume.
+    fn until(&self, volume: VolumeId) -> Instant;
 }
 
 #[derive(Debug)]
@@ -66,9 +86,17 @@ struct Link {
 
 impl Memory {
     pub fn connect(&mut self, runtime_dir: &Path) -> io::Result<BorrowedFd<'_>> {
-        let stream = UnixStream::connect(runtime_dir.join(warden::SOCKET))?;
-        stream.set_nonblocking(true)?;
+        let mut stream = UnixStream::connect(runtime_dir.join(warden::SOCKET))?;
         let pid = rustix::net::sockopt::socket_peercred(&stream)?.pid.as_raw_pid().cast_unsigned();
+        rouse(pid);
+        let mut frame = [0; FRAME];
+        while let Ok(Report::Inherited(Some((file, has_pages)))) =
+            stream.read_exact(&mut frame).map(|()| postcard::from_bytes(&frame))?
+        {
+            self.guards.files.insert(file, has_pages);
+            self.guards.deadlines.insert(file.volume, Instant::default());
+        }
+        stream.set_nonblocking(true)?;
         let link = Link { stream, pid, unsent: Vec::new(), unread: Vec::new() };
         Ok(self.warden.insert(link).stream.as_fd())
     }
@@ -80,23 +108,43 @@ impl Memory {
     /// False if there is no warden.
     pub fn order(&mut self, order: Order) -> bool {
         let Some(warden) = &mut self.warden else { return false };
-        // A warden that is behind has proof enough that we run.
-        if warden.unsent.is_empty() || !matches!(order, Order::Stand) {
-            warden.unsent.extend(warden::frame(&order));
-        }
+        warden.unsent.extend(warden::frame(&order));
         warden.flush();
         true
     }
 
-    /// Notes that the kernel is reading pages of a file.
-    pub fn page_in(&mut self, file: FileId) {
-        if self.paged.insert(file) {
-            self.order(Order::Guard(file));
+    /// Notes that the kernel could read a watched file from memory, or is reading pages of it.
+    pub fn guard(&mut self, file: FileId, has_pages: bool) {
+        if self.guards.files.get(&file) >= Some(&has_pages) {
+            return;
         }
+        if let Entry::Vacant(entry) = self.guards.deadlines.entry(file.volume) {
+            // It serves until the end of this turn.
+            let deadline = *entry.insert(now() + MARGIN);
+            self.order(Order::Stand(file.volume, deadline));
+            self.is_due = true;
+        }
+        self.guards.files.insert(file, has_pages);
+        self.order(Order::Guard { file, has_pages });
     }
 
     pub fn has_pages(&self, file: FileId) -> bool {
-        self.paged.contains(&file)
+        self.guards.files.get(&file) == Some(&true)
+    }
+
+    pub fn is_guarded(&self, file: FileId) -> bool {
+        self.guards.files.contains_key(&file)
+    }
+
+    /// If a file is about to be blinded or has been, and is not to be revealed yet: the deadline.
+    pub fn lapsing(&self, file: FileId) -> Option<Instant> {
+        let deadline = *self.guards.deadlines.get(&file.volume)?;
+        (self.warden.is_some() && self.is_guarded(file) && deadline - now() < LAPSING)
+            .then_some(deadline)
+    }
+
+    pub fn may_be_blind(&self, file: FileId) -> bool {
+        self.blind.contains(&file) || self.revealing.contains(&file) || self.lapsing(file).is_some()
     }
 
     /// Notes the size that an answer gives the kernel.
@@ -141,7 +189,9 @@ impl Memory {
     }
 
     fn begin(&mut self, refresh: Refresh) {
-        let Outdated { file, size, shrunk: look, foreign, start, end, .. } = refresh.outdated;
+        let Outdated { file, size, shrunk, foreign, start, end, .. } = refresh.outdated;
+        // Raising a blind file's size does nothing, and an older answer could yet reveal it.
+        let look = shrunk || self.may_be_blind(file);
         let (start, end) = if self.has_pages(file) { (start, end) } else { (0, 0) };
         let poll = foreign && self.may_poll;
         if self.order(Order::Refresh { file, size, look, start, end, poll }) {
@@ -161,66 +211,97 @@ impl Memory {
         Some(&mut self.refreshes.get_mut(&file)?.last_mut()?.held)
     }
 
-    /// Takes the warden's reports, until there is one on a call: its id, and whether it appends.
-    pub fn hear_warden(&mut self) -> Option<(u64, bool)> {
+    /// Takes the warden's reports, until there is one on a call: its id, and what is meant by it.
+    pub fn hear_warden(&mut self) -> Option<(u64, Intent)> {
         loop {
             match self.warden.as_mut()?.next_report()? {
-                Report::Inspected { call, appends } => return Some((call, appends)),
+                Report::Inspected { call, intent } => return Some((call, intent)),
+                Report::Revealed(file, has_size) => {
+                    self.revealing.remove(&file);
+                    self.blind.extend((!has_size && self.is_guarded(file)).then_some(file));
+                }
                 Report::Refreshed(file) => {
                     let refreshes = self.refreshes.remove(&file).expect("it was ordered");
                     let mut refreshes = refreshes.into_iter();
                     self.end(refreshes.next().expect("one is being made"));
                     refreshes.for_each(|next| self.begin(next));
                 }
+                Report::Inherited(_) => panic!("the warden greets only once"),
             }
         }
     }
 
-    pub fn tend(
-        &mut self,
-        now: Instant,
-        watched_until: impl Fn(FileId) -> Option<Instant>,
-    ) -> Instant {
-        let is_behind = self.warden.as_ref().is_some_and(|warden| !warden.unsent.is_empty());
-        if self.paged.is_empty() && self.refreshes.is_empty() && !is_behind {
+    /// Puts off the deadlines, and reveals what can be: at once if anything `is_waiting` for that.
+    /// Returns when it must next be called.
+    pub fn tend(&mut self, now: Instant, is_waiting: bool, watches: &impl Watches) -> Instant {
+        if self.guards.deadlines.is_empty() && self.refreshes.is_empty() {
             return Instant::NEVER;
         }
-        if now >= self.round_at {
+        let is_round = now >= self.round_at;
+        if is_round {
             self.round_at = now + ROUND;
-            self.order(Order::Stand);
-            self.warden.iter().for_each(|it| warden::rouse(it.pid));
-            for refresh in self.refreshes.values_mut().flatten() {
-                refresh.rounds += 1;
-                if refresh.rounds > HOLD_ROUNDS {
-                    refresh.held.drain(..).for_each(Parcel::deliver);
-                }
+            self.make_round(watches);
+        }
+        if std::mem::take(&mut self.is_due) || is_round || is_waiting {
+            for (volume, old) in self.guards.deadlines.clone() {
+                self.put_off(volume, old, watches.until(volume));
             }
-            for file in self.paged.iter().copied().collect::<Vec<_>>() {
-                match watched_until(file) {
-                    None => _ = self.paged.remove(&file) && self.order(Order::Dismiss(file)),
-                    Some(until) if until - now < MARGIN && !is_behind => {
-                        self.order(Order::Purge(file));
-                    }
-                    Some(_) => {}
+            for file in self.blind.clone() {
+                if self.lapsing(file).is_none() && self.revealing.insert(file) {
+                    self.blind.remove(&file);
+                    self.order(Order::Reveal(file));
                 }
             }
         }
         self.round_at
     }
+
+    fn make_round(&mut self, watches: &impl Watches) {
+        self.warden.iter().for_each(|warden| rouse(warden.pid));
+        for refresh in self.refreshes.values_mut().flatten() {
+            refresh.rounds += 1;
+            if refresh.rounds > HOLD_ROUNDS {
+                refresh.held.drain(..).for_each(Parcel::deliver);
+            }
+        }
+        let closed = self.guards.files.extract_if(.., |&file, _| !watches.covers(file));
+        for (file, _) in closed.collect::<Vec<_>>() {
+            self.blind.remove(&file);
+            self.order(Order::Dismiss(file));
+        }
+        let mut deadlines = std::mem::take(&mut self.guards.deadlines);
+        deadlines.retain(|&volume, _| self.guards.files_in(volume).next().is_some());
+        self.guards.deadlines = deadlines;
+    }
+
+    fn put_off(&mut self, volume: VolumeId, old: Instant, until: Instant) {
+        let new = Instant(until.0.saturating_sub(MARGIN.as_nanos() as u64));
+        let is_behind =
+            |this: &mut Self| this.warden.as_mut().is_some_and(|warden| !warden.flush());
+        if new == old || is_behind(self) || !self.order(Order::Stand(volume, new)) {
+            return;
+        }
+        self.guards.deadlines.insert(volume, new);
+        // The clock is read only now, as we may have been frozen before the order was given.
+        if is_behind(self) || now() >= old {
+            self.blind.extend(self.guards.files_in(volume).map(|(file, _)| file));
+        }
+    }
 }
 
 impl Link {
-    fn flush(&mut self) {
-        // What the socket has no room for waits for the next order or report.
-        if let Ok(sent) = self.stream.write(&self.unsent) {
+    /// Whether all is sent. What the socket has no room for waits for the next order or report.
+    fn flush(&mut self) -> bool {
+        if !self.unsent.is_empty()
+            && let Ok(sent) = self.stream.write(&self.unsent)
+        {
             self.unsent.drain(..sent);
         }
+        self.unsent.is_empty()
     }
 
     fn next_report(&mut self) -> Option<Report> {
-        if !self.unsent.is_empty() {
-            self.flush();
-        }
+        self.flush();
         if let Err(error) =
             (&self.stream).take((FRAME - self.unread.len()) as u64).read_to_end(&mut self.unread)
         {

@@ -109,6 +109,11 @@ impl Opening {
         }
     }
 
+    /// Whether the descriptor will be one that can be read.
+    pub fn reads(&self) -> bool {
+        self.flags & libc::O_ACCMODE != libc::O_WRONLY
+    }
+
     fn access(&self) -> u8 {
         match self.flags & libc::O_ACCMODE {
             _ if self.flags & abi::OPEN_TO_EXECUTE != 0 => libc::X_OK as u8,

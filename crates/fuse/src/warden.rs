@@ -2,41 +2,35 @@
 //!
 //! Whatever touches a page waits for any read of it, and so for the daemon. A daemon that did this itself
 //! could be killed in that wait, and would then never finish dying. And one that is frozen or dead
-//! gives no orders at all, so the warden keeps its own list of the files that have pages, and drops
-//! them when the daemon falls silent (R10).
-//!
-//! A thread in that wait keeps the mount alive, and only an answer to the read frees it. So when the
-//! supervisor is gone the warden fails every request itself, until the last of its threads is out.
+//! gives no orders at all, so the warden keeps its own [list](crate::guards) of files, and blinds them
+//! unless it is told in time that they are still watched.
 
-use std::collections::BTreeSet;
-use std::io::{self, ErrorKind, Read, Write};
-use std::net::Shutdown;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::collections::VecDeque;
+use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 use std::{fs, thread};
 
-use emberfs_types::{FileId, LEASE_TERM};
+use emberfs_types::{Errno, FileId, Instant, VolumeId};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::ioctl_fionread;
 use rustix::net::sockopt::socket_peercred;
-use rustix::process::{Pid, Signal, geteuid, kill_process};
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, geteuid, pidfd_getfd, pidfd_open};
 use serde::{Deserialize, Serialize};
 
+use crate::blinding::{self, BLIND};
 use crate::device::Device;
-use crate::{FailStop, Outage, intent, sys};
+use crate::guards::{Guards, now};
+use crate::intent::{self, Intent};
 
 /// Where the warden listens, in a node's runtime directory.
 pub const SOCKET: &str = "warden.sock";
-
-/// A daemon that has given no order for this long is frozen.
-pub const PATIENCE: Duration = Duration::from_millis(LEASE_TERM.as_millis() as u64 / 4);
 
 /// Between dropping pages and raising the size. A thread that has just taken hold of the last page
 /// reads the size next, and would take that page's padding for data if it were already raised.
@@ -46,40 +40,54 @@ const SETTLING: Duration = Duration::from_millis(1);
 /// commit, and waking a thread for it takes three times as long as carrying it out.
 const POLLING: Duration = Duration::from_millis(2);
 
-/// How often requests are failed once the supervisor is gone.
-const WINDING_UP: Duration = Duration::from_millis(1);
-
 /// The most orders that are carried out at once. Each may wait for a volume that is down.
 const THREADS_MAX: usize = 256;
 
-/// In the top directory, and for the warden alone, this and a file's number lead to that file.
-const LOOK: &str = ".emberfs-look-";
+/// More than a daemon has replies in hand.
+const REPLIES_MAX: usize = 4096;
 
 /// Orders and reports are padded to this length.
 pub const FRAME: usize = 64;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// Only shows that the daemon runs.
-    Stand,
-    /// The kernel is about to be given pages of the file.
-    Guard(FileId),
+    /// Sets a volume's deadline.
+    Stand(VolumeId, Instant),
+    /// The file is open for reading, and the kernel may be about to be given pages of it.
+    Guard { file: FileId, has_pages: bool },
     /// The file is closed. The kernel will drop its pages when it next opens it.
     Dismiss(FileId),
-    /// Drops all of the file's pages.
-    Purge(FileId),
+    /// A request is about to get a reply that would mislead, were it to come after the deadline.
+    Replying(InHand),
+    /// Gives a file that may be blind its size back, and reports.
+    Reveal(FileId),
     /// Has the kernel ask for the file's size if `look`, since nothing else makes it take a smaller
     /// one. Then drops the pages that hold `start..end`, raises the size, and reports. If
     /// `poll`, another is likely to follow, and a core can be spared to wait for it.
     Refresh { file: FileId, size: u64, look: bool, start: u64, end: u64, poll: bool },
-    /// Waits until the thread sleeps, and reports whether its write is an append.
+    /// Waits until the thread sleeps, and reports what it means by its request.
     Inspect { tid: u32, call: u64 },
+}
+
+/// A request, and the descriptor of the daemon's through which alone it can be answered.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct InHand {
+    pub volume: VolumeId,
+    pub unique: u64,
+    pub device: RawFd,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Report {
+    /// A new daemon is first given each of [`Guards::files`], and then `None`.
+    Inherited(Option<(FileId, bool)>),
+    /// With whether that succeeded.
+    Revealed(FileId, bool),
     Refreshed(FileId),
-    Inspected { call: u64, appends: bool },
+    Inspected {
+        call: u64,
+        intent: Intent,
+    },
 }
 
 pub fn frame(message: &impl Serialize) -> [u8; FRAME] {
@@ -88,178 +96,215 @@ pub fn frame(message: &impl Serialize) -> [u8; FRAME] {
     frame
 }
 
-/// The file that the warden means by a name.
-pub fn looked_for(name: &[u8]) -> Option<FileId> {
-    let number = str::from_utf8(name.strip_prefix(LOOK.as_bytes())?).ok()?.parse().ok()?;
-    Some(FileId::from_number(number))
-}
-
-/// The supervisor's hold on a warden, which ends when this does. As a descriptor, it is readable if
-/// the warden has died.
-#[derive(Debug)]
-pub struct Tether {
-    warden: Child,
-    line: UnixStream,
-}
-
-impl Tether {
-    /// Starts a program that will call [`be_warden`], and waits until a daemon can call it.
-    pub fn start(mut program: Command, device: BorrowedFd) -> io::Result<Self> {
-        // With a device of its own, it does not keep alive what a dead daemon has read.
-        let own = Device::open()?;
-        sys::attach(own.as_fd(), device)?;
-        let (line, theirs) = UnixStream::pair()?;
-        // What stops or kills the supervisor's process group must leave it to drop the pages.
-        let warden = program.stdin(OwnedFd::from(theirs)).stdout(own).process_group(0).spawn()?;
-        drop(program);
-        let tether = Self { warden, line };
-        (&tether.line).read_exact(&mut [0]).map(|()| tether)
-    }
-}
-
-impl AsFd for Tether {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.line.as_fd()
-    }
-}
-
-impl Drop for Tether {
-    fn drop(&mut self) {
-        _ = self.line.shutdown(Shutdown::Write);
-        rouse(self.warden.id());
-        _ = self.warden.wait();
-    }
-}
-
-/// Has a warden go on, if it has been stopped. Nobody else can do its work, and other machines wait.
-pub fn rouse(warden: u32) {
-    _ = Pid::from_raw(warden.cast_signed()).map(|pid| kill_process(pid, Signal::CONT));
-}
-
-/// Serves one daemon after another on the mount at `mount`, for as long as the [`Tether`] lasts.
-pub fn be_warden(mount: &Path, runtime_dir: &Path) -> io::Result<()> {
-    let path = runtime_dir.join(SOCKET);
-    _ = fs::remove_file(&path);
-    let listener = UnixListener::bind(&path)?;
-    fs::set_permissions(&path, PermissionsExt::from_mode(0o600))?;
-    let device = Device::new(io::stdout().as_fd().try_clone_to_owned()?)?;
-    let (mount, duty) = (mount.to_owned(), Arc::new(()));
-    let (on_duty, duties) = (Arc::downgrade(&duty), Arc::downgrade(&duty));
-    let serve = move || {
-        for daemon in listener.incoming().flatten() {
-            if socket_peercred(&daemon).is_ok_and(|peer| peer.uid == geteuid()) {
-                let (device, mount, duty) = (device.clone(), mount.clone(), duties.upgrade());
-                let (desk, threads, idle) = Default::default();
-                Arc::new(Warden { device, mount, daemon, desk, threads, idle, _duty: duty }).hire();
-            }
-        }
-    };
-    thread::Builder::new().name("warden".into()).spawn(serve)?;
-    let mut supervisor = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    _ = supervisor.write_all(&[0]).and_then(|()| supervisor.read_to_end(&mut Vec::new()));
-
-    drop(duty);
-    // Either fails only if the mount has ended, which frees every thread.
-    if let Ok(mut outage) = Outage::begin(io::stdout().as_fd(), FailStop::default()) {
-        while on_duty.strong_count() > 0 && outage.refuse().is_ok() {
-            thread::sleep(WINDING_UP);
-        }
-    }
-    Ok(())
-}
-
-/// The threads that serve one daemon. Whichever holds the desk takes the next order, and then
-/// carries it out itself, since a hand-off would cost more than most orders do.
-struct Warden {
+/// Whichever thread holds the desk takes the next order, and then carries it out itself, since a
+/// hand-off would cost more than most orders do.
+pub struct Warden {
     device: Device,
     mount: PathBuf,
-    daemon: UnixStream,
+    listener: UnixListener,
     desk: Mutex<Desk>,
+    /// A volume that has no deadline here is blind, or is being blinded.
+    guards: Mutex<Guards>,
     threads: AtomicUsize,
     /// How many of them hold the desk or wait for it.
     idle: AtomicUsize,
-    /// Keeps the process from ending.
-    _duty: Option<Arc<()>>,
+    has_daemon: AtomicBool,
 }
 
 #[derive(Default)]
 struct Desk {
-    guarded: BTreeSet<FileId>,
-    /// Those of them that are yet to be purged, because the daemon has fallen silent.
-    unguarded: Vec<FileId>,
-    polls_until: Option<Instant>,
-    is_silent: bool,
-    is_dead: bool,
+    daemon: Option<Arc<UnixStream>>,
+    /// The files that are to be blinded once their pages are gone.
+    paged: Vec<FileId>,
+    replies: VecDeque<InHand>,
+    polls_until: Instant,
+}
+
+impl Desk {
+    /// Gets in before a daemon that froze with a reply in hand. The kernel ignores the rest.
+    fn fail_replies(&mut self, volume: VolumeId) {
+        let (due, others): (VecDeque<_>, _) =
+            self.replies.drain(..).partition(|it| it.volume == volume);
+        self.replies = others;
+        // It is only borrowed, or it would keep alive what a dead daemon has read.
+        let borrow = |(daemon, reply): (&Arc<UnixStream>, &InHand)| -> io::Result<_> {
+            let daemon = pidfd_open(socket_peercred(daemon)?.pid, PidfdFlags::empty())?;
+            Device::new(pidfd_getfd(daemon, reply.device, PidfdGetfdFlags::empty())?)
+        };
+        if let Some(Ok(device)) = self.daemon.as_ref().zip(due.front()).map(borrow) {
+            for reply in due {
+                device.reply(reply.unique, Err(Errno::EIO));
+            }
+        }
+    }
+}
+
+/// Something that may have to wait for the kernel.
+enum Job {
+    Blind(FileId),
+    Ordered(Order, Arc<UnixStream>),
 }
 
 impl Warden {
-    fn hire(self: Arc<Self>) {
-        if self.threads.load(SeqCst) < THREADS_MAX {
-            self.threads.fetch_add(1, SeqCst);
-            if let Err(error) = thread::Builder::new().name("warden".into()).spawn(|| self.work()) {
-                tracing::error!(%error, "cannot start a thread to drop pages");
+    /// Begins to serve one daemon after another.
+    pub fn start(device: Device, mount: &Path, runtime_dir: &Path) -> io::Result<Arc<Self>> {
+        let (mount, path) = (mount.to_owned(), runtime_dir.join(SOCKET));
+        _ = fs::remove_file(&path);
+        let listener = UnixListener::bind(&path)?;
+        fs::set_permissions(&path, PermissionsExt::from_mode(0o600))?;
+        let (desk, guards, threads, idle, has_daemon) = Default::default();
+        let this =
+            Arc::new(Self { device, mount, listener, desk, guards, threads, idle, has_daemon });
+        this.clone().hire().map(|()| this)
+    }
+
+    /// What is left to do when the mount is about to end, since its descriptors outlive it.
+    pub fn blind_for_good(self: &Arc<Self>) -> impl FnOnce() + use<> {
+        let this = self.clone();
+        move || {
+            let files = std::mem::take(&mut *this.guards()).files;
+            for (file, has_pages) in files {
+                if has_pages {
+                    this.device.drop_pages(file.number(), 0..u64::MAX);
+                }
+                this.device.raise_size(file.number(), BLIND);
             }
         }
+    }
+
+    /// Whether a thread is waiting for the kernel, or may yet be told to.
+    pub fn is_busy(&self) -> bool {
+        self.has_daemon.load(SeqCst)
+            || self.idle.load(SeqCst) < self.threads.load(SeqCst)
+            || blinding::is_busy()
+    }
+
+    fn hire(self: Arc<Self>) -> io::Result<()> {
+        if self.threads.load(SeqCst) < THREADS_MAX {
+            thread::Builder::new().name("warden".into()).spawn(|| self.work())?;
+        }
+        Ok(())
     }
 
     fn work(self: Arc<Self>) {
+        self.threads.fetch_add(1, SeqCst);
         loop {
             self.idle.fetch_add(1, SeqCst);
-            let Some(order) = self.take_order() else { return };
-            if self.idle.fetch_sub(1, SeqCst) == 1 {
-                self.clone().hire();
+            let job = self.take_job();
+            if self.idle.fetch_sub(1, SeqCst) == 1
+                && let Err(error) = self.clone().hire()
+            {
+                tracing::error!(%error, "cannot start a thread to drop pages");
             }
-            if let Some(report) = self.carry_out(order) {
-                // If the daemon is gone, its successor starts afresh.
-                _ = (&self.daemon).write_all(&frame(&report));
+            match job {
+                Job::Blind(file) => self.purge_and_blind(file),
+                Job::Ordered(order, daemon) => self.carry_out(order, &daemon),
             }
         }
     }
 
-    /// The next order that may have to wait for the kernel, unless all is over.
-    fn take_order(&self) -> Option<Order> {
-        let mut desk = self.desk.lock().expect("nothing panics at the desk");
+    fn guards(&self) -> MutexGuard<'_, Guards> {
+        self.guards.lock().expect("nothing panics over the guards")
+    }
+
+    fn take_job(&self) -> Job {
+        let desk = &mut *self.desk.lock().expect("nothing panics at the desk");
         loop {
-            if let Some(file) = desk.unguarded.pop() {
-                return Some(Order::Purge(file));
-            } else if desk.is_dead {
-                return None;
+            if let Some(file) = desk.paged.pop() {
+                return Job::Blind(file);
             }
-            while desk.polls_until.is_some_and(|until| Instant::now() < until)
-                && ioctl_fionread(&self.daemon) == Ok(0)
-            {
+            let Some(daemon) = desk.daemon.clone() else {
+                self.has_daemon.store(false, SeqCst);
+                if self.wait(self.listener.as_fd(), desk) {
+                    desk.daemon = self.greet().ok().map(Arc::new);
+                }
+                continue;
+            };
+            while now() < desk.polls_until && ioctl_fionread(&daemon) == Ok(0) {
                 thread::yield_now();
             }
-            let order = next_order(&self.daemon, (!desk.is_silent).then_some(PATIENCE));
-            desk.is_silent = order.is_err();
-            match order {
-                Ok(Order::Stand) => {}
-                Ok(Order::Guard(file)) => drop(desk.guarded.insert(file)),
-                Ok(Order::Dismiss(file)) => drop(desk.guarded.remove(&file)),
-                Ok(order @ Order::Refresh { poll: true, .. }) => {
-                    desk.polls_until = Some(Instant::now() + POLLING);
-                    return Some(order);
+            if !self.wait(daemon.as_fd(), desk) {
+                continue;
+            }
+            match next_order(&daemon) {
+                Ok(Order::Stand(volume, deadline)) => {
+                    self.guards().deadlines.insert(volume, deadline);
                 }
-                Ok(order) => return Some(order),
-                Err(error) => {
-                    desk.unguarded = desk.guarded.iter().copied().collect();
-                    desk.is_dead = error.kind() != ErrorKind::WouldBlock;
+                Ok(Order::Guard { file, has_pages }) => {
+                    let mut guards = self.guards();
+                    let has_pages = has_pages || guards.files.get(&file) == Some(&true);
+                    guards.files.insert(file, has_pages);
+                    if !guards.deadlines.contains_key(&file.volume) {
+                        self.blind(file, has_pages, desk);
+                    }
+                }
+                Ok(Order::Dismiss(file)) => drop(self.guards().files.remove(&file)),
+                Ok(Order::Replying(reply)) => {
+                    desk.replies.truncate(REPLIES_MAX - 1);
+                    desk.replies.push_front(reply);
+                }
+                Ok(order) => {
+                    if let Order::Refresh { poll: true, .. } = order {
+                        desk.polls_until = now() + POLLING;
+                    }
+                    return Job::Ordered(order, daemon);
+                }
+                Err(_) => {
+                    desk.daemon = None;
+                    desk.replies.clear();
                 }
             }
         }
     }
 
-    fn carry_out(&self, order: Order) -> Option<Report> {
+    /// Whether there is something to read before the next deadline. That is acted on only if there
+    /// is not, so a daemon that has put one off in time knows that nothing was blinded.
+    fn wait(&self, source: BorrowedFd, desk: &mut Desk) -> bool {
+        let next = self.guards().deadlines.iter().map(|(&volume, &at)| (at, volume)).min();
+        let left = next.and_then(|(deadline, _)| (deadline - now()).try_into().ok());
+        let ready = poll(&mut [PollFd::new(&source, PollFlags::IN)], left.as_ref());
+        if let (Ok(0), Some((_, volume))) = (ready, next) {
+            desk.fail_replies(volume);
+            let mut guards = self.guards();
+            guards.deadlines.remove(&volume);
+            guards.files_in(volume).for_each(|(file, has_pages)| self.blind(file, has_pages, desk));
+        }
+        ready.is_ok_and(|ready| ready > 0)
+    }
+
+    fn greet(&self) -> io::Result<UnixStream> {
+        let (mut daemon, _) = self.listener.accept()?;
+        if socket_peercred(&daemon)?.uid != geteuid() {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        self.has_daemon.store(true, SeqCst);
+        let files = self.guards().files.clone().into_iter().map(Some).chain([None]);
+        let reports = files.flat_map(|file| frame(&Report::Inherited(file)));
+        daemon.write_all(&reports.collect::<Vec<_>>()).map(|()| daemon)
+    }
+
+    fn blind(&self, file: FileId, has_pages: bool, desk: &mut Desk) {
+        if has_pages { desk.paged.push(file) } else { self.device.raise_size(file.number(), BLIND) }
+    }
+
+    fn purge_and_blind(&self, file: FileId) {
+        blinding::purge(&self.device, file);
+        thread::sleep(SETTLING);
+        // Under the lock, so that it cannot come after the file has been revealed.
+        let guards = self.guards();
+        if !guards.deadlines.contains_key(&file.volume) && guards.files.contains_key(&file) {
+            self.device.raise_size(file.number(), BLIND);
+        }
+    }
+
+    fn carry_out(&self, order: Order, mut daemon: &UnixStream) {
+        // If the daemon is gone, its successor starts afresh.
+        let mut report = |report| drop(daemon.write_all(&frame(&report)));
         match order {
-            Order::Stand | Order::Guard(_) | Order::Dismiss(_) => None,
-            Order::Purge(file) => {
-                self.device.drop_pages(file.number(), 0..u64::MAX);
-                None
-            }
             Order::Refresh { file, size, look, start, end, .. } => {
                 if look {
                     // It fails only if the file or its volume is gone.
-                    _ = rustix::fs::lstat(self.mount.join(format!("{LOOK}{}", file.number())));
+                    _ = blinding::look(&self.mount, file, 0);
                 }
                 if start < end {
                     self.device.drop_pages(file.number(), start..end);
@@ -268,20 +313,21 @@ impl Warden {
                     thread::sleep(SETTLING);
                 }
                 self.device.raise_size(file.number(), size);
-                Some(Report::Refreshed(file))
+                report(Report::Refreshed(file));
+            }
+            Order::Reveal(file) => {
+                report(Report::Revealed(file, blinding::reveal(&self.mount, file)));
             }
             Order::Inspect { tid, call } => {
-                Some(Report::Inspected { call, appends: intent::await_appends(tid) })
+                report(Report::Inspected { call, intent: intent::inspect(tid) });
             }
+            _ => unreachable!("the rest is done at the desk"),
         }
     }
 }
 
-fn next_order(mut daemon: &UnixStream, patience: Option<Duration>) -> io::Result<Order> {
+fn next_order(mut daemon: &UnixStream) -> io::Result<Order> {
     let mut frame = [0; FRAME];
-    daemon.set_read_timeout(patience)?;
-    daemon.read_exact(&mut frame[..1])?;
-    daemon.set_read_timeout(None)?;
-    daemon.read_exact(&mut frame[1..])?;
+    daemon.read_exact(&mut frame)?;
     postcard::from_bytes(&frame).map_err(io::Error::other)
 }

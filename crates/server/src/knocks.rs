@@ -69,6 +69,12 @@ impl Server {
         self.by_process.contains_key(&process)
     }
 
+    /// Whether the library makes calls on an open file. For one that is being opened, that is
+    /// whether it is by a ticket.
+    pub fn has_bound(&self, handle: Handle) -> bool {
+        self.by_handle.contains_key(&handle)
+    }
+
     fn knocked(&self, knock: Knock, caller: &Caller) -> Option<ChannelId> {
         let id = ChannelId(knock.channel);
         (self.channels.get(&id)?.process == caller.process).then_some(id)

@@ -10,6 +10,7 @@ mod descriptors;
 mod faults;
 mod greedy;
 mod hostile;
+mod kernel;
 mod paths;
 mod privileges;
 

@@ -3,21 +3,26 @@
 #![allow(unsafe_code)]
 
 use std::fs::{self, File};
-use std::io::{self, IoSlice, Read, Seek, Write};
+use std::io::{self, IoSlice, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc;
-use std::thread;
 use std::time::Duration;
+use std::{ptr, thread};
 
-use emberfs_harness::{Cluster, Direction};
+use emberfs_harness::{Cluster, Direction, wait_for};
+use emberfs_types::LEASE_TERM;
 use memmap2::MmapOptions;
 use rustix::io::{ReadWriteFlags, pwritev2};
 
-use crate::{EMBERFS, assert_eio, cluster, in_time, inbox, save};
+use crate::{EMBERFS, assert_eio, cluster, in_time, inbox, read, save};
+
+/// Commands of `io_submit`.
+const READ: u64 = 0;
+const WRITE: u64 = 1;
 
 /// `inbox`, for writing in place.
 fn open(cluster: &Cluster, node: u32) -> File {
@@ -41,11 +46,19 @@ fn copy_file_range(file: &File, mut offset: u64, to: &Path) -> String {
     fs::read_to_string(to).unwrap()
 }
 
-/// Reads with `io_submit`, for which libc has neither a function nor the layouts.
-fn submit_read(file: &File, offset: u64) -> String {
-    let (mut context, mut bytes, mut event) = (0u64, [0u8; 256], [0i64; 4]);
-    let descriptor = u64::from(file.as_raw_fd().cast_unsigned()) << 32;
-    let request = [0, 0, descriptor, bytes.as_mut_ptr() as u64, bytes.len() as u64, offset, 0, 0];
+/// Makes one call with `io_submit`, for which libc has neither a function nor the layouts.
+fn submit(
+    file: &File,
+    command: u64,
+    flags: i32,
+    bytes: *const u8,
+    len: u64,
+    offset: u64,
+) -> io::Result<usize> {
+    let (mut context, mut event) = (0u64, [0i64; 4]);
+    let [flags, descriptor] =
+        [flags, file.as_raw_fd()].map(|it| u64::from(it.cast_unsigned()) << 32);
+    let request = [0, flags, descriptor | command, bytes as u64, len, offset, 0, 0];
     // SAFETY: all that the kernel is pointed to outlives the context.
     unsafe {
         assert_eq!(libc::syscall(libc::SYS_io_setup, 1, &raw mut context), 0);
@@ -53,7 +66,13 @@ fn submit_read(file: &File, offset: u64) -> String {
         assert_eq!(libc::syscall(libc::SYS_io_getevents, context, 1, 1, &raw mut event, 0usize), 1);
         libc::syscall(libc::SYS_io_destroy, context);
     }
-    String::from_utf8_lossy(&bytes[..usize::try_from(event[2]).unwrap()]).into_owned()
+    usize::try_from(event[2]).map_err(|_| io::Error::from_raw_os_error(-event[2] as i32))
+}
+
+fn submit_read(file: &File, offset: u64) -> io::Result<String> {
+    let mut bytes = [0; 256];
+    let len = submit(file, READ, 0, bytes.as_mut_ptr(), 256, offset)?;
+    Ok(String::from_utf8_lossy(&bytes[..len]).into_owned())
 }
 
 /// Runs `check` with the file open on the primary and changed elsewhere, the other way round, and
@@ -71,7 +90,7 @@ fn calls_that_read_through_the_kernels_memory_see_another_machines_change() {
     between_any_two(|cluster, here, there| {
         let (file, other) = (open(cluster, here), open(cluster, there));
         overwrite(&other, 5, " one");
-        assert_eq!(submit_read(&file, 5), " one");
+        assert_eq!(submit_read(&file, 5).unwrap(), " one");
         overwrite(&other, 9, " two");
         assert_eq!(sendfile(&file, 9).unwrap(), " two");
         overwrite(&other, 0, "SAVED");
@@ -153,6 +172,99 @@ fn racing_appends_by_flag_overwrite_nothing_and_sendfile_follows_them() {
     let all = fs::read_to_string(cluster.mount(1).join("inbox")).unwrap();
     assert_eq!(["<1>", "<2>"].map(|record| all.matches(record).count()), [EACH; 2]);
     assert_eq!(followed, all);
+}
+
+/// Repeats a call on node 2 while node 1 appends, and checks that none of those appends is lost.
+/// Gives what else the file then holds.
+fn beside_appends(times: usize, call: impl Fn(&File) + Send) -> String {
+    let cluster = cluster(3);
+    let (file, other) = (open(&cluster, 2), inbox(&cluster, 1).unwrap());
+    let appended = thread::scope(|scope| {
+        let calls = scope.spawn(move || (0..times).for_each(|_| call(&file)));
+        let append = || (!calls.is_finished()).then(|| save(&other, "<1>").unwrap());
+        std::iter::from_fn(append).count()
+    });
+    let all = fs::read_to_string(cluster.mount(3).join("inbox")).unwrap();
+    assert_eq!(all.matches("<1>").count(), appended);
+    all.replace("<1>", "")
+}
+
+#[test]
+fn racing_appends_by_io_submit_overwrite_nothing() {
+    let append = |file: &File| {
+        assert_eq!(submit(file, WRITE, libc::RWF_APPEND, b"<2>".as_ptr(), 3, 0).unwrap(), 3);
+    };
+    assert_eq!(beside_appends(200, append), format!("saved{}", "<2>".repeat(200)));
+}
+
+#[test]
+fn a_failed_io_submit_does_not_cut_the_file_to_the_size_that_the_kernel_remembers() {
+    let fail = |file: &File| assert!(submit(file, WRITE, 0, ptr::null(), 1, 1 << 30).is_err());
+    assert_eq!(beside_appends(200, fail), "saved");
+}
+
+#[test]
+fn no_end_of_file_outlasts_a_daemon_that_is_frozen_dead_or_cut_off() {
+    type Reader = fn(&File) -> io::Result<String>;
+    let reads: [Reader; 2] = [|file| sendfile(file, 5), |file| submit_read(file, 5)];
+    let cluster = cluster(5);
+    let (files, other) = ([2, 4, 5].map(|node| open(&cluster, node)), open(&cluster, 1));
+    assert_eq!(sendfile(&files[0], 0).unwrap(), "saved");
+    cluster.pause(2).unwrap();
+    cluster.kill(4).unwrap();
+    cluster.cut(5, None, Direction::Both).unwrap();
+    in_time(|| overwrite(&other, 5, " more"));
+
+    let (sender, sent) = mpsc::channel();
+    thread::scope(|scope| {
+        for (file, read) in files.iter().flat_map(|file| reads.map(|read| (file, read))) {
+            let sender = sender.clone();
+            scope.spawn(move || sender.send(read(file)));
+        }
+        thread::sleep(Duration::from_millis(200));
+        cluster.resume(2).unwrap();
+        cluster.heal(5).unwrap();
+    });
+    for answer in sent.try_iter().filter(|answer| !answer.as_ref().is_ok_and(|it| it == " more")) {
+        assert_eio(answer);
+    }
+
+    cluster.start(4).unwrap();
+    cluster.wait_until_healthy().unwrap();
+    for mut file in &files {
+        wait_for("the node to be back", || read(file).ok()).unwrap();
+        assert_eq!(sendfile(file, 0).unwrap(), "saved more");
+        assert_eq!(file.seek(SeekFrom::End(0)).unwrap(), 10);
+    }
+}
+
+#[test]
+fn a_node_that_has_yet_to_hear_of_a_takeover_gives_nothing_old() {
+    let cluster = cluster(4);
+    let (file, other) = (open(&cluster, 4), open(&cluster, 2));
+    assert_eq!(sendfile(&file, 0).unwrap(), "saved");
+    cluster.kill(1).unwrap();
+    cluster.cut(4, None, Direction::Both).unwrap();
+    cluster.wait_for_takeover(2, 1).unwrap();
+    overwrite(&other, 0, "SAVED more");
+    assert_eio(sendfile(&file, 5));
+    assert_eio(sendfile(&file, 0));
+}
+
+#[test]
+fn calls_that_go_by_the_kernels_size_wait_out_a_takeover() {
+    let cluster = cluster(4);
+    let [sent, mut sought, mut appended] = [(); 3].map(|()| inbox(&cluster, 4).unwrap());
+    cluster.kill(1).unwrap();
+    // Until it runs out, a lease would answer.
+    thread::sleep(LEASE_TERM * 2 / 3);
+    thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(sendfile(&sent, 0).unwrap().trim_end_matches('!'), "saved"));
+        scope.spawn(|| assert!((5..=6).contains(&sought.seek(SeekFrom::End(0)).unwrap())));
+        thread::sleep(LEASE_TERM / 4);
+        appended.write_all(b"!").unwrap();
+        assert_eq!(appended.stream_position().unwrap(), 6);
+    });
 }
 
 #[test]

@@ -23,6 +23,9 @@ impl Route {
         shared: &mut Shared,
     ) {
         self.keep_session(shared);
+        if role == Role::Remember && !matches!(call.op, Op::Create(_)) {
+            self.watch(call.file, writers);
+        }
         match (&call.op, call.handle) {
             (Op::Release, _) => {
                 self.release(&call, writers, shared);
@@ -31,9 +34,6 @@ impl Route {
             // Counted before it is answered, so that the file cannot be reclaimed in between.
             (Op::Open { .. }, Some(handle)) => writers.opened(handle, call.file),
             _ => {}
-        }
-        if role == Role::Remember && !matches!(call.op, Op::Create(_)) {
-            self.watched.insert(call.file.inode);
         }
         self.submit(Some(id), call, role, writers, shared);
     }

@@ -114,6 +114,8 @@ pub(crate) struct Route {
     cache: Cache,
     /// Open files, and those closed since the last renewal, that the kernel remembers.
     watched: BTreeSet<InodeId>,
+    /// Until when they are waited for: by this primary, or by one that it hands over to.
+    watched_until: Instant,
     /// Those of them that another writer has changed.
     disturbed: BTreeSet<InodeId>,
     /// Leased writes not yet committed, each with when it was last sent, and their total size.
@@ -154,6 +156,7 @@ impl Route {
             paused: BTreeMap::new(),
             cache: Cache::default(),
             watched: BTreeSet::new(),
+            watched_until: Instant::default(),
             disturbed: BTreeSet::new(),
             leased: VecDeque::new(),
             leased_bytes: 0,

@@ -295,6 +295,7 @@ impl Route {
         match response {
             ToSession::Renewed { sent, term, stuck, history } => {
                 self.valid_until = self.valid_until.max(sent + less_drift(term));
+                self.watched_until = self.watched_until.max(self.valid_until);
                 self.heard = self.heard.max(sent);
                 self.unreachable &= shared.now >= self.valid_until;
                 self.note_sign_of_life(sent, term, stuck);

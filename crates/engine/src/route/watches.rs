@@ -16,9 +16,19 @@ impl Route {
         self.watched.extend(writers.open_in(self.volume));
     }
 
-    /// Until when the primary will tell of every change to the file, if it is watched at all.
-    pub fn watched_until(&self, inode: InodeId) -> Option<Instant> {
-        self.watched.contains(&inode).then_some(self.valid_until)
+    pub fn is_watched(&self, inode: InodeId) -> bool {
+        self.watched.contains(&inode)
+    }
+
+    pub fn watched_until(&self) -> Instant {
+        self.watched_until
+    }
+
+    /// Begins a watch. If the file was open without one, the kernel may have missed anything.
+    pub(super) fn watch<L: Ledger>(&mut self, file: FileId, writers: &Writers<L>) {
+        if self.watched.insert(file.inode) && writers.is_open(file) {
+            self.disturbed.insert(file.inode);
+        }
     }
 
     pub fn handle_refreshed(&mut self, outdated: &Outdated, shared: &mut Shared) {

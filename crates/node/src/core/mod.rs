@@ -28,14 +28,14 @@ use std::time::Duration;
 
 use emberfs_channel::now;
 use emberfs_engine::{Admission, Admitted, Output};
-use emberfs_fuse::{Handles, Processes, Request, Session, Space};
+use emberfs_fuse::{Handles, Processes, Request, Session, Space, Watches};
 use emberfs_log::{FileJournal, MappedLedger};
 use emberfs_net::{Lane, Net, Settings, Tls};
 use emberfs_server::Server;
 use emberfs_server::opener::Opener;
 use emberfs_types::{
-    Answer, Call, CallId, Event, Instant, JournalMark, NodeId, Op, ProcessId, Role, StoreJob,
-    Timestamp,
+    Answer, Call, CallId, Event, FileId, Instant, JournalMark, NodeId, ProcessId, Role, StoreJob,
+    Timestamp, VolumeId,
 };
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -350,7 +350,8 @@ impl Core {
     }
 
     /// The library's knocks are answered here, and never reach the engine.
-    fn hand_in_from_mount(&mut self, id: CallId, mut call: Call) {
+    fn hand_in_from_mount(&mut self, id: CallId, call: Call) {
+        let Some(mut call) = self.session.vet(id, call, &Watching(&self.engine)) else { return };
         let Some(answer) = self.library.intercept(id, &mut call) else {
             return self.admit(id, call);
         };
@@ -380,11 +381,13 @@ impl Core {
         }
     }
 
-    fn role(&self, id: CallId, call: &Call) -> Role {
-        let may_map = self.about.config.shared_mappings && matches!(call.op, Op::Read { .. });
+    fn role(&mut self, id: CallId, call: &Call) -> Role {
         match if Server::owns(id) { Role::None } else { self.session.role(id, call) } {
-            // The library refreshes the kernel for its callers, when they are about to need it.
-            Role::Remember if !may_map && self.library.serves(call.caller.process) => Role::Plain,
+            // Each of the library's writes would have to be told to the kernel.
+            Role::Remember if self.library.serves(call.caller.process) => {
+                let by_ticket = call.handle.is_some_and(|handle| self.library.has_bound(handle));
+                self.session.spare_watch(id, by_ticket)
+            }
             role => role,
         }
     }
@@ -484,7 +487,7 @@ impl Core {
             self.poller.note_relay(now);
         }
         self.deadline = self.deadline.min(self.admission.deadline());
-        let tend_at = self.session.tend(now, |file| self.engine.watched_until(file));
+        let tend_at = self.session.tend(now, &Watching(&self.engine));
         self.deadline = self.deadline.min(tend_at);
         self.library.turn(|volume| self.engine.permit(volume));
         for job in self.jobs.drain(..) {
@@ -512,6 +515,18 @@ impl Core {
             self.engine.handle_event(Event::Flushed(mark));
         }
         Ok(is_news)
+    }
+}
+
+struct Watching<'a>(&'a Engine);
+
+impl Watches for Watching<'_> {
+    fn covers(&self, file: FileId) -> bool {
+        self.0.is_watched(file)
+    }
+
+    fn until(&self, volume: VolumeId) -> Instant {
+        self.0.watched_until(volume)
     }
 }
 

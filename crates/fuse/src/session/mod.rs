@@ -5,6 +5,8 @@
 //! there each daemon reads through a descriptor of its own: when that closes, the kernel fails what
 //! was read through it with `ECONNABORTED`, and the mount lives on through the supervisor's.
 
+mod doubts;
+
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::Path;
@@ -12,20 +14,20 @@ use std::sync::Arc;
 
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Errno, FileId, Instant, Kind, Name, Op, Outdated, Reply,
-    Role,
+    Role, VolumeId,
 };
 use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
 
 use crate::abi::{self, opcode};
+use crate::blinding::looked_for;
 use crate::decode::{Arguments, Decoded, decode, role};
 use crate::device::{Device, DeviceError, Parcel};
 use crate::encode::{Shape, encode};
 use crate::memory::Memory;
 use crate::notifier::{Intake, Notifier};
 use crate::opening::Opening;
-use crate::warden::{Order, looked_for};
-use crate::{FailStop, Handles, Processes, intent, powers, sys};
+use crate::{FailStop, Handles, Processes, powers, sys};
 
 /// How many requests [`Session::receive`] settles by itself before it lets the core go on.
 const SETTLED_MAX: usize = 64;
@@ -62,6 +64,8 @@ pub struct Session {
     reply: Vec<u8>,
     unanswered: Table,
     memory: Memory,
+    /// Answers that a blind file would make wrong, each with when it is given up.
+    deferred: Vec<(CallId, Answer, Instant)>,
     /// `None` unless replies are being held.
     parcels: Option<Vec<Parcel>>,
     fail_stop: FailStop,
@@ -92,10 +96,15 @@ enum Awaits {
         end: u64,
         shape: Shape,
     },
+    /// Word that the caller of an append, which was begun on a blind file, may try again.
+    Retry,
     /// An `fsync`, or attributes. The kernel does not keep those if it has been told anything since it
     /// asked, so its own size must be right by then.
-    Refresh(FileId, Shape),
-    Resize,
+    Refresh(Shape),
+    /// Attributes for a seek from the end, which goes by the kernel's own size.
+    Seek,
+    /// With the call, for as long as it may be a truncation that the kernel makes by itself.
+    Resize(Option<Call>),
     Space,
 }
 
@@ -128,6 +137,7 @@ impl Session {
             reply: Vec::new(),
             unanswered,
             memory: Memory::default(),
+            deferred: Vec::new(),
             parcels: None,
             fail_stop: FailStop::default(),
         })
@@ -145,12 +155,6 @@ impl Session {
         self.memory.connect(runtime_dir)
     }
 
-    /// Takes the warden's reports. A call that waited for one is to be made again, and then this.
-    pub fn hear_warden(&mut self) -> Option<(CallId, Call)> {
-        let (id, appends) = self.memory.hear_warden()?;
-        Some((CallId(id), self.write_again(CallId(id), appends)))
-    }
-
     /// Begins to put the kernel right about a file. [`Self::pop_refreshed`] says when it is.
     /// If it `may_poll`, the warden stays awake for more of the same.
     pub fn refresh(&mut self, outdated: Outdated, may_poll: bool) {
@@ -163,21 +167,21 @@ impl Session {
         self.memory.refreshed.pop_front()
     }
 
-    /// Drops the pages of files whose changes may soon go untold. `watched_until` gives `None` for
-    /// a file that is not watched. Returns when this must next be called.
-    pub fn tend(
-        &mut self,
-        now: Instant,
-        watched_until: impl Fn(FileId) -> Option<Instant>,
-    ) -> Instant {
-        self.memory.tend(now, watched_until)
-    }
-
     /// What an unanswered call has to do with the kernel's memory of its file. That is nothing if
     /// the call has been turned to another file than the kernel meant.
     pub fn role(&self, id: CallId, call: &Call) -> Role {
         let Unanswered { file, role, .. } = self.unanswered[&id];
         if file == call.file { role } else { Role::None }
+    }
+
+    /// Spares a call its watch, if it opens a file and will not read that through the kernel's pages:
+    /// because it only writes, or `is_direct`. Gives its role.
+    pub fn spare_watch(&mut self, id: CallId, is_direct: bool) -> Role {
+        let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
+        if matches!(&request.awaits, Awaits::Step(opening, _) if is_direct || !opening.reads()) {
+            request.role = Role::Plain;
+        }
+        request.role
     }
 
     /// The replies that have been held since the last call. From the first call on, whoever uses
@@ -208,22 +212,29 @@ impl Session {
     /// id, and its answer comes here too.
     #[must_use = "the caller waits for ever unless the further call is made"]
     pub fn answer(&mut self, id: CallId, answer: Answer) -> Option<Call> {
-        if answer == Err(Errno::EAGAIN)
-            && let Unanswered { role: Role::MayAppend, tid, .. } = self.unanswered[&id]
-        {
-            let appends = intent::appends(tid);
-            if appends.is_none() && self.memory.order(Order::Inspect { tid, call: id.0 }) {
-                return None;
-            }
-            return Some(self.write_again(id, appends == Some(true)));
+        if answer == Err(Errno::EAGAIN) && self.unanswered[&id].role == Role::MayAppend {
+            return self.inspect(id);
         }
-        let Unanswered { unique, tid, awaits, .. } = self.take(id);
-        let awaited = self.remember(&awaits, &answer);
+        if let Some(until) = self.must_wait(id, &answer) {
+            self.deferred.push((id, answer, until));
+            return None;
+        }
+        self.reply(id, answer)
+    }
+
+    fn reply(&mut self, id: CallId, answer: Answer) -> Option<Call> {
+        let request = self.take(id);
+        let awaited = self.remember(&request, &answer);
+        let Unanswered { unique, tid, awaits, .. } = request;
         let (shape, answer) = match awaits {
-            Awaits::Reply(shape) | Awaits::Write { shape, .. } | Awaits::Refresh(_, shape) => {
+            Awaits::Reply(shape) | Awaits::Write { shape, .. } | Awaits::Refresh(shape) => {
                 (shape, answer)
             }
-            Awaits::Resize => (Shape::Attributes, answer),
+            Awaits::Seek | Awaits::Resize(_) => (Shape::Attributes, answer),
+            Awaits::Retry => {
+                self.fail_stop.before_error(tid, Errno::EIO);
+                (Shape::Empty, answer.and(Err(Errno::EINTR)))
+            }
             Awaits::Step(mut opening, caller) => match opening.advance(answer, caller.uid) {
                 Some(answer) => (opening.shape(), answer),
                 None => return Some(step(&mut self.unanswered, unique, tid, opening, caller)),
@@ -252,7 +263,15 @@ impl Session {
 
     /// Tells the kernel of a size that it will not take from the answer itself. Gives the file, if
     /// the answer is to wait until the kernel is right about that.
-    fn remember(&mut self, awaits: &Awaits, answer: &Answer) -> Option<FileId> {
+    fn remember(&mut self, request: &Unanswered, answer: &Answer) -> Option<FileId> {
+        let Unanswered { awaits, role, .. } = request;
+        if let (Awaits::Step(opening, _), Role::Remember, &Ok(Reply::Found(file, _))) =
+            (awaits, role, answer)
+            && opening.reads()
+            && file.volume != VolumeId::BLANKS
+        {
+            self.memory.guard(file, false);
+        }
         match (awaits, answer.as_ref().ok()?) {
             (Awaits::Write { call, end: believed, .. }, &Reply::Written { end })
                 if end > *believed =>
@@ -265,7 +284,7 @@ impl Session {
                 self.memory.opened(file, inode.size);
                 return Some(file);
             }
-            (Awaits::Resize, &Reply::Found(file, inode)) => {
+            (Awaits::Resize(_), &Reply::Found(file, inode)) => {
                 self.memory.resized(file, inode.size);
                 // Until it is answered the kernel writes no page back, and so might not drop one.
                 return (!self.memory.has_pages(file)).then_some(file);
@@ -275,21 +294,7 @@ impl Session {
             }
             _ => {}
         }
-        if let Awaits::Refresh(file, _) = *awaits { Some(file) } else { None }
-    }
-
-    /// A write that was refused as [`Role::MayAppend`], now that it is known what it is.
-    fn write_again(&mut self, id: CallId, appends: bool) -> Call {
-        let Some(Unanswered { role, awaits: Awaits::Write { call, .. }, .. }) =
-            self.unanswered.get_mut(&id)
-        else {
-            panic!("request {id} is not a write");
-        };
-        *role = Role::Plain;
-        if let Op::Write(write) = &mut call.op {
-            write.offset.take_if(|_| appends);
-        }
-        call.clone()
+        matches!(awaits, Awaits::Refresh(_) | Awaits::Seek).then_some(request.file)
     }
 
     /// Whether any request has been received and not yet answered.
@@ -365,7 +370,9 @@ fn admit(
             let mut call = Call { caller, file, handle, op, arrival: arrival(unique) };
             let mut awaits = Awaits::Reply(shape);
             match &call.op {
-                Op::Read { .. } if role == Role::Remember => memory.page_in(file),
+                Op::Read { .. } if role == Role::Remember && file.volume != VolumeId::BLANKS => {
+                    memory.guard(file, true);
+                }
                 // Only a daemon that has since died can have given the kernel this page.
                 Op::Write(_) if role == Role::WriteBack && !memory.has_pages(file) => {
                     return Err(Errno::EIO);
@@ -374,12 +381,15 @@ fn admit(
                     let end = offset.saturating_add(write.data.len() as u64);
                     awaits = Awaits::Write { call: call.clone(), end, shape };
                 }
-                Op::SetAttr(change) if change.size.is_some() => awaits = Awaits::Resize,
+                Op::SetAttr(change) if change.size.is_some() => {
+                    awaits = Awaits::Resize(handle.map(|_| call.clone()));
+                }
                 Op::SetAttr(_) if header.uid != 0 => {
                     call.caller.groups = powers::groups_if_powerless(tid);
                 }
                 Op::GetAttr if memory.is_warden(process.pid) => role = Role::None,
-                Op::GetAttr | Op::Sync => awaits = Awaits::Refresh(file, shape),
+                Op::GetAttr if handle.is_some() => awaits = Awaits::Seek,
+                Op::GetAttr | Op::Sync => awaits = Awaits::Refresh(shape),
                 Op::Lookup(name) if memory.is_warden(process.pid) => {
                     call.file = looked_for(name.as_bytes()).ok_or(Errno::ENOENT)?;
                     (call.op, role) = (Op::GetAttr, Role::None);

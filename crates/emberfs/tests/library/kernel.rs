@@ -1,0 +1,58 @@
+//! Raw calls that go by the kernel's memory, on files that the library has opened (R15).
+
+use std::fs::{self, File};
+use std::io::{self, IoSlice, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+
+use rustix::io::{ReadWriteFlags, pwritev2};
+
+use crate::{check, raw_contents, wait_until_served};
+
+/// More than it takes to be given blanks.
+const OPENS: usize = 40;
+
+fn raw_sendfile(file: &File, mut offset: u64) -> String {
+    let (reader, writer) = io::pipe().unwrap();
+    rustix::fs::sendfile(writer, file, Some(&mut offset), 1 << 14).unwrap();
+    io::read_to_string(reader).unwrap()
+}
+
+#[test]
+fn a_raw_sendfile_sees_every_change_even_after_the_flags_are_set() {
+    check(|dir, other| {
+        wait_until_served(dir, || drop(fs::metadata(dir)));
+        for (round, writer) in [dir, other].into_iter().cycle().take(OPENS).enumerate() {
+            fs::write(dir.join("file"), "old").unwrap();
+            let file = File::options().read(true).write(round % 4 < 2).open(dir.join("file"));
+            let file = file.unwrap();
+            let flags = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_GETFL) };
+            assert_eq!(flags & (libc::O_DIRECT | libc::O_NOFOLLOW), 0);
+            assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETFL, flags) }, 0);
+            let writer = File::options().write(true).open(writer.join("file")).unwrap();
+            assert_eq!(raw_sendfile(&file, 0), "old");
+            writer.write_all_at(b"new and more", 0).unwrap();
+            writer.sync_all().unwrap();
+            assert_eq!(raw_sendfile(&file, 3), " and more");
+            assert_eq!(raw_sendfile(&file, 0), "new and more");
+        }
+    });
+}
+
+#[test]
+fn a_raw_append_by_flag_overwrites_nothing() {
+    check(|dir, other| {
+        wait_until_served(dir, || drop(fs::metadata(dir)));
+        let mut rival = File::options().append(true).create(true).open(other.join("file")).unwrap();
+        for round in 0..OPENS {
+            let file = File::options().read(round % 2 == 0).write(true).open(dir.join("file"));
+            let file = file.unwrap();
+            rival.write_all(b"<2>").unwrap();
+            pwritev2(&file, &[IoSlice::new(b"<1>")], 0, ReadWriteFlags::APPEND).unwrap();
+        }
+        assert_eq!(
+            String::from_utf8(raw_contents(&dir.join("file"))).unwrap(),
+            "<2><1>".repeat(OPENS)
+        );
+    });
+}
