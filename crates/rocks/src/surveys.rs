@@ -73,7 +73,9 @@ impl Awaited {
         let named = records.iter().position(|record| record.position.index == order.at)?;
         let last = (named..records.len()).find(|&at| !records[at].is_amid_pieces())?;
         order.at = records[last].position.index;
-        (last + 1 < records.len()).then(|| &records[..=last])
+        // A batch that bypasses the journal is committed only if a record of its last epoch is durable.
+        let may_cut = records[last].position.epoch == records.last()?.position.epoch;
+        (may_cut && last + 1 < records.len()).then(|| &records[..=last])
     }
 
     /// Takes the snapshot, if it is time.

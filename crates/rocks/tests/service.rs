@@ -66,6 +66,22 @@ fn a_survey_that_is_ordered_amid_the_pieces_of_a_write_takes_in_the_write() {
 }
 
 #[test]
+fn a_survey_does_not_part_an_earlier_epochs_records_from_those_that_commit_them() {
+    let mut records = mailboxes(2, 3000).0.records;
+    records.last_mut().unwrap().position.epoch.0 += 1;
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::start(dir.path());
+    store.service.survey(SurveyOrder { id: 1, volume: VOLUME, at: Index(1), mb_per_second: 100 });
+    store.service.submit(StoreJob::Digest(VOLUME, records));
+    let mut found = None;
+    eventually(|| {
+        found = store.service.try_recv_finding();
+        found.is_some()
+    });
+    assert_eq!(found, Some((1, Finding::Missed)));
+}
+
+#[test]
 fn random_histories_survive_restarts_and_imports() {
     for seed in 0..4 {
         let (dir, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
