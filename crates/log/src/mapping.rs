@@ -27,7 +27,7 @@ use crate::aio::Aio;
 /// How many threads read an image in. Most of their time goes on faulting its memory in.
 const READERS: usize = 8;
 /// The most that each asks of the disk at once, so that others' flushes do not queue behind it all.
-const READ_STEP: usize = 256 << 10;
+const READ_STEP: usize = 64 << 10;
 const HUGE_PAGE: usize = 2 << 20;
 
 /// The part of a mapping that any thread may flush.

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, IoSlice, IoSliceMut};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
@@ -27,6 +27,9 @@ use crate::writeback::Writeback;
 
 /// How many segments are kept open for reading.
 const OPEN_MAX: usize = 256;
+
+/// How much of a deleted segment is freed at a time.
+const REMOVAL_STEP: u64 = 4 << 20;
 
 /// About how much is written at a time, which takes some 70 µs.
 const PIECE: usize = 128 << 10;
@@ -179,7 +182,7 @@ impl Segments {
             let path = self.path(segment);
             bytes = bytes.saturating_sub(fs::metadata(&path).map_or(0, |file| file.len()));
             self.open.remove(&segment);
-            if let Err(error) = fs::remove_file(path) {
+            if let Err(error) = remove_in_steps(&path) {
                 tracing::warn!(segment, %error, "cannot delete an empty segment");
             }
         }
@@ -188,6 +191,23 @@ impl Segments {
     fn path(&self, segment: u64) -> PathBuf {
         self.dir.join(format!("{segment:010}"))
     }
+}
+
+/// A file system may discard the blocks that it frees, and the journal's flush would wait for that.
+/// So they are freed a few at a time, and the disk is left alone for as long again.
+fn remove_in_steps(path: &Path) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    fs::remove_file(path)?;
+    let found = file.metadata()?;
+    // A backup may have given it another name.
+    let mut len = if found.nlink() == 0 { found.len() } else { 0 };
+    while len > REMOVAL_STEP {
+        let began = Instant::now();
+        len -= REMOVAL_STEP;
+        file.set_len(len)?;
+        std::thread::sleep(began.elapsed());
+    }
+    Ok(())
 }
 
 /// To note the time of a read, the kernel may wait for its own journal. Only a file's owner may
