@@ -5,8 +5,8 @@
 //! for the mount's one rename lock. Nothing says when it began. So a call that comes just after a
 //! *stall*, which is a late answer, is taken to have waited through it, and gets what is left.
 //!
-//! That guess costs an error only if the call must wait long too: after a second fault, or where
-//! everything takes seconds.
+//! That guess costs an error only if the call must wait long too. Stalls in a row add up only from an
+//! *outage*, or on slow disks every call of a busy spell would be taken for the same.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,9 +22,8 @@ const LATE: Duration = Duration::from_millis(250);
 /// How long after a stall a call may have been behind it: enough for hundreds to leave a queue.
 const WAKE: Duration = Duration::from_millis(750);
 
-/// Stalls in a row count as one only if either is this long. Otherwise a slow disk would have
-/// every call in a busy spell taken for the same.
-const LONG: Duration = Duration::from_millis(LEASE_TERM.as_millis() as u64 / 2);
+/// A wait this long is an outage even if the primary is heard: it is for a holder's term to run out.
+const LONG: Duration = Duration::from_millis(LEASE_TERM.as_millis() as u64 * 3 / 4);
 
 /// How long the queue behind a call that has timed out is given to fail.
 const DRAIN: Duration = Duration::from_millis(300);
@@ -35,6 +34,18 @@ const _: () = assert!(CALL_DEADLINE.saturating_add(WAKE).as_nanos() <= WAIT_MAX.
 pub(crate) struct Stall {
     began: Instant,
     ended: Instant,
+    is_outage: bool,
+}
+
+/// What is known of a call's wait when it ends.
+#[derive(Clone, Copy)]
+pub(crate) struct Wait {
+    pub arrived: Instant,
+    pub deadline: Instant,
+    pub behind: Option<Stall>,
+    /// The primary was silent for some of it.
+    pub met_silence: bool,
+    pub has_failed: bool,
 }
 
 /// Who may be held up by whom.
@@ -67,10 +78,6 @@ impl Stall {
         (self.began + WAIT_MAX).max(arrived + LATE)
     }
 
-    fn is_long(self) -> bool {
-        self.ended - self.began >= LONG
-    }
-
     /// Whether a system call that has waited through it may still be under way.
     fn is_recent(self, now: Instant) -> bool {
         now <= self.ended + WAKE && now < self.began + WAIT_MAX + LATE
@@ -93,40 +100,24 @@ impl Stalls {
             && queues(call, role).any(|it| self.draining.get(&it).is_some_and(|&until| now < until))
     }
 
-    /// Notes how long a call took, and the stall that it was `behind`.
-    pub fn note_answer(
-        &mut self,
-        call: &Call,
-        role: Role,
-        (behind, arrived): (Option<Stall>, Instant),
-        now: Instant,
-    ) {
-        if now - arrived < LATE {
+    pub fn note_answer(&mut self, call: &Call, role: Role, wait: Wait, now: Instant) {
+        let waited = now - wait.arrived;
+        if waited < LATE {
             return;
         }
-        let own = Stall { began: arrived, ended: now };
-        let joined = behind
-            .filter(|earlier| now - arrived >= WAKE && (earlier.is_long() || own.is_long()))
-            .map(|earlier| Stall { ended: now, ..earlier })
+        let is_outage = wait.met_silence || waited >= LONG;
+        let joined = (wait.behind)
+            .filter(|earlier| waited >= WAKE && (earlier.is_outage || is_outage))
+            .map(|earlier| Stall { ended: now, is_outage: true, ..earlier })
             .filter(|joined| joined.is_recent(now));
-        let stall = joined.unwrap_or(own);
+        let stall = joined.unwrap_or(Stall { began: wait.arrived, ended: now, is_outage });
         for scope in scopes(call, role) {
             let recent = self.recent.entry(scope).or_default();
             while recent.pop_back_if(|it| it.began >= stall.began).is_some() {}
             recent.push_back(stall);
         }
-    }
-
-    /// Notes that a call has failed. That is a timeout if it came to its deadline, or as near as a
-    /// primary's refusal does.
-    pub fn note_failure(
-        &mut self,
-        call: &Call,
-        role: Role,
-        (arrived, deadline): (Instant, Instant),
-        now: Instant,
-    ) {
-        if now - arrived >= LATE && deadline - now < LATE {
+        // A primary refuses a parked call a little before its deadline.
+        if wait.has_failed && wait.deadline - now < LATE {
             self.draining.extend(queues(call, role).map(|queue| (queue, now + DRAIN)));
         }
     }

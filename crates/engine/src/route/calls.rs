@@ -11,6 +11,7 @@ use super::{Pending, Route, Sent};
 use crate::Shared;
 use crate::message::{Answered, Ask, InSession, Once, Ticket};
 use crate::primary::lock_files::{DISOWNED, is_lock_file};
+use crate::stalls::Wait;
 use crate::writers::{Unconfirmed, Writers};
 
 impl Route {
@@ -101,7 +102,7 @@ impl Route {
         for pending in std::mem::take(&mut self.queued) {
             if let Some(id) = pending.id.filter(|_| is_misrouted(&pending.call)) {
                 self.barriers.lower(&pending.call);
-                pending.note_answer(shared);
+                self.note_wait(&pending, false, shared);
                 withdrawn.push((id, pending.call, pending.role));
             } else {
                 self.queued.push_back(pending);
@@ -374,11 +375,8 @@ impl Route {
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
-        pending.note_answer(shared);
-        let Pending { id, call, role, arrived, deadline, .. } = pending;
-        if answer == Err(Errno::EIO) {
-            shared.stalls.note_failure(&call, role, (arrived, deadline), shared.now);
-        }
+        self.note_wait(&pending, answer == Err(Errno::EIO), shared);
+        let Pending { id, call, role, .. } = pending;
         self.barriers.lower(&call);
         if let Arrival::Logged(_) = call.arrival {
             count_down(&mut shared.logged, &call.file);
@@ -397,6 +395,14 @@ impl Route {
         }
         if let Some(id) = id {
             shared.answers.push_back((id, answer));
+        }
+    }
+
+    fn note_wait(&self, pending: &Pending, has_failed: bool, shared: &mut Shared) {
+        if let Pending { id: Some(_), ref call, role, arrived, deadline, behind, .. } = *pending {
+            let met_silence = arrived < self.silence_ended || self.is_silent(shared.now);
+            let wait = Wait { arrived, deadline, behind, met_silence, has_failed };
+            shared.stalls.note_answer(call, role, wait, shared.now);
         }
     }
 
@@ -510,8 +516,7 @@ impl Route {
             return shared.wake_at(deadline);
         }
 
-        let is_silent = now >= self.valid_until || now - self.heard > 2 * RENEW;
-        if is_silent && !self.unreachable {
+        if (now >= self.valid_until || self.is_silent(now)) && !self.unreachable {
             tracing::warn!(volume = %self.volume, "no primary answers: calls fail until one does");
             self.unreachable = true;
         }
@@ -568,13 +573,6 @@ fn unlocking(call: &Call, lock: Lock) -> Call {
 }
 
 impl Pending {
-    fn note_answer(&self, shared: &mut Shared) {
-        if self.id.is_some() {
-            let Self { call, role, behind, arrived, .. } = self;
-            shared.stalls.note_answer(call, *role, (*behind, *arrived), shared.now);
-        }
-    }
-
     fn waits_for_lock(&self) -> bool {
         matches!(self.call.op, Op::Lock { wait: true, .. }) && !self.interrupted
     }

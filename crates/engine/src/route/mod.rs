@@ -97,6 +97,7 @@ pub(crate) struct Route {
     /// call's deadline runs from then, since one system call may be several calls (R11).
     asked: Instant,
     silent_since: Option<Instant>,
+    silence_ended: Instant,
     /// A call has timed out and the primary is still silent, so others fail without waiting. The
     /// kernel queues callers behind its own locks, and their waits must not add up (R11).
     unreachable: bool,
@@ -146,6 +147,7 @@ impl Route {
             used: now,
             asked: now,
             silent_since: None,
+            silence_ended: now,
             unreachable: false,
             accepts_logged: None,
             queued: VecDeque::new(),

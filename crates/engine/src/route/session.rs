@@ -125,9 +125,16 @@ impl Route {
         (self.unreachable, self.silent_since) = (false, None);
     }
 
+    pub(super) fn is_silent(&self, now: Instant) -> bool {
+        self.silent_since.is_some_and(|since| now - since > RENEW)
+    }
+
     /// The primary has answered a renewal, with `term` left of its own lease. One that has lost touch
     /// with its replicas, or is `stuck`, can commit nothing, so it counts as silent from then.
     fn note_sign_of_life(&mut self, sent: Instant, term: Duration, stuck: Duration) {
+        if self.is_silent(sent) {
+            self.silence_ended = sent;
+        }
         let isolated = less_drift(LEASE_TERM).saturating_sub(term).max(stuck);
         self.silent_since = if isolated > ISOLATION {
             Some(Instant(sent.0.saturating_sub(isolated.as_nanos() as u64)) + RENEW_BUSY)

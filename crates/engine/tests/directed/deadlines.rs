@@ -134,7 +134,11 @@ fn a_path_has_five_seconds_however_many_of_its_steps_are_held_up() {
     let dir = Open { file: FileId::ROOT, ..rig.create(D) };
     let began = rig.now();
     for name in ["a", "b"] {
-        assert_eq!(delayed(&mut rig, dir, lookup(name), 1600), Err(Errno::ENOENT));
+        rig.lose(|from, _, _| from == D);
+        let step = rig.begin_mounted(dir, lookup(name));
+        rig.run(Duration::from_millis(1600));
+        rig.heal();
+        assert_eq!(rig.finish(step), Err(Errno::ENOENT));
         rig.call_as(Role::Plain, dir, Op::GetAttr).unwrap();
     }
     rig.lose(|_, _, message| message.contains("Ask"));
@@ -149,7 +153,7 @@ fn calls_that_are_only_slow_do_not_fail_however_long_that_lasts() {
     rig.lose(|from, to, _| from == A || to == A);
     rig.call_as(Role::Plain, open, durable()).unwrap();
     rig.heal();
-    for millis in [400, 400, 400, 400, 400, 1200, 1200, 1200, 1200, 1200] {
+    for millis in [400, 400, 400, 400, 400, 1200, 1800, 900, 1200, 1800, 900] {
         delayed(&mut rig, open, durable(), millis).unwrap();
     }
 }
