@@ -16,6 +16,8 @@ const PARCELS_PER_STEP: usize = 4;
 #[derive(Clone, Default)]
 pub struct FakeJournal {
     capacity: usize,
+    /// While this is set it has no room, as if other volumes' records could not be released.
+    pub is_jammed: bool,
     /// How many released records a volume still has at recovery.
     leftovers: u64,
     pub durable: BTreeMap<VolumeId, JournalCopy>,
@@ -86,7 +88,7 @@ impl Journal for FakeJournal {
         entry: &JournalEntry,
     ) -> Result<JournalMark, JournalFull> {
         let needs_room = matches!(entry, JournalEntry::Record(record) if !record.makes_room());
-        if needs_room && self.used + size(entry) > self.capacity {
+        if needs_room && (self.is_jammed || self.used + size(entry) > self.capacity) {
             return Err(JournalFull);
         }
         self.used += size(entry);
@@ -101,11 +103,11 @@ impl Journal for FakeJournal {
     }
 
     fn fill(&self) -> f64 {
-        (self.used as f64 / self.capacity as f64).min(1.0)
+        if self.is_jammed { 1.0 } else { (self.used as f64 / self.capacity as f64).min(1.0) }
     }
 
     fn room(&self) -> usize {
-        self.capacity.saturating_sub(self.used + OVERHEAD)
+        if self.is_jammed { 0 } else { self.capacity.saturating_sub(self.used + OVERHEAD) }
     }
 }
 

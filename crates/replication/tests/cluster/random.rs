@@ -38,6 +38,8 @@ struct Storm {
     has_moves: bool,
     /// Whether disks are at times too full to hold an import beside a copy.
     has_full_disks: bool,
+    /// The chance that a journal has no room at all, from one fault to the next.
+    jams: f64,
 }
 
 impl Storm {
@@ -68,6 +70,7 @@ impl Storm {
             damaged: Vec::new(),
             has_moves: seed.is_multiple_of(2),
             has_full_disks: seed % 5 < 2,
+            jams: 0.0,
             world,
         }
     }
@@ -77,6 +80,10 @@ impl Storm {
     }
 
     fn strike(&mut self) {
+        for id in NODES.into_iter().filter(|_| self.jams > 0.0) {
+            let is_jammed = self.world.rng.random_bool(self.jams);
+            self.world.set_jammed(id, is_jammed);
+        }
         let volume = self.pick(&self.volumes.clone());
         let holders: Vec<_> = self.world.holders(volume).into_iter().collect();
         let (node, other) = (self.pick(&holders), self.pick(&holders));
@@ -243,6 +250,7 @@ impl Storm {
             world.resume(id);
             world.start(id);
             world.set_space_low(id, false);
+            world.set_jammed(id, false);
             world.scrub(id);
         }
         world.confirm_map();
@@ -369,6 +377,13 @@ fn random_faults_jam_no_journals_for_good() {
     let fails = |&seed: &u64| catch_unwind(|| weather_a_storm_in_a_crowd(seed)).is_err();
     let failed: Vec<_> = seeds().step_by(7).filter(fails).take(10).collect();
     assert_eq!(failed, [0; 0], "these seeds failed");
+}
+
+#[test]
+fn random_faults_lose_nothing_that_has_bypassed_a_journal() {
+    let fails =
+        |&seed: &u64| catch_unwind(|| weather(Storm { jams: 0.6, ..Storm::new(seed) })).is_err();
+    assert_eq!(seeds().filter(fails).take(10).collect::<Vec<_>>(), [0; 0], "these seeds failed");
 }
 
 #[test]

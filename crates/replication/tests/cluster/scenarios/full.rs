@@ -6,6 +6,7 @@ use emberfs_types::{
     Epoch, Index, Journal, JournalEntry, LEASE_TERM, NodeId, Position, Record, VolumeId,
 };
 
+use super::{V, expect_primary, running, running_with, status};
 use crate::world::{A, B, C, FOUNDERS, Setup, World, ms};
 
 const VOLUMES: u32 = 32;
@@ -107,9 +108,30 @@ fn a_crash_at_any_moment_of_unjamming_loses_nothing() {
 
 #[test]
 fn other_primaries_leave_a_slow_node_room_for_its_own_volume() {
-    let mut world = super::running_with(Setup { volumes: 3, ..Setup::default() });
+    let mut world = running_with(Setup { volumes: 3, ..Setup::default() });
     world.node(A).job_time = ms(500);
     let is_shut_out =
         |world: &mut World| !world.act(A, |core, _| core.can_append(VolumeId(0), 200)).unwrap();
     assert_eq!(world.run_until(ms(3000), is_shut_out), None);
+}
+
+#[test]
+fn replicas_with_no_room_at_all_go_on_committing_and_can_take_over() {
+    let mut world = running();
+    for node in [B, C] {
+        world.set_jammed(node, true);
+    }
+    world.write_interval = None;
+    world.run(ms(300));
+    let append = |world: &mut World| world.act(A, |core, _| core.append(V, vec![0; 99].into()));
+    let index = append(&mut world).unwrap().index;
+    world.run(ms(100));
+    assert_eq!(status(&world, A).committed, index);
+
+    // Both are left with records that they could neither write nor digest yet.
+    world.node(A).is_disk_hung = true;
+    append(&mut world);
+    world.run(ms(10));
+    world.crash(A);
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(100));
 }

@@ -367,6 +367,11 @@ impl World {
         self.scrub(id);
     }
 
+    pub fn set_jammed(&mut self, id: NodeId, is_jammed: bool) {
+        let Node { core, disk, .. } = self.node(id);
+        core.as_mut().map_or(&mut disk.journal, |core| core.journal_mut()).is_jammed = is_jammed;
+    }
+
     pub fn set_space_low(&mut self, id: NodeId, low: bool) {
         self.act(id, |core, now| core.handle_event(now, Event::Store(StoreEvent::Space { low })));
     }

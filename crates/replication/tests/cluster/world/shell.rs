@@ -215,6 +215,7 @@ impl World {
                 }
             }
             Output::Store(job) => {
+                self.check_job(id, &job);
                 let node = self.node(id);
                 node.jobs.push_back(job);
                 if node.jobs.len() == 1 {
@@ -228,6 +229,24 @@ impl World {
             }
             Output::Remember(entry) => drop(self.node(id).memory.insert(entry.volume, *entry)),
             Output::Notice(notice) => self.take_notice(id, notice),
+        }
+    }
+
+    /// What is digested beyond the commit must end in the present epoch, and go to no other copy.
+    fn check_job(&self, id: NodeId, job: &StoreJob) {
+        let node = &self.nodes[&id];
+        let committed = |volume| node.core.as_ref().unwrap().committed(volume);
+        match *job {
+            StoreJob::Digest(volume, ref records) => {
+                let end = records.last().unwrap().position;
+                let is_current = || end.epoch == self.status(id, volume).unwrap().epoch;
+                assert!(end.index <= committed(volume) || is_current(), "{end} could yet lose");
+            }
+            StoreJob::BeginExport(_, volume, _) => {
+                let digested = node.disk.store.now.get(&volume).map(|it| it.stored.digested.index);
+                assert!(digested <= Some(committed(volume)), "exporting what is not committed");
+            }
+            _ => {}
         }
     }
 
