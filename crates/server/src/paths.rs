@@ -17,8 +17,16 @@ const SET_ID: u16 = 0o6000;
 const WRITE: u8 = libc::W_OK as u8;
 const DONE: Conclusion = Conclusion::Outcome(Outcome::Done);
 
-/// The owner whose files the process has a blank for, if it has one, and a handle for it.
-type Offer = Option<(Owner, Handle)>;
+/// What an `open` can have of blanks.
+#[derive(Clone, Copy)]
+enum Offer {
+    /// It would not take one.
+    Unwanted,
+    /// The process has none.
+    OutOfStock,
+    /// The next is for this owner's files, and would be opened in the engine as this handle.
+    Next(Owner, Handle),
+}
 
 /// A path and where it starts.
 struct Place(Reached, Bytes);
@@ -54,8 +62,12 @@ pub fn job(
         _ => Start::Mount,
     };
     let (first, second) = (place(start, first)?, place(to, second)?);
-    let takes_blank = matches!(call, PathCall::Open { takes_blank: true, .. });
-    let offer = channel.stock.fits().filter(|_| takes_blank).map(|it| (it, handles.allocate()));
+    let offer = match call {
+        PathCall::Open { takes_blank: true, .. } => {
+            channel.stock.fits().map_or(Offer::OutOfStock, |it| Offer::Next(it, handles.allocate()))
+        }
+        _ => Offer::Unwanted,
+    };
     Ok(Job::new(vouched, move |it| async move { it.run(call, first, second, offer).await }))
 }
 
@@ -84,8 +96,8 @@ impl Walker {
                 }
                 self.target(file).await.map(Conclusion::Data)
             }
-            PathCall::Open { flags, mode, binding, takes_blank } => {
-                self.open(place, flags, mode, binding, takes_blank.then_some(offer)).await
+            PathCall::Open { flags, mode, binding, .. } => {
+                self.open(place, flags, mode, binding, offer).await
             }
             PathCall::MakeDirectory { mode } => {
                 let (dir, name) = self.vacancy(place).await?;
@@ -149,7 +161,7 @@ impl Walker {
         flags: i32,
         mode: u16,
         binding: Binding,
-        offer: Option<Offer>,
+        offer: Offer,
     ) -> Result<Conclusion, Stop> {
         let ((file, inode), created) = if flags & libc::O_CREAT == 0 {
             (self.reach(place, flags & libc::O_NOFOLLOW == 0).await?, false)
@@ -162,16 +174,16 @@ impl Walker {
         // The kernel keeps a running program from being written, and judges set-id bits.
         let is_plain = inode.mode & (SET_ID | 0o111) == 0
             && (created || (flags & libc::O_TRUNC == 0 && self.permits(&inode, WRITE)));
-        let Some(offer) = offer.filter(|_| is_plain) else { return Ok(Conclusion::Ticket(ticket)) };
-        let mut handle = offer.filter(|&(owner, _)| owner == (inode.uid, inode.gid)).map(|it| it.1);
-        if handle.is_some() {
-            match self.ask_through(file, handle, Op::Open { access: WRITE }).await {
-                Ok(_) => {}
-                Err(failed @ Stop::Fail(Errno::EIO)) => return Err(failed),
-                Err(_) => handle = None,
+        match if is_plain { offer } else { Offer::Unwanted } {
+            Offer::Unwanted => Ok(Conclusion::Ticket(ticket)),
+            Offer::Next(owner, handle) if owner == (inode.uid, inode.gid) => {
+                match self.ask_through(file, Some(handle), Op::Open { access: WRITE }).await {
+                    Err(failed @ Stop::Fail(Errno::EIO)) => Err(failed),
+                    opened => Ok(Conclusion::Plain(ticket, opened.ok().map(|_| handle))),
+                }
             }
+            Offer::Next(..) | Offer::OutOfStock => Ok(Conclusion::Plain(ticket, None)),
         }
-        Ok(Conclusion::Plain(ticket, handle))
     }
 
     async fn find_or_create(
