@@ -13,7 +13,7 @@ use crate::post;
 pub const SOCKET: &str = "channel.sock";
 
 /// Changes with the layout or the protocol. A library of another version uses the mount.
-const VERSION: u16 = 5;
+const VERSION: u16 = 6;
 
 /// What a node says to a process that connects. The process log and the board come with it.
 #[derive(Clone, Copy, Debug)]

@@ -88,7 +88,7 @@ pub enum PathCall {
     /// Gives [`Outcome::Data`].
     ReadLink,
     /// Finds or creates a regular file, and gives [`Outcome::Ticket`], or if `takes_blank` perhaps
-    /// [`Outcome::Blank`].
+    /// [`Outcome::Blank`]. A directory gives [`Outcome::Directory`].
     Open { flags: i32, mode: u16, binding: Binding, takes_blank: bool },
     /// `mkdir`.
     MakeDirectory { mode: u16 },
@@ -142,4 +142,6 @@ pub enum Outcome {
     /// The file is open, as the descriptor that waits in the socket with the number of `blank`.
     /// Any before that one are of no use.
     Blank { file: FileId, created: bool, blank: FileId },
+    /// The path leads to this directory. If the kernel opens it next, that open gets the binding.
+    Directory(FileId),
 }

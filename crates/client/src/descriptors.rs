@@ -70,6 +70,15 @@ impl Entry {
         u64::from(tag) << 32 | u64::from(binding.0)
     }
 
+    /// The binding, if this entry is about the open file that has this tag.
+    fn binding(&self, signal: u8, cached: &Statx) -> Option<Binding> {
+        let state = self.state.load(Acquire);
+        let is_same = signal != 0
+            && state >> 32 == u64::from(signal)
+            && self.file.load(Relaxed) == cached.stx_ino;
+        is_same.then_some(Binding(state as u32))
+    }
+
     /// A grant is good for one binding, on one link.
     fn grant(binding: Binding, link: &Link) -> u64 {
         u64::from(binding.0) << 32 | u64::from(link.serial)
@@ -86,7 +95,7 @@ fn tag(fd: BorrowedFd, binding: Binding) -> Option<u8> {
     sys::set_signal(fd, tag).map(|()| tag)
 }
 
-/// Notes a descriptor that has just been opened, with a ticket or as a blank.
+/// Notes a descriptor that has just been opened, after a walk by the node.
 pub fn opened(fd: BorrowedFd, file: FileId, blank: Option<FileId>, binding: Binding) {
     if let Some(entry) = entry(fd.as_raw_fd()) {
         let state = tag(fd, binding).map_or(UNKNOWN, |tag| Entry::state(binding, tag));
@@ -154,6 +163,13 @@ pub fn look(fd: BorrowedFd) -> Option<(&'static Process, MountId, Statx)> {
     None
 }
 
+/// The binding of a directory that [`look`] has found, if the library opened it. It cannot get
+/// another: the kernel keeps a directory's locks to itself, so there is no way to knock.
+pub fn directory(fd: BorrowedFd, cached: &Statx) -> Option<Binding> {
+    let (entry, signal) = (entry(fd.as_raw_fd())?, sys::signal(fd)?);
+    entry.binding(signal, cached)
+}
+
 /// A descriptor that is open on a regular file of a mount, just now.
 pub struct Descriptor<'a> {
     pub fd: BorrowedFd<'a>,
@@ -169,13 +185,9 @@ impl<'a> Descriptor<'a> {
     pub fn check(fd: BorrowedFd<'a>, cached: &'a Statx) -> Option<Self> {
         (u32::from(cached.stx_mode) & libc::S_IFMT == libc::S_IFREG).then_some(())?;
         let (entry, signal) = (entry(fd.as_raw_fd())?, sys::signal(fd)?);
-        let state = entry.state.load(Acquire);
-        let mut binding = Binding(state as u32);
-        if signal == 0
-            || state >> 32 != u64::from(signal)
-            || entry.file.load(Relaxed) != cached.stx_ino
-        {
-            binding = new_binding();
+        let known = entry.binding(signal, cached);
+        let binding = known.unwrap_or_else(new_binding);
+        if known.is_none() {
             let signal = match signal {
                 0 if sys::has_owner(fd) => return None,
                 0 => tag(fd, binding)?,

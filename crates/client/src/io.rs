@@ -8,12 +8,12 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::MutexGuard;
 
 use emberfs_channel::{FileCall, Outcome, READ_MAX, Request, WRITE_MAX, now};
-use emberfs_types::{Errno, IO_MAX, Lock, LockMode};
+use emberfs_types::{Errno, FileId, IO_MAX, Lock, LockMode};
 use rustix::fs::{OFlags, SeekFrom, fcntl_getfl, seek, tell};
 use rustix::io::ReadWriteFlags;
 use rustix::process::{Resource, getrlimit};
 
-use crate::descriptors::{Descriptor, leave_to_kernel, look};
+use crate::descriptors::{Descriptor, directory, leave_to_kernel, look};
 use crate::link::{Heard, Link, conclude, done};
 use crate::{Served, Stat, sys};
 
@@ -235,7 +235,15 @@ pub fn read(fd: BorrowedFd, buffer: &mut [u8], offset: Option<u64>) -> Served<us
 
 /// `fsync` and `fdatasync`.
 pub fn sync(fd: BorrowedFd) -> Served<()> {
-    serve(fd, |open| done(open.ask(FileCall::Sync, &[])?.outcome))
+    let (process, mount, cached) = look(fd)?;
+    process.serve(mount, |link| {
+        if u32::from(cached.stx_mode) & libc::S_IFMT == libc::S_IFDIR {
+            let (file, binding) = (FileId::from_number(cached.stx_ino), directory(fd, &cached)?);
+            return done(link.ask(&Request::File { file, binding, call: FileCall::Sync }, &[])?.outcome);
+        }
+        let open = Open { descriptor: Descriptor::check(fd, &cached)?, link };
+        done(open.ask(FileCall::Sync, &[])?.outcome)
+    })
 }
 
 /// `fstat`.

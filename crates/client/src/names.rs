@@ -178,6 +178,13 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
         let (file, created, blank) = match outcome {
             Outcome::Ticket { file, created } => (file, created, None),
             Outcome::Blank { file, created, blank } => (file, created, Some(blank)),
+            // It must have its true place in the kernel's tree, so the kernel walks the path again.
+            Outcome::Directory(dir) => {
+                let flags = OFlags::from_bits_retain(flags.cast_unsigned());
+                let fd = with_nul(at.1, |path| rustix::fs::openat(at.0, path, flags, Mode::empty()))?;
+                let note = |fd: &OwnedFd| descriptors::opened(fd.as_fd(), dir, None, binding);
+                return Some(fd.inspect(note).map_err(errno));
+            }
             _ => return conclude(outcome, |_| None),
         };
         let settled = libc::O_CREAT | libc::O_EXCL | if created { libc::O_TRUNC } else { 0 };
@@ -198,17 +205,22 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
             }
             // These are about the file and not the ticket, and a second try could hide them.
             Some(Err(errno @ Errno(libc::EIO | libc::ETXTBSY | libc::EINTR))) => Some(Err(errno)),
-            _ if created => open_created(at, flags),
+            _ if created => with_nul(at.1, |path| open_created(at.0, path, flags))?,
             _ => None,
         }
     })
 }
 
+/// Has the kernel do something with a path that the node has already walked.
+#[inline(never)]
+fn with_nul<T>(path: &[u8], act: impl FnOnce(&CStr) -> T) -> Option<T> {
+    let path = ShortPath::<{ libc::PATH_MAX as usize }>::collect(path.iter().copied().chain([0]))?;
+    CStr::from_bytes_with_nul(path.as_bytes()).ok().map(act)
+}
+
 /// Opens by its own name a file that has been created, and whose ticket or blank has failed.
 #[cold]
-fn open_created(At(dir, path): At, flags: OFlags) -> Served<OwnedFd> {
-    let path = ShortPath::<{ libc::PATH_MAX as usize }>::collect(path.iter().copied().chain([0]))?;
-    let path = CStr::from_bytes_with_nul(path.as_bytes()).ok()?;
+fn open_created(dir: BorrowedFd, path: &CStr, flags: OFlags) -> Served<OwnedFd> {
     match rustix::fs::openat(dir, path, flags | OFlags::NOFOLLOW, Mode::empty()) {
         Ok(fd) => {
             descriptors::forget(fd.as_raw_fd());

@@ -105,7 +105,7 @@ hook!(fcntl | fcntl64(fd: c_int, command: c_int, argument: *mut libc::flock) -> 
             0 => next(),
             own => libc::syscall(libc::SYS_fcntl, fd, command, argument.addr().cast_signed() as c_int | own) as c_int,
         },
-        libc::F_SETLEASE => {
+        libc::F_SETLEASE | libc::F_NOTIFY => {
             descriptor(fd).map(calls::untag);
             next()
         }

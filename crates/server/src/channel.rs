@@ -5,7 +5,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 
 use emberfs_channel::{Binding, Outcome, Received, SLOTS};
-use emberfs_types::{FileId, Handle, Inode, Instant, LockOwner, ProcessId};
+use emberfs_types::{FileId, Handle, Inode, Instant, Kind, LockOwner, ProcessId};
 use rustix::rand::{GetRandomFlags, getrandom};
 use tracing::warn;
 
@@ -38,6 +38,8 @@ pub struct Bound {
     pub handle: Handle,
     /// A mask of `R_OK` and `W_OK`.
     pub access: u8,
+    /// The kernel does not say when a directory is closed, so it is good for nothing but `fsync`.
+    pub is_directory: bool,
     /// Whether it has been written through, after which the process may log writes to it.
     pub is_written: bool,
     /// Where the log ended when the process last closed a descriptor of it. It may have another,
@@ -47,7 +49,7 @@ pub struct Bound {
 
 impl Bound {
     pub const fn new(file: FileId, handle: Handle, access: u8) -> Self {
-        Self { file, handle, access, is_written: false, closed_at: None }
+        Self { file, handle, access, is_directory: false, is_written: false, closed_at: None }
     }
 }
 
@@ -143,7 +145,11 @@ impl Channel {
             self.tickets.pop_front();
         }
         self.tickets.push_back(ticket);
-        Outcome::Ticket { file: ticket.file, created: ticket.created }
+        let Ticket { file, created, inode, .. } = ticket;
+        match inode.kind {
+            Kind::Directory => Outcome::Directory(file),
+            _ => Outcome::Ticket { file, created },
+        }
     }
 
     pub fn bindings(&self) -> impl Iterator<Item = (Binding, Handle)> {

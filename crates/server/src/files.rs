@@ -64,6 +64,7 @@ impl Channel {
         payload: Bytes,
     ) -> Result<Call, Outcome> {
         let bound = self.bound(file, binding, call.needs()).filter(|it| it.closed_at.is_none());
+        let bound = bound.filter(|it| !it.is_directory || call == FileCall::Sync);
         let bound = bound.ok_or(Outcome::Unproven)?;
         bound.is_written |= matches!(call, FileCall::Write { .. });
         let handle = bound.handle;

@@ -2,7 +2,7 @@
 
 use emberfs_channel::{Binding, Knock, SLOTS};
 use emberfs_types::{
-    Answer, Call, CallId, Caller, Errno, FileId, Handle, Lock, LockMode, LockOwner, Op, ProcessId,
+    Answer, Call, CallId, Caller, Errno, FileId, Handle, Kind, Lock, LockMode, LockOwner, Op, ProcessId,
     Reply,
 };
 
@@ -127,7 +127,8 @@ impl Server {
             self.unbind(id, rival);
         }
         if let Some(ticket) = ticket.filter(|ticket| alone && ticket.user == (by.uid, by.gid))
-            && self.bind(id, ticket.binding, bound)
+            && let is_directory = ticket.inode.kind == Kind::Directory
+ && self.bind(id, ticket.binding, Bound { is_directory, ..bound })
         {
             let fresh = &mut self.channel(id).fresh;
             if fresh.len() == 2 * SLOTS {

@@ -168,11 +168,14 @@ impl Walker {
         } else {
             self.find_or_create(place, flags, mode & 0o7777 & !self.vouched.umask).await?
         };
-        decline_unless(inode.kind == Kind::File)?;
+        let is_directory = inode.kind == Kind::Directory;
+        decline_unless(inode.kind == Kind::File || (is_directory && flags & libc::O_CREAT == 0))?;
         let user = (self.vouched.caller.uid, self.vouched.caller.gid);
-        let ticket = Ticket { binding, file, inode, created, user, shown: false };
+        // A directory is opened by its own path, so the kernel needs no showing.
+        let ticket = Ticket { binding, file, inode, created, user, shown: is_directory };
         // The kernel keeps a running program from being written, and judges set-id bits.
-        let is_plain = inode.mode & (SET_ID | 0o111) == 0
+        let is_plain = !is_directory
+ && inode.mode & (SET_ID | 0o111) == 0
             && (created || (flags & libc::O_TRUNC == 0 && self.permits(&inode, WRITE)));
         match if is_plain { offer } else { Offer::Unwanted } {
             Offer::Unwanted => Ok(Conclusion::Ticket(ticket)),
