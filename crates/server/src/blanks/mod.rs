@@ -21,7 +21,7 @@ use std::os::fd::AsFd;
 use std::path::Path;
 use std::time::Duration;
 
-use emberfs_channel::{Knock, Outcome};
+use emberfs_channel::{Binding, Knock, Outcome};
 use emberfs_fuse::Notifier;
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, FileId, Handle, Inode, InodeId, Instant, Kind, Op,
@@ -33,14 +33,12 @@ use crate::channel::{Bound, ChannelId, Ticket};
 use crate::{Awaited, Server};
 pub use aliases::discard;
 use aliases::{Aliases, Meaning};
-use opener::{Opener, Order};
+use opener::{Opener, Order, PRESSES};
 
 /// The most blanks that a process has in stock. It gets more when a quarter are left.
 const STOCK: usize = 16;
 /// An order that has not been filled in this time has failed.
 const ORDER_LASTS: Duration = Duration::from_secs(1);
-/// The directory in which blanks are made. Only the opener is shown it.
-const PRESS: FileId = FileId::root_of(VolumeId::BLANKS);
 
 /// A user and a group.
 pub type Owner = (u32, u32);
@@ -88,14 +86,20 @@ impl Stock {
     }
 }
 
+/// A directory in which blanks are made. Only the opener is shown it. Its inode is its number.
+#[derive(Default)]
+struct Press {
+    customer: Option<ChannelId>,
+    /// What the opener has made there, and not yet closed.
+    in_hand: Option<Blank>,
+}
+
 pub struct Blanks {
     /// Without one, every file is opened by ticket.
     opener: Option<Opener>,
     kernel: Notifier,
     aliases: Aliases,
-    /// Whom the opener is working for, and the blank that it has in hand.
-    customer: Option<ChannelId>,
-    in_hand: Option<Blank>,
+    presses: [Press; PRESSES as usize],
     /// Where each blank is in stock.
     stocked: FxHashMap<InodeId, ChannelId>,
     last: u64,
@@ -109,8 +113,7 @@ impl Blanks {
             opener,
             kernel,
             aliases: Aliases::recover(runtime_dir)?,
-            customer: None,
-            in_hand: None,
+            presses: Default::default(),
             stocked: FxHashMap::default(),
             last: 0,
             appends: FxHashMap::default(),
@@ -122,7 +125,7 @@ impl Blanks {
         loop {
             self.last = (emberfs_channel::now().0 / 1000).max(self.last + 1);
             let inode = InodeId(self.last % (1 << InodeId::BITS));
-            if inode > PRESS.inode && self.aliases.file(inode).is_none() {
+            if inode.0 >= PRESSES.into() && self.aliases.file(inode).is_none() {
                 return inode;
             }
         }
@@ -184,25 +187,29 @@ impl Server {
         }
     }
 
-    /// Follows the opener through an order: it looks the press up by its customer's name, and then
+    /// Follows the opener through an order: it looks a press up by its customer's name, and then
     /// makes each blank, sends it, and closes it.
     fn serve_opener(&mut self, call: &Call) -> Option<Reply> {
         let (blanks, itself) = (&mut self.blanks, (call.caller.uid, call.caller.gid));
         if let Op::Lookup(name) = &call.op {
-            blanks.customer = Some(ChannelId(Knock::from_name(name.as_bytes())?.channel));
-            return Some(found(PRESS, Kind::Directory, itself));
+            let Knock { channel, binding: Binding(number) } = Knock::from_name(name.as_bytes())?;
+            blanks.presses.get_mut(number as usize)?.customer = Some(ChannelId(channel));
+            return Some(found(blank_file(InodeId(number.into())), Kind::Directory, itself));
         }
         (call.file.volume == VolumeId::BLANKS).then_some(())?;
-        let id = blanks.customer?;
+        let inode = call.file.inode;
+        let holds_it = |press: &Press| press.in_hand.is_some_and(|blank| blank.inode == inode);
+        let at = blanks.presses.iter().position(holds_it).unwrap_or(inode.0 as usize);
+        let id = blanks.presses.get(at)?.customer?;
         let stock = self.channels.get_mut(&id).map(|channel| &mut channel.stock);
         match (&call.op, call.handle) {
             (Op::Create(_), Some(handle)) => {
                 let (inode, owner) = (blanks.next_inode(), stock.map_or(itself, |it| it.owner));
-                blanks.in_hand = Some(Blank { inode, handle, owner });
+                blanks.presses[at].in_hand = Some(Blank { inode, handle, owner });
                 Some(found(blank_file(inode), Kind::File, owner))
             }
             (Op::Lock { .. }, _) => {
-                if let (Some(blank), Some(stock)) = (blanks.in_hand.take(), stock)
+                if let (Some(blank), Some(stock)) = (blanks.presses[at].in_hand.take(), stock)
                     && blanks.kernel.forget_attributes(blank_file(blank.inode))
                 {
                     stock.coming = stock.coming.saturating_sub(1);
@@ -211,7 +218,7 @@ impl Server {
                 }
                 Some(Reply::Done)
             }
-            _ => Some(found(PRESS, Kind::Directory, itself)),
+            _ => Some(found(call.file, Kind::Directory, itself)),
         }
     }
 

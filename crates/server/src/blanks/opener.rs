@@ -9,11 +9,16 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::thread;
 
-use emberfs_channel::{Knock, post};
+use emberfs_channel::{Binding, Knock, post};
 use emberfs_types::ProcessId;
 use rustix::fs::{Mode, OFlags, fstat, open, openat};
 use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType, socketpair};
+
+/// How many orders are filled at once, each by a thread in a directory of its own. A blank puts its
+/// thread to sleep twice, so one alone makes only a few thousand in a second.
+pub(crate) const PRESSES: u32 = 8;
 
 /// So many blanks for a channel. Its socket comes with this.
 #[derive(Clone, Copy)]
@@ -51,20 +56,30 @@ impl Opener {
 
 /// Fills the orders on standard input, until the daemon is gone.
 pub fn main(mount: &Path) {
+    thread::scope(|scope| {
+        for press in 0..PRESSES {
+            scope.spawn(move || work(mount, press));
+        }
+    });
+}
+
+fn work(mount: &Path, press: u32) {
     while let Some((bits, [socket])) = post::receive(io::stdin().as_fd(), RecvFlags::CMSG_CLOEXEC) {
         let bits = u64::from_le_bytes(bits);
         let order = Order { channel: (bits >> 32) as u32, count: bits as u32 as usize };
         // Before Linux 6.1 there are no blanks. Any other failure costs only this order.
-        if fill(mount, order, socket.as_fd()).is_err_and(|it| it.kind() == ErrorKind::Unsupported) {
+        if fill(mount, press, order, socket.as_fd())
+            .is_err_and(|it| it.kind() == ErrorKind::Unsupported)
+        {
             return;
         }
     }
 }
 
-fn fill(mount: &Path, Order { channel, count }: Order, socket: BorrowedFd) -> io::Result<()> {
-    let name = Knock { channel, binding: Knock::NO_FILE }.name();
+fn fill(mount: &Path, press: u32, order: Order, socket: BorrowedFd) -> io::Result<()> {
+    let name = Knock { channel: order.channel, binding: Binding(press) }.name();
     let press = open(mount.join(std::ffi::OsStr::from_bytes(&name)), OFlags::PATH, Mode::empty())?;
-    for _ in 0..count {
+    for _ in 0..order.count {
         let blank = openat(&press, c".", OFlags::TMPFILE | OFlags::WRONLY, Mode::empty())?;
         post::send(socket, &fstat(&blank)?.st_ino.to_le_bytes(), [blank.as_fd()])?;
     }
