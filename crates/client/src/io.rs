@@ -239,7 +239,9 @@ pub fn sync(fd: BorrowedFd) -> Served<()> {
     process.serve(mount, |link| {
         if u32::from(cached.stx_mode) & libc::S_IFMT == libc::S_IFDIR {
             let (file, binding) = (FileId::from_number(cached.stx_ino), directory(fd, &cached)?);
-            return done(link.ask(&Request::File { file, binding, call: FileCall::Sync }, &[])?.outcome);
+            return done(
+                link.ask(&Request::File { file, binding, call: FileCall::Sync }, &[])?.outcome,
+            );
         }
         let open = Open { descriptor: Descriptor::check(fd, &cached)?, link };
         done(open.ask(FileCall::Sync, &[])?.outcome)

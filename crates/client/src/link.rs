@@ -299,7 +299,8 @@ impl Blanks<'_> {
             }
         };
         let status = flags & (OFlags::APPEND | OFlags::NONBLOCK);
-        (status.is_empty() || fcntl_setfl(&fd, status).is_ok()).then_some(fd)
+        let kept = if flags.contains(OFlags::RDWR) { OFlags::DIRECT } else { OFlags::empty() };
+        (status.is_empty() || fcntl_setfl(&fd, status | kept).is_ok()).then_some(fd)
     }
 }
 

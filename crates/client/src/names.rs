@@ -169,7 +169,8 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     let ticket =
         |link: &Link| place.process.mounts.path_of(place.mount, &link.knock(binding).name());
     // A blank's mode and its being synchronous were settled when it was made.
-    let suits_blank = flags & (libc::O_ACCMODE | libc::O_SYNC) == libc::O_WRONLY;
+    let suits_blank =
+        matches!(flags & (libc::O_ACCMODE | libc::O_SYNC), libc::O_WRONLY | libc::O_RDWR);
     place.process.serve(place.mount, |link| {
         let blanks = suits_blank.then(|| link.blanks()).flatten();
         let call =
@@ -181,7 +182,8 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
             // It must have its true place in the kernel's tree, so the kernel walks the path again.
             Outcome::Directory(dir) => {
                 let flags = OFlags::from_bits_retain(flags.cast_unsigned());
-                let fd = with_nul(at.1, |path| rustix::fs::openat(at.0, path, flags, Mode::empty()))?;
+                let fd =
+                    with_nul(at.1, |path| rustix::fs::openat(at.0, path, flags, Mode::empty()))?;
                 let note = |fd: &OwnedFd| descriptors::opened(fd.as_fd(), dir, None, binding);
                 return Some(fd.inspect(note).map_err(errno));
             }

@@ -1,6 +1,6 @@
 //! What the core itself tells the kernel, and how it is got out if that should wait for the core.
 //!
-//! Raising a size takes the lock of a page. The core does it only for blanks, which cannot be read,
+//! Raising a size takes the lock of a page. The core does it only for blanks that nobody may read,
 //! since a trip to the [warden](crate::warden) would cost what they save. But `posix_fadvise` reads
 //! ahead on any descriptor, and keeps the pages locked until its request is answered. So such a
 //! request is refused on sight, and if the core is waiting for it, a *lookout* reads on in its place.
@@ -43,8 +43,8 @@ pub struct Intake {
 
 #[derive(Debug, Default)]
 struct State {
-    /// When the core began to raise a size, if it has not finished.
-    raising: Option<Instant>,
+    /// Whose size the core is raising, and since when.
+    raising: Option<(FileId, Instant)>,
     rescued: Option<Instant>,
     /// What the lookout has read: no more than was ahead of the request that it was looking for.
     backlog: VecDeque<Vec<u8>>,
@@ -74,7 +74,9 @@ impl Intake {
         let mut state = self.state();
         let Some(request) = state.backlog.pop_front() else {
             let request = self.device.read(buffer)?;
-            return Ok(request.filter(|(header, args)| !self.refuses(header, Arguments(args.0))));
+            return Ok(
+                request.filter(|(header, args)| !self.refuses(header, Arguments(args.0), None))
+            );
         };
         if state.backlog.is_empty() {
             _ = rustix::io::read(&self.bell, &mut [0; 8]);
@@ -84,11 +86,14 @@ impl Intake {
         Ok(Some((args.take().expect("it was read with its header"), args)))
     }
 
-    /// Answers a request, if it reads a blank through a descriptor that cannot be read.
-    fn refuses(&self, header: &abi::InHeader, mut args: Arguments) -> bool {
+    /// Answers a request, if it reads a blank through a descriptor that cannot be read, or
+    /// one whose size is being `raised`. Nobody has been given that one to read yet.
+    fn refuses(&self, header: &abi::InHeader, mut args: Arguments, raised: Option<FileId>) -> bool {
+        let file = FileId::from_number(header.node);
+        let only_writes = |io: abi::IoIn| io.flags & libc::O_ACCMODE == libc::O_WRONLY;
         let is_blind = header.opcode == opcode::READ
-            && FileId::from_number(header.node).volume == VolumeId::BLANKS
-            && args.take().is_ok_and(|io: abi::IoIn| io.flags & libc::O_ACCMODE == libc::O_WRONLY);
+            && file.volume == VolumeId::BLANKS
+            && (raised == Some(file) || args.take().is_ok_and(only_writes));
         if is_blind {
             self.device.reply(header.unique, Err(Errno(libc::EBADF)));
         }
@@ -98,11 +103,11 @@ impl Intake {
     /// Reads a request for the core, if that is stuck. Returns how long to wait before the next.
     fn stand_in(&self, buffer: &mut [u8]) -> Duration {
         let mut state = self.state();
-        if state.raising.is_none_or(|since| since.elapsed() < ROUND) {
+        let Some((raised, _)) = state.raising.filter(|(_, since)| since.elapsed() >= ROUND) else {
             return ROUND;
-        }
+        };
         let Ok(Some((header, args))) = self.device.read(buffer) else { return GLANCE };
-        if self.refuses(&header, Arguments(args.0)) {
+        if self.refuses(&header, Arguments(args.0), Some(raised)) {
             warn!(pid = header.pid, "a process held the node up, so opens are slower for a minute");
             state.rescued = Some(Instant::now());
             return GLANCE;
@@ -143,11 +148,11 @@ impl Notifier {
         self.0.state().is_resting()
     }
 
-    /// Has the kernel believe that a blank is at least this long. It must never have been opened
-    /// for reading.
+    /// Has the kernel believe that a blank is at least this long. It must be write-only, or
+    /// not yet have been given to its process.
     pub fn raise_size(&self, blank: FileId, size: u64) {
         if !self.is_resting() {
-            self.0.state().raising = Some(Instant::now());
+            self.0.state().raising = Some((blank, Instant::now()));
             self.0.device.raise_size(blank.number(), size);
             self.0.state().raising = None;
         }

@@ -99,6 +99,7 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
         again(Path::new("/proc/self/exe"))
             .arg0("emberfs-opener")
             .env(OPENER_VARIABLE, &config.mount),
+        config.shared_mappings,
     )
     .inspect_err(|error| warn!("the library's opens will be slower: {error}"))
     .ok();

@@ -2,8 +2,8 @@
 
 use emberfs_channel::{Binding, Knock, SLOTS};
 use emberfs_types::{
-    Answer, Call, CallId, Caller, Errno, FileId, Handle, Kind, Lock, LockMode, LockOwner, Op, ProcessId,
-    Reply,
+    Answer, Call, CallId, Caller, Errno, FileId, Handle, Kind, Lock, LockMode, LockOwner, Op,
+    ProcessId, Reply,
 };
 
 use crate::Server;
@@ -128,7 +128,7 @@ impl Server {
         }
         if let Some(ticket) = ticket.filter(|ticket| alone && ticket.user == (by.uid, by.gid))
             && let is_directory = ticket.inode.kind == Kind::Directory
- && self.bind(id, ticket.binding, Bound { is_directory, ..bound })
+            && self.bind(id, ticket.binding, Bound { is_directory, ..bound })
         {
             let fresh = &mut self.channel(id).fresh;
             if fresh.len() == 2 * SLOTS {

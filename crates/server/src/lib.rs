@@ -328,15 +328,15 @@ impl Server {
             &Conclusion::Outcome(outcome) => (outcome, &[][..]),
             Conclusion::Data(data) => (Outcome::Data(data.len() as u32), &data[..]),
             &Conclusion::Ticket(ticket) => (self.channel(id).issue(ticket), &[][..]),
-            &Conclusion::Plain(ticket, handle) => {
-                let bound = handle.and_then(|handle| self.bind_blank(id, ticket, handle));
+            &Conclusion::Plain(ticket, sort, handle) => {
+                let bound = handle.and_then(|handle| self.bind_blank(id, ticket, sort, handle));
                 (bound.unwrap_or_else(|| self.channel(id).issue(ticket)), &[][..])
             }
         };
         let wakeup = self.channel(id).log.receiver.answer(slot, &outcome, data);
         self.wakeups.extend(wakeup);
-        if let Conclusion::Plain(ticket, _) = conclusion {
-            self.restock(id, &ticket.inode);
+        if let Conclusion::Plain(_, sort, _) = conclusion {
+            self.restock(id, sort);
         }
         None
     }

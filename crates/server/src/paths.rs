@@ -8,13 +8,12 @@ use emberfs_channel::{Binding, Outcome, PathCall, Start};
 use emberfs_fuse::Handles;
 use emberfs_types::{Create, Errno, FileId, Handle, Inode, Kind, Name, Op, RenameMode};
 
-use crate::blanks::Owner;
+use crate::blanks::Sort;
 use crate::channel::{Channel, Ticket};
 use crate::walk::{Conclusion, Job, Reached, Stop, Walker, decline_unless};
 use crate::witness::Surroundings;
 
 const SET_ID: u16 = 0o6000;
-const WRITE: u8 = libc::W_OK as u8;
 const DONE: Conclusion = Conclusion::Outcome(Outcome::Done);
 
 /// What an `open` can have of blanks.
@@ -24,8 +23,8 @@ enum Offer {
     Unwanted,
     /// The process has none.
     OutOfStock,
-    /// The next is for this owner's files, and would be opened in the engine as this handle.
-    Next(Owner, Handle),
+    /// The next is of this sort, and would be opened in the engine as this handle.
+    Next(Sort, Handle),
 }
 
 /// A path and where it starts.
@@ -64,7 +63,7 @@ pub fn job(
     let (first, second) = (place(start, first)?, place(to, second)?);
     let offer = match call {
         PathCall::Open { takes_blank: true, .. } => {
-            channel.stock.fits().map_or(Offer::OutOfStock, |it| Offer::Next(it, handles.allocate()))
+            channel.stock.next().map_or(Offer::OutOfStock, |it| Offer::Next(it, handles.allocate()))
         }
         _ => Offer::Unwanted,
     };
@@ -173,19 +172,21 @@ impl Walker {
         let user = (self.vouched.caller.uid, self.vouched.caller.gid);
         // A directory is opened by its own path, so the kernel needs no showing.
         let ticket = Ticket { binding, file, inode, created, user, shown: is_directory };
+        let sort = Sort::of(&inode, flags);
+        let access = sort.access();
         // The kernel keeps a running program from being written, and judges set-id bits.
         let is_plain = !is_directory
- && inode.mode & (SET_ID | 0o111) == 0
-            && (created || (flags & libc::O_TRUNC == 0 && self.permits(&inode, WRITE)));
+            && inode.mode & (SET_ID | 0o111) == 0
+            && (created || (flags & libc::O_TRUNC == 0 && self.permits(&inode, access)));
         match if is_plain { offer } else { Offer::Unwanted } {
             Offer::Unwanted => Ok(Conclusion::Ticket(ticket)),
-            Offer::Next(owner, handle) if owner == (inode.uid, inode.gid) => {
-                match self.ask_through(file, Some(handle), Op::Open { access: WRITE }).await {
+            Offer::Next(next, handle) if next == sort => {
+                match self.ask_through(file, Some(handle), Op::Open { access }).await {
                     Err(failed @ Stop::Fail(Errno::EIO)) => Err(failed),
-                    opened => Ok(Conclusion::Plain(ticket, opened.ok().map(|_| handle))),
+                    opened => Ok(Conclusion::Plain(ticket, sort, opened.ok().map(|_| handle))),
                 }
             }
-            Offer::Next(..) | Offer::OutOfStock => Ok(Conclusion::Plain(ticket, None)),
+            Offer::Next(..) | Offer::OutOfStock => Ok(Conclusion::Plain(ticket, sort, None)),
         }
     }
 

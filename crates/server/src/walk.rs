@@ -13,6 +13,7 @@ use bytes::Bytes;
 use emberfs_channel::Outcome;
 use emberfs_types::{Answer, Arrival, Call, Errno, FileId, Handle, Inode, Kind, Name, Op, Reply};
 
+use crate::blanks::Sort;
 use crate::channel::Ticket;
 use crate::witness::Vouched;
 
@@ -29,7 +30,7 @@ pub enum Conclusion {
     /// A file that is the kernel's to open.
     Ticket(Ticket),
     /// A file that a blank could stand for. If it has a handle, the engine has opened it for one.
-    Plain(Ticket, Option<Handle>),
+    Plain(Ticket, Sort, Option<Handle>),
 }
 
 /// Why it ends early.

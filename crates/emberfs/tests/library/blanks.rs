@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::os::unix::fs::{MetadataExt, chown};
+use std::os::unix::fs::{FileExt, MetadataExt, chown};
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -11,8 +11,9 @@ use std::thread;
 
 use emberfs_harness::wait_for;
 use rustix::fs::{Advice, FlockOperation, Mode, OFlags};
-use rustix::fs::{fadvise, fchmod, fcntl_getfl, fcntl_lock, flock, fstat, tell};
+use rustix::fs::{fadvise, fchmod, fcntl_getfl, fcntl_lock, flock, fstat, sendfile, tell};
 use rustix::io::Errno;
+use rustix::mm::{MapFlags, ProtFlags, mmap};
 use rustix::mount::UnmountFlags;
 use rustix::process::{Resource, Rlimit, setrlimit};
 
@@ -24,12 +25,20 @@ fn append(path: &Path) -> std::io::Result<File> {
     File::options().append(true).create(true).open(path)
 }
 
-/// Opens a file until that takes no request of the kernel's.
+fn update(path: &Path) -> std::io::Result<File> {
+    File::options().read(true).write(true).open(path)
+}
+
 fn blank(path: &Path) -> File {
+    blank_by(append, path)
+}
+
+/// Opens a file until that takes no request of the kernel's.
+fn blank_by(open: fn(&Path) -> std::io::Result<File>, path: &Path) -> File {
     let requests = || counts(path.parent().unwrap(), std::process::id()).kernel_requests;
-    drop(append(path).unwrap());
+    drop(open(path).unwrap());
     let attempt = || {
-        let (before, file) = (requests(), append(path).unwrap());
+        let (before, file) = (requests(), open(path).unwrap());
         (requests() == before).then_some(file)
     };
     wait_for("an open without the kernel", attempt).unwrap()
@@ -67,6 +76,31 @@ fn raw_calls_on_a_blank_reach_its_file_with_the_right_offsets() {
             );
             assert_eq!(rustix::io::read(&second, &mut [0]), Err(Errno::BADF));
         }
+    });
+}
+
+#[test]
+fn raw_reads_of_a_blank_give_what_another_machine_has_written() {
+    check(|dir, other| {
+        fs::write(dir.join("file"), "old").unwrap();
+        let file = blank_by(update, &dir.join("file"));
+        let (access, private) = (ProtFlags::READ, MapFlags::PRIVATE);
+        let mapped = unsafe { mmap(std::ptr::null_mut(), 3, access, private, &file, 0) }.unwrap();
+        assert_eq!(unsafe { mapped.cast::<[u8; 3]>().read() }, *b"old");
+
+        let writer = File::from(raw_open(&other.join("file"), OFlags::WRONLY));
+        for text in ["new", "newer"] {
+            writer.write_all_at(text.as_bytes(), 0).and_then(|()| writer.sync_all()).unwrap();
+            let (mut from, to) = std::io::pipe().unwrap();
+            sendfile(to, &file, Some(&mut 0), 100).unwrap();
+            assert_eq!(std::io::read_to_string(&mut from).unwrap(), text);
+        }
+        let mut buffer = [0; 8];
+        assert_eq!(rustix::io::read(&file, &mut buffer), Ok(5));
+        assert_eq!(raw_write(&file, "!"), 6);
+        assert_eq!(raw_contents(&other.join("file")), b"newer!");
+        let flags = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_GETFL) };
+        assert_eq!(flags & (libc::O_ACCMODE | libc::O_TMPFILE | libc::O_DIRECT), libc::O_RDWR);
     });
 }
 
@@ -173,6 +207,9 @@ fn a_blank_gives_a_user_what_the_kernel_would_and_no_more() {
             assert_eq!(unsafe { libc::setgid(NOBODY) | libc::setuid(NOBODY) }, 0);
             assert_eq!(fchmod(blank(&own), Mode::from_raw_mode(0o640)), Ok(()));
             assert_eq!(errno(append(&sealed)), libc::EACCES);
+            drop(blank_by(update, &own));
+            chmod(&own, 0o200);
+            assert_eq!(errno(update(&own)), libc::EACCES);
             assert_eq!(fchmod(blank(&shared), Mode::from_raw_mode(0o640)), Err(Errno::PERM));
         });
     });

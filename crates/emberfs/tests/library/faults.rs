@@ -82,6 +82,7 @@ fn a_logged_write_that_dies_with_the_daemon_fences_its_process_on_both_ways() {
         wait_for_permit(cluster);
         let dir = cluster.mount(1);
         let (mut file, other) = (primed(&dir.join("file")), create(&dir.join("other")));
+        let top = File::open(&dir).unwrap();
         other.sync_all().unwrap();
         signal(cluster.pid(1).unwrap(), Signal::STOP);
         file.write_all(b" lost").unwrap();
@@ -90,6 +91,7 @@ fn a_logged_write_that_dies_with_the_daemon_fences_its_process_on_both_ways() {
         assert_eq!(rustix::io::write(&other, b"later"), Err(Errno::IO));
         assert_eq!(errno(file.write_all(b" later")), libc::EIO);
         assert_eq!(errno(file.sync_all()), libc::EIO);
+        assert_eq!(errno(top.sync_all()), libc::EIO);
         assert_eq!(raw_contents(&dir.join("file")), b"synced");
         assert_eq!(raw_contents(&dir.join("other")), b"");
         // It has been told, and may start afresh.

@@ -38,6 +38,18 @@ fn calls_on_names_ask_the_kernel_nothing() {
 }
 
 #[test]
+fn a_directory_is_synced_without_the_kernel_and_keeps_its_place() {
+    check(|dir, _| {
+        fs::create_dir_all(dir.join("box/new")).unwrap();
+        let new = File::open(dir.join("box/new")).unwrap();
+        served(dir, || new.sync_all().unwrap());
+        rustix::process::fchdir(&new).unwrap();
+        assert_eq!(env::current_dir().unwrap(), dir.join("box/new"));
+        assert_eq!(errno(File::options().write(true).open(dir)), libc::EISDIR);
+    });
+}
+
+#[test]
 fn a_new_file_obeys_a_umask_that_was_set_behind_the_library() {
     check(|dir, _| {
         for umask in [0o022, 0o077, 0o777] {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 const DIRECTORY: &str = "aliases";
 /// Files that are opened beyond this many get tickets.
 const SLOTS: u32 = 16_384;
-/// So do those that have this many aliases, each of which must be told of every append.
+/// So do those that have this many write-only aliases, each of which must be told of every append.
 const PER_FILE_MAX: usize = 4;
 
 /// Removes what the daemons of an earlier mount have left.
@@ -26,6 +26,8 @@ pub fn discard(runtime_dir: &Path) -> Result<(), OpenError> {
 pub struct Meaning {
     pub file: FileId,
     pub handle: Handle,
+    /// Whether the kernel may read pages through it.
+    pub reads: bool,
 }
 
 pub struct Aliases {
@@ -34,7 +36,7 @@ pub struct Aliases {
     /// By the kernel's inode and handle, with the slot. An inode has further handles if it is opened
     /// again through `/proc`.
     open: BTreeMap<(InodeId, Handle), (Meaning, u32)>,
-    /// Those that have never been, and so have no page that could be waiting for the daemon.
+    /// Those that have never been open for reading, and so have no page that could be waiting for the daemon.
     by_file: BTreeSet<(FileId, InodeId)>,
 }
 
@@ -71,7 +73,7 @@ impl Aliases {
     pub fn bind(&mut self, inode: InodeId, handle: Handle, meaning: Meaning) -> bool {
         // The last slots are kept for opens through `/proc`, which have no other way.
         self.free.len() > SLOTS as usize / 4
-            && self.of(meaning.file).count() < PER_FILE_MAX
+            && (meaning.reads || self.of(meaning.file).count() < PER_FILE_MAX)
             && self.add(inode, handle, meaning).is_ok()
     }
 
@@ -85,9 +87,9 @@ impl Aliases {
     }
 
     fn track(&mut self, inode: InodeId, handle: Handle, meaning: Meaning, slot: u32) {
-        let is_reopened = handle == meaning.handle || self.file(inode).is_some();
+        let may_be_read = meaning.reads || self.file(inode).is_some();
         self.open.insert((inode, handle), (meaning, slot));
-        if is_reopened {
+        if may_be_read {
             self.by_file.remove(&(meaning.file, inode));
         } else {
             self.by_file.insert((meaning.file, inode));
@@ -100,7 +102,7 @@ impl Aliases {
         let file = self.file(inode).ok_or(Errno::ESTALE)?;
         if let Some(handle) = call.handle {
             if matches!(call.op, Op::Open { .. }) {
-                self.add(inode, handle, Meaning { file, handle })?;
+                self.add(inode, handle, Meaning { file, handle, reads: true })?;
             }
             let &(meaning, slot) = self.open.get(&(inode, handle)).ok_or(Errno::ESTALE)?;
             call.handle = Some(meaning.handle);

@@ -8,24 +8,25 @@
 //!
 //! Invariants:
 //! - A blank is bound only after the opener has closed its own copy, and at most once.
-//! - It is write-only, so the kernel is given no page of it.
+//! - The core raises its size only while the kernel can be given no page of it: as it is bound, and
+//!   later only if it is write-only.
 //! - The kernel judges some calls by the owner and the size that it remembers. So a blank is made
-//!   with the owner of the file that it will stand for, and is told of each append made here.
+//!   with the owner of the file that it will stand for, and if it is write-only it is told of each
+//!   append made here.
 
 mod aliases;
 pub mod opener;
+mod stock;
 
-use std::collections::VecDeque;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::time::Duration;
 
-use emberfs_channel::{Binding, Knock, Outcome};
+use emberfs_channel::Outcome;
 use emberfs_fuse::Notifier;
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Caller, FileId, Handle, Inode, InodeId, Instant, Kind, Op,
-    Reply, Timestamp, VolumeId,
+    Answer, Arrival, Call, CallId, Caller, FileId, Handle, Inode, InodeId, Kind, Op, Reply,
+    Timestamp, VolumeId,
 };
 use rustc_hash::FxHashMap;
 
@@ -34,62 +35,14 @@ use crate::{Awaited, Server};
 pub use aliases::discard;
 use aliases::{Aliases, Meaning};
 use opener::{Opener, Order, PRESSES};
-
-/// The most blanks that a process has in stock. It gets more when a quarter are left.
-const STOCK: usize = 16;
-/// An order that has not been filled in this time has failed.
-const ORDER_LASTS: Duration = Duration::from_secs(1);
-
-/// A user and a group.
-pub type Owner = (u32, u32);
-
-#[derive(Clone, Copy)]
-struct Blank {
-    inode: InodeId,
-    /// The kernel's name for the open file.
-    handle: Handle,
-    owner: Owner,
-}
-
-/// The blanks that wait in one process's socket, in order.
-#[derive(Default)]
-pub struct Stock {
-    ready: VecDeque<Blank>,
-    /// How many are on order, and when to give up on them.
-    coming: usize,
-    due: Instant,
-    /// Whose files the process has lately opened, and how many in a row.
-    owner: Owner,
-    run: usize,
-}
-
-impl Stock {
-    /// The owner of the files that could be opened now.
-    pub fn fits(&self) -> Option<Owner> {
-        self.ready.front().map(|blank| blank.owner)
-    }
-
-    /// Notes an open that a blank could serve. Returns how many more to order.
-    fn note(&mut self, owner: Owner, now: Instant) -> usize {
-        self.run =
-            if std::mem::replace(&mut self.owner, owner) == owner { self.run + 1 } else { 0 };
-        if self.run >= STOCK {
-            // The process throws these away as it comes to them.
-            self.ready.retain(|blank| blank.owner == owner);
-        }
-        let is_low = self.ready.len() <= STOCK / 4 && self.fits().is_none_or(|it| it == owner);
-        if !is_low || (self.coming > 0 && now < self.due) {
-            return 0;
-        }
-        (self.coming, self.due) = (self.run.min(STOCK - self.ready.len()), now + ORDER_LASTS);
-        self.coming
-    }
-}
+use stock::Blank;
+pub use stock::{Sort, Stock};
 
 /// A directory in which blanks are made. Only the opener is shown it. Its inode is its number.
 #[derive(Default)]
 struct Press {
     customer: Option<ChannelId>,
+    reads: bool,
     /// What the opener has made there, and not yet closed.
     in_hand: Option<Blank>,
 }
@@ -144,7 +97,7 @@ const fn blank_file(inode: InodeId) -> FileId {
     FileId { volume: VolumeId::BLANKS, inode }
 }
 
-fn found(file: FileId, kind: Kind, (uid, gid): Owner) -> Reply {
+fn found(file: FileId, kind: Kind, (uid, gid): (u32, u32)) -> Reply {
     let mode = if kind == Kind::Directory { 0o300 } else { 0o200 };
     Reply::Found(file, Inode { uid, gid, ..Inode::empty(kind, mode, Timestamp::default()) })
 }
@@ -192,8 +145,9 @@ impl Server {
     fn serve_opener(&mut self, call: &Call) -> Option<Reply> {
         let (blanks, itself) = (&mut self.blanks, (call.caller.uid, call.caller.gid));
         if let Op::Lookup(name) = &call.op {
-            let Knock { channel, binding: Binding(number) } = Knock::from_name(name.as_bytes())?;
-            blanks.presses.get_mut(number as usize)?.customer = Some(ChannelId(channel));
+            let (number, channel, reads) = opener::press_named(name.as_bytes())?;
+            let customer = Some(ChannelId(channel));
+            *blanks.presses.get_mut(number as usize)? = Press { customer, reads, in_hand: None };
             return Some(found(blank_file(InodeId(number.into())), Kind::Directory, itself));
         }
         (call.file.volume == VolumeId::BLANKS).then_some(())?;
@@ -204,8 +158,10 @@ impl Server {
         let stock = self.channels.get_mut(&id).map(|channel| &mut channel.stock);
         match (&call.op, call.handle) {
             (Op::Create(_), Some(handle)) => {
-                let (inode, owner) = (blanks.next_inode(), stock.map_or(itself, |it| it.owner));
-                blanks.presses[at].in_hand = Some(Blank { inode, handle, owner });
+                let (inode, owner) =
+                    (blanks.next_inode(), stock.map_or(itself, |it| it.wanted.owner));
+                let sort = Sort { owner, reads: blanks.presses[at].reads };
+                blanks.presses[at].in_hand = Some(Blank { inode, handle, sort });
                 Some(found(blank_file(inode), Kind::File, owner))
             }
             (Op::Lock { .. }, _) => {
@@ -223,13 +179,15 @@ impl Server {
     }
 
     /// Notes that a process has opened a file that a blank could stand for, and keeps it supplied.
-    pub(crate) fn restock(&mut self, id: ChannelId, file: &Inode) {
+    pub(crate) fn restock(&mut self, id: ChannelId, sort: Sort) {
+        let opener = self.blanks.opener.as_ref().filter(|it| it.makes_readable || !sort.reads);
+        let Some(opener) = opener else { return };
         let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
-        let count = channel.stock.note((file.uid, file.gid), self.now);
+        let count = channel.stock.note(sort, self.now);
         if count > 0
-            && let (Some(opener), Some(socket)) = (&self.blanks.opener, &channel.socket)
+            && let Some(socket) = &channel.socket
         {
-            opener.order(Order { channel: id.0, count }, socket.as_fd());
+            opener.order(Order { channel: id.0, count, reads: sort.reads }, socket.as_fd());
         }
     }
 
@@ -239,14 +197,16 @@ impl Server {
         &mut self,
         id: ChannelId,
         Ticket { binding, file, inode, created, .. }: Ticket,
+        sort: Sort,
         handle: Handle,
     ) -> Option<Outcome> {
         let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
         let blanks = &mut self.blanks;
+        let meaning = Meaning { file, handle, reads: sort.reads };
         let binds = |blank: &mut Blank| {
-            blank.owner == (inode.uid, inode.gid)
+            blank.sort == sort
                 && !blanks.kernel.is_resting()
-                && blanks.aliases.bind(blank.inode, blank.handle, Meaning { file, handle })
+                && blanks.aliases.bind(blank.inode, blank.handle, meaning)
         };
         let Some(blank) = channel.stock.ready.pop_front_if(binds) else {
             let caller = Caller { process: channel.process, uid: 0, gid: 0, groups: None };
@@ -257,43 +217,7 @@ impl Server {
         };
         blanks.stocked.remove(&blank.inode);
         blanks.kernel.raise_size(blank_file(blank.inode), inode.size);
-        self.bind(id, binding, Bound::new(file, handle, libc::W_OK as u8));
+        self.bind(id, binding, Bound::new(file, handle, sort.access()));
         Some(Outcome::Blank { file, created, blank: blank_file(blank.inode) })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const ADA: Owner = (1, 1);
-    const BOB: Owner = (2, 2);
-
-    /// Opens a file of each owner, with orders filled at once. Gives how many got a blank, and how
-    /// many blanks were made.
-    fn open(stock: &mut Stock, owners: impl Iterator<Item = Owner>) -> (usize, usize) {
-        owners.fold((0, 0), |(served, made), owner| {
-            let blank = stock.ready.pop_front_if(|blank| blank.owner == owner);
-            let count = stock.note(owner, Instant(0));
-            stock.coming = 0;
-            let new = Blank { inode: InodeId(0), handle: Handle(0), owner };
-            stock.ready.extend(std::iter::repeat_n(new, count));
-            assert!(stock.ready.len() <= STOCK);
-            (served + usize::from(blank.is_some()), made + count)
-        })
-    }
-
-    #[test]
-    fn a_process_that_opens_one_file_gets_no_blank_and_one_that_goes_on_never_lacks_one() {
-        let stock = &mut Stock::default();
-        assert_eq!(open(stock, [ADA].into_iter()), (0, 0));
-        assert_eq!(open(stock, [ADA; 100].into_iter()).0, 99);
-    }
-
-    #[test]
-    fn the_stock_follows_a_new_owner_but_not_a_new_one_for_each_delivery() {
-        let stock = &mut Stock::default();
-        assert_eq!(open(stock, (1..100).flat_map(|user| [(user, user); 2])), (0, 1));
-        assert_eq!(open(stock, [BOB; 100].into_iter()).0, 100 - STOCK - 1);
     }
 }

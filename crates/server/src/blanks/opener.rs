@@ -25,6 +25,14 @@ pub(crate) const PRESSES: u32 = 8;
 pub(crate) struct Order {
     pub channel: u32,
     pub count: usize,
+    /// They are to be `O_RDWR`.
+    pub reads: bool,
+}
+
+/// The press, the channel and [`Order::reads`], from the name by which the opener looks a press up.
+pub(crate) fn press_named(name: &[u8]) -> Option<(u32, u32, bool)> {
+    let Knock { channel, binding: Binding(bits) } = Knock::from_name(name)?;
+    Some((bits >> 1, channel, bits & 1 != 0))
 }
 
 /// The daemon's end.
@@ -32,15 +40,17 @@ pub struct Opener {
     /// It is never waited for, so its pid stays its own.
     child: Child,
     orders: OwnedFd,
+    pub(crate) makes_readable: bool,
 }
 
 impl Opener {
-    /// Starts a program that will call [`main`].
-    pub fn start(program: &mut Command) -> io::Result<Self> {
+    /// Starts a program that will call [`main`]. With `shared_mappings` no blank can be read: a file
+    /// that is mapped must have only one inode in the kernel.
+    pub fn start(program: &mut Command, shared_mappings: bool) -> io::Result<Self> {
         let (orders, theirs) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let child = program.stdin(theirs).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-        Ok(Self { child, orders })
+        Ok(Self { child, orders, makes_readable: !shared_mappings })
     }
 
     pub(crate) fn is(&self, process: ProcessId) -> bool {
@@ -48,8 +58,8 @@ impl Opener {
     }
 
     /// Never waits. An order that finds no room is dropped.
-    pub(crate) fn order(&self, Order { channel, count }: Order, socket: BorrowedFd) {
-        let bits = u64::from(channel) << 32 | count as u64;
+    pub(crate) fn order(&self, Order { channel, count, reads }: Order, socket: BorrowedFd) {
+        let bits = u64::from(channel) << 32 | (count as u64) << 1 | u64::from(reads);
         _ = post::send(self.orders.as_fd(), &bits.to_le_bytes(), [socket]);
     }
 }
@@ -66,7 +76,8 @@ pub fn main(mount: &Path) {
 fn work(mount: &Path, press: u32) {
     while let Some((bits, [socket])) = post::receive(io::stdin().as_fd(), RecvFlags::CMSG_CLOEXEC) {
         let bits = u64::from_le_bytes(bits);
-        let order = Order { channel: (bits >> 32) as u32, count: bits as u32 as usize };
+        let (channel, count) = ((bits >> 32) as u32, bits as u32 as usize >> 1);
+        let order = Order { channel, count, reads: bits & 1 != 0 };
         // Before Linux 6.1 there are no blanks. Any other failure costs only this order.
         if fill(mount, press, order, socket.as_fd())
             .is_err_and(|it| it.kind() == ErrorKind::Unsupported)
@@ -77,10 +88,12 @@ fn work(mount: &Path, press: u32) {
 }
 
 fn fill(mount: &Path, press: u32, order: Order, socket: BorrowedFd) -> io::Result<()> {
-    let name = Knock { channel: order.channel, binding: Binding(press) }.name();
+    let Order { channel, count, reads } = order;
+    let name = Knock { channel, binding: Binding(press << 1 | u32::from(reads)) }.name();
+    let access = if reads { OFlags::RDWR | OFlags::DIRECT } else { OFlags::WRONLY };
     let press = open(mount.join(std::ffi::OsStr::from_bytes(&name)), OFlags::PATH, Mode::empty())?;
-    for _ in 0..order.count {
-        let blank = openat(&press, c".", OFlags::TMPFILE | OFlags::WRONLY, Mode::empty())?;
+    for _ in 0..count {
+        let blank = openat(&press, c".", OFlags::TMPFILE | access, Mode::empty())?;
         post::send(socket, &fstat(&blank)?.st_ino.to_le_bytes(), [blank.as_fd()])?;
     }
     Ok(())
