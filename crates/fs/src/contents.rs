@@ -28,8 +28,11 @@ impl<A: SharedArea> Draft<'_, A> {
             require_regular(file)?;
         }
         require(len as usize <= IO_MAX, Errno::EINVAL)?;
-        // Bytes wait for their commit even if they are the reader's own.
-        self.shows = self.volume.last_change(file.id);
+        // Bytes wait for their commit even if they are the reader's own. To learn that there are no
+        // more is to learn the size, as `fstat` does.
+        if offset == 0 || offset < file.inode.size {
+            self.shows = self.volume.last_change(file.id);
+        }
         self.bytes(file, offset, len).map(Reply::Data)
     }
 

@@ -43,6 +43,14 @@ fn a_read_waits_even_for_the_readers_own_writes() {
 }
 
 #[test]
+fn a_read_at_the_end_waits_only_for_the_writes_of_others() {
+    let (_, [_, file, _]) = tree();
+    check(&[(ME, file, write(None, "x"))], file, &read(1, 9), None);
+    check(&[(OTHER, file, write(None, "x")), (ME, file, truncate(1))], file, &read(1, 9), Some(1));
+    check(&[(ME, file, write(None, "x")), (ME, file, truncate(0))], file, &read(0, 9), Some(2));
+}
+
+#[test]
 fn own_names_and_attributes_are_free() {
     let (_, [dir, file, _]) = tree();
     check(&[(ME, file, write(None, "x"))], file, &Op::GetAttr, None);
