@@ -107,6 +107,8 @@ struct Shared {
     wall: Timestamp,
     /// Counts the shell's batches of inputs.
     batch: u64,
+    /// See [`Engine::shape`].
+    shape: u64,
     /// How many logged writes to each file have returned to their processes, and not been made yet.
     logged: FxHashMap<FileId, u32>,
     stalls: Stalls,
@@ -197,6 +199,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 now,
                 wall: Timestamp::default(),
                 batch: 0,
+                shape: 0,
                 logged: FxHashMap::default(),
                 stalls: Stalls::default(),
                 shortages: BTreeMap::new(),
@@ -328,6 +331,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     fn learn(&mut self, placement: &Placement) {
         let is_first = self.namespace.row(placement.volume).is_none();
         self.namespace.learn(placement);
+        self.shared.shape += 1;
         let Some(route) = self.routes.get_mut(&placement.volume) else { return };
         route.follow(placement.primary, placement.epoch, &mut self.shared);
         // The junctions inside a volume are heard of before it, but calls may have come earlier still.
@@ -474,6 +478,17 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             && !self.replicator.space_low(volume)
             && !self.replicator.is_nearly_full();
         open.then(|| (epoch, self.replicator.lease(volume)))
+    }
+
+    /// A number that changes whenever a path may come to lead to another directory, or to be closed
+    /// to someone: by the map, or in a volume that this node [leads](Self::leads).
+    pub const fn shape(&self) -> u64 {
+        self.shared.shape
+    }
+
+    /// Whether this node may answer for a volume from its own state just now (R10).
+    pub fn leads(&self, volume: VolumeId) -> bool {
+        self.primaries.contains_key(&volume) && self.shared.now < self.replicator.lease(volume)
     }
 
     /// Whether a process has been fenced on any volume, and so must wait for its writes' answers.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque, btree_map, hash_map};
 use std::ops::Range;
 
 use bytes::Bytes;
-use emberfs_types::{Change, Cookie, Edit, Entry, Index, Inode, InodeId, Name};
+use emberfs_types::{Change, Cookie, Edit, Entry, Index, Inode, InodeId, Kind, Name};
 use rustc_hash::FxHashMap;
 
 use crate::Author;
@@ -130,20 +130,23 @@ impl Tail {
         self.file(inode).is_some_and(|file| file.born > self.digested)
     }
 
-    /// Adds a record. Inodes from `first_unused` up did not exist before it.
+    /// Adds a record. Inodes from `first_unused` up did not exist before it. Returns whether it
+    /// moves or removes a directory, or changes one's own attributes.
     pub fn push(
         &mut self,
         index: Index,
         edit: &Edit,
         author: Option<Author>,
         first_unused: InodeId,
-    ) {
+    ) -> bool {
+        let mut reshapes = false;
         for change in &edit.changes {
             let key = match change {
                 Change::PutInode(id, inode) => {
                     let file = self.set_inode(*id, Some(*inode), index, author);
                     if !changes_names_in(edit, *id) {
                         file.itself.record(index, author);
+                        reshapes |= inode.kind == Kind::Directory && *id < first_unused;
                     }
                     if *id >= first_unused {
                         file.born = index;
@@ -171,6 +174,7 @@ impl Tail {
             };
             self.changes.push_back((index, key));
         }
+        reshapes
     }
 
     fn set_inode(

@@ -102,11 +102,12 @@ impl Volume {
     }
 
     /// Takes in the next record of the stream. A change without an author is foreign to everyone.
-    pub fn apply(&mut self, index: Index, edit: &Edit, author: Option<Author>) {
+    /// Returns whether it may change which directory a path leads to, or who may follow it.
+    pub fn apply(&mut self, index: Index, edit: &Edit, author: Option<Author>) -> bool {
         assert!(index > self.applied, "record {index} is applied after {}", self.applied);
         self.applied = index;
         self.fetches.note_applied(edit.data.len() + edit.changes.len() * CHANGE_BYTES);
-        self.tail.push(index, edit, author, self.numbers.first_unused());
+        let reshapes = self.tail.push(index, edit, author, self.numbers.first_unused());
         for change in &edit.changes {
             match change {
                 Change::PutNote(key, value) => self.put_note(*key, value),
@@ -116,6 +117,7 @@ impl Volume {
         }
         // Retiring faster than changes arrive keeps the tail bounded, whoever else tidies.
         self.tail.retire(2 * edit.changes.len(), &self.cache);
+        reshapes
     }
 
     fn put_note(&mut self, key: NoteKey, value: &[u8]) {

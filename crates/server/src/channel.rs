@@ -13,6 +13,7 @@ use crate::Counts;
 use crate::blanks::Stock;
 use crate::logs::Log;
 use crate::shares::Tenant;
+use crate::trail::Trail;
 use crate::witness::Witness;
 
 /// Tickets that have not been used are forgotten beyond this many.
@@ -90,6 +91,8 @@ pub struct Channel {
     pub lock_owner: Option<LockOwner>,
     /// Without one, no call on a path is taken.
     pub witness: Option<Witness>,
+    /// A call on a path has it for as long as it runs.
+    pub trail: Trail,
     /// The requests that the kernel has sent on the process's behalf.
     pub kernel_requests: u64,
 }
@@ -111,6 +114,7 @@ impl Channel {
             fresh: VecDeque::new(),
             lock_owner: None,
             witness: None,
+            trail: Trail::default(),
             kernel_requests: 0,
         }
     }

@@ -22,6 +22,7 @@ mod shares;
 mod sockets;
 mod status;
 mod sys;
+mod trail;
 mod walk;
 mod witness;
 
@@ -46,6 +47,7 @@ use logs::Logs;
 use permits::Permits;
 use sockets::Sockets;
 pub use status::{Counts, ProcessStatus, Status};
+pub use trail::Tree;
 use walk::{Conclusion, Job, Progress};
 use witness::Surroundings;
 
@@ -189,7 +191,7 @@ impl Server {
     ///
     /// A later record must be left even if it is there already: one that came before it, in a log
     /// that has just been passed, would be missed.
-    pub fn gather(&mut self, now: Instant, handles: &mut Handles) -> bool {
+    pub fn gather(&mut self, now: Instant, handles: &mut Handles, tree: Tree) -> bool {
         self.now = now;
         self.board.set_pulse(now);
         let mut gathered = std::mem::take(&mut self.gathered);
@@ -204,13 +206,13 @@ impl Server {
         let any = !gathered.is_empty();
         gathered.sort_by_key(|(_, record)| record.stamp);
         for (id, record) in gathered.drain(..) {
-            self.begin(id, record, handles);
+            self.begin(id, record, handles, tree);
         }
         self.gathered = gathered;
         any
     }
 
-    fn begin(&mut self, id: ChannelId, record: Received, handles: &mut Handles) {
+    fn begin(&mut self, id: ChannelId, record: Received, handles: &mut Handles, tree: Tree) {
         let Received { place, slot, request, payload, .. } = record;
         let channel = self.channels.get_mut(&id).expect("a channel outlives its records");
         match (request, slot) {
@@ -248,9 +250,8 @@ impl Server {
                     channel,
                     &mut self.surroundings,
                     handles,
-                    start,
-                    call,
-                    uid,
+                    tree,
+                    (start, call, uid),
                     payload,
                 ) {
                     Ok(job) => {
@@ -324,6 +325,7 @@ impl Server {
             }
             Progress::Done(conclusion) => conclusion,
         };
+        self.channel(id).trail = job.trail();
         let (outcome, data) = match &conclusion {
             &Conclusion::Outcome(outcome) => (outcome, &[][..]),
             Conclusion::Data(data) => (Outcome::Data(data.len() as u32), &data[..]),

@@ -10,6 +10,7 @@ use emberfs_types::{Create, Errno, FileId, Handle, Inode, Kind, Name, Op, Rename
 
 use crate::blanks::Sort;
 use crate::channel::{Channel, Ticket};
+use crate::trail::Tree;
 use crate::walk::{Conclusion, Job, Reached, Stop, Walker, decline_unless};
 use crate::witness::Surroundings;
 
@@ -35,9 +36,8 @@ pub fn job(
     channel: &mut Channel,
     around: &mut Surroundings,
     handles: &mut Handles,
-    start: Start,
-    call: PathCall,
-    uid: u32,
+    tree: Tree,
+    (start, call, uid): (Start, PathCall, u32),
     mut paths: Bytes,
 ) -> Result<Job, Outcome> {
     let creates = match call {
@@ -67,7 +67,8 @@ pub fn job(
         }
         _ => Offer::Unwanted,
     };
-    Ok(Job::new(vouched, move |it| async move { it.run(call, first, second, offer).await }))
+    let trail = std::mem::take(&mut channel.trail).renewed(&vouched.caller, tree);
+    Ok(Job::new(vouched, trail, move |it| async move { it.run(call, first, second, offer).await }))
 }
 
 impl Walker {

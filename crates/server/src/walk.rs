@@ -3,7 +3,7 @@
 //! Any step may have to wait for another node, so a walk is a future. It needs no executor: it is
 //! polled once for each answer, and yields only to make its next call.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
@@ -15,6 +15,7 @@ use emberfs_types::{Answer, Arrival, Call, Errno, FileId, Handle, Inode, Kind, N
 
 use crate::blanks::Sort;
 use crate::channel::Ticket;
+use crate::trail::Trail;
 use crate::witness::Vouched;
 
 /// The kernel's limit on the symbolic links in one path.
@@ -70,13 +71,18 @@ pub struct Job {
 }
 
 impl Job {
-    pub fn new<F>(vouched: Vouched, run: impl FnOnce(Rc<Walker>) -> F) -> Self
+    pub fn new<F>(vouched: Vouched, trail: Trail, run: impl FnOnce(Rc<Walker>) -> F) -> Self
     where
         F: Future<Output = Result<Conclusion, Stop>> + 'static,
     {
         let (question, answer, steps) = Default::default();
-        let walker = Rc::new(Walker { vouched, question, answer, steps });
+        let walker = Rc::new(Walker { vouched, trail: trail.into(), question, answer, steps });
         Self { future: Box::pin(run(walker.clone())), walker }
+    }
+
+    /// Ends the job, and gives back its trail.
+    pub fn trail(self) -> Trail {
+        self.walker.trail.take()
     }
 
     /// Starts the job, or gives it the answer to its last call.
@@ -97,7 +103,7 @@ impl Job {
     }
 }
 
-/// A file that a walk has reached. The attributes of its start are fetched only if they matter.
+/// A file that a walk has reached. Attributes that it did not see are fetched only if they matter.
 #[derive(Clone, Copy)]
 pub struct Reached {
     pub file: FileId,
@@ -113,6 +119,7 @@ impl Reached {
 /// Makes calls on behalf of one process.
 pub struct Walker {
     pub vouched: Vouched,
+    trail: RefCell<Trail>,
     question: Cell<Option<(FileId, Option<Handle>, Op)>>,
     answer: Cell<Option<Answer>>,
     steps: Cell<u32>,
@@ -202,8 +209,17 @@ impl Walker {
                     // Above the start may lie the edge of the mount, or of a chroot.
                     at = above.pop().ok_or(Stop::Decline)?;
                 }
-                _ => {
-                    let (file, inode) = self.lookup(at, &Name::try_from(component)?).await?;
+                name => {
+                    let known = self.trail.borrow().follow(above.len(), at.file, name);
+                    if let Some(dir) = known {
+                        above.push(std::mem::replace(&mut at, Reached::start(dir)));
+                        continue;
+                    }
+                    let (file, inode) =
+                        self.lookup(at, &Name::try_from(component.clone())?).await?;
+                    if inode.kind == Kind::Directory {
+                        self.trail.borrow_mut().extend(above.len(), at.file, name, file);
+                    }
                     if inode.kind == Kind::Symlink && (slash || follow) {
                         links += 1;
                         decline_unless(links <= LINKS_MAX && !self.is_suspect(at, &inode).await?)?;

@@ -3,7 +3,7 @@
 use std::ffi::CString;
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::{MetadataExt, chown, symlink};
 use std::path::Path;
 use std::{env, mem};
 
@@ -15,7 +15,7 @@ use rustix::mount::{
     MountFlags, MountPropagationFlags, mount, mount_bind, mount_change, mount_remount,
 };
 
-use crate::{check, counts, create, errno, in_child, is_root, served};
+use crate::{NOBODY, check, counts, create, errno, in_child, is_root, served};
 
 #[test]
 fn calls_on_names_ask_the_kernel_nothing() {
@@ -46,6 +46,33 @@ fn a_directory_is_synced_without_the_kernel_and_keeps_its_place() {
         rustix::process::fchdir(&new).unwrap();
         assert_eq!(env::current_dir().unwrap(), dir.join("box/new"));
         assert_eq!(errno(File::options().write(true).open(dir)), libc::EISDIR);
+    });
+}
+
+#[test]
+fn a_path_that_was_just_walked_is_walked_anew_once_a_directory_on_it_has_changed() {
+    check(|near, far| {
+        // Through the primary and another node, with the change made on either.
+        let pairs = [(near, near), (near, far), (far, near)];
+        for (round, (dir, other)) in pairs.into_iter().enumerate() {
+            let [dir, other] = [dir, other].map(|it| it.join(round.to_string()));
+            fs::create_dir_all(dir.join("a/b")).unwrap();
+            let look = || fs::metadata(dir.join("a/b/file"));
+            drop(create(&dir.join("a/b/file")));
+            rustix::fs::rename(other.join("a"), other.join("moved")).unwrap();
+            assert_eq!(errno(look()), libc::ENOENT);
+            rustix::fs::rename(other.join("moved"), other.join("a")).unwrap();
+            if is_root() {
+                chown(dir.join("a"), Some(NOBODY), None).unwrap();
+                in_child(|| {
+                    crate::privileges::become_nobody();
+                    look().unwrap();
+                    served(&dir, || look().unwrap());
+                    rustix::fs::chmod(other.join("a"), Mode::empty()).unwrap();
+                    assert_eq!(errno(look()), libc::EACCES);
+                });
+            }
+        }
     });
 }
 

@@ -396,7 +396,7 @@ impl Primary {
             self.awaited_since = env.shared.now;
         }
         self.last = env.replicator.append_lingering(self.volume, body).index;
-        self.fs.apply(self.last, edit, author);
+        env.shared.shape += u64::from(self.fs.apply(self.last, edit, author));
         self.full_since = None;
         self.last
     }

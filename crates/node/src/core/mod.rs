@@ -31,8 +31,8 @@ use emberfs_engine::{Admission, Admitted, Output};
 use emberfs_fuse::{Handles, Processes, Request, Session, Space, Watches};
 use emberfs_log::{FileJournal, MappedLedger};
 use emberfs_net::{Lane, Net, Settings, Tls};
-use emberfs_server::Server;
 use emberfs_server::opener::Opener;
+use emberfs_server::{Server, Tree};
 use emberfs_types::{
     Answer, Call, CallId, Event, FileId, Instant, JournalMark, NodeId, ProcessId, Role, StoreJob,
     Timestamp, VolumeId,
@@ -299,7 +299,8 @@ impl Core {
             Wire::Engine(message) => !message.is_heartbeat(),
             _ => false,
         };
-        let has_records = self.library.gather(now, &mut self.handles);
+        let tree = Tree { shape: self.engine.shape(), leads: &|volume| self.engine.leads(volume) };
+        let has_records = self.library.gather(now, &mut self.handles, tree);
         if has_records || !inputs.requests.is_empty() || inputs.messages.iter().any(is_traffic) {
             self.poller.note_traffic(now);
         }

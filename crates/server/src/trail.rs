@@ -1,0 +1,58 @@
+//! The directories through which a process's last path led, so that its next need not ask again.
+//!
+//! A delivery makes dozens of calls under one long path, and asking for each name on it was most of
+//! the engine's work. A trail is as good as the engine's own answers while the [`Tree`] is as it was,
+//! the process is who it was, and this node leads the volume at its end (R10). Any volume before that
+//! one is crossed by fixed directories, which are the map's.
+
+use emberfs_types::{Caller, FileId, Name, VolumeId};
+
+/// Beyond this depth, names are looked up every time.
+const STEPS_MAX: usize = 16;
+
+/// What the engine says of the directories, after the calls at hand began.
+#[derive(Clone, Copy)]
+pub struct Tree<'a> {
+    /// Changes whenever a path may come to lead elsewhere, or to be closed to someone.
+    pub shape: u64,
+    /// Whether this node is a volume's primary, so that no such change is made without it.
+    pub leads: &'a dyn Fn(VolumeId) -> bool,
+}
+
+#[derive(Default)]
+pub struct Trail {
+    shape: u64,
+    caller: Caller,
+    /// Each name, with the directory that it is in and the one that it leads to.
+    steps: Vec<(FileId, Name, FileId)>,
+}
+
+impl Trail {
+    /// Forgets the steps unless they still hold, and readies the trail for a walk that begins now.
+    pub fn renewed(mut self, caller: &Caller, tree: Tree) -> Self {
+        let is_led = self.steps.last().is_some_and(|(.., end)| (tree.leads)(end.volume));
+        if !is_led || self.shape != tree.shape || self.caller != *caller {
+            self.steps.clear();
+            (self.shape, self.caller) = (tree.shape, caller.clone());
+        }
+        self
+    }
+
+    /// Where a name leads that is so many steps from the start.
+    pub fn follow(&self, depth: usize, dir: FileId, name: &[u8]) -> Option<FileId> {
+        let (from, known, to) = self.steps.get(depth)?;
+        (*from == dir && known.as_bytes() == name).then_some(*to)
+    }
+
+    /// Notes a step, if it goes on from the one before.
+    pub fn extend(&mut self, depth: usize, dir: FileId, name: &[u8], to: FileId) {
+        let joins = |before: usize| self.steps.get(before).is_some_and(|&(.., end)| end == dir);
+        if depth < STEPS_MAX
+            && depth.checked_sub(1).is_none_or(joins)
+            && let Ok(name) = Name::new(name)
+        {
+            self.steps.truncate(depth);
+            self.steps.push((dir, name, to));
+        }
+    }
+}
