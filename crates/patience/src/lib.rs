@@ -5,20 +5,24 @@
 
 #![forbid(unsafe_code)]
 
-use std::sync::mpsc::{Receiver, TryRecvError};
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 /// The jobs of a queue, until it is closed and empty. Each is polled for as long as `patience`
 /// lasts, with a call of `idle` between looks.
 pub fn jobs<T>(queue: &Receiver<T>, patience: Duration, idle: fn()) -> impl Iterator<Item = T> {
-    std::iter::from_fn(move || {
-        let began = Instant::now();
-        while began.elapsed() < patience {
-            match queue.try_recv() {
-                Err(TryRecvError::Empty) => idle(),
-                other => return other.ok(),
-            }
+    let next = move || poll(patience, idle, || queue.try_recv().ok());
+    std::iter::from_fn(move || next().or_else(|| queue.recv().ok()))
+}
+
+/// Looks until something is found, or `patience` has run out.
+pub fn poll<T>(patience: Duration, idle: fn(), look: impl Fn() -> Option<T>) -> Option<T> {
+    let began = Instant::now();
+    while began.elapsed() < patience {
+        if let found @ Some(_) = look() {
+            return found;
         }
-        queue.recv().ok()
-    })
+        idle();
+    }
+    None
 }

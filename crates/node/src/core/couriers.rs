@@ -1,20 +1,28 @@
 //! Wakes the processes that have been answered.
 //!
-//! Waking a thread on another core takes several microseconds, more than most calls do. One or two
-//! the core thread does itself, since a hand-off would only add another. But a crowd means that the
-//! core is the bottleneck, and then it has better things to do.
+//! Waking a thread on another core takes longer than most calls do. Now and then the core thread
+//! does that itself, since waking a courier would cost as much. But a crowd is worth waking them for,
+//! and a steady stream keeps them awake, so that handing over costs next to nothing.
+//!
+//! They share one queue. A woken process often takes the processor of whoever woke it, and what was
+//! queued for that courier alone would wait until the process slept again.
 
 use std::io;
-use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-/// The most deliveries that the core makes itself.
-const FEW: usize = 2;
-/// A courier with more batches than this is behind, and the core helps out.
-const BATCHES_MAX: usize = 16;
-/// How long a courier looks out for another batch before it sleeps.
-const LINGER: Duration = Duration::from_micros(200);
+use crossbeam_channel::{Receiver, Sender, bounded};
+use emberfs_types::Instant;
+
+/// More deliveries than this at once are a crowd.
+const FEW: usize = 4;
+/// So many in a period are a stream.
+const STREAM: usize = 150;
+const PERIOD: Duration = Duration::from_millis(10);
+/// With this many queued the couriers are behind, and the core helps out.
+const QUEUE_MAX: usize = 512;
+/// How long a courier looks out for another delivery before it sleeps.
+const LINGER: Duration = Duration::from_millis(2);
 
 /// An answer whose last step is a wake-up.
 pub enum Delivery {
@@ -32,35 +40,38 @@ impl Delivery {
 }
 
 pub struct Couriers {
-    threads: Vec<(SyncSender<Vec<Delivery>>, JoinHandle<()>)>,
-    turn: usize,
+    /// `None` if there are no couriers.
+    queue: Option<Sender<Delivery>>,
+    threads: Vec<JoinHandle<()>>,
+    /// The deliveries of this period, and of the one before.
+    counts: [usize; 2],
+    period_ends: Instant,
 }
 
 impl Couriers {
     pub fn start(count: usize) -> io::Result<Self> {
+        let (queue, deliveries) = bounded(QUEUE_MAX);
         let start = |_| {
-            let (sender, batches) = sync_channel(BATCHES_MAX);
-            Ok((
-                sender,
-                thread::Builder::new().name("courier".into()).spawn(move || run(&batches))?,
-            ))
+            let deliveries = deliveries.clone();
+            thread::Builder::new().name("courier".into()).spawn(move || run(&deliveries))
         };
-        Ok(Self { threads: (0..count).map(start).collect::<io::Result<_>>()?, turn: 0 })
+        let threads = (0..count).map(start).collect::<io::Result<_>>()?;
+        let queue = (count > 0).then_some(queue);
+        Ok(Self { queue, threads, counts: [0; 2], period_ends: Instant::default() })
     }
 
     /// Empties `deliveries`.
-    pub fn deliver(&mut self, deliveries: &mut Vec<Delivery>) {
-        if deliveries.len() <= FEW || self.threads.is_empty() {
-            return deliveries.drain(..).for_each(Delivery::make);
+    pub fn deliver(&mut self, deliveries: &mut Vec<Delivery>, now: Instant) {
+        if now >= self.period_ends {
+            self.counts = [0, if now < self.period_ends + PERIOD { self.counts[0] } else { 0 }];
+            self.period_ends = now + PERIOD;
         }
-        let share = deliveries.len().div_ceil(self.threads.len()).max(2 * FEW);
-        while !deliveries.is_empty() {
-            let batch = deliveries.drain(..share.min(deliveries.len())).collect();
-            self.turn = (self.turn + 1) % self.threads.len();
-            if let Err(TrySendError::Full(batch) | TrySendError::Disconnected(batch)) =
-                self.threads[self.turn].0.try_send(batch)
-            {
-                batch.into_iter().for_each(Delivery::make);
+        self.counts[0] += deliveries.len();
+        let is_worth_it = deliveries.len() > FEW || self.counts[1] >= STREAM;
+        for delivery in deliveries.drain(..) {
+            match self.queue.as_ref().filter(|_| is_worth_it) {
+                Some(queue) => queue.try_send(delivery).unwrap_or_else(|it| it.into_inner().make()),
+                None => delivery.make(),
             }
         }
     }
@@ -69,13 +80,16 @@ impl Couriers {
 impl Drop for Couriers {
     /// A reply that was never delivered would be taken for a call in doubt by the next daemon.
     fn drop(&mut self) {
-        for (sender, thread) in self.threads.drain(..) {
-            drop(sender);
+        self.queue = None;
+        for thread in self.threads.drain(..) {
             let _ = thread.join();
         }
     }
 }
 
-fn run(batches: &Receiver<Vec<Delivery>>) {
-    emberfs_patience::jobs(batches, LINGER, thread::yield_now).flatten().for_each(Delivery::make);
+fn run(deliveries: &Receiver<Delivery>) {
+    let poll = || emberfs_patience::poll(LINGER, thread::yield_now, || deliveries.try_recv().ok());
+    while let Some(delivery) = poll().or_else(|| deliveries.recv().ok()) {
+        delivery.make();
+    }
 }

@@ -416,7 +416,7 @@ impl Core {
         }
         self.deliveries.extend(self.session.parcels().map(Delivery::Mount));
         self.deliveries.extend(self.library.wakeups().map(Delivery::Library));
-        self.couriers.deliver(&mut self.deliveries);
+        self.couriers.deliver(&mut self.deliveries, self.now);
         called
     }
 
