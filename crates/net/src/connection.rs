@@ -135,11 +135,10 @@ impl Stream {
 
     /// Sends some or all of an outbox. Returns whether more must be written when there is room.
     pub fn send(&mut self, outbox: &mut Outbox, may_pump: bool) -> io::Result<bool> {
-        let is_bulk = may_pump && outbox.len() >= BULK;
-        if is_bulk && self.pump.is_none() {
+        if may_pump && outbox.len() >= BULK && self.pump.is_none() {
             self.pump = Pump::start(&self.socket, self.tls.clone()).ok();
         }
-        if let Some(pump) = self.pump.as_ref().filter(|pump| is_bulk || pump.is_busy()) {
+        if let Some(pump) = self.pump.as_mut().filter(|pump| pump.wants(outbox.len())) {
             pump.take(outbox)?;
             return Ok(!outbox.is_empty());
         }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{hint, thread};
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -21,6 +21,8 @@ use crate::tls::Session;
 
 /// A batch of this size takes longer to send than a pump takes to wake.
 pub const BULK: usize = 32 << 10;
+/// While bulk keeps the pump awake, so does a batch of more than one message of mail.
+pub const BULK_CONTINUED: usize = 9 << 10;
 /// With this much in hand a pump takes no more, and the rest waits in the outbox.
 const LOAD_MAX: usize = 4 << 20;
 /// How much is encrypted at a time. The caller's thread needs the session too, to read.
@@ -36,6 +38,7 @@ pub struct Pump {
     spares: Receiver<Outbox>,
     /// Bytes handed over and not yet written.
     load: Arc<AtomicUsize>,
+    last_batch: Instant,
 }
 
 impl Pump {
@@ -45,20 +48,23 @@ impl Pump {
         let (socket, load) = (Arc::new(socket.try_clone()?), Arc::<AtomicUsize>::default());
         let worker = Worker { socket: socket.clone(), tls, sealed: Vec::new(), load: load.clone() };
         thread::Builder::new().name("pump".into()).spawn(move || worker.run(&queue, &emptied))?;
-        Ok(Self { socket, batches, spares, load })
+        Ok(Self { socket, batches, spares, load, last_batch: Instant::now() })
     }
 
-    /// Whether the socket is the pump's to write.
-    pub fn is_busy(&self) -> bool {
+    /// Whether a batch of this size is for the pump. While it is busy, the socket is its to write.
+    pub fn wants(&self, len: usize) -> bool {
         self.load.load(Acquire) > 0
+            || len >= BULK
+            || (len >= BULK_CONTINUED && self.last_batch.elapsed() < PATIENCE)
     }
 
     /// Takes all that is in the outbox, unless it has too much already.
-    pub fn take(&self, outbox: &mut Outbox) -> io::Result<()> {
+    pub fn take(&mut self, outbox: &mut Outbox) -> io::Result<()> {
         if outbox.is_empty() || self.load.load(Relaxed) >= LOAD_MAX {
             return Ok(());
         }
         let batch = std::mem::replace(outbox, self.spares.try_recv().unwrap_or_default());
+        self.last_batch = Instant::now();
         self.load.fetch_add(batch.len(), Relaxed);
         self.batches.send(batch).map_err(|_| ErrorKind::BrokenPipe.into())
     }

@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use crate::connection::{Closed, Connection, Phase};
 use crate::hello::Identity;
 use crate::link::{Address, Peer};
-use crate::pump::BULK;
+use crate::pump::{BULK, BULK_CONTINUED};
 use crate::{Lane, Tls, Traffic};
 
 /// The most that is read from one connection at a time, so that none starves the others.
@@ -247,7 +247,8 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         stream.read(&mut self.scratch, |bytes| {
             Ok(decoder.feed(bytes, deliver(*from, traffic, inbox))?)
         })?;
-        if traffic.received_bytes - before >= BULK as u64 {
+        let bulk = if now < *bulk_until { BULK_CONTINUED } else { BULK };
+        if traffic.received_bytes - before >= bulk as u64 {
             *bulk_until = now + BULK_LASTS;
         }
         Ok(())
