@@ -16,7 +16,6 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -80,18 +79,9 @@ pub struct Admission {
 
 impl Default for Admission {
     fn default() -> Self {
-        Self::with_share(SHARE * *TRIAL_SHARE / 64)
+        Self::with_share(SHARE)
     }
 }
-
-fn trial(name: &str, usual: usize) -> usize {
-    std::env::var(name).map_or(usual, |it| it.parse().expect("a number"))
-}
-static TRIAL_SHARE: LazyLock<usize> = LazyLock::new(|| trial("SHARE", 64));
-static TRIAL_PIECE: LazyLock<usize> = LazyLock::new(|| trial("PIECE", 1));
-static TRIAL_PAUSE: LazyLock<usize> = LazyLock::new(|| trial("PAUSE", 100));
-static TRIAL_ENTRY: LazyLock<usize> = LazyLock::new(|| trial("ENTRY", 1));
-static TRIAL_GAP: LazyLock<usize> = LazyLock::new(|| trial("GAP", 0));
 
 impl Admission {
     /// With shares of another size than the usual, so that small writes can stand for large ones.
@@ -114,7 +104,7 @@ impl Admission {
             if owed < allowance {
                 self.care_ends = now + CARE;
                 if self.held.is_empty() || self.pause_ends.is_none() {
-                    self.pause_ends = Some(now + PAUSE * *TRIAL_PAUSE as u32 / 100);
+                    self.pause_ends = Some(now + PAUSE);
                 }
             } else if call.arrival == Arrival::Waiting {
                 return self.held.push_back(Held { id, call, entered: 0 });
@@ -153,8 +143,7 @@ impl Admission {
             && let Some(mut held) = self.held.pop_front()
         {
             let Op::Write(write) = &held.call.op else { unreachable!("only writes are held") };
-            let range =
-                held.entered..write.data.len().min(held.entered + self.share * *TRIAL_PIECE);
+            let range = held.entered..write.data.len().min(held.entered + self.share);
             bytes += range.len();
             if range.end == write.data.len() {
                 self.admitted.push_back(Admitted::Call(held.id, held.call));
@@ -167,9 +156,7 @@ impl Admission {
         }
         self.pause_ends = None;
         if now < self.care_ends {
-            self.share_ends = now
-                + (ENTRY_PER_BYTE * (bytes * *TRIAL_ENTRY) as u32)
-                    .max(Duration::from_micros(*TRIAL_GAP as u64));
+            self.share_ends = now + ENTRY_PER_BYTE * bytes as u32;
         }
     }
 
