@@ -29,10 +29,13 @@ const SHARE: usize = 64 << 10;
 const PAUSE: Duration = Duration::from_micros(100);
 
 /// The core can put out shares faster than a link and a replica take them, and mail would wait behind
-/// the difference. So for this long after a light write, they enter at no more than a byte every so
-/// often, which is 1 GB/s.
+/// the difference. So for this long after a light write, only so many may be uncommitted.
 const CARE: Duration = Duration::from_millis(100);
-const ENTRY_PER_BYTE: Duration = Duration::from_nanos(1);
+const SHARES_IN_FLIGHT: usize = 2;
+
+/// That alone would tie the rate to the round trip. So a byte may enter every so often, which is
+/// 500 MB/s, however slow commits are.
+const ENTRY_PER_BYTE: Duration = Duration::from_nanos(2);
 
 /// A process is heavy while it is half a share ahead of a byte every so often, which is 2 MB/s: ten
 /// times what a mailbox process writes.
@@ -73,7 +76,7 @@ pub struct Admission {
     /// The end of the pause, if there has been one since the last share.
     pause_ends: Option<Instant>,
     care_ends: Instant,
-    /// When the last share is out of the way.
+    /// When the last share counts as out of the way, even if it is not committed.
     share_ends: Instant,
 }
 
@@ -122,6 +125,13 @@ impl Admission {
     fn admit_all(&mut self, wanted: impl Fn(&Call) -> bool) {
         while let Some(at) = self.held.iter().position(|held| wanted(&held.call)) {
             self.admitted.extend(self.held.remove(at).map(|it| Admitted::Call(it.id, it.call)));
+        }
+    }
+
+    /// Brings the next share forward if the way is clear. `uncommitted` is asked only if one waits.
+    pub fn look_ahead(&mut self, uncommitted: impl FnOnce() -> usize) {
+        if !self.held.is_empty() && uncommitted() < SHARES_IN_FLIGHT * self.share {
+            self.share_ends = Instant::default();
         }
     }
 
@@ -219,6 +229,16 @@ mod tests {
         assert_eq!(admission.deadline(), next);
         assert_eq!(turn(admission, next, []), [2]);
         assert_eq!(admission.deadline(), Instant::NEVER);
+    }
+
+    #[test]
+    fn beside_mail_shares_enter_as_fast_as_they_commit() {
+        let admission = &mut Admission::default();
+        assert_eq!(turn(admission, START, [write(1, 9 * SHARE), write(2, LIGHT)]), [2]);
+        for (uncommitted, enters) in [(0, true), (SHARE, true), (2 * SHARE, false), (SHARE, true)] {
+            admission.look_ahead(|| uncommitted);
+            assert_eq!(turn(admission, START + PAUSE, []) == [PIECE], enters);
+        }
     }
 
     #[test]

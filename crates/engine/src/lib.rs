@@ -282,6 +282,11 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         self.with_primary(volume, |primary, env| primary.send_ahead(&data, range, env));
     }
 
+    /// How many bytes of the volumes that are led here are on their way to being committed.
+    pub fn uncommitted(&self) -> usize {
+        self.primaries.keys().map(|&volume| self.replicator.uncommitted(volume)).sum()
+    }
+
     /// Ends a wait for a lock with `EINTR`, unless the lock has been granted already.
     pub fn handle_interrupt(&mut self, id: CallId) {
         for route in self.routes.values_mut() {

@@ -398,6 +398,12 @@ impl<J: Journal> Replicator<J> {
         self.copies.all.get(&volume).map_or(Index(0), |copy| copy.committed)
     }
 
+    /// The weight of the records beyond that.
+    pub fn uncommitted(&self, volume: VolumeId) -> usize {
+        let weight = |copy: &VolumeCopy| copy.log.weight(copy.committed, copy.log.last().index);
+        self.copies.all.get(&volume).map_or(0, weight) as usize
+    }
+
     /// How hard to hold back the volume's writers, from 0 (not at all) to 1 (stop them).
     pub fn pressure(&self, volume: VolumeId) -> f64 {
         self.copies.all.get(&volume).map_or(0.0, |copy| copy.pressure(&self.cx))

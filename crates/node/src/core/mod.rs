@@ -487,6 +487,7 @@ impl Core {
         if self.engine.take_lock_passed() {
             self.poller.note_relay(now);
         }
+        self.admission.look_ahead(|| self.engine.uncommitted());
         self.deadline = self.deadline.min(self.admission.deadline());
         let tend_at = self.session.tend(now, &Watching(&self.engine));
         self.deadline = self.deadline.min(tend_at);
