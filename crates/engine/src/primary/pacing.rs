@@ -22,10 +22,6 @@ const DOUBLINGS: f64 = 12.0;
 /// cannot keep up even with the light writers, they too are slowed before the journal is full.
 const ROOM_MIN: f64 = 1.0 / 256.0;
 
-/// Room comes back a checkpoint at a time, so pressure rises and falls although writers match
-/// digestion exactly. The price follows it with this much play, as a share of what is left to full.
-const PLAY: f64 = 0.1;
-
 /// What a record costs beyond its data.
 const RECORD_BYTES: usize = 512;
 
@@ -39,8 +35,6 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 pub(super) struct Pacer {
     /// The bytes that each writer had yet to pay for, when it last wrote.
     debts: BTreeMap<(SessionId, ProcessId), (f64, Instant)>,
-    /// The pressure that sets the price.
-    felt: f64,
 }
 
 impl Pacer {
@@ -53,13 +47,9 @@ impl Pacer {
         pressure: f64,
     ) -> Duration {
         if pressure <= 0.0 {
-            self.felt = 0.0;
             return Duration::ZERO;
         }
-        let play = PLAY * (1.0 - pressure);
-        self.felt = self.felt.clamp(pressure - play, pressure + play);
-        let nanos =
-            NANOS_PER_BYTE * (DOUBLINGS * self.felt).exp2() / (1.0 - self.felt).max(ROOM_MIN);
+        let nanos = NANOS_PER_BYTE * (DOUBLINGS * pressure).exp2() / (1.0 - pressure).max(ROOM_MIN);
         let paid_in = |span: Duration| span.as_nanos() as f64 / nanos;
         let (debt, since) = self.debts.entry((writer.session, writer.process)).or_default();
         *debt = (*debt - paid_in(now - *since)).max(0.0) + (bytes + RECORD_BYTES) as f64;
@@ -80,7 +70,7 @@ mod tests {
     /// How many bytes a writer gets through in ten seconds, and how long it pauses in all.
     fn run(pressure: f64, bytes: usize, gap: Duration) -> (usize, Duration) {
         let writer = Author { session: SessionId(1), process: ProcessId::default() };
-        let (mut pacer, mut now) = (Pacer { felt: pressure, ..Pacer::default() }, Instant(0));
+        let (mut pacer, mut now) = (Pacer::default(), Instant(0));
         let (mut written, mut paused) = (0, Duration::ZERO);
         while now - Instant(0) < Duration::from_secs(10) {
             let pause = pacer.charge(now, writer, bytes, pressure);
@@ -98,18 +88,6 @@ mod tests {
     #[test]
     fn even_a_mailbox_process_is_slowed_before_the_journal_is_full() {
         assert!(run(1.0, 8 << 10, Duration::from_millis(24)).0 < 256 << 10);
-    }
-
-    #[test]
-    fn pauses_stay_even_while_room_comes_back_in_steps() {
-        let writer = Author { session: SessionId(1), process: ProcessId::default() };
-        let (mut pacer, mut now) = (Pacer::default(), Instant(0));
-        let pauses = [0.55, 0.47, 0.51, 0.55, 0.47].map(|pressure| {
-            let pause = pacer.charge(now, writer, 1 << 20, pressure);
-            now = now + pause;
-            pause
-        });
-        assert!(pauses[1..].iter().all(|&pause| pause.abs_diff(pauses[1]) < pause / 100));
     }
 
     #[test]
