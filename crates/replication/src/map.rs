@@ -84,14 +84,12 @@ impl VolumeCopy {
                 self.confirm_map(cx);
             }
             MapEvent::Swapped(swapped) => {
-                let epoch = swapped.epoch;
                 // Answers are not paired with requests, so a read that was awaited is made again.
                 if self.map.awaited_until.take().is_some() {
                     self.map.read_by(cx.now);
                 }
                 self.adopt(cx, swapped);
                 self.takeover.end_swap(cx.now);
-                self.begin_claim(cx, epoch);
             }
             MapEvent::Failed(_) => {
                 self.takeover.end_swap(cx.now + MAP_RETRY);
@@ -106,6 +104,12 @@ impl VolumeCopy {
         self.placement = placement;
         self.learn_roster(cx, &Roster::from(&self.placement));
         self.complete_replacement(cx);
+        // A claim whose answer was lost, as in an election, has been made all the same.
+        let Placement { epoch, primary, .. } = self.placement;
+        if primary == cx.config.node && self.takeover.asked_for.take_if(|it| *it == epoch).is_some()
+        {
+            self.begin_claim(cx, epoch);
+        }
     }
 
     /// Makes sure that there is a link to each other copy.

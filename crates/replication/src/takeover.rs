@@ -62,6 +62,8 @@ pub(crate) struct Takeover {
     agreed_until: Instant,
     /// Until when the answer to a swap is awaited.
     swap_until: Instant,
+    /// The epoch that this copy last asked the map for, until it is seen there.
+    pub asked_for: Option<Epoch>,
     release: Option<Release>,
     withdrawn: Option<Epoch>,
     /// Whom the map named before this copy's own claims replaced it.
@@ -305,6 +307,7 @@ impl VolumeCopy {
         takeover.ousted.get_or_insert(self.placement.primary);
         // The standings have raised `epoch` to the greatest that the quorum has seen (R12).
         let (epoch, primary) = (self.epoch.next(), cx.config.node);
+        takeover.asked_for = Some(epoch);
         let new = Box::new(Placement { epoch, primary, ..self.entry() });
         cx.ask_map(MapRequest::Swap { old: Box::new(self.placement.clone()), new });
         self.takeover.swap_until

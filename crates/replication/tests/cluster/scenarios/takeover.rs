@@ -40,6 +40,21 @@ fn the_longest_election_in_the_map_delays_a_takeover_by_less_than_two_seconds() 
 }
 
 #[test]
+fn a_claim_whose_answer_is_lost_is_not_made_again() {
+    let mut world = running();
+    world.crash(A);
+    world.map_delay = ms(100);
+    let before = status(&world, B).promise_expired;
+    world.run_until(LEASE_TERM, |world| status(world, B).promise_expired != before);
+    world.run(ms(50));
+    world.weather.loss = 1.0;
+    world.run_until(ms(100), |world| world.map[&V].epoch == Epoch(2)).unwrap();
+    world.weather.loss = 0.0;
+    expect_primary(&mut world, &[B, C], LEASE_TERM);
+    assert_eq!(world.map[&V].epoch, Epoch(2));
+}
+
+#[test]
 fn the_replica_with_more_records_takes_over() {
     let mut world = running();
     world.cuts.insert((A, B));
