@@ -23,6 +23,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [The client library](client-library.md)
 - [Opening a file without the kernel](blanks.md)
 - [Real mail software](mail.md)
+- [What bounds a Maildir delivery, and Dovecot's](deliveries.md)
 
 ## Sharing files
 

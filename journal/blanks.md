@@ -29,9 +29,18 @@ The first three were judged from the kernel's source, and not built.
 - The kernel judges `fchmod` by the owner that it remembers, so a blank is made with the owner of the
   last file opened, and fits only that owner's files. A process that changes users for each delivery
   gets tickets.
-- Only write-only opens get one. A second kernel inode that could be read would be a second page
-  cache to keep true. That leaves out eight of the nine files that Dovecot opens.
 - Directories get none: `..` and `getcwd` would be wrong.
+
+## Blanks that can be read
+
+At first only write-only opens got one: a second kernel inode that can be read is a second page cache to
+keep true. That left out eight of the nine files that Dovecot opens. But with `O_DIRECT` even `sendfile`
+asks the node ([watches.md](watches.md)), so only private mappings have pages. The core raises such a blank's
+size once, before its process has it, and tells it of no append: a page could be waiting for the core.
+
+A socket gives its blanks in order, so a process has one sort in stock, the one that it has mostly wanted. A socket
+for each sort would serve Dovecot's ninth open too, at a descriptor more in every process. We did not build that, nor
+read-only blanks, which `O_TMPFILE` cannot make.
 
 ## Should a close skip the kernel too?
 

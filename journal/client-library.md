@@ -55,7 +55,7 @@ Considered and not built:
   would write to the wrong file, in silence.
 - *The same without reuse*: the node opens blank files ahead of time and passes them in batches.
   This keeps R15 and takes the requests off the caller's path. It was built later, for files that are
-  only written: [blanks.md](blanks.md).
+  written: [blanks.md](blanks.md).
 - *`O_TMPFILE` in a hidden directory with cached attributes*: three requests, for writers only. A
   descriptor of that directory would be a way out of a `chroot`, so it needs a mount of its own.
 - *No flush on close* saves one, but a close would no longer drop the process's locks.

@@ -100,6 +100,8 @@ pass has more than two, polling or not. Through the library, alternately, at a l
 
 Longer polling was no clear gain on that machine, and costs CPU, so it stays at 0.3 ms.
 
+They have since come to share one queue, and to take any steady stream: [deliveries.md](deliveries.md#couriers).
+
 ## The order within a turn
 
 Inputs are read, then the clock, and only then are they handed in, so a lease is always checked

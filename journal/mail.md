@@ -140,6 +140,8 @@ clients heard 0.88 to 0.99 s after a delivery that was made just after a poll.
 
 ## Speed: the target is missed
 
+This is how it stood before [deliveries.md](deliveries.md).
+
 `emberfs bench dovecot --seconds 1.5`: 8 clients, 3 rounds, all three nodes and Dovecot on 16 cores
 with a load of about 18. Deliveries a second, and p99 in ms. They were taken before the library left
 the open of Maildir's lock file to the mount, which will cost a little.
