@@ -45,3 +45,18 @@ costs about 80 CPU-seconds to build. In the round trip of [core-loop.md](core-lo
 11 and 3 µs at the median in three runs on a busy machine. That is more than the cipher explains,
 and we have not profiled the rest. rustls copies each record and allocates for it, which is the
 first place to look.
+
+## Congestion control
+
+Our machines default to BBR, which paces what it sends and now and then cuts its window to four packets.
+We expected that to show in the p99, and tried the other two on our own sockets. Three machines 2 ms apart,
+packets of 1,500 bytes, write and fsync at 1,667/s for 11 s, in this order, as p50 / p99 in ms:
+
+| BBR | CUBIC | Reno |
+| --- | --- | --- |
+| 2.16 / 7.5 | 2.28 / 6.9 | 2.07 / 6.9 |
+| 2.05 / 5.8 | 1.78 / 4.0 | 1.81 / 3.6 |
+| 1.76 / 3.3 | 1.76 / 3.3 | 1.66 / 2.7 |
+
+Every run was about as good as the one before it, or better, whatever it used. So the machines were
+getting quieter, and this shows nothing. We leave the choice to the operator's kernel.

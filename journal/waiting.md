@@ -65,3 +65,20 @@ A write and fsync on a file that stays open, at the median, with the stamps' own
 The floor takes 25 for all of it. On the Intel machine, while it was busy, one process takes 25 µs back to back and 43 at
 1,667/s, where the floor takes 12 and 14. So much of our excess is code that has gone cold in 600 µs:
 five system calls in the caller, TLS, and a file system. We found no single cost worth removing.
+
+We went through it once more, with stamps, on the Intel machine (one or two runs each, some of them busy):
+
+| tried | at the median of about 60 µs | |
+| --- | --- | --- |
+| ship an append before answering it, which first tells the kernel its size | the replica has it 2 to 5 µs sooner | kept |
+| read the journal's next pages into the processor's cache in each lull | 0.7 µs on the replica, none on the primary | dropped |
+| optimize the whole program as one unit | 13% worse once, 16 and 29% better twice | dropped: a build took 3.5 minutes in place of 0.8, and each test would pay it |
+| pin each core thread to a processor (AMD) | 103 and 105 µs, against 96 to 118 | dropped |
+
+On the AMD machine a median of 94 µs divides so. The floor's is 24.
+
+| the caller's checks, and its copy | the primary plans | it sends to both replicas | the first replica's answer is back | the primary answers, and the caller sees it |
+| --- | --- | --- | --- | --- |
+| 12 | 15 | 27 | 12 later | 20 |
+
+The slowest hundredth are mostly calls that found the core busy with another process's open, close or write.
