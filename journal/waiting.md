@@ -73,9 +73,8 @@ We went through it once more, with stamps, on the Intel machine (one or two runs
 | ship an append before answering it, which first tells the kernel its size | the replica has it 2 to 5 µs sooner | kept |
 | read the journal's next pages into the processor's cache in each lull | 0.7 µs on the replica, none on the primary | dropped |
 | optimize the whole program as one unit | 13% worse once, 16 and 29% better twice | dropped: a build took 3.5 minutes in place of 0.8, and each test would pay it |
-| pin each core thread to a processor (AMD) | 103 and 105 µs, against 96 to 118 | dropped |
 
-On the AMD machine a median of 94 µs divides so. The floor's is 24.
+On the AMD machine a typical call took 86 µs in one run, and the floor 24:
 
 | the caller's checks, and its copy | the primary plans | it sends to both replicas | the first replica's answer is back | the primary answers, and the caller sees it |
 | --- | --- | --- | --- | --- |
