@@ -37,7 +37,12 @@ says how far the commit *would* reach if this replica had flushed, and the repli
 batch that ends in the primary's epoch. A batch is atomic. If it survives a crash it is on two disks, and so
 it is committed by R1. If not, nothing has seen it: until the checkpoint the copy does not export, import or
 report it as committed. And no rival can win meanwhile, as a quorum has either this copy, which votes with
-the records, or the other that has flushed them. To the model this is a flush, and it is unchanged.
+the records, or the other that has flushed them. The model does not have this step.
+
+That argument had a hole, which the random test found in 1 of 3,000 seeds with jammed journals (1850). The primary
+need not hear that the batch is durable. It went on to replace that very replica, and so left a committed record
+on one of the new copies only. The new copies must now have all that the primary had *flushed* when the quorums began
+to overlap. We also broke five of the rules by hand. Two passed every test, until the oracle checked them directly.
 
 **What it rests on.** The room for seals and openings is 1/256 of the journal. It would take some hundreds
 of epochs, all won and none committed, to use up the smallest. And while a live copy is being exchanged for

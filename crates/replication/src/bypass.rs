@@ -13,6 +13,7 @@
 //! batch outlives a crash, it is committed. If not, it has left no trace: until the checkpoint the
 //! copy neither exports nor imports, and does not call it committed. Nor can a rival win meanwhile,
 //! since any quorum has this copy in it, or a majority's other member, which has flushed the records.
+//! The primary may never hear of it, so a change of copies treats all that it has flushed as committed.
 
 use emberfs_types::Index;
 

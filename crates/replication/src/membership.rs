@@ -46,7 +46,7 @@ enum Phase {
     Switching(Vouched),
 }
 
-/// What had been committed, and how long the lease ran, on the word of the old copies alone.
+/// What may have been committed, and how long the lease ran, on the word of the old copies alone.
 #[derive(Clone, Copy)]
 struct Vouched {
     committed: Index,
@@ -163,7 +163,8 @@ impl VolumeCopy {
             }
             Phase::Learning | Phase::Overlapping(_) if !is_ready => Phase::Learning,
             Phase::Learning => Phase::Overlapping(Vouched {
-                committed: self.committed,
+                // A replica may have been told that its word alone would commit this much (`bypass`).
+                committed: self.committed.max(own),
                 lease: leading.lease_without(old, cx.now),
             }),
             Phase::Overlapping(vouched) if has_caught_up(new, vouched) && is_noted(old) => {

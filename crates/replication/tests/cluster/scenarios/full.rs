@@ -7,7 +7,7 @@ use emberfs_types::{
 };
 
 use super::{V, expect_primary, running, running_with, status};
-use crate::world::{A, B, C, FOUNDERS, Setup, World, ms};
+use crate::world::{A, B, C, D, FOUNDERS, Setup, World, ms};
 
 const VOLUMES: u32 = 32;
 
@@ -134,4 +134,29 @@ fn replicas_with_no_room_at_all_go_on_committing_and_can_take_over() {
     world.run(ms(10));
     world.crash(A);
     expect_primary(&mut world, &[B, C], LEASE_TERM + ms(100));
+}
+
+/// The primary never hears that the record is committed, and must act as if it might be.
+#[test]
+fn a_replica_is_not_replaced_until_others_have_what_it_was_allowed_to_digest() {
+    let mut world = running();
+    world.write_interval = None;
+    world.run(ms(300));
+    // The newcomer is still learning, and the third copy is slow.
+    world.node(D).flush_time = ms(1500);
+    world.act(A, |core, now| core.replace_copy(now, V, B, D)).unwrap().unwrap();
+    world.run(ms(500));
+    world.node(D).flush_time = ms(1);
+    world.node(C).job_time = ms(5000);
+    for node in [B, C, D] {
+        world.set_jammed(node, true);
+    }
+    world.run(ms(150));
+    world.cuts.insert((B, A));
+    let index = world.act(A, |core, _| core.append(V, vec![0; 99].into())).unwrap().index;
+    world.run(ms(100));
+    assert!(status(&world, A).committed < index && status(&world, B).durable == index);
+
+    world.run_until(ms(60_000), |world| world.map[&V].copies.contains(&D)).unwrap();
+    assert_eq!(status(&world, A).committed, index);
 }
