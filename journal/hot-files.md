@@ -61,6 +61,31 @@ fencing processes on a volume that is working again. We did not.
 Since [watches](watches.md), an append also waits for the other mounts to raise their sizes: one more
 round trip, and [a trip to the warden](watches.md#what-a-hot-file-pays).
 
+### Shortening the turn
+
+Half of ext4 allows each of three mounts about 700 µs for an append and its fsync, and they took 900 to
+1,200. A trace shows the parts: up to a flush of waiting for the one in flight, the commit itself, 50 to 100 µs for
+the watchers, and three wake-ups by the kernel. cba2a51 has a way around each but the commit, chosen by letters in `V`:
+
+- **g, G: one commit for all mounts.** An append lingers until the other mounts that wrote lately are back
+  (g), or also those whose append is still being flushed (G).
+- **w: the fsync waits for the watchers**, in place of the append, so that the trip overlaps a wake-up.
+- **e: the append is answered at once**, with its commit under way. As built this is not safe.
+- **n: nobody waits for the watchers.** This is wrong, and only shows what they cost.
+- **y: the core yields** when it is idle.
+
+Appends a second over three nodes, in single runs of 1 s on the idle machine, where ext4 did 7,952:
+
+| | none | y | g | G | g, y | G, y | w, y | G, w, y | G, e, y | G, n, y |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| one sitting | 3,247 | 3,419 | 2,100 | 2,716 | | 2,407 | | 1,739 | | 2,618 |
+| the next | 2,413 | | | | 1,832 | 1,849 | 2,318 | 1,963 | 2,153 | |
+
+We had most hope of G. It did nearly halve the flushes, from 0.86 for an append to 0.47, and on a busy Intel
+machine it looked a tenth faster. But all mounts then move at the pace of the slowest, and a mount's next append
+may be behind any number of fsyncs in the kernel's queue. Not even the two that cheat beat doing nothing. Only y is
+kept ([lock-handover.md](lock-handover.md#who-gets-the-processor)); over eight nodes it gave 4,998 against 4,330.
+
 What would help is to show the kernel a different inode for every few openers, so that they do not
 share its lock. We did not build it. The kernel takes the offset after an append from the size in its
 own inode, so processes on one machine would then get wrong offsets, and a wrong answer is worse

@@ -72,15 +72,44 @@ On an idle 32-core AMD machine, all nodes on its one disk, three runs of 2 s. Tu
 | now (f74cfbb) | 2,536; 2,067; 3,029 | 1,003; 1,269; 1,364 | 510; 555; 466 |
 | and with a core that yields (b3507c0) | | | 1,104; 1,270; 1,076 |
 
-Both rates have about doubled, so **the ratio is still missed**: see
-[takeover-figures.md](takeover-figures.md#one-hot-file). Bringing the read with the grant gained
-nothing that these runs can show over three nodes. The rows are from two sittings.
+Both rates about doubled, so the ratio was still missed. Bringing the read with the grant gained nothing
+that these runs can show over three nodes. The rows are from two sittings.
 
-**Eight nodes lose to the scheduler.** A trace on a busy machine showed the primary's core stopping for
-4 ms just after it had sent to a sleeping node. Probably the kernel wakes that node on the sender's
-processor, where both then poll. Having the core yield after each idle pass (`EMBERFS_YIELD=1` in
-b3507c0) brought eight nodes level with three. It is not kept: it raised the median fsync when it was
-tried before ([bursts.md](bursts.md)), and nodes on machines of their own cannot meet in this way. We have
-not measured that.
+## Who gets the processor
 
-Not tried: waiting for a lock in the library's channel. The kernel takes about 50 µs to wake an heir.
+One process took 360 µs for a turn, and 300 took 1,000 over three nodes and 2,000 or more over eight. We
+expected the rest to be messages and wake-ups, and planned to shorten those. First we stamped every call,
+message and flush in every core (cba2a51: `exp/run`). **The median turn was already near the target. The
+mean was not.** Through the library, on the idle machine, single runs of 1 s; median / mean in µs:
+
+| | turns a second | until the heir reads | its writes | its fsync | until it unlocks | until the next grant |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 nodes | 948 | 106 / **203** | 36 / 43 | 398 / 417 | 11 / **117** | 65 / 60 |
+| the core yields when idle | 914 | 100 / **191** | 36 / 44 | 420 / 445 | 11 / **132** | 66 / 62 |
+| the flusher does not poll | 1,040 | 78 / 92 | 34 / 39 | 488 / 587 | 12 / 16 | 63 / 58 |
+| 8 nodes | 228 | 99 / **442** | 33 / **752** | 403 / 531 | 9 / **260** | 76 / 102 |
+| the flusher does not poll | 239 | 87 / **267** | 34 / **888** | 514 / 732 | 11 / **304** | 78 / 97 |
+| the core yields once after each turn | 800 | 85 / **286** | 33 / 87 | 409 / 430 | 10 / 50 | 76 / 99 |
+| the core yields when idle | 858 | 84 / 126 | 56 / 91 | 454 / 586 | 20 / 92 | 93 / 108 |
+| and never gives up polling | 932 | 69 / 132 | 36 / 45 | 455 / 482 | 13 / 77 | 81 / 90 |
+
+The bold steps are those in which only the lock's holder has to run. Now and then it does not, for a whole
+time slice, and 299 others wait with it. Which change cures it shows whom it was behind: over three nodes
+a flusher, and over eight a core as well. Only at eight did nodes fall asleep between their turns, 0.65
+times a turn, so we believe that waking them is what heaps the threads on one processor.
+
+The flusher now yields while it polls; it did not yet in these runs, though it does in that commit. A core that always
+yields once raised mail's median ([bursts.md](bursts.md)), so it yields only during a *relay*: for 50 ms after a
+lock has passed to a waiter with others behind it, or another writer has changed a watched file. It also
+polls through those 50 ms. And since yielding looks like contention, which sent the cores to sleep four times
+a turn in the seventh row, a core in a relay gives up only when it has had under a quarter of its time.
+
+[performance.md](../docs/performance.md#one-hot-file) has the result.
+
+We did not build:
+
+- *Waiting in the library's channel, with the heir woken early.* It could save at most the first column, a
+  seventh of a turn. Through the mount that step took 37 µs, so we think that the rest is the library's own code gone
+  cold. And signals, a killed waiter and a close by another thread would each need what the kernel now does for us.
+- *Preferring waiters on the holder's node.* The grant would still come from the primary, and the last column
+  is only 10 to 15 µs longer with eight nodes than with three. That is not worth the order of arrival.
