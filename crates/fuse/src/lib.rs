@@ -27,6 +27,7 @@ mod opening;
 mod outage;
 mod powers;
 mod processes;
+mod queues;
 mod session;
 mod sys;
 mod tether;
