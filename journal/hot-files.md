@@ -86,7 +86,26 @@ machine it looked a tenth faster. But all mounts then move at the pace of the sl
 may be behind any number of fsyncs in the kernel's queue. Not even the two that cheat beat doing nothing. Only y is
 kept ([lock-handover.md](lock-handover.md#who-gets-the-processor)); over eight nodes it gave 4,998 against 4,330.
 
-What would help is to show the kernel a different inode for every few openers, so that they do not
+### The queue that stands still
+
+We were about to call it a miss, having again looked only at typical turns. Then we summed the trace by step,
+on 12 cores of a busy Intel machine. The median turn took 410 µs, well inside the target, and the mean 880. The
+difference was almost all *between* our answer and the mount's next request: 50 µs at the median, and 4 to 6 ms at p99.
+
+`perf sched` showed who was in the way, and it was no thread of ours. A caller gives up the inode's lock and
+wakes the first in line, which is put on the same processor. The caller comes back for the lock, which the
+kernel has promised to that one, and spins until it has been taken. So it spins for a time slice.
+
+The spin ends as soon as another thread is due on that processor. So when a file's queue has been silent for 150 µs and
+its last caller is running, the *nudger* goes to that processor and leaves again (`fuse/src/queues.rs`). It touches no
+caller, and a file without a queue never wakes it. A first version, alternately on those 12 cores:
+
+| appends a second | left alone | nudged |
+| --- | --- | --- |
+| the flushers poll | 2,809; 2,750 | 4,366; 4,905; 4,480 |
+| they do not | 2,772; 3,572 | 3,484; 4,426 |
+
+What would help more is to show the kernel a different inode for every few openers, so that they do not
 share its lock. We did not build it. The kernel takes the offset after an append from the size in its
 own inode, so processes on one machine would then get wrong offsets, and a wrong answer is worse
 than a slow one. The library has no such limit.
