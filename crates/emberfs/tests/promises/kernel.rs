@@ -300,6 +300,27 @@ fn no_page_outlasts_a_daemon_that_is_frozen_dead_or_cut_off() {
 }
 
 #[test]
+fn a_page_that_is_being_read_keeps_no_other_from_being_dropped() {
+    const FAR: u64 = 8 << 20;
+    let cluster = cluster(3);
+    let (file, other) = (open(&cluster, 2), open(&cluster, 1));
+    overwrite(&other, FAR, "older");
+    assert_eq!(sendfile(&file, FAR).unwrap(), "older");
+    cluster.pause(2).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| sendfile(&file, FAR / 2));
+        overwrite(&other, FAR, "newer");
+        let reading = scope.spawn(|| sendfile(&file, FAR));
+        thread::sleep(Duration::from_millis(200));
+        cluster.resume(2).unwrap();
+        match reading.join().unwrap() {
+            Ok(text) => assert_eq!(text, "newer"),
+            failed => assert_eio(failed),
+        }
+    });
+}
+
+#[test]
 fn an_open_file_is_still_watched_after_a_handover_and_a_restart() {
     let cluster = cluster(3);
     let (file, mut other) = (open(&cluster, 3), open(&cluster, 1));
