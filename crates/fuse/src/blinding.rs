@@ -8,8 +8,8 @@
 
 use std::ops::Range;
 use std::path::Path;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicI64, AtomicUsize};
 use std::sync::mpsc::{self, Sender};
 use std::thread;
 use std::time::Duration;
@@ -22,7 +22,7 @@ use crate::device::Device;
 /// The size of a blinded file. It is no round number, so that only an append is made there.
 pub const BLIND: u64 = 0x7eb1_1d5e_a5ed_0b5d;
 
-/// In the top directory, and for the warden alone, this and a file's number lead to that file.
+/// In the top directory, and for the warden alone, this, a file's number and a mark lead to that file.
 const LOOK: &str = ".emberfs-look-";
 /// How often a file is looked up before it is left blind. The waits double from [`STEP`].
 const LOOKS_MAX: usize = 11;
@@ -34,19 +34,33 @@ const PARTS: u64 = 16;
 const CUTS_MAX: usize = 48;
 const STEPS_MAX: usize = 4096;
 
+static MARKS: AtomicI64 = AtomicI64::new(1);
 static STEPS: AtomicUsize = AtomicUsize::new(0);
 
-/// The file that the warden means by a name.
-pub fn looked_for(name: &[u8]) -> Option<FileId> {
-    let number = str::from_utf8(name.strip_prefix(LOOK.as_bytes())?).ok()?.parse().ok()?;
-    Some(FileId::from_number(number))
+/// The file that the warden means by a name, and the access time that it wants to be shown.
+pub fn looked_for(name: &[u8]) -> Option<(FileId, i64)> {
+    let (file, mark) = str::from_utf8(name.strip_prefix(LOOK.as_bytes())?).ok()?.split_once('-')?;
+    Some((FileId::from_number(file.parse().ok()?), mark.parse().ok()?))
 }
 
-/// Has the kernel ask for a file's size, and gives that which it then has. Lookups of one name wait
-/// for each other, so each `attempt` spells it differently.
-pub fn look(mount: &Path, file: FileId, attempt: usize) -> Option<u64> {
-    let path = mount.join(format!("{LOOK}{}{}", "0".repeat(attempt), file.number()));
-    statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).ok().map(|it| it.stx_size)
+/// Has the kernel ask for a file's attributes. Gives the size that it then has, and whether it has
+/// kept the answer. The mark that shows this also keeps lookups from waiting for each other.
+fn look(mount: &Path, file: FileId) -> Option<(u64, bool)> {
+    let mark = MARKS.fetch_add(1, SeqCst);
+    let path = mount.join(format!("{LOOK}{}-{mark}", file.number()));
+    let kept = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS).ok()?;
+    Some((kept.stx_size, kept.stx_atime.tv_sec == mark))
+}
+
+/// The kernel keeps no attributes if it has learned anything since it asked for them, nor until it
+/// has taken in the reply to a truncation.
+pub fn look_until_kept(mount: &Path, file: FileId) {
+    for attempt in 0..LOOKS_MAX {
+        if look(mount, file).is_none_or(|(_, is_kept)| is_kept) {
+            return;
+        }
+        thread::sleep(STEP * (1 << attempt) / 16);
+    }
 }
 
 /// Whether the kernel could be given a blinded file's size. The lookup that does it goes on to wait
@@ -55,9 +69,9 @@ pub fn reveal(mount: &Path, file: FileId) -> bool {
     let (sender, sizes) = mpsc::channel();
     for attempt in 0..LOOKS_MAX {
         let mount = mount.to_owned();
-        step(&sender, move || look(&mount, file, attempt + 1));
+        step(&sender, move || look(&mount, file));
         match sizes.recv_timeout(STEP * (1 << attempt)) {
-            Ok(Some(BLIND)) | Err(_) => {}
+            Ok(Some((BLIND, _))) | Err(_) => {}
             Ok(size) => return size.is_some(),
         }
     }

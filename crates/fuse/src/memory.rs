@@ -16,7 +16,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
-use emberfs_types::{FileId, Instant, Outdated, Position, VolumeId};
+use emberfs_types::{FileId, Inode, Instant, Outdated, Position, VolumeId};
 use rustc_hash::FxHashMap;
 
 use crate::device::Parcel;
@@ -50,7 +50,8 @@ pub struct Memory {
     revealing: BTreeSet<FileId>,
     /// The least and the greatest size in the answers since each file was last opened.
     shown: FxHashMap<FileId, (u64, u64)>,
-    /// By file, the refresh that the warden is making, and at most one more to come.
+    truncations: FxHashMap<FileId, Truncation>,
+    /// By file, the refresh that the warden is making, and at most two more to come.
     refreshes: FxHashMap<FileId, Vec<Refresh>>,
     pub refreshed: VecDeque<Outdated>,
     /// Whether the warden may poll for news of other writers.
@@ -68,9 +69,19 @@ pub trait Watches {
     fn until(&self, volume: VolumeId) -> Instant;
 }
 
+/// The kernel takes the size in the reply to a truncation, whatever it has been told meanwhile.
+#[derive(Debug)]
+enum Truncation {
+    /// With the size in the latest news of the file since then.
+    Asked(Option<u64>),
+    /// No news has come since, and the kernel may have yet to take the reply in.
+    Answered,
+}
+
 #[derive(Debug)]
 struct Refresh {
     outdated: Outdated,
+    follows_truncation: bool,
     held: Vec<Parcel>,
     /// How many rounds it has lasted.
     rounds: u32,
@@ -172,19 +183,55 @@ impl Memory {
         self.refresh(Outdated { file, size, shrunk, foreign, start: 0, end, position });
     }
 
-    /// Notes that the kernel is itself setting a file's size, so that older news does not undo that.
-    pub fn resized(&mut self, file: FileId, size: u64) {
+    /// Notes that the kernel is itself setting a file's size. Returns whether there has been news
+    /// since that was last noted.
+    pub fn truncating(&mut self, file: FileId) -> bool {
+        if self.truncations.len() >= SHOWN_MAX {
+            self.truncations.retain(|_, it| matches!(it, Truncation::Asked(_)));
+        }
+        matches!(
+            self.truncations.insert(file, Truncation::Asked(None)),
+            Some(Truncation::Asked(Some(_)))
+        )
+    }
+
+    pub fn is_truncating(&self, file: FileId) -> bool {
+        matches!(self.truncations.get(&file), Some(Truncation::Asked(_)))
+    }
+
+    /// Gives the result of a truncation the size in any later news, and keeps older news from undoing it.
+    pub fn truncated(&mut self, file: FileId, result: Option<&mut Inode>) {
+        let asked = self.truncations.insert(file, Truncation::Answered);
+        let Some(inode) = result else { return };
+        if let Some(Truncation::Asked(Some(size))) = asked {
+            inode.size = size;
+        }
         for Refresh { outdated, .. } in self.refreshes.get_mut(&file).into_iter().flatten() {
-            outdated.size = outdated.size.min(size);
+            outdated.size = outdated.size.min(inode.size);
         }
     }
 
     pub fn refresh(&mut self, outdated: Outdated) {
-        let refresh = Refresh { outdated, held: Vec::new(), rounds: 0 };
-        match self.refreshes.get_mut(&outdated.file) {
+        let file = outdated.file;
+        let is_news = outdated.position != Position::default();
+        let follows_truncation = match self.truncations.get_mut(&file).filter(|_| is_news) {
+            Some(Truncation::Asked(latest)) => {
+                *latest = Some(outdated.size);
+                false
+            }
+            Some(Truncation::Answered) => self.truncations.remove(&file).is_some(),
+            None => false,
+        };
+        let refresh = Refresh { outdated, follows_truncation, held: Vec::new(), rounds: 0 };
+        match self.refreshes.get_mut(&file).map(Vec::as_mut_slice) {
             None => self.begin(refresh),
-            Some(refreshes) if refreshes.len() == 1 => refreshes.push(refresh),
-            Some(refreshes) => refreshes[1].outdated = refreshes[1].outdated.followed_by(outdated),
+            // The last may be holding the reply to the truncation.
+            Some([_, .., last]) if !follows_truncation => {
+                let size =
+                    if is_news { outdated.size } else { outdated.size.max(last.outdated.size) };
+                last.outdated = Outdated { size, ..last.outdated.followed_by(outdated) };
+            }
+            Some(_) => self.refreshes.entry(file).or_default().push(refresh),
         }
     }
 
@@ -194,7 +241,12 @@ impl Memory {
         let look = shrunk || self.may_be_blind(file);
         let (start, end) = if self.has_pages(file) { (start, end) } else { (0, 0) };
         let poll = foreign && self.may_poll;
-        if self.order(Order::Refresh { file, size, look, start, end, poll }) {
+        let order = if refresh.follows_truncation {
+            Order::RefreshTruncated { file, size, has_pages: start < end }
+        } else {
+            Order::Refresh { file, size, look, start, end, poll }
+        };
+        if self.order(order) {
             self.refreshes.insert(file, vec![refresh]);
         } else {
             self.end(refresh);
@@ -224,7 +276,10 @@ impl Memory {
                     let refreshes = self.refreshes.remove(&file).expect("it was ordered");
                     let mut refreshes = refreshes.into_iter();
                     self.end(refreshes.next().expect("one is being made"));
-                    refreshes.for_each(|next| self.begin(next));
+                    if let Some(next) = refreshes.next() {
+                        self.begin(next);
+                        self.refreshes.entry(file).or_default().extend(refreshes);
+                    }
                 }
                 Report::Inherited(_) => panic!("the warden greets only once"),
             }

@@ -65,6 +65,8 @@ pub enum Order {
     /// one. Then drops the pages that hold `start..end`, raises the size, and reports. If
     /// `poll`, another is likely to follow, and a core can be spared to wait for it.
     Refresh { file: FileId, size: u64, look: bool, start: u64, end: u64, poll: bool },
+    /// A `Refresh` of all of a file that must not overtake the reply to a truncation.
+    RefreshTruncated { file: FileId, size: u64, has_pages: bool },
     /// Waits until the thread sleeps, and reports what it means by its request.
     Inspect { tid: u32, call: u64 },
 }
@@ -303,8 +305,7 @@ impl Warden {
         match order {
             Order::Refresh { file, size, look, start, end, .. } => {
                 if look {
-                    // It fails only if the file or its volume is gone.
-                    _ = blinding::look(&self.mount, file, 0);
+                    blinding::look_until_kept(&self.mount, file);
                 }
                 if start < end {
                     self.device.drop_pages(file.number(), start..end);
@@ -312,6 +313,16 @@ impl Warden {
                 if start < end && size <= end {
                     thread::sleep(SETTLING);
                 }
+                self.device.raise_size(file.number(), size);
+                report(Report::Refreshed(file));
+            }
+            Order::RefreshTruncated { file, size, has_pages } => {
+                // Looking raises the size too.
+                if has_pages {
+                    self.device.drop_pages(file.number(), 0..u64::MAX);
+                    thread::sleep(SETTLING);
+                }
+                blinding::look_until_kept(&self.mount, file);
                 self.device.raise_size(file.number(), size);
                 report(Report::Refreshed(file));
             }

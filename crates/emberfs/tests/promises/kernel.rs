@@ -174,6 +174,44 @@ fn racing_appends_by_flag_overwrite_nothing_and_sendfile_follows_them() {
     assert_eq!(followed, all);
 }
 
+#[test]
+fn a_stat_does_not_make_the_padding_of_the_last_page_pass_for_an_append() {
+    let cluster = cluster(3);
+    let (file, other) = (open(&cluster, 2), inbox(&cluster, 1).unwrap());
+    thread::scope(|scope| {
+        let appending = scope.spawn(|| (0..300).for_each(|_| save(&other, "+").unwrap()));
+        let is_on = || !appending.is_finished();
+        thread::scope(|scope| {
+            for _ in 0..2 {
+                scope.spawn(|| {
+                    while is_on() {
+                        fs::metadata(cluster.mount(2).join("inbox")).unwrap();
+                    }
+                });
+                scope.spawn(|| {
+                    while is_on() {
+                        assert!(!sendfile(&file, 0).unwrap().contains('\0'));
+                    }
+                });
+            }
+        });
+    });
+}
+
+#[test]
+fn a_truncation_that_races_with_an_append_leaves_the_kernel_the_true_size() {
+    let cluster = cluster(3);
+    let (file, other) = (open(&cluster, 2), inbox(&cluster, 1).unwrap());
+    let _third = open(&cluster, 3);
+    for _ in 0..300 {
+        thread::scope(|scope| {
+            scope.spawn(|| file.set_len(1).unwrap());
+            scope.spawn(|| save(&other, "more").unwrap());
+        });
+        assert_eq!(sendfile(&file, 0).unwrap(), read(&file).unwrap());
+    }
+}
+
 /// Repeats a call on node 2 while node 1 appends, and checks that none of those appends is lost.
 /// Gives what else the file then holds.
 fn beside_appends(times: usize, call: impl Fn(&File) + Send) -> String {

@@ -38,7 +38,7 @@ impl Session {
             (_, Op::SetAttr(change)) if change.size == Some(BLIND) => {
                 self.reply(id, Err(Errno::EIO))
             }
-            (Awaits::Resize(Some(_)), _) => self.inspect(id),
+            (Awaits::Resize { is_suspect: true, .. }, _) => self.inspect(id),
             // Only of a watched file does the engine know whether the kernel may be wrong.
             _ if *role == Role::MayAppend && !watches.covers(call.file) => self.inspect(id),
             _ => Some(call),
@@ -69,7 +69,10 @@ impl Session {
         let request = self.unanswered.get_mut(&id).expect("it waits to be inspected");
         request.role = Role::Plain;
         match (&mut request.awaits, intent.appends) {
-            (Awaits::Resize(call), _) if !intent.is_asynchronous => call.take(),
+            (Awaits::Resize { call, is_suspect }, _) if !intent.is_asynchronous => {
+                *is_suspect = false;
+                Some(call.clone())
+            }
             (Awaits::Write { call, .. }, Some(appends)) => {
                 if let Op::Write(write) = &mut call.op {
                     write.offset.take_if(|_| appends);

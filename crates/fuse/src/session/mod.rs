@@ -100,6 +100,8 @@ enum Awaits {
         end: u64,
         shape: Shape,
     },
+    /// A lookup of the warden's, with its mark.
+    Look(i64),
     /// Word that the caller of an append, which was begun on a blind file, may try again.
     Retry,
     /// An `fsync`, or attributes. The kernel does not keep those if it has been told anything since it
@@ -107,8 +109,13 @@ enum Awaits {
     Refresh(Shape),
     /// Attributes for a seek from the end, which goes by the kernel's own size.
     Seek,
-    /// With the call, for as long as it may be a truncation that the kernel makes by itself.
-    Resize(Option<Call>),
+    /// A truncation. One that `is_suspect` may have been made by the kernel itself.
+    Resize {
+        call: Call,
+        is_suspect: bool,
+    },
+    /// The size after a truncation that has this answer, and has crossed news of another change.
+    Resized(Answer),
     Space,
 }
 
@@ -225,9 +232,20 @@ impl Session {
     /// id, and its answer comes here too.
     #[must_use = "the caller waits for ever unless the further call is made"]
     pub fn answer(&mut self, id: CallId, answer: Answer) -> Option<Call> {
-        if answer == Err(Errno::EAGAIN) && self.unanswered[&id].role == Role::MayAppend {
-            return self.inspect(id);
-        }
+        let request = self.unanswered.get_mut(&id).expect("a request is answered once");
+        let answer = match &request.awaits {
+            _ if answer == Err(Errno::EAGAIN) && request.role == Role::MayAppend => {
+                return self.inspect(id);
+            }
+            // Nothing tells whether that news is older or newer.
+            Awaits::Resize { call, .. } if answer.is_ok() && self.memory.truncating(call.file) => {
+                let again = Call { op: Op::GetAttr, handle: None, ..call.clone() };
+                (request.awaits, request.role) = (Awaits::Resized(answer), Role::None);
+                return Some(again);
+            }
+            Awaits::Resized(first) => answer.or_else(|_| first.clone()),
+            _ => answer,
+        };
         if let Some(until) = self.must_wait(id, &answer) {
             self.deferred.push((id, answer, until));
             return None;
@@ -235,15 +253,26 @@ impl Session {
         self.reply(id, answer)
     }
 
-    fn reply(&mut self, id: CallId, answer: Answer) -> Option<Call> {
+    fn reply(&mut self, id: CallId, mut answer: Answer) -> Option<Call> {
         let request = self.take(id);
+        let found = if let Ok(Reply::Found(_, inode)) = &mut answer { Some(inode) } else { None };
+        match (&request.awaits, found) {
+            (Awaits::Resize { .. } | Awaits::Resized(_), found) => {
+                self.memory.truncated(request.file, found)
+            }
+            (&Awaits::Look(mark), Some(inode)) => inode.atime.seconds = mark,
+            _ => {}
+        }
         let awaited = self.remember(&request, &answer);
         let Unanswered { unique, tid, awaits, .. } = request;
         let (shape, answer) = match awaits {
             Awaits::Reply(shape) | Awaits::Write { shape, .. } | Awaits::Refresh(shape) => {
                 (shape, answer)
             }
-            Awaits::Seek | Awaits::Resize(_) => (Shape::Attributes, answer),
+            Awaits::Seek | Awaits::Resize { .. } | Awaits::Resized(_) => {
+                (Shape::Attributes, answer)
+            }
+            Awaits::Look(_) => (Shape::Entry, answer),
             Awaits::Retry => {
                 self.fail_stop.before_error(tid, Errno::EIO);
                 (Shape::Empty, answer.and(Err(Errno::EINTR)))
@@ -297,13 +326,16 @@ impl Session {
                 self.memory.opened(file, inode.size);
                 return Some(file);
             }
-            (Awaits::Resize(_), &Reply::Found(file, inode)) => {
-                self.memory.resized(file, inode.size);
+            (Awaits::Resize { .. } | Awaits::Resized(_), &Reply::Found(file, _)) => {
                 // Until it is answered the kernel writes no page back, and so might not drop one.
                 return (!self.memory.has_pages(file)).then_some(file);
             }
             (_, &Reply::Found(file, inode)) if inode.kind == Kind::File => {
                 self.memory.shown(file, inode.size);
+                // The kernel would raise its size first, and drop the pages after.
+                if matches!(awaits, Awaits::Reply(_)) && self.memory.has_pages(file) {
+                    return Some(file);
+                }
             }
             _ => {}
         }
@@ -397,7 +429,8 @@ fn admit(
                     awaits = Awaits::Write { call: call.clone(), end, shape };
                 }
                 Op::SetAttr(change) if change.size.is_some() => {
-                    awaits = Awaits::Resize(handle.map(|_| call.clone()));
+                    memory.truncating(file);
+                    awaits = Awaits::Resize { call: call.clone(), is_suspect: handle.is_some() };
                 }
                 Op::SetAttr(_) if header.uid != 0 => {
                     call.caller.groups = powers::groups_if_powerless(tid);
@@ -406,8 +439,11 @@ fn admit(
                 Op::GetAttr if handle.is_some() => awaits = Awaits::Seek,
                 Op::GetAttr | Op::Sync => awaits = Awaits::Refresh(shape),
                 Op::Lookup(name) if memory.is_warden(process.pid) => {
-                    call.file = looked_for(name.as_bytes()).ok_or(Errno::ENOENT)?;
-                    (call.op, role) = (Op::GetAttr, Role::None);
+                    // The kernel would not keep the answer, and any earlier truncation is over.
+                    let look = looked_for(name.as_bytes()).filter(|it| !memory.is_truncating(it.0));
+                    let (file, mark) = look.ok_or(Errno::ENOENT)?;
+                    (call.file, call.op) = (file, Op::GetAttr);
+                    (role, awaits) = (Role::None, Awaits::Look(mark));
                 }
                 _ => {}
             }
