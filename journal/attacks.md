@@ -134,7 +134,7 @@ The first was reproduced. The others were found by reading.
   `stat`s failed so, on a busy machine; with none, 0 of 322. We believe that the kernel must move the
   name that it remembers, only *tries* for the mount's rename lock, and retries once. The comparison
   with a local file system met this once, while other tests used its mount, and can again. It has not
-  been given an excuse. [watches.md](watches.md#what-a-daemon-cannot-mend) says why the error stays.
+  been given an excuse. [watches.md](watches.md#what-is-left) says why the error stays.
 - **A Dovecot lock file belongs to the session that last changed it.** If something on another machine
   touches or links it, it can be removed when *that* session ends, under a holder that is not fenced.
   Nor is a file counted as held if it gets such a name by `rename`. Dovecot does neither.

@@ -16,7 +16,7 @@ Only the last was built. The others were judged from the kernel's source.
 2. *Drop each page once it is read.* That races with its reader, has no deadline, and would have a
    running program fault for ever.
 3. *A huge size whenever there is no lease*, so that every read must ask. Each `stat` undoes it, and
-   the offset after an append would be that huge size too.
+   the offset after an append would be that huge size too. It came back later, [for outages](#out-of-touch).
 4. *Hold the memory under the read lease.* A hot file has no leases, and would need 3.
 5. *Watch.* The primary knows which nodes have a file open through the mount. It makes a change at
    once, tells them when it is committed, and holds the answer until they have told their kernels.
@@ -27,8 +27,11 @@ wait for a term. Watching only the files whose pages were read would avoid that,
 size. The library's opens are not watched, since it refreshes the kernel itself. At first they were
 once a page had been read, and fsx through the library took 7.6 s in place of 3.5 (one run each, on a busy machine).
 
-A watch is not in the stream, and a new primary does not wait for the nodes to name theirs: one
-dead node would add that wait to every takeover. That leaves a moment, which semantics.md states.
+A watch is not in the stream. At first a new primary did not wait for the nodes to name theirs, and the
+audit twice saw an old size just after a takeover. Waiting for every session would add a dead node's term
+to each takeover. But no watch outlasts the volume lease, so after a takeover every kernel is
+[blind](#out-of-touch) already. Only a handover gives the lease up early. So it notes which nodes watch
+anything, and the successor holds the answers to changes until those have named their files.
 
 ## Telling the kernel
 
@@ -38,14 +41,43 @@ dead node would add that wait to every takeover. That leaves a moment, which sem
   pointer. The size is raised, the copy fails, and no valid page is left.
 - **Lowering it.** No notification does, so the warden looks the file up, by a name only it may use.
   That would serve for growth as well, but the kernel then raises the size *before* it drops pages, and
-  the zeros that pad the last page could be sent as data. We drop, wait 1 ms, and then raise. Anyone's
-  `stat` still does it in the kernel's order.
+  the zeros that pad the last page could be sent as data. We drop, wait 1 ms, and then raise. A `stat` by
+  name did it in the kernel's order, and a test saw zeros in each of four runs. Now its lookup waits for us.
+- **A truncation's reply** sets the size whatever the kernel has heard since, and a race with an append
+  left the old size in four runs of four. If news crosses a truncation we ask for the size again. And the next
+  news waits until the reply is taken in, which shows in the kernel keeping a lookup's marked answer.
 - **Answers wait for it.** The kernel does not keep attributes if it has been told anything since it
   asked for them. So a `stat` or `lseek` is answered only once its kernel has taken in all earlier news.
 - **From another process.** All three wait for a page's lock, and so perhaps for a read that the daemon
   has yet to answer. A daemon killed in that wait could never exit, and no successor would start. The
   warden is also who is left when the daemon freezes. At first it was threads of the supervisor, which then
   could not be killed either.
+
+## Out of touch
+
+A node that was cut off lost its pages in time, but `sendfile` at the old size still gave end of file. Only
+a huge size makes it ask. So the warden has a deadline for each volume, which the daemon keeps putting off,
+and at it *blinds* the files that are open for reading. One path serves a daemon that is cut off, frozen or
+dead. A deadline half a second before the lease's end cannot tell a takeover from a partition, so this
+happens in every takeover, and most of the work was to keep it from showing:
+
+- `SEEK_END` would give the huge size, and a short page's padding would pass for data. Their replies wait
+  until the file is revealed. If a daemon freezes with one in hand, the warden fails it.
+- A `stat` under the last of a lease would undo it. Those replies wait from a second before the deadline.
+- An append reads the size before we hear of it, and would end with a huge offset. We first gave `EIO`, and
+  the test of a daemon that stays down failed. `EINTR` is the one error that most programs retry. Sparing
+  files that are open to append would have kept the wrong end of file for every log.
+- Dropping pages stops at one that is being read, so a range that takes long is cut into sixteen. Our first
+  version cut all slow ranges at once. On a busy machine all were slow, and it ran out of memory for threads.
+
+In 43 s with four pauses, two partitions, a restart and a takeover, 100,000 `sendfile`s and 83,000 seeks
+beside an appender gave no old end, huge size or zero (one run, on a busy machine).
+
+## Files that the library opens
+
+Watching them would put a trip to the warden in each of the library's fsyncs. But `sendfile` and `splice` use
+neither pages nor size if the description has `O_DIRECT`, which on this mount changes nothing else. The
+library can ask for that. A daemon cannot, or the mount would need far less watching.
 
 ## What a hot file pays
 
@@ -93,7 +125,12 @@ Timing those rows with watches on and off showed nothing beyond the noise, which
 
 With a true size it is right unless it races. The request does not say that it is an append, but
 `/proc/TID/syscall` does. That is too slow for every write, so it is read only for a file that another
-writer has changed while it was open here. The primary knows that first, and sends the write back.
+writer has changed while it was open here. The primary knows that first, and sends the write back. On a file
+that is not watched, every raw write is looked at. For `io_submit` we read the control blocks as well.
+
+Reading that path showed a loss that we had not known of: when an asynchronous write past the end fails, the
+kernel truncates the file to the size that it remembers. A test lost another machine's appends so. The
+request is the same as `ftruncate`'s, so the callers of those are looked at too.
 
 ## Shared mappings
 
@@ -102,12 +139,23 @@ primary refuses a write-back that overlaps a change which the node has not ackno
 session starts with all of the file so marked. Writing dirty pages back *before* the change, as a
 recall would, would save their stores, but only until the next fault, which no daemon can see.
 
-## What a daemon cannot mend
+## What is left
 
-- **The offset after a racing append.** The kernel reads its size before it sends the request, and adds
-  the length. The reply has no field for an offset, and no error makes it start again.
-- **The size on a node that is out of touch.** Only option 3 would make the kernel ask.
-- **A machine that was paused** runs its programs as soon as it runs the warden.
+From `fs/fuse/file.c`, `fs/fuse/notify.c` and `mm/filemap.c`. The newer notifications, `INC_EPOCH` and
+`PRUNE`, concern only names and unused inodes.
+
+- **The offset after a racing append.** `generic_write_checks` reads the size before any request is sent,
+  and the call ends by storing that plus the count. The reply has no field for an offset, and a daemon may not
+  give the errors that restart a call. Moving a copy of the descriptor afterwards is a race: the caller can take
+  the offset's lock again before whoever waits for it wakes. The one cure that we know is to stop the caller with
+  `ptrace` on its way out. We refuse it: it collides with debuggers and signals, and a hot file would pay on each append.
+- **A machine that was paused** runs its programs as soon as it runs the warden, and a cached page has no
+  expiry. Only a hook in the kernel could check a clock there.
+- **`RWF_APPEND` through io_uring.** Its request is byte for byte that of a plain write at the old end, and the
+  worker that makes it shows no arguments. We could only refuse the plain writes with it.
+- **Zeros in a last page.** `filemap_splice_read` takes the page and then reads the size, under no lock.
+- **The end of a file that the library opened**, for `io_submit`, io_uring and raw `copy_file_range`, which
+  compare with the size before they ask. This one could be mended, by a watch, at the cost of the main job.
 - **`ESTALE` for a directory that was moved elsewhere.** The kernel must move its one name for the
   directory, and only tries for the rename lock. Dropping the old name takes a lock that the same
   `rename` may hold, and does nothing while the directory is in use. A new node id for the new place

@@ -258,7 +258,7 @@ impl Session {
         let found = if let Ok(Reply::Found(_, inode)) = &mut answer { Some(inode) } else { None };
         match (&request.awaits, found) {
             (Awaits::Resize { .. } | Awaits::Resized(_), found) => {
-                self.memory.truncated(request.file, found)
+                self.memory.truncated(request.file, found);
             }
             (&Awaits::Look(mark), Some(inode)) => inode.atime.seconds = mark,
             _ => {}
