@@ -193,7 +193,9 @@ impl VolumeCopy {
     /// Brings the journal up to date, as far as this copy may have room in it.
     pub fn write(&mut self, cx: &mut Cx<'_>) -> Result<(), JournalFull> {
         let is_following = matches!(self.role, Role::Following(_));
-        self.log.write(cx, is_following.then_some(self.committed))
+        // A takeover waits for nothing.
+        let is_served = is_following && self.committed_position().epoch == self.epoch;
+        self.log.write(cx, is_served.then_some(self.committed))
     }
 
     pub fn handle_topic(&mut self, cx: &mut Cx<'_>, from: NodeId, topic: Topic) {
