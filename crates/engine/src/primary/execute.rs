@@ -74,6 +74,9 @@ impl Primary {
     /// write was made that had been overtaken by calls which wait for it.
     fn pass_over_parked<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) -> bool {
         let shortage = env.shared.shortages.remove(&self.volume);
+        for (node, (attempt, replaces)) in std::mem::take(&mut self.openings) {
+            self.open(node, attempt, replaces, env);
+        }
         let (mut is_any_early, mut is_worth_repeating) = (false, false);
         for job in std::mem::take(&mut self.parked) {
             let Some(session) = self.session_mut(job.node, job.session) else { continue };

@@ -35,7 +35,7 @@ use emberfs_types::{
 };
 
 use crate::fetching::Promotion;
-use crate::message::{Ask, Body, Response, Ticket, ToSession};
+use crate::message::{Ask, Attempt, Body, Response, Ticket, ToSession};
 use crate::{Output, Shared};
 use crowds::Crowds;
 use hints::Hints;
@@ -120,6 +120,8 @@ pub(crate) struct Primary {
     /// are not there, and the heir could be left with a lock that it was refused.
     last_ending: Index,
     parked: Vec<Job>,
+    /// Each node's last request for a session, if it found no room.
+    openings: BTreeMap<NodeId, (Attempt, Option<SessionId>)>,
     /// Since when the journal has taken no record. A change's wait counts from then, since the
     /// kernel lets a file's appenders in one at a time and their waits must not add up (R11).
     full_since: Option<Instant>,
@@ -176,6 +178,7 @@ impl Primary {
             sessions: BTreeMap::new(),
             last_ending: Index(0),
             parked: Vec::new(),
+            openings: BTreeMap::new(),
             full_since: None,
             held: BTreeMap::new(),
             held_count: 0,

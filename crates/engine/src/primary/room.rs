@@ -8,11 +8,13 @@
 //! A leased or logged write does not queue, and may use the reserve. Its writer has been answered,
 //! and later calls wait for it (R2), even those that only read: after a leased write, all of its
 //! node's. There are few, since leases and the permit to log end before the journal is so full. The
-//! records of sessions use the reserve too, as a node can do nothing without one.
+//! records of sessions use the reserve too, and go first, as a node can do nothing without one.
 
-use emberfs_types::{Instant, Journal, Op, SharedArea};
+use emberfs_types::{Instant, Journal, NodeId, Op, SessionId, SharedArea};
 
 use super::{Env, Job, Primary};
+use crate::Shared;
+use crate::message::Attempt;
 
 /// Room asked of the journal for a record, beyond the data that it carries: enough for any one
 /// call's inodes, names, link target and receipt.
@@ -53,6 +55,17 @@ impl Primary {
         is_given
     }
 
+    /// Puts a node that has no session at the head of the queue.
+    pub(super) fn queue_opening(
+        &mut self,
+        node: NodeId,
+        request: (Attempt, Option<SessionId>),
+        shared: &mut Shared,
+    ) {
+        self.openings.insert(node, request);
+        shared.shortages.entry(self.volume).or_insert(Shortage { since: shared.now, len: 0 });
+    }
+
     /// Goes back to the changes that wait for room, if there is some for the first.
     pub fn offer_room<J: Journal, S: SharedArea>(
         &mut self,
@@ -60,6 +73,7 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) {
         if self.can_append(first.len, env) {
+            self.expire_sessions(env);
             self.retry_parked(env);
         }
     }

@@ -242,7 +242,7 @@ impl Primary {
         }
     }
 
-    fn open<J: Journal, S: SharedArea>(
+    pub(super) fn open<J: Journal, S: SharedArea>(
         &mut self,
         node: NodeId,
         attempt: Attempt,
@@ -261,7 +261,7 @@ impl Primary {
                     self.strangers.entry(node).or_insert(earlier.expires);
                 }
                 if !self.end_session(node, env) || !self.has_reserve(0, env) {
-                    return;
+                    return self.queue_opening(node, (attempt, replaces), env.shared);
                 }
                 let id = SessionId(self.last.next().0);
                 let changes = [Change::put_note(NoteKey::Session(node), &id)].into_iter().collect();

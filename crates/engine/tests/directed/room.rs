@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{CALL_DEADLINE, CallId, Op, Reply, Write};
+use emberfs_types::{CALL_DEADLINE, CallId, FileId, Op, Reply, Write};
 
 use crate::rig::{A, B, D, Open, Rig, write};
 
@@ -64,6 +64,23 @@ fn a_node_without_a_session_can_read_from_a_primary_whose_journal_is_full() {
     let file = rig.create(A).file;
     fill_journal(&mut rig);
     rig.open(D, file);
+}
+
+#[test]
+fn a_node_that_needs_a_session_gets_room_before_those_that_have_one() {
+    let mut rig = Rig::new();
+    let open = rig.create(A);
+    rig.digests = false;
+    (0..49).for_each(|_| rig.log(open, append(60_000)));
+    (0..3000).for_each(|_| rig.log(open, append(1)));
+    rig.run(Duration::from_millis(1500));
+    let asking = rig.begin(Open { node: D, file: FileId::ROOT, ..open }, Op::GetAttr);
+    rig.run(Duration::from_millis(100));
+    assert_eq!(rig.answer(asking), None, "the reserve was not used up");
+    // Were it to rely on asking again, it would find the room taken.
+    rig.lose(|from, _, message| from == D && message.contains("attempt"));
+    rig.digests = true;
+    assert!(rig.finish(asking).is_ok());
 }
 
 #[test]
