@@ -82,6 +82,10 @@ second early, and only the seals wait for the promises to end. An election of up
 and one of 2.8 s costs 1.8. A primary that neither replica has heard for two seconds is now replaced even
 if it returns in the third, which costs its callers up to a second that they would not have waited.
 
+Nine trials on real nodes then showed two things. One election took three rounds, so no head start is a
+bound. And after a long one some volumes were 0.4 s later than the rest: their claims had timed out and then
+been stored, and the claimant made way for itself. A claim that the map shows is now pressed, answered or not.
+
 A claim that only *reserves* the epoch would spare that primary. It needs a second kind of entry, which a
 node that restarts must treat as a claim and everyone else must ignore, so it was not built. Hedging across
 members cannot help: without a leader none takes a write.

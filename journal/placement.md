@@ -118,7 +118,30 @@ volumes, so they now keep one beat. And a move copied one volume at a time to a 
 that `volume remove` looked at a path before the node had heard that its volume was gone, and so waited
 4.6 s for a primary in most batches: 1,400 removals took over two minutes, and now 4,096 take 42 s.
 Working on 32 at once then failed a `create` at the 3,905th, since the node takes one request at a time
-and the last waited too long. The command now takes turns itself. That one commit each is what is left.
+and the last waited too long. The command then took turns itself. Now the node lets those commits
+wait side by side, which took creating from 49, 53 and 63 s to 29, 32 and 35 on three idle machines.
+
+## A p99 of a second
+
+Single virtual machines had shown a p99 of up to 1.1 s at Larkspur's rate. We expected a stall of ours: a
+checkpoint, a compaction, or a retransmission. So the daemon logged every turn and flush over 20 ms, and a
+real-time probe beside it did the same for each processor, the disk and a TCP echo.
+
+Six machines showed nothing in 96 runs. Thirty showed it 13 times in 420. In those runs no turn of the core
+took 20 ms after the nodes' first seconds, no flush over 43, and no call over 220. Nothing stalled: the machine was too slow for
+the rate, and the wait was the queue. Ten were on one machine, from which the host was stealing 27 to 44%.
+
+The other three were on another, with only 2 to 3% stolen over the run, no probe raised, and spells of under
+a second in which every call took 50 to 130 ms. Its runs with under 0.8% stolen had a p99 of 9 to 21 ms, so we
+believe that the host took its time in bursts. We sampled that only once a run, so this is not shown.
+
+## Half a gigabyte of heap
+
+A node with 11 million files had 500 MiB more than `cache_mb`. Its mappings told where. 256 were the journal's
+image, which we had forgotten to count. And glibc's arenas held about 790 MiB for a RocksDB that was using about 300,
+while Rust's side, on mimalloc, held 110. Flushes, compactions and fetches each fill the block cache, and an
+evicted block goes back to the arena of the thread that made it. With mimalloc as `malloc` too, the total
+stayed level from 2 to 4.8 million records, where it had grown all the way. We did not try limiting the arenas.
 
 ## Trying the promises on six nodes
 

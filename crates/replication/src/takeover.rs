@@ -21,7 +21,7 @@ use crate::map::MAP_TIMEOUT;
 use crate::message::{Release, Standing, Topic, Trust};
 
 /// A copy begins to seek this long before its promise ends, so that the map has that much longer
-/// to take the claim: an election in etcd can last nearly three seconds. It seals nothing early.
+/// to take the claim: an election in etcd takes a second or two, or three after a split vote. It seals nothing early.
 const HEAD_START: Duration = LEASE_TERM.checked_div(3).unwrap();
 
 /// A copy says that it is seeking this often at first, and less often as the outage goes on.
