@@ -177,6 +177,7 @@ These were changed by whoever changed the code, and nobody else has judged them 
 | The simulator's restores | They are all snapshots now, so an operator confirms the map once every node has been heard. No backup and no disk is spared any more, and there is one from before the first start. A map that goes back without a trace is left to replication's scenarios and random test, which are unchanged. |
 | `a_claim_that_cannot_win…`, `late_copies_of_a_claim…` | A claim now comes before the promise ends, so their set-up brings the late records sooner, and then waits for that end. Their limits count from it, as before. |
 | `move_replicas_unheard`, in `restore.rs` | The moves are quicker, as a copy that is cut off now reads the map sooner. It asserts that both have heard nothing, which it used to assume. |
+| The replication world's oracle, at a promotion | Seed 1284 of the bypass's random test failed at 62632b8 with "committed beyond a gap": the new primary had digested a record ahead of the commit, and the oracle saw only the tail after it. It now takes such records as served too, and demands that the opening be on two disks. That seed passes at that commit with this oracle. |
 
 # The changes for the five seconds
 

@@ -298,11 +298,14 @@ impl World {
                 assert!(copy.stored.is_readable(), "serving from an unreadable copy");
                 assert!(tail[0].position.index <= copy.stored.digested.index.next());
                 assert_eq!(tail.last().unwrap().position.epoch, *epoch);
-                for record in tail {
-                    oracle.witness(print(record));
+                // What it digested ahead of the commit is served too.
+                let digested = &copy.prints[..tail[0].position.index.0 as usize - 1];
+                for print in digested.iter().copied().chain(tail.iter().map(print)) {
+                    oracle.witness(print);
                 }
                 let serving = Serving { epoch: *epoch, unconfirmed: VecDeque::new() };
                 assert!(node.serving.insert(*volume, serving).is_none(), "promoted twice");
+                self.expect_two_copies(*volume, tail.last().unwrap().position);
             }
             Notice::Deposed { volume, planned } => {
                 let serving = node.serving.remove(volume).expect("only a primary is deposed");
