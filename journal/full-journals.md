@@ -22,8 +22,9 @@ Only the last of these was built. The others were weighed on paper.
 
 Every way of sharing out the room has some sequence of faults that uses it up. So deciding must need none.
 
-1. A new primary has its whole log on its disk. Between primaries, a copy drops the undecided records that
-   found no room. It never acknowledged them, so no commit rests on its having them.
+1. A new primary has its whole log on its disk. Between primaries, a copy drops the undecided records, and
+   the pieces of unfinished writes, that found no room. It never acknowledged them, so no commit rests on
+   its having them.
 2. Its seal and its opening go into the room that a journal keeps from all other records.
 3. A replica with no room takes the records into memory, as it always did, and now *digests* them from there.
    The next checkpoint makes them durable, and it acknowledges them then.

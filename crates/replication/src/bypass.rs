@@ -39,10 +39,14 @@ impl VolumeCopy {
         self.area.offered > self.committed
     }
 
-    /// Between primaries, forgets the undecided records that the journal has no room for.
+    /// Between primaries, forgets the undecided records that the journal has no room for. So it does
+    /// the pieces of an unfinished write, even committed ones: it could not digest those either, and
+    /// they would stand before its opening.
     pub fn drop_unwritten(&mut self, cx: &mut Cx<'_>) {
         if matches!(self.role, Role::Waiting | Role::Claiming(_)) && self.write(cx).is_err() {
-            self.log.truncate(self.log.written().max(self.irrevocable()));
+            let kept = self.log.written().max(self.log.stop_by(self.irrevocable()));
+            self.log.truncate(kept);
+            self.committed = self.committed.min(kept);
         }
     }
 

@@ -82,8 +82,10 @@ impl VolumeCopy {
         self.breaches.iter().any(|it| position.epoch < it.epoch && position.index >= it.index)
     }
 
+    /// What has bypassed the journal counts too, as it cannot be taken back.
     pub fn is_stranded(&self) -> bool {
-        !self.breaches.is_empty() && self.is_abandoned(self.committed_position())
+        !self.breaches.is_empty()
+            && self.log.position_at(self.irrevocable()).is_some_and(|it| self.is_abandoned(it))
     }
 
     /// The map's entry, with the copies put right. The map is not told of an exchange, and during

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Epoch, Index, Journal, JournalEntry, LEASE_TERM, NodeId, Position, Record, VolumeId,
+    Change, Edit, Epoch, Index, Journal, JournalEntry, LEASE_TERM, NodeId, Position, Record, Stage,
+    VolumeId,
 };
 
 use super::{V, expect_primary, running, running_with, status};
@@ -159,4 +160,48 @@ fn a_replica_is_not_replaced_until_others_have_what_it_was_allowed_to_digest() {
 
     world.run_until(ms(60_000), |world| world.map[&V].copies.contains(&D)).unwrap();
     assert_eq!(status(&world, A).committed, index);
+}
+
+/// They can be neither written nor digested, and the opening could not be written before them.
+#[test]
+fn committed_pieces_that_found_no_room_do_not_hold_up_a_takeover() {
+    let mut world = running();
+    world.write_interval = None;
+    world.set_jammed(B, true);
+    world.run(ms(300));
+    let piece = Edit { changes: vec![Change::InPieces(Stage::Piece)], data: vec![0; 99].into() };
+    let index = world.act(A, |core, _| core.append(V, piece.encode())).unwrap().index;
+    world.run(ms(50));
+    assert_eq!(status(&world, B).committed, index);
+    world.crash(A);
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(500));
+}
+
+#[test]
+fn a_replica_that_is_given_up_between_its_digest_and_its_checkpoint_is_kept_apart() {
+    let mut world = running();
+    world.write_interval = None;
+    world.set_jammed(B, true);
+    world.run(ms(300));
+    world.isolate(C);
+    let index = world.act(A, |core, _| core.append(V, vec![0; 99].into())).unwrap().index;
+    let has_digested =
+        |world: &mut World| world.node(B).disk.store.now[&V].stored.digested.index == index;
+    world.node(B).job_time = ms(5);
+    world.run_until(ms(100), has_digested).unwrap();
+    world.node(B).job_time = ms(30_000);
+
+    world.replace_disk(A, world.empty_disk());
+    world.cuts.clear();
+    world.isolate(B);
+    world.start(A);
+    world.run(LEASE_TERM);
+    world.act(C, |core, now| core.give_up_on(now, B));
+    expect_primary(&mut world, &[C], ms(1000));
+    world.write_interval = Some(ms(5));
+    world.run(ms(200));
+    world.cuts.clear();
+    world.run(ms(1000));
+    let copy = status(&world, B);
+    assert!(copy.stranded && !copy.trusted, "it goes on from a record that the others lack");
 }
