@@ -5,6 +5,7 @@
 //! been dropped by then, it goes whole.
 //!
 //! No copy can digest from the first piece on, so the pieces are dropped before that is much or long.
+//! Until then no other write goes ahead: one that fails is not paced, and could fill the journal.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -51,8 +52,7 @@ impl Primary {
             return;
         }
         let span = RECORD_MAX.min(env.shared.config.log_bytes / JOURNAL_SHARE);
-        if let (0, Some(room)) = (piece.start, span.checked_sub(data.len())) {
-            self.drop_pieces(env);
+        if let (0, None, Some(room)) = (piece.start, &self.ahead, span.checked_sub(data.len())) {
             self.ahead = Some(Ahead { data: data.clone(), sent: 0, room, began: env.shared.now });
         }
         let is_next = |ahead: &&mut Ahead| ahead.is_for(data) && ahead.sent == piece.start;
@@ -64,15 +64,9 @@ impl Primary {
         }
     }
 
-    pub(super) fn drop_stale_pieces<J: Journal, S>(&mut self, env: &mut Env<'_, J, S>) {
-        if self.ahead.as_ref().is_some_and(|ahead| env.shared.now - ahead.began >= PATIENCE) {
-            self.drop_pieces(env);
-        }
-    }
-
     /// It waits for no room, as it may be what lets digestion make some.
-    fn drop_pieces<J: Journal, S>(&mut self, env: &mut Env<'_, J, S>) {
-        if self.ahead.take().is_some() {
+    pub(super) fn drop_stale_pieces<J: Journal, S>(&mut self, env: &mut Env<'_, J, S>) {
+        if self.ahead.take_if(|ahead| env.shared.now - ahead.began >= PATIENCE).is_some() {
             self.append(Edit::default(), None, env);
         }
     }

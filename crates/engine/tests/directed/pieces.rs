@@ -82,3 +82,21 @@ fn a_takeover_amid_the_pieces_leaves_nothing_of_the_write() {
     rig.run(Duration::from_secs(1));
     assert_holds(&mut rig, Open { node: D, ..next }, &data);
 }
+
+/// Only a write that is made is paced.
+#[test]
+fn writes_that_fail_cannot_fill_the_journal_with_their_pieces() {
+    let mut rig = Rig::new();
+    let heavy = rig.create(A);
+    let light = rig.open(A, heavy.file);
+    rig.digests = false;
+    for _ in 0..300 {
+        let (data, offset) = (large_append().0, Some(i64::MAX as u64 - 1));
+        let beyond = Op::Write(Write { offset, data, sync: false, drop_setid: false });
+        rig.send_ahead(heavy, &beyond, 3);
+        rig.call(heavy, beyond).unwrap_err();
+        rig.run(Duration::from_millis(1));
+    }
+    rig.call(light, write("mail")).unwrap();
+    rig.call(light, Op::Sync).unwrap();
+}
