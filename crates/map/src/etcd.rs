@@ -354,12 +354,14 @@ impl Map for Etcd {
         Ok(self.scan(NODES, 0, None, 0)?.into_iter().filter_map(Entry::member).collect())
     }
 
+    /// The first era is no exception: etcd may have been started empty, and filled by the nodes.
     fn check_in(&self, node: NodeId) -> Result<(), Error> {
-        let (key, era) = (self.key(HEARD, node.0), self.known_era()?);
-        if era == Era::default() {
+        let (key, era) = (self.key(HEARD, node.0), self.known_era()?.0.to_string());
+        let noted = self.get(key.as_bytes(), &GetOptions::new())?;
+        if noted.kvs().first().is_some_and(|it| it.value() == era.as_bytes()) {
             return Ok(());
         }
-        self.call(async |mut client| client.put(key, era.0.to_string(), None).await).map(drop)
+        self.call(async |mut client| client.put(key, era, None).await).map(drop)
     }
 
     fn unheard(&self, nodes: &[NodeId]) -> Result<Vec<NodeId>, Error> {
@@ -367,9 +369,7 @@ impl Map for Etcd {
         let era = self.present_era()?;
         let heard = all.kvs().iter().filter(|it| it.value() == era.0.to_string().as_bytes());
         let heard: BTreeSet<_> = heard.map(KeyValue::key).collect();
-        let is_heard = |node: &NodeId| {
-            era == Era::default() || heard.contains(self.key(HEARD, node.0).as_bytes())
-        };
+        let is_heard = |node: &NodeId| heard.contains(self.key(HEARD, node.0).as_bytes());
         Ok(nodes.iter().copied().filter(|node| !is_heard(node)).collect())
     }
 

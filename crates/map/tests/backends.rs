@@ -196,6 +196,16 @@ fn entries_are_restored_after_each_restore_of_a_snapshot_and_not_after_a_restart
     }
 }
 
+/// Nodes fill it from their memories, and the first to do so may be former copies.
+#[test]
+fn an_etcd_that_is_started_empty_has_heard_from_nobody() {
+    let etcd = EtcdCluster::start(&[]).unwrap();
+    let map = Location::Etcd(settings(&etcd)).open().unwrap();
+    patiently(|| map.create(&Placement { is_restored: true, ..placement(0, 1, 1) }));
+    patiently(|| map.check_in(NodeId(1)));
+    assert_eq!(patiently(|| map.unheard(&[NodeId(1), NodeId(2)])), [NodeId(2)]);
+}
+
 #[test]
 fn in_etcd_a_node_hears_of_other_nodes_volumes_only_if_curious() {
     let etcd = EtcdCluster::start(&[]).unwrap();
