@@ -265,3 +265,54 @@ them, and we did not trace them. The rest is by reading.
 | A crash while an import is put in place | It is whole and durable before the first step, and the copy is not read until the last. |
 | A watch resumes over a restored etcd and misses that | It looks for its last news again, and lists everything if that has gone. |
 | A node never hears where a volume has moved | Former holders pass it on, and in the end it reads the map. |
+
+# Attacking the bypass, pieces, the early claim and restores
+
+A fifth reader, who had written none of it, went through the changes to the protocol since dd7c415.
+
+## Found and fixed
+
+Each has a test that was seen to fail before its fix.
+
+1. **A copy with different contents was trusted.** A replica had digested a record from memory, and was
+   cut off before its checkpoint. The primary lost its disk, and the operator gave the replica up. It came
+   back unrestarted, and was not stranded: only what it knew to be committed was compared with the breach.
+   Now all that it cannot take back is.
+2. **`confirm-map` waited for nobody if etcd had been started empty.** That is the first era again, in which
+   no node checked in and all counted as heard. So what former copies had put back could be confirmed while
+   the true ones were down. The first era is no longer an exception. The test shows the missing wait; the fork
+   that could follow is only reasoned.
+3. **A takeover needed room after all.** A replica with a full journal held committed pieces in memory. It
+   could neither digest them nor write them, so its opening waited behind them for as long as the journal
+   was full. Between primaries it now drops them, like all else that it has never acknowledged.
+4. **Writes that failed could fill the journal.** Their pieces went ahead, and only a write that is made is
+   paced. With digestion stopped, 300 of them left another's mail with `EIO`. While one write's pieces are
+   unused, no other's now go ahead. That lasts 100 ms, or until paced records have used up their span, which
+   in a journal of under 32 MB may take far less than the pieces did.
+
+## Open
+
+Found by reading, and not reproduced. Both cost only time.
+
+- A claim lasts 0.75 s beyond its claimant's promise, and a voter's may end up to 1 s later than that. The
+  claim is then made again, which loses the head start.
+- A copy that has digested beyond the commit imports nothing until its next checkpoint. If its journal has
+  emptied meanwhile and other volumes only trickle, that can be far off.
+
+## Tried, and judged safe
+
+All by reading.
+
+| attack | why it fails |
+| --- | --- |
+| A rival wins while a bypassing batch is not durable | The replica votes with it, and a restart leaves all of it or none. This reading missed that the replica might be replaced before the primary hears of the batch, which 62632b8 mended. |
+| Divergent records in the journal seem to follow such a batch | It ends in the primary's epoch, and theirs is older. |
+| A digest, a survey, a snapshot or a new primary's tail begins or ends amid pieces | Each starts at a digest's end, and no digest ends there. |
+| Pieces are joined to the wrong write | The primary holds their memory, and any unmarked record drops them. |
+| A deposed primary drops its pieces, and so appends | Only a tick does that, and notices are taken before any tick. |
+| A staged write is made in part or twice, after a doze or the daemon's death | A gap declines all that follows. A write that was taken and not answered gives `EIO`. |
+| An early claim lets two leases overlap | Nobody seals before its own promise ends, and a primary that steps down is bound by its lease. |
+| An asynchronous write lands after the next daemon has read the journal | It holds the file's lock. Only one is in flight, and its error or short count is handled as before. |
+
+Not reached: a hostile process against a running node's staged writes, the asynchronous flush under a real power
+cut or on file systems other than the tests', and versions of etcd whose restore might keep its log.
