@@ -64,8 +64,9 @@ happens in every takeover, and most of the work was to keep it from showing:
 - `SEEK_END` would give the huge size, and a short page's padding would pass for data. Their replies wait
   until the file is revealed. If a daemon freezes with one in hand, the warden fails it.
 - A `stat` under the last of a lease would undo it. Those replies wait from a second before the deadline.
-- An append reads the size before we hear of it, and would end with a huge offset. We first gave `EIO`, and
-  the test of a daemon that stays down failed. `EINTR` is the one error that most programs retry. Sparing
+- An append reads the size before we hear of it, and would end with a huge offset, so it gets `EIO`. We tried
+  `EINTR`, which most programs retry, and the checker rightly refused it: no promise allows that error. Now
+  reads, writes and fsyncs wait until the file is revealed, so that an append after one of them is safe. Sparing
   files that are open to append would have kept the wrong end of file for every log.
 - Dropping pages stops at one that is being read, so a range that takes long is cut into sixteen. Our first
   version cut all slow ranges at once. On a busy machine all were slow, and it ran out of memory for threads.

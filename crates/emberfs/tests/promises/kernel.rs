@@ -300,7 +300,12 @@ fn calls_that_go_by_the_kernels_size_wait_out_a_takeover() {
         scope.spawn(|| assert_eq!(sendfile(&sent, 0).unwrap().trim_end_matches('!'), "saved"));
         scope.spawn(|| assert!((5..=6).contains(&sought.seek(SeekFrom::End(0)).unwrap())));
         thread::sleep(LEASE_TERM / 4);
-        appended.write_all(b"!").unwrap();
+        // One that begins on a blind file writes nothing, and costs the descriptor nothing.
+        if let failed @ Err(_) = appended.write(b"!") {
+            assert_eio(failed);
+            assert_eq!(read(&appended).unwrap(), "saved");
+            appended.write_all(b"!").unwrap();
+        }
         assert_eq!(appended.stream_position().unwrap(), 6);
     });
 }

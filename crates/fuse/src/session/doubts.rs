@@ -25,15 +25,13 @@ impl Session {
     /// Must be shown each call before the engine is. Gives the call to make, unless it has been
     /// refused or is to come from [`Self::hear_warden`].
     pub fn vet(&mut self, id: CallId, call: Call, watches: &impl Watches) -> Option<Call> {
-        let Unanswered { role, awaits, .. } = self.unanswered.get_mut(&id).expect("it is new");
-        match (&*awaits, &call.op) {
-            // It could be made, but its descriptor's offset would be nonsense. The engine is asked
-            // only whether that descriptor is still good.
+        let Unanswered { role, awaits, .. } = &self.unanswered[&id];
+        match (awaits, &call.op) {
+            // It could be made, but its descriptor's offset would be nonsense.
             (Awaits::Write { end, .. }, Op::Write(write))
                 if *end == BLIND + write.data.len() as u64 =>
             {
-                (*awaits, *role) = (Awaits::Retry, Role::Plain);
-                Some(Call { op: Op::GetAttr, ..call })
+                self.reply(id, Err(Errno::EIO))
             }
             (_, Op::SetAttr(change)) if change.size == Some(BLIND) => {
                 self.reply(id, Err(Errno::EIO))
@@ -87,7 +85,6 @@ impl Session {
     pub(super) fn must_wait(&mut self, id: CallId, answer: &Answer) -> Option<Instant> {
         let Unanswered { unique, file, role, ref awaits, .. } = self.unanswered[&id];
         let (file, waits) = match (awaits, answer.as_ref().ok()?) {
-            (Awaits::Retry, _) => (file, self.memory.may_be_blind(file)),
             // The kernel goes on to use its size: for the offset, or to tell data from padding.
             (Awaits::Seek | Awaits::Reply(Shape::Data), _)
                 if self.memory.is_guarded(file)
@@ -100,11 +97,12 @@ impl Session {
                 };
                 (file, waits)
             }
-            // The next append is queued behind this one, and has yet to read the size.
-            (Awaits::Write { call: Call { op: Op::Write(write), .. }, .. }, _) => {
-                (file, write.offset.is_none() && self.memory.may_be_blind(file))
+            // An open cannot be taken back, and dropping pages waits for a write-back.
+            _ if matches!(awaits, Awaits::Step(..)) || role == Role::WriteBack => return None,
+            // Whoever has had an answer about an open file must be able to append to it.
+            (Awaits::Write { .. } | Awaits::Refresh(_) | Awaits::Reply(Shape::Data), _) => {
+                (file, self.memory.may_be_blind(file))
             }
-            (Awaits::Step(..), _) => return None,
             // It would give the kernel a size to keep.
             (_, &Reply::Found(file, _)) => (file, self.memory.lapsing(file).is_some()),
             _ => return None,
@@ -125,7 +123,7 @@ impl Session {
                 self.deferred.push((id, answer, until));
                 continue;
             }
-            let is_made = matches!(answer, Ok(Reply::Written { .. }));
+            let is_made = matches!(answer, Ok(Reply::Written { .. } | Reply::Done));
             let further = self.reply(id, if waits && !is_made { Err(Errno::EIO) } else { answer });
             assert!(further.is_none(), "no step of an open is deferred");
             self.parcels().for_each(Parcel::deliver);

@@ -102,8 +102,6 @@ enum Awaits {
     },
     /// A lookup of the warden's, with its mark.
     Look(i64),
-    /// Word that the caller of an append, which was begun on a blind file, may try again.
-    Retry,
     /// An `fsync`, or attributes. The kernel does not keep those if it has been told anything since it
     /// asked, so its own size must be right by then.
     Refresh(Shape),
@@ -273,10 +271,6 @@ impl Session {
                 (Shape::Attributes, answer)
             }
             Awaits::Look(_) => (Shape::Entry, answer),
-            Awaits::Retry => {
-                self.fail_stop.before_error(tid, Errno::EIO);
-                (Shape::Empty, answer.and(Err(Errno::EINTR)))
-            }
             Awaits::Step(mut opening, caller) => match opening.advance(answer, caller.uid) {
                 Some(answer) => (opening.shape(), answer),
                 None => return Some(step(&mut self.unanswered, unique, tid, opening, caller)),
