@@ -130,11 +130,12 @@ impl Tail {
         self.file(inode).is_some_and(|file| file.born > self.digested)
     }
 
-    /// Adds a record. Inodes from `first_unused` up did not exist before it. Returns whether it
-    /// moves or removes a directory, or changes one's own attributes.
+    /// Adds a record, whose data follows the pieces `ahead`. Inodes from `first_unused` up did not
+    /// exist before it. Returns whether it moves or removes a directory, or changes one's own attributes.
     pub fn push(
         &mut self,
         index: Index,
+        ahead: &[Bytes],
         edit: &Edit,
         author: Option<Author>,
         first_unused: InodeId,
@@ -163,9 +164,14 @@ impl Tail {
                 Change::RemoveEntry { dir, name } => {
                     self.set_name(Place::new(*dir, name), None, index, author)
                 }
-                Change::Write { inode, offset, .. } => {
-                    let range = *offset..offset + edit.data.len() as u64;
-                    self.set_bytes(*inode, range, Some(edit.data.clone()), index)
+                &Change::Write { inode, mut offset, .. } => {
+                    for data in ahead.iter().chain([&edit.data]) {
+                        let range = offset..offset + data.len() as u64;
+                        offset = range.end;
+                        let key = self.set_bytes(inode, range, Some(data.clone()), index);
+                        self.changes.push_back((index, key));
+                    }
+                    continue;
                 }
                 Change::Punch { inode, start, end } => {
                     self.set_bytes(*inode, *start..*end, None, index)

@@ -72,9 +72,10 @@ impl Volume {
         }
         let mut pieces = Pieces::default();
         for record in tail {
-            let edit = pieces.decode(record);
+            // Joining them would make a takeover as long as a copy of the journal.
+            let (ahead, edit) = pieces.decode_in_place(record);
             volume.numbers.enter(record.position.epoch);
-            volume.apply(record.position.index, &edit, None);
+            volume.apply_pieces(record.position.index, &ahead, &edit, None);
             for change in edit.changes {
                 match change {
                     Change::PutNote(key, value) => notes.insert(key, value),
@@ -104,10 +105,20 @@ impl Volume {
     /// Takes in the next record of the stream. A change without an author is foreign to everyone.
     /// Returns whether it may change which directory a path leads to, or who may follow it.
     pub fn apply(&mut self, index: Index, edit: &Edit, author: Option<Author>) -> bool {
+        self.apply_pieces(index, &[], edit, author)
+    }
+
+    fn apply_pieces(
+        &mut self,
+        index: Index,
+        ahead: &[Bytes],
+        edit: &Edit,
+        author: Option<Author>,
+    ) -> bool {
         assert!(index > self.applied, "record {index} is applied after {}", self.applied);
         self.applied = index;
         self.fetches.note_applied(edit.data.len() + edit.changes.len() * CHANGE_BYTES);
-        let reshapes = self.tail.push(index, edit, author, self.numbers.first_unused());
+        let reshapes = self.tail.push(index, ahead, edit, author, self.numbers.first_unused());
         for change in &edit.changes {
             match change {
                 Change::PutNote(key, value) => self.put_note(*key, value),

@@ -148,22 +148,31 @@ pub enum Stage {
 }
 
 impl Pieces {
-    /// The edit of the stream's next record, with all its data. Records are checksummed wherever
-    /// they are kept, so one that does not fit is a bug.
+    /// The edit of the stream's next record, with all its data.
     pub fn decode(&mut self, record: &Record) -> Edit {
+        let (mut data, mut edit) = self.decode_in_place(record);
+        if !data.is_empty() {
+            data.push(edit.data);
+            edit.data = data.concat().into();
+        }
+        edit
+    }
+
+    /// The same without copying: the pieces that come before the edit's own data, and the edit.
+    /// Records are checksummed wherever they are kept, so one that does not fit is a bug.
+    pub fn decode_in_place(&mut self, record: &Record) -> (Vec<Bytes>, Edit) {
         let mut edit = Edit::decode(&record.body).expect("a record holds an edit");
         match edit.changes.first() {
             Some(Change::InPieces(Stage::Piece)) => self.0.push(std::mem::take(&mut edit.data)),
             Some(Change::InPieces(Stage::Aside)) => {}
             Some(&Change::InPieces(Stage::End(ahead))) => {
-                let len = ahead as usize + edit.data.len();
-                self.0.push(edit.data);
-                edit.data = std::mem::take(&mut self.0).concat().into();
-                assert_eq!(edit.data.len(), len, "the pieces of {:?}", record.position);
+                let len: usize = self.0.iter().map(Bytes::len).sum();
+                assert_eq!(len, ahead as usize, "the pieces of {:?}", record.position);
+                return (std::mem::take(&mut self.0), edit);
             }
             _ => self.0.clear(),
         }
-        edit
+        (Vec::new(), edit)
     }
 }
 
