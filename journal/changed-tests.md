@@ -187,7 +187,7 @@ These are their author's account, for another to check.
 | --- | --- | --- |
 | The checker's **Deadline**, which the simulator shares | The 5 s no longer start again at a second fault, and a slow disk no longer doubles them. | stricter |
 | The recorder's read | It reads on if the count ends exactly where the kernel cuts a read at 1 MiB, and records the whole or the error. Any other short read is still judged as the end of the file. Reading on after *every* short read would have hidden a stale size. If the second piece fails, the first is no longer judged. | as strict, but for that |
-| The simulator's reading back | It begins no sooner than 750 ms after the last call that failed. Seed 1164 began it 11 ms after a timeout and during a destroyed node's term, and an open was taken to have queued behind that timeout. Runs without so late a failure are unchanged. | looser, narrowly |
+| The simulator's reading back | It begins no sooner than 750 ms after the last call that waited over 250 ms, lock waits aside. Seeds 1164 and 21585 began it sooner, and a call that had to wait was taken to have queued behind that one, as designed, and got `EIO`. Other runs are unchanged. | looser, narrowly |
 | `descriptors_and_locks_on_other_machines_carry_on…`, `waits_for_a_journal_that_stays_full…` | Their pauses count from the term and the deadline, with the margins that they had. | as strict |
 
 # The changes for full journals

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::time::Duration;
 
-use emberfs_history::{Client, Operation, Report, check};
+use emberfs_history::{Action, Client, Operation, Report, check};
 use emberfs_replication::{RoleName, VolumeStatus};
 use emberfs_types::{NodeId, VolumeId};
 
@@ -21,7 +21,8 @@ const GLANCE: Duration = Duration::from_millis(50);
 /// How long the workers go on after the cluster has recovered.
 const ENCORE: Duration = Duration::from_millis(700);
 
-/// For this long after a call has timed out, others are taken to have queued behind it (R11).
+/// Once a call has waited so long, others are for a moment taken to have queued behind it (R11).
+const STALL: Duration = Duration::from_millis(250);
 const AFTERMATH: Duration = Duration::from_millis(750);
 
 /// Why a run failed.
@@ -105,9 +106,13 @@ impl World {
         self.wait_until("every call is answered", |world| {
             world.processes.is_empty() && world.machines.iter().all(|it| it.kernel.is_idle())
         })?;
-        let failed = self.history.operations.iter().rfind(|op| op.outcome.is_in_doubt());
-        let failed = Duration::from_nanos(failed.map_or(0, |op| op.end));
-        self.run_until(self.now().max(failed + AFTERMATH));
+        let was_held_up = |op: &&Operation| {
+            op.end - op.start > STALL.as_nanos() as u64
+                && !matches!(op.step.action, Action::Lock { wait: true, .. })
+        };
+        let last = self.history.operations.iter().rfind(was_held_up);
+        let last = Duration::from_nanos(last.map_or(0, |op| op.end));
+        self.run_until(self.now().max(last + AFTERMATH));
         Ok(())
     }
 
