@@ -15,11 +15,12 @@ use crate::segments::Usage;
 use crate::service::Shared;
 use crate::{Config, lock};
 
-const TICK: Duration = Duration::from_millis(100);
+const TICK: Duration = Duration::from_millis(250);
 
-/// How much is deleted in a tick, unless space is low. Checkpoints wait while the file system frees
-/// blocks, and writers wait for checkpoints. This keeps up with any burst.
+/// How much is deleted at a time unless space is low, and how often. Checkpoints wait while the file
+/// system frees blocks, and writers wait for checkpoints. This keeps up with any burst.
 const REAP_MAX: u64 = 64 << 20;
+const REAP_EVERY: Duration = Duration::from_millis(100);
 
 /// How long cleaning rests after it could not finish, as when a segment holds a damaged file, or
 /// what an import has staged.
@@ -55,7 +56,7 @@ pub fn clean(shared: &Shared) {
             succeeded(shared, shared.disk.make_durable());
             keep_house(shared);
         }
-        if !shared.rest(TICK) {
+        if !shared.rest(if shared.disk.segments().has_retired() { REAP_EVERY } else { TICK }) {
             return;
         }
     }

@@ -173,6 +173,10 @@ impl Segments {
         }
     }
 
+    pub fn has_retired(&self) -> bool {
+        !lock(&self.retired).is_empty()
+    }
+
     /// Deletes about so many bytes of the retired segments that no view can reach.
     pub fn reap(&self, mut bytes: u64) {
         let unpinned = || lock(&self.retired).pop_front_if(|(pin, _)| pin.strong_count() == 0);
