@@ -19,6 +19,11 @@ const DIGEST_DELAY: Duration = Duration::from_millis(50);
 /// A node that has digested nothing for this long takes a checkpoint, to shorten its next start.
 const IDLE: Duration = Duration::from_secs(3);
 
+/// How much history is freed at a time, and how often at least. A copy that has caught up leaves a
+/// journal's worth of it, which takes tens of milliseconds to free.
+const FORGET_WEIGHT: u64 = 1 << 20;
+const FORGET_PAUSE: Duration = Duration::from_millis(1);
+
 /// Where a copy's part of the shared area stands.
 pub(crate) struct Area {
     /// Handed to the shared area; reported by it; and durable in it.
@@ -48,9 +53,15 @@ impl Area {
 }
 
 impl VolumeCopy {
-    /// Starts a digest if one is due. Returns when the next will be.
+    /// Frees some of what no copy needs, and starts a digest if one is due. Returns when there is
+    /// next something to do.
     pub fn digest(&mut self, cx: &mut Cx<'_>) -> Instant {
-        self.forget_history(cx, self.everywhere, u64::MAX);
+        self.forget_history(cx, self.everywhere, FORGET_WEIGHT);
+        let has_more = self.area.history > 0 && self.log.base().index < self.everywhere;
+        self.start_digest(cx).min(if has_more { cx.now + FORGET_PAUSE } else { Instant::NEVER })
+    }
+
+    fn start_digest(&mut self, cx: &mut Cx<'_>) -> Instant {
         if self.area.is_digesting() || self.imports.is_active() || !self.area.is_readable() {
             return Instant::NEVER;
         }
