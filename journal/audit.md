@@ -98,21 +98,21 @@ d5e8103 and 95bdf00.
    racing opens on one machine. By our reading of the kernel, of two answers that are under way at once it
    keeps the first that arrives, and we trusted the last that we sent. The test is of that rule, and not of
    the race. Three short runs of the race afterwards were right, which is too few to show much.
-3. **Two listings took 6.6 and 6.9 s. Not fixed.** A primary's disk was held to 20 operations a second, and
+3. **Two listings took 6.6 and 6.9 s. [Fixed since](deadlines.md).** A primary's disk was held to 20 operations a second, and
    its journal was nearly full. It answered other nodes at once, but left one node's calls unanswered for
    11 s; we do not know why. They got `EIO` after 4.5 s each. None failed at once, we think because the primary was
    still heard (R11), so the listings would have queued behind unlinks for the kernel's lock on the directory. The
    rules allow a listing 10 s if a slow disk is the only fault, but another node was frozen just then.
-4. **A read of 1.2 MB came back short, and was judged torn and stale. Not changed.** It spanned a freeze
+4. **A read of 1.2 MB came back short, and was judged torn and stale. The recorder has since been corrected.** It spanned a freeze
    of its own daemon, at whose end that node's calls on the volume failed. The kernel cuts a read at 1 MiB, and
    returns the first piece if the second fails. Cutting a node off reproduced that: 1,045,808 bytes, all
    right. The tape has six right cells and cannot show the bytes of the seventh. Linux allows this, and
-   [semantics.md](../docs/semantics.md) now says so. The recorder takes a short read for the end of the file.
+   [semantics.md](../docs/semantics.md) now says so. The recorder took a short read for the end of the file.
 5. **Two turns went by an old size, 3 and 5 ms after a takeover.** In each, the file had grown by an append
    of a turn that was cut short, and the lock was on another file. That is the moment
    which semantics.md excepts, but it lasts until the new primary has told the kernel, and not only until it is found.
 6. **A supervisor that is killed together with its daemon may not die.** Its warden was seen waiting for
-   its own mount, until `umount -f`. The runbook now says so.
+   its own mount, until `umount -f`. [Fixed since](deadlines.md#a-node-that-would-not-die).
 7. **Two early calls of 6.6 and 7.5 s were judged late.** They had waited for a dead machine, and then the
    primary was told to stop, and exited 2 s later. Only the telling had been recorded as a fault. Later runs
    record the exit too.
@@ -160,7 +160,7 @@ items 3 and 4. The fix also [changed one fault test](changed-tests.md#the-change
 It ran in the same way for 41 minutes and 16.5 million calls, the last 13 minutes on 670e7ae. Nothing
 confirmed was lost, and no answer was wrong. It found:
 
-- **A crowd on one mount waits over 5 s. Not fixed, and not measured again.** With 300 processes appending
+- **A crowd on one mount waits over 5 s. [Fixed since](deadlines.md#more-slack).** With 300 processes appending
   to one file through one mount, and the primary frozen, the longest call took 4.72 s. With 600 it took 5.38 s.
   The kernel lets such calls through [one at a time](hot-files.md), so each waits for the takeover and then for its turn.
 - Three volumes were down for 128 s, because a clock had been stepped to before etcd's certificate.

@@ -181,7 +181,7 @@ These were changed by whoever changed the code, and nobody else has judged them 
 
 # The changes for the five seconds
 
-These are their author's account, for another to check.
+These are their author's account ([deadlines.md](deadlines.md)), for another to check.
 
 | test | what changed | |
 | --- | --- | --- |

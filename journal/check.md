@@ -91,14 +91,14 @@ to four volumes, journals of 16 MB on disk, and mostly half the clients with the
 Finding 2 came from a run with a planted bug, and was then reproduced without it. Shorter and earlier
 runs, which broke no rule, are not counted.
 
-**Still open: five seconds on a starved machine.** In each of the two last failures one call ran
+**Then still open: five seconds on a starved machine.** In each of the two last failures one call ran
 over, at 5.003 s and at 5.031 s. A node gives up after 4.9 s, which leaves 100 ms for everything else.
 In the first the node's log has it giving up 4.96 s after the call began, and the process ran 42 ms
 later; in the second the takeover itself came 0.35 s late. We put both down to the load, without
 proof. More slack needs a shorter lease term, since a takeover must fit in before the deadline.
 
 A call may also take over 5 s without breaking the rule, if a second fault begins while it waits. The
-check counts those apart. The longest in the runs above was 5.9 s.
+check counts those apart. The longest in the runs above was 5.9 s. Both have [since been closed](deadlines.md).
 
 ## Not tested here
 

@@ -40,7 +40,7 @@ The same command, once, on an otherwise quiet 32-core Intel machine. Every byte 
 | replica lost and back: longest fsync | 50 ms | 16 | **52** |
 | handover: longest call | 100 ms | 2.9 | 36 |
 
-No call failed, and no snapshot was fetched. The 52 ms is a miss, and was not traced. A starting node now
+No call failed, and no snapshot was fetched. The 52 ms is a miss, and is [looked into below](#what-a-replicas-return-cost). A starting node now
 also reads its index ahead, from the disk that all three share.
 
 ### A starting node stalled its neighbours' flushes
@@ -61,6 +61,35 @@ with eight direct reads of 32 MiB at once. We tried just that with eight `dd`, b
 
 The journal is now read in the small pieces (c0c9679). This matters only where a starting node shares
 its disk. The first guesses, catching up and checkpoints, were not tested, and may be what is left.
+
+### What a replica's return cost
+
+The 52 ms did not come again on demand, so we looked for all that could hold an fsync up just then. These
+traces are from **a busy machine**. We had suspected the returning node's reading of its index. That did not show, with 50,000
+mailboxes, and neither did the loss or return of a link. Three things did:
+
+- **Deleting segments.** The round before leaves 215 MB of garbage on each node, and the block trace had two
+  nodes discard 140 MB each within 0.15 s. Segments are now cut down 4 MiB at a time.
+- **Reading the journal at start**, with 2 MiB in flight. That is now 0.5 MiB.
+- **Freeing the history** that was kept for the absent copy. A profile had the primary's core at that for some
+  30 ms. It is now freed a megabyte at a time.
+
+| a loop of 4 KiB flushes, beside | its longest, ms: the median of 7 | the job took, ms |
+| --- | --- | --- |
+| nothing | 1.4 | |
+| unlinking 64 MiB | 10.2 | 10 |
+| cutting it down in steps of 4 MiB | 1.4 | 47 |
+| 8 readers of 256 KiB | 10.4 | 132 |
+| 8 readers of 64 KiB | 3.3 | 151 |
+
+The first two alone did not show in the benchmark. On the idle machine, with `--rounds 2 --mailboxes 4000 --seconds 1`,
+the longest fsyncs of three runs were 23, 22 and 23 ms at 352f327, and **56**, 20 and 44 at 2bed5ad, which has other
+changes too. With everything on tmpfs and 2,000 mailboxes they were 25, 34, 55 and 34 ms in four runs before the third, and 3.3 in one
+after it. It has not been measured on a disk since.
+
+Those runs also caught a takeover of 100 to 173 ms, where it had been 20 to 34, and a handover of 176. We
+suspected the early claim and the watches. But a new primary was joining the pieces of every large write that was
+not yet digested. It now leaves them where they are, and took 24 to 45 ms on tmpfs.
 
 ## Rejoin, at full size
 

@@ -1,0 +1,102 @@
+# Five seconds, for a call whose beginning cannot be seen
+
+**Problem.** Promise 5 is about a system call, but a node sees only requests. One `open` is several, and
+before each the kernel may hold it behind another process's call: on the file, on the directory, or for the
+mount's one rename lock. Every request had 4.6 s of its own. So the [audits](audit.md) saw 5.4 s in a crowd of
+600, 6.9 s behind a primary that was heard and did not answer, and 6.8 s across two faults, and the
+checker excused all but the first.
+
+All figures here are from **a busy machine**, on 12 cores that were kept free, unless said.
+
+## More slack
+
+A crowd's queue comes on top of any takeover, and no guess can shorten it. Failing the crowd would keep
+the promise and defeat the takeover. So the term went from 4 s to 3, and a request's deadline to 3.8.
+
+600 processes append to one file and fsync it, through the mount of a node that has no copy. The longest
+call, in seconds, of three runs in turn:
+
+| | before | with the term, and the stalls below |
+| --- | --- | --- |
+| the primary is frozen (no call fails) | 8.43; 4.05; 6.56 | 3.13; 3.10; 3.09 |
+| a replica too, at the same time | 4.80; 4.72; 4.79 | 3.94; 3.92; 4.03 |
+| a replica too, just after the takeover | 8.71; 8.63; 8.73 | 4.67; 4.61; 4.68 |
+
+We did not trace the 8.43 and 6.56. The disk was shared with builds, and a crowd takes one commit for each
+call. That still holds: a crowd that needs 2 s to pass without any fault will take over 5 s with one.
+
+**What it costs.** Three nodes and 24 recorders shared three cores with busy loops, with no fault, for
+28 to 45 s a run:
+
+| | term of 4 s | of 3 s |
+| --- | --- | --- |
+| 60 loops, and slow disks in turn | no takeover, no fence | the same |
+| 300 loops: runs with a needless takeover | 0 of 4 | 0 of 4 |
+| 300 loops: runs with a fence and errors | 0 of 4 | **2 of 4** |
+
+We take those two for a daemon that got no processor for a term, but did not trace them. In one, calls took
+up to 6.4 s. A hundred busy loops for each core is far from a mail server, so we kept 3 s, and did not try less.
+Replicas now also agree early, so a primary that is silent for 2 s is replaced.
+
+## Stalls
+
+A request that is answered late is a *stall*. One that comes within 750 ms of it may have queued behind it,
+or be the next step of its path, so it fails 4.6 s after the stall *began*, though never in less than 250 ms.
+That applies to the kernel's calls on the same volume, and to calls by path on any. The library's reads,
+writes and fsyncs are whole calls, and keep their own deadline. When a request times out, others on its
+inode fail at once for 300 ms, and so do renames if it was one. That is what empties a directory's queue when the
+primary is heard and does not answer: in the test, 21 callers took 79.8 s before.
+
+Not built:
+
+- *Keeping track by process.* That was the old rule. It covers a path, but not a queue.
+- *Asking the kernel.* `/proc` shows which system call a thread is in, but not since when.
+- *Failing the whole volume after any timeout.* One parked write would then kill every Dovecot worker.
+
+**A wrong guess** was that waits of 1.5 s mean a fault, and so may be added up however many follow in a row.
+With every disk at 450 ms a flush, 12 of 1,851 stalls took over 1.35 s, and that was enough:
+
+| stalls add up | calls that got `EIO` | longest call, s |
+| --- | --- | --- |
+| no stalls at all | 0; 0 | 4.5; 5.9 |
+| from any of 1.5 s | 536 | 4.1 |
+| the same, by inode and not by volume | 498 | 5.2 |
+| never | 0 | 6.4 |
+| from an *outage* (now) | 0; 0 | 5.8; 4.0 |
+
+An outage is a wait in which the primary was silent, or of three quarters of a term. So slow disks alone
+fail no call, and can keep one for more than 5 s. Nobody is unreachable then, and an error would fence its node's
+lock holders for nothing.
+
+What is left is the guess itself. Just after a long wait, an unrelated call that must wait too gets `EIO`
+early. The simulator met that twice ([changed-tests.md](changed-tests.md#the-changes-for-the-five-seconds)).
+And three waits in one call can still pass 5 s, if the middle one is for a third node's lease and lasts
+from 0.75 to 2.25 s, and none is an outage. That is by reasoning, and has not been seen.
+
+## The result
+
+The checker's rule now has no excuse but a lock, and a stopped node or process of the caller's own.
+`emberfs check --repeats 5` has 75 faults, and used to show seven calls of 5.0 to 5.8 s.
+
+| nodes, seed | calls | longest wait |
+| --- | --- | --- |
+| 3, 1 | 442,618 | 3.82 s |
+| 5, 1 | 1,031,561 | 4.39 s |
+| 3, 2 | 664,056 | 3.85 s |
+
+The last run found something else, an `EAGAIN` from an append, which was not about time.
+
+## A node that would not die
+
+A supervisor that was killed with its daemon could stay until `umount -f`. **We guessed** that its warden was
+dropping a page that was being read, and wrote a test for that, which passed on the old code: on Linux 7.3 a
+signal ends that wait. Two others it does not end, and both were reproduced: asking the mount for a size, and
+raising a size over a page that is being read. The waiting thread keeps `/dev/fuse` open, so the mount never aborts.
+
+The warden cannot do without the device, so it has one of its own, in a process of its own. What a dead daemon
+had read then fails when the supervisor dies. What nobody had read, the warden fails itself, and then exits. Pages are no
+longer read in the background, so killing the reader frees them too. If the warden is killed in the second
+wait and the reader is not, both stay until the node starts again, which now removes its old mount by force.
+
+A frozen supervisor now holds nobody up. We did not end a node's session for a frozen *warden*, since its programs
+would go on reading old pages. The daemon sends it `SIGCONT`.
