@@ -33,7 +33,7 @@ cache, and were reckoned at a tenth of the thread.
 
 A light fsync waits for every heavy record that is before it in the stream, and we believed that only
 separate volumes could avoid that. But a write that has not returned is in no order with anyone else's
-calls, so it need not enter the stream yet. Heavy writes now wait in the shell (`core/admission.rs`),
+calls, so it need not enter the stream yet. Heavy writes now wait outside it (`engine/src/admission.rs`),
 and enter 64 KB at a time, with a pause of 100 µs after each light write. Pumps also encode what they
 send, which took two of the seven copies off the core.
 
@@ -46,12 +46,72 @@ Mail's service time beside 400 MB/s, as p50 / p99 in µs. The Intel machine was 
 | 1 MB | 669 / 5,628 | 102 / 2,728 |
 | 1 to 8 KB, by 40 processes, who reach only 320 MB/s | 415 / 2,495 | 267 / 1,532 |
 
-A write of up to 1 MB is one atomic record, so mail can still be behind that much. Cutting it up would
-mend the third row and break atomic appends. A limit on the heavy bytes in flight was ruled out on
-paper: it would cap the rate by the round trip, at 40 MB/s for 128 KB and 3 ms.
-
 On the AMD machine all this **changed nothing**: 1.5 to 2.5 ms before and 1.9 to 2.3 after, in six
-runs each. That had another cause.
+runs each. That had another cause ([waiting.md](waiting.md)).
+
+## Large writes
+
+A write of up to 1 MB is atomic, so it was one record, and mail waited for all of it on the core, on the
+link and on the replica. We had believed that cutting it up must break atomic appends. The options:
+
+| | why not |
+| --- | --- |
+| a link for bulk, or copying on another thread | Commits are in order, so mail would still wait for the record. |
+| data sent beside the stream, ahead of its record | Each journal still takes 1 MB in one step. |
+| data written beyond the file's end, and the size last | No use for overwrites, and other appenders must wait. |
+| pieces kept as notes in the shared area | Some bytes are written twice, and a new primary can miss pieces. |
+| **pieces in the stream that change nothing** | |
+
+Only the last was built. The write is still planned, checked and ordered in one step, by its last record.
+Its price is one rule: no digest ends amid pieces. So they are never stored, exported or cleaned up, and
+any record without a mark drops them, as a new primary's opening does. The simulator's `--heavy` cuts
+every write in four. With the rule taken out, 80 of its first 100 seeds fail.
+
+Through the mount the core still copied each megabyte twice in one step, some 400 µs by the profile. So the
+library now takes such writes, and stages them 64 KB at a time. Without the library, that step remains.
+
+Pieces alone did half the job: the core puts them out faster than a replica takes them. The settings are
+in `b00d364`. On the idle AMD machine, mail's p99 in ms beside 400 MB/s of staged 1 MB writes:
+
+| | |
+| --- | --- |
+| in one record | 5.4, 5.9, 8.3 |
+| in pieces | 3.0, 3.9, 3.8 |
+| and at 1 GB/s at most | 1.1, 2.5, 1.4 |
+| the same, without the pause after mail | 1.6, 2.0, 1.5 |
+| **two pieces uncommitted, or else 500 MB/s** (a later run and commit) | 0.95, 0.96, 0.91 |
+
+We had ruled out a limit on the bytes in flight, since it caps the rate by the round trip. With a floor
+under the rate, it does not.
+
+We missed one cost. A new primary joined the pieces of every undigested write, on the core, which took
+140 ms for 215 MB. It now lays them into its tail as they are.
+
+## A burst of mail
+
+400 MB/s of 1 to 8 KB is 87,000 writes and as many fsyncs a second, so 11 µs of the core for each pair.
+**We did not get there.** On the idle AMD machine, with 40 writers unless it says otherwise, in MB/s:
+
+| | |
+| --- | --- |
+| as it was | 174, 156, 132 |
+| without the pause after mail | 177, 152, 156 |
+| the same, with 80 µs between shares | 174, 149, 134 |
+| the same, with no gap and 20 writers | 143, 139, 103 |
+| **pumps take batches of 9 KB while awake** (a later run and commit) | 212, 172, 171 |
+
+We expected the pause to cost a sixth of the rate, and it cost nothing that we could see. The last row also
+has other changes, to the couriers and to opens, so the pumps' share in it is not known. On the busy Intel
+machine, with its threads pinned, one run of it reached 336 MB/s. In another the core was full, and had no peak:
+
+| | share |
+| --- | --- |
+| system calls: a third of that for the ordinary mail's opens and closes, and a third for the links | 30% |
+| copying: from the process's log, into the record, into the journal | 16% |
+| looking at eighty process logs | 7% |
+| the rest, in which no function had reached 2% in an earlier profile | 47% |
+
+Nothing there halves the cost. That would take more than one core thread, with the volumes dealt out.
 
 ## Pacing
 
@@ -62,6 +122,17 @@ fsyncs the file waits for its writer's pause.
 The first price stopped rising at 500 KB/s a writer, so that mail could never be slowed. That put the
 cliff back: with digestion held to 1 MB/s, forty mail processes filled the journal, and their writes
 failed. The price now also grows as the room shrinks, and mail is slowed only in the last fifth.
+
+**The longest pauses came from deleting.** With digestion at half, a writer of 64 KB pauses for 3 ms, yet one
+had waited 111 ms, and 30 to 45 was usual. Those runs began just after another's files had been removed.
+A trace showed checkpoints of 150 to 520 ms, in place of 15, while gigabytes of segments were being deleted.
+The journal filled meanwhile, and the price rose. Segments are now deleted 64 MB at a time, and the longest
+wait in six runs was 15 ms.
+
+Writers of 1 MB must pause some 50 ms on average, and the price swings by three to one between checkpoints.
+We gave it play (`f888bb7`), so that it would ignore those swings. The longest pauses were then 137 to 177 ms,
+and are 151 to 166 without it: a slow checkpoint goes through any play. It was removed. A cap on the pause
+would let many such writers fill the journal, at the mail's expense, so there is none below a second.
 
 ## Where the core and its callers wait
 
