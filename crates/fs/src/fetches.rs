@@ -71,6 +71,13 @@ impl Fetches {
         Some(fetch.found.clone().ok_or_else(|| Miss::Cold(query.clone())))
     }
 
+    /// Counts it as used, if it has been fetched.
+    pub fn keep(&self, query: &Query) {
+        if let Some(fetch) = self.all.get(query) {
+            fetch.used.set(true);
+        }
+    }
+
     /// Forgets what was found and has not been used since the last time, or everything found.
     pub fn sweep(&mut self, keep_used: bool) {
         self.all.retain(|_, fetch| (fetch.used.take() && keep_used) || fetch.found.is_none());

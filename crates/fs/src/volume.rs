@@ -209,6 +209,8 @@ impl Volume {
         id: InodeId,
     ) -> Result<Option<Inode>, Miss> {
         if let Some(cached) = self.cache.inode(id) {
+            // The cache may drop it while the call still waits for something else.
+            self.fetches.keep(&Query::Inode(id));
             return Ok(cached);
         }
         let Reading::Inode(stored) = self.read(area, Query::Inode(id))? else { unreachable!() };
