@@ -68,10 +68,13 @@ An outage is a wait in which the primary was silent, or of three quarters of a t
 fail no call, and can keep one for more than 5 s. Nobody is unreachable then, and an error would fence its node's
 lock holders for nothing.
 
-What is left is the guess itself. Just after a long wait, an unrelated call that must wait too gets `EIO`
-early. The simulator met that twice ([changed-tests.md](changed-tests.md#the-changes-for-the-five-seconds)).
-And three waits in one call can still pass 5 s, if the middle one is for a third node's lease and lasts
-from 0.75 to 2.25 s, and none is an outage. That is by reasoning, and has not been seen.
+What is left is the guess itself, and it is a real loss. Just after a long wait, an unrelated call that must
+wait too gets `EIO` early where it would have been answered, and its directory then fails at once for 300 ms. That is in
+about one of the simulator's runs in 500 as it begins to read back ([changed-tests.md](changed-tests.md)).
+
+And three waits in one call can still pass 5 s if the primary is heard throughout, and the first two last under
+2.25 s each. The first form of `a_path_has_five_seconds…` did that by losing only the requests. It passed while stalls
+added up from 1.5 s, and when we gave that up we changed its fault to a cut, which is looser.
 
 ## The result
 
@@ -83,8 +86,10 @@ The checker's rule now has no excuse but a lock, and a stopped node or process o
 | 3, 1 | 442,618 | 3.82 s |
 | 5, 1 | 1,031,561 | 4.39 s |
 | 3, 2 | 664,056 | 3.85 s |
+| 3, 1, at ec212af | 549,519 | 3.95 s |
+| 5, 3, at ec212af, with 45 faults | 668,996 | 3.89 s |
 
-The last run found something else, an `EAGAIN` from an append, which was not about time.
+The third run found something else, an `EAGAIN` from an append, which was not about time.
 
 ## A node that would not die
 

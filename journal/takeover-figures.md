@@ -85,7 +85,8 @@ mailboxes, and neither did the loss or return of a link. Three things did:
 The first two alone did not show in the benchmark. On the idle machine, with `--rounds 2 --mailboxes 4000 --seconds 1`,
 the longest fsyncs of three runs were 23, 22 and 23 ms at 352f327, and **56**, 20 and 44 at 2bed5ad, which has other
 changes too. With everything on tmpfs and 2,000 mailboxes they were 25, 34, 55 and 34 ms in four runs before the third, and 3.3 in one
-after it. It has not been measured on a disk since.
+after it. On a disk that other clusters were using it then gave 22 and 166 ms, which says nothing. It has not been
+measured on an idle disk since.
 
 Those runs also caught a takeover of 100 to 173 ms, where it had been 20 to 34, and a handover of 176. We
 suspected the early claim and the watches. But a new primary was joining the pieces of every large write that was
