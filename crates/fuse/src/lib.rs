@@ -27,7 +27,6 @@ mod opening;
 mod outage;
 mod powers;
 mod processes;
-mod queues;
 mod session;
 mod sys;
 mod tether;

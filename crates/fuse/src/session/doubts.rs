@@ -115,7 +115,6 @@ impl Session {
     /// have waited for that. Returns when this must next be called.
     pub fn tend(&mut self, now: Instant, watches: &impl Watches) -> Instant {
         let mut next = self.memory.tend(now, !self.deferred.is_empty(), watches);
-        next = next.min(self.queues.tend(now, |tid| self.nudger.nudge(tid)));
         for (id, answer, until) in std::mem::take(&mut self.deferred) {
             let waits = self.must_wait(id, &answer).is_some();
             if waits && now < until {

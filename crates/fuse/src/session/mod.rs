@@ -12,10 +12,9 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::Path;
 use std::sync::Arc;
 
-use emberfs_channel::now;
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Errno, FileId, Instant, Kind, Name, Op, Outdated, Reply,
-    Role, VolumeId, Write,
+    Role, VolumeId,
 };
 use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
@@ -28,7 +27,6 @@ use crate::encode::{Shape, encode};
 use crate::memory::Memory;
 use crate::notifier::{Intake, Notifier};
 use crate::opening::Opening;
-use crate::queues::{Nudger, Queues};
 use crate::{FailStop, Handles, Processes, powers, sys};
 
 /// How many requests [`Session::receive`] settles by itself before it lets the core go on.
@@ -71,8 +69,6 @@ pub struct Session {
     /// `None` unless replies are being held.
     parcels: Option<Vec<Parcel>>,
     fail_stop: FailStop,
-    queues: Queues,
-    nudger: Nudger,
 }
 
 /// Bounded by the kernel: one for each waiting thread, and its limit on background requests.
@@ -149,8 +145,6 @@ impl Session {
             deferred: Vec::new(),
             parcels: None,
             fail_stop: FailStop::default(),
-            queues: Queues::default(),
-            nudger: Nudger::start()?,
         })
     }
 
@@ -212,14 +206,7 @@ impl Session {
             let Some((header, args)) = self.intake.read(&mut self.request)? else { break };
             match admit(&mut self.unanswered, &mut self.memory, &header, args, processes, handles) {
                 Ok(None) => {}
-                Ok(request) => {
-                    if let Some(Request::Call(id, call)) = &request
-                        && matches!(call.op, Op::Sync | Op::Write(Write { offset: None, .. }))
-                    {
-                        self.queues.asked(call.file, *id, header.pid, now());
-                    }
-                    return Ok(request);
-                }
+                Ok(request) => return Ok(request),
                 Err(errno) => self.device.reply(header.unique, Err(errno)),
             }
         }
@@ -362,9 +349,7 @@ impl Session {
     }
 
     fn take(&mut self, id: CallId) -> Unanswered {
-        let request = self.unanswered.remove(&id).expect("a request is answered once");
-        self.queues.answered(request.file, id, now);
-        request
+        self.unanswered.remove(&id).expect("a request is answered once")
     }
 }
 
