@@ -97,15 +97,20 @@ wakes the first in line, which is put on the same processor. The caller comes ba
 kernel has promised to that one, and spins until it has been taken. So it spins for a time slice.
 
 The spin ends as soon as another thread is due on that processor. So when a file's queue has been silent for 150 µs and
-its last caller is running, the *nudger* goes to that processor and leaves again (`fuse/src/queues.rs`). It touches no
-caller, and a file without a queue never wakes it. A first version, alternately on those 12 cores:
+its last caller is running, the *nudger* goes to that processor and leaves again (6953159). It touches no
+caller. Alternating runs, the first two rows with a prototype:
 
 | appends a second | left alone | nudged |
 | --- | --- | --- |
-| the flushers poll | 2,809; 2,750 | 4,366; 4,905; 4,480 |
-| they do not | 2,772; 3,572 | 3,484; 4,426 |
+| 12 cores of the busy machine, flushers polling | 2,809; 2,750 | 4,366; 4,905; 4,480 |
+| the same, not polling | 2,772; 3,572 | 3,484; 4,426 |
+| the idle machine, 32 cores | 3,771; 3,812; 4,100 | 3,681; 4,203; 3,630 |
 
-What would help more is to show the kernel a different inode for every few openers, so that they do not
+**It does nothing where processors are free, and we removed it.** We had expected it to meet the target. On a server
+that is short of processors it may be worth having back. The mount stays at 0.45 to 0.49 of ext4, up from 0.3; the
+core's yielding and a shorter flush came in together, and we have not told their shares apart.
+
+What would help is to show the kernel a different inode for every few openers, so that they do not
 share its lock. We did not build it. The kernel takes the offset after an append from the size in its
 own inode, so processes on one machine would then get wrong offsets, and a wrong answer is worse
 than a slow one. The library has no such limit.
@@ -131,3 +136,6 @@ The crowd is timed for longer than the mail runs, so its rates beside the mail a
 seconds that it had alone. The mail's median still doubles. Only the primary holds a crowd back, and
 only for mail in volumes that it leads. No write is kept for more than half a second and one commit: on
 slow disks the last of a crowd used to miss its deadline ([attacks.md](attacks.md)).
+
+At 617cfd2 the mail's p99 beside a crowd is [back at 2 to 4.5 ms](../docs/performance.md#one-hot-file), with the same share.
+We have not found out why.

@@ -105,6 +105,8 @@ not yet digested. It now leaves them where they are, and took 24 to 45 ms on tmp
 
 ## One hot file
 
+These are older figures. The latest are in [performance.md](../docs/performance.md#one-hot-file).
+
 On f74cfbb, three runs of 2 s, with `NODES=3` and `NODES=8`. Misses are in bold.
 
     RUN_SECONDS=2 MAILBOXES=1000 scripts/measure disk local:hot library:hot-lock=1 library:hot-lock \
