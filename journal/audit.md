@@ -103,6 +103,7 @@ d5e8103 and 95bdf00.
    11 s; we do not know why. They got `EIO` after 4.5 s each. None failed at once, we think because the primary was
    still heard (R11), so the listings would have queued behind unlinks for the kernel's lock on the directory. The
    rules allow a listing 10 s if a slow disk is the only fault, but another node was frozen just then.
+   *Since then* such a silence has been reproduced, and its causes removed: [full-journals.md](full-journals.md).
 4. **A read of 1.2 MB came back short, and was judged torn and stale. The recorder has since been corrected.** It spanned a freeze
    of its own daemon, at whose end that node's calls on the volume failed. The kernel cuts a read at 1 MiB, and
    returns the first piece if the second fails. Cutting a node off reproduced that: 1,045,808 bytes, all

@@ -8,7 +8,7 @@ Only a commit frees a record's room, and a commit needs room on a second copy. I
 22482, three journals were full of two volumes' uncommitted records, and none could take the others'.
 Giving each volume a quarter of a journal (56c0952) left it possible with four, and a node leads 32.
 `scenarios/full.rs` has 32 volumes on three nodes, and on two with the third given up. At dd7c415 they
-stay stuck.
+stay stuck. Those journals are laid down by hand: 400 random seeds with twelve volumes (`--cramped`) did not jam.
 
 Only the last of these was built. The others were weighed on paper.
 
@@ -63,21 +63,30 @@ and so did four things that we had not thought of.
 | what kept the room from it | now |
 | --- | --- |
 | Leased writes stopped at the same fill as new changes. So did opening a session, without which a node cannot even read. | Leased and logged writes, and sessions, may use the last 6%. Nobody may log beyond 90%, and leases end at 50%. |
-| Other primaries' records could fill the journal to the brim, and keep it there. | Beyond 91% a replica writes only what is still uncommitted after 30 ms. The rest bypasses the journal. |
+| Other primaries' records could fill the journal to the brim, and keep it there. | Beyond 91%, and but for takeovers, a replica writes only what is still uncommitted after 30 ms. The rest bypasses the journal. |
 | Parked calls were sorted by how many leased writes they waited for. So a node got one such write through each time that room was freed, and its other calls came last. | They are tried in order of arrival. |
 | A new call took room at once, and a parked one at the next tick, by volume number. | New changes queue. Room is offered in every turn, first to the volume that has waited longest. |
 | A change asked for room first, and only then began to recall leases or to fetch. By the time that was done, the room had gone. | It asks last. |
 
 The simulator now fails a run in which only disks are slow, and a call times out although the primary has
-made a change that another node asked for a second later.
+made a change that another node asked for a second later, and made it a second before the end.
 
     cargo run -p emberfs-sim -- 0 --count 300 --crawling
 
 | | seeds that starve a call |
 | --- | --- |
-| dd7c415 | 13 of 300 |
-| with all but the last row | 16 of 600 |
-| with the last row too | 1 of 800 |
+| dd7c415 | 18 of 600 |
+| abbbe12 | 0 of 3,000 (run just before its last rebase) |
+
+A first form of the check lacked the last condition. It gave 13 of 300 at dd7c415, 16 of 600 with all but the table's
+last row, and 1 of 800 with that. It also blamed a call that had been passed only in its last moments, or that had
+not yet joined the queue. The check then found three more causes, each in about one seed of a thousand:
+
+- A process's logged writes reach the primary one at a time, and each went to the back. The next now keeps the turn.
+- A request for a session was sent again every 100 ms, and never found the room that parked calls had not taken.
+  It is now parked too, and goes first.
+- An inode that a waiting call had fetched was left to the cache, and had to be fetched again just as its turn came.
+  That is mended, but only those seeds test it.
 
 **A wrong guess.** At first a replica simply stopped at 92%. With all three journals equally full, the
 primary could then use its reserve and nobody would take the record. Two directed tests failed.

@@ -122,13 +122,29 @@ At 38a55b8, two of seeds 0 to 99,999 failed. Neither lost data or gave a wrong a
 
 - **22482: three volumes were stuck for good.** Three journals of 512 KB were full of two volumes' uncommitted
   records, each lacking some of the other's, and none had room for the opening that would have committed
-  them. A volume's uncommitted records now get a quarter of a journal. That narrows it and does not end
-  it: four volumes of one node could still do the same.
-- **69642: `EIO` just after the run had judged all to be well. Not fixed.** One copy was gone for good, and the
+  them. A volume's uncommitted records now get a quarter of a journal. That only narrowed it, and it was
+  [ended later](full-journals.md).
+- **69642: `EIO` just after the run had judged all to be well.** One copy was gone for good, and the
   other replica was putting a repair in place, so for some 200 ms nothing could commit. Its node was still
-  failing calls at once after an earlier outage, where it would otherwise have waited.
+  failing calls at once after an earlier outage, where it would otherwise have waited. It was opening a session,
+  and heard nothing from the primary until that was committed. The primary now says at once that it is there.
 
 At 56c0952, with the first mended, 69642 is the only one of the 100,000 that fails.
+
+## After full journals, pieces and the shorter term
+
+We meant to run 200,000 seeds on one commit, and on a busy machine did not get there. None of these gave a wrong
+answer, lost data or was stuck.
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| 378db7a, but for a rebase | 100,000 to 134,999 | 0 |
+| ebc2130 | 0 to 52,499 | 1 |
+| b915e62 | 0 to 12,499 | 1 |
+| abbbe12 | 0 to 49,999 | 1 |
+
+Each failure (21585, 10192 and 22354 in turn) is an `open` that got `EIO` when all was well, just after another call of its node
+had been answered late. It was taken to have queued behind that one, and given [what was left](deadlines.md).
 
 ## What it missed
 
