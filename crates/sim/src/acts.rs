@@ -3,9 +3,9 @@
 use std::fmt::Write;
 use std::time::Duration;
 
-use emberfs_history::{Action, Client, Operation, Report, check};
+use emberfs_history::{Action, Client, Operation, Outcome, Report, check};
 use emberfs_replication::{RoleName, VolumeStatus};
-use emberfs_types::{NodeId, VolumeId};
+use emberfs_types::{Errno, NodeId, VolumeId};
 
 use crate::daemon::Input;
 use crate::process::Duty;
@@ -21,9 +21,10 @@ const GLANCE: Duration = Duration::from_millis(50);
 /// How long the workers go on after the cluster has recovered.
 const ENCORE: Duration = Duration::from_millis(700);
 
-/// Once a call has waited so long, others are for a moment taken to have queued behind it (R11).
-const STALL: Duration = Duration::from_millis(250);
-const AFTERMATH: Duration = Duration::from_millis(750);
+/// For the second span after a call has waited for the first, others on its node may be taken to
+/// have queued behind it (R11). A node's clock may be a little fast.
+const STALL: Duration = Duration::from_millis(245);
+const AFTERMATH: Duration = Duration::from_millis(760);
 
 /// Why a run failed.
 #[derive(Debug, thiserror::Error)]
@@ -105,25 +106,40 @@ impl World {
         self.processes.values_mut().for_each(|process| process.client.finish());
         self.wait_until("every call is answered", |world| {
             world.processes.is_empty() && world.machines.iter().all(|it| it.kernel.is_idle())
-        })?;
-        let was_held_up = |op: &&Operation| {
-            op.end - op.start > STALL.as_nanos() as u64
-                && !matches!(op.step.action, Action::Lock { wait: true, .. })
-        };
-        let last = self.history.operations.iter().rfind(was_held_up);
-        let last = Duration::from_nanos(last.map_or(0, |op| op.end));
-        self.run_until(self.now().max(last + AFTERMATH));
-        Ok(())
+        })
     }
 
-    fn audit(&mut self) -> Result<(), Failure> {
+    fn read_back(&mut self, duty: Duty) -> Result<(), Failure> {
         let plan = self.setup.plan;
         for node in self.nodes() {
             if !self.machine(node).is_gone {
-                self.spawn(node, Duty::Demand, |_| Client::auditor(plan));
+                self.spawn(node, duty, |_| Client::auditor(plan));
             }
         }
-        self.wait_until("everything is read back", |world| world.processes.is_empty())?;
+        self.wait_until("everything is read back", |world| world.processes.is_empty())
+    }
+
+    /// Whether a reader's call got `EIO` just after a worker's had waited long on the same node, or
+    /// after one of its own that failed for that reason.
+    pub fn failed_behind_a_stall(&self, op: &Operation) -> bool {
+        let [stall, aftermath] = [STALL, AFTERMATH].map(|span| span.as_nanos() as u64);
+        let is_stall = |it: &Operation| {
+            it.by.node == op.by.node
+                && (it.by != op.by || it.outcome.is_in_doubt())
+                && (it.end..it.end + aftermath).contains(&op.start)
+                && it.end - it.start >= stall
+                && !matches!(it.step.action, Action::Lock { wait: true, .. })
+        };
+        op.outcome == Outcome::Failed(Errno::EIO.0) && self.history.operations.iter().any(is_stall)
+    }
+
+    fn audit(&mut self) -> Result<(), Failure> {
+        let (plan, before) = (self.setup.plan, self.history.operations.len());
+        self.read_back(Duty::Audit)?;
+        if self.history.operations[before..].iter().any(|op| op.outcome.is_in_doubt()) {
+            self.run_until(self.now() + AFTERMATH);
+            self.read_back(Duty::Demand)?;
+        }
         self.wait_until("every copy has digested everything", |world| {
             (0..plan.volumes).map(|volume| world.copies(VolumeId(volume))).all(|copies| {
                 let end = copies[0].last;

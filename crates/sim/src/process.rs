@@ -30,6 +30,8 @@ pub enum Duty {
     Work(u32),
     /// Runs while all is well, so none of its calls may fail.
     Demand,
+    /// The same, but so soon after the workers that it may be taken to have queued behind them.
+    Audit,
 }
 
 pub struct Process {
@@ -163,7 +165,7 @@ impl World {
         }
         let id = self.call(node, call);
         if matches!(step.action, Action::Lock { wait: true, .. })
-            && self.processes[&writer].duty != Duty::Demand
+            && matches!(self.processes[&writer].duty, Duty::Work(_))
             && self.rng.random_bool(0.2)
         {
             let mean = [self.setup.latency, self.setup.plan.rest][self.rng.random_range(0..2)];
@@ -313,11 +315,15 @@ impl World {
         let process = self.process_mut(writer);
         let (step, began) = process.step.zip(process.began).expect("a step is under way");
         process.client.observe(step, &outcome);
-        let (who, is_refused) =
-            (process.who, process.duty == Duty::Demand && outcome.is_in_doubt());
+        let (who, duty) = (process.who, process.duty);
         self.record(who, began, step, outcome);
-        if is_refused {
-            let operation = self.history.operations.last().expect("it was just recorded");
+        let operation = self.history.operations.last().expect("it was just recorded");
+        let is_excused = || match duty {
+            Duty::Work(_) => true,
+            Duty::Audit => self.failed_behind_a_stall(operation),
+            Duty::Demand => false,
+        };
+        if operation.outcome.is_in_doubt() && !is_excused() {
             self.failure.get_or_insert(Failure::Refused(operation.clone()));
         }
         self.plan_step(writer);
