@@ -31,6 +31,9 @@ struct Arguments {
     /// Has a busy primary's disks crawl, and nothing else go wrong.
     #[arg(long)]
     crawling: bool,
+    /// Has the map go back without a trace, and not to a snapshot.
+    #[arg(long)]
+    traceless: bool,
     /// Breaks a rule on purpose, as in `--plant SkipFlush`.
     #[arg(long, value_parser = bug)]
     plant: Option<Bug>,
@@ -45,12 +48,23 @@ fn bug(name: &str) -> Result<Bug, String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, trace, contended, heavy, cramped, crawling, plant, failures } =
-        Arguments::parse();
+    let Arguments {
+        seed,
+        count,
+        trace,
+        contended,
+        heavy,
+        cramped,
+        crawling,
+        traceless,
+        plant,
+        failures,
+    } = Arguments::parse();
     let scenario = |seed| {
         let scenario = if crawling { Scenario::crawling(seed) } else { Scenario::random(seed) };
         let scenario = if cramped { scenario.cramped() } else { scenario };
         let scenario = if heavy { scenario.heavy() } else { scenario };
+        let scenario = if traceless { scenario.traceless() } else { scenario };
         if contended { scenario.contended() } else { scenario }
     };
     if trace {

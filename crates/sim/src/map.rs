@@ -9,7 +9,7 @@ use emberfs_types::{
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::daemon::{Input, Life};
 use crate::world::{Event, World};
@@ -24,12 +24,20 @@ const PATIENCE: Duration = Duration::from_millis(500);
 pub struct Map {
     /// By volume.
     pub placements: Vec<Placement>,
-    backups: Vec<Vec<Placement>>,
+    backups: Vec<Backup>,
+    /// The last backup restored, if that left no trace.
+    traceless: Option<usize>,
     /// The entries that the last restore replaced, and the nodes that have not checked in since.
     replaced: Vec<Placement>,
     unheard: BTreeSet<NodeId>,
     /// What each daemon would put back.
     memories: BTreeMap<(NodeId, VolumeId), Placement>,
+}
+
+struct Backup {
+    placements: Vec<Placement>,
+    /// The nodes that have lost data since.
+    losers: BTreeSet<NodeId>,
 }
 
 impl Map {
@@ -51,8 +59,12 @@ impl Map {
                 copies,
             }
         };
-        let placements: Vec<_> = (0..setup.plan.volumes).map(place).collect();
-        Self { backups: vec![placements.clone()], placements, ..Self::default() }
+        let placements = (0..setup.plan.volumes).map(place).collect();
+        let mut map = Self { placements, ..Self::default() };
+        if setup.has_snapshots {
+            map.back_up();
+        }
+        map
     }
 
     /// Each volume's entry, or one with later copies that the map has forgotten.
@@ -63,7 +75,23 @@ impl Map {
     }
 
     pub fn back_up(&mut self) {
-        self.backups.push(self.truth().cloned().collect());
+        let placements = self.truth().cloned().collect();
+        self.backups.push(Backup { placements, losers: BTreeSet::new() });
+    }
+
+    fn misleads(&self, entries: &[Placement]) -> bool {
+        self.truth().zip(entries).any(|(truth, entry)| truth.copies != entry.copies)
+    }
+
+    /// If a restore leaves no trace, former copies must remember that they are former, which they
+    /// cannot if two have lost their disks. Returns whether this node may, and if so notes that it has.
+    pub fn admit_loss(&mut self, node: NodeId) -> bool {
+        let restored = self.traceless.filter(|_| self.misleads(&self.placements));
+        if restored.is_some_and(|at| self.backups[at].losers.iter().any(|&it| it != node)) {
+            return false;
+        }
+        self.backups.iter_mut().for_each(|backup| _ = backup.losers.insert(node));
+        true
     }
 
     /// A daemon starts, and knows only what its journal holds.
@@ -144,15 +172,19 @@ impl World {
 
     /// Puts the map back as it once was. Every watch starts afresh.
     pub fn restore_map(&mut self) {
-        // The older, the more it has forgotten.
-        let draws = [(); 3].map(|()| self.rng.random_range(0..self.map.backups.len()));
-        let at = draws.into_iter().min().expect("there are three");
-        self.map.unheard = self.nodes().collect();
+        let shows = self.setup.has_snapshots;
+        self.map.unheard = self.nodes().filter(|_| shows).collect();
         let map = &mut self.map;
+        let is_fair = |it: &Backup| shows || it.losers.len() <= 1 || !map.misleads(&it.placements);
+        let fair: Vec<_> = (0..map.backups.len()).filter(|&at| is_fair(&map.backups[at])).collect();
+        // The older, the more it has forgotten.
+        let draws = [(); 3].map(|()| fair.choose(&mut self.rng));
+        let &at = draws.into_iter().flatten().min().expect("a backup has just been made");
+        map.traceless = (!shows).then_some(at);
         map.replaced = map.truth().cloned().collect();
-        map.placements.clone_from(&map.backups[at]);
+        map.placements.clone_from(&map.backups[at].placements);
         for (old, new) in map.placements.iter_mut().zip(&map.replaced) {
-            old.is_restored = true;
+            old.is_restored = shows;
             self.coverage[Path::Restores] += u64::from(old.epoch < new.epoch);
             self.coverage[Path::RestoredCopies] += u64::from(old.copies != new.copies);
         }

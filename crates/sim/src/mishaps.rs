@@ -289,7 +289,9 @@ impl World {
 
     /// Whether the fault model lets this node lose data now. If so, notes that it has.
     fn may_lose(&mut self, node: NodeId) -> bool {
-        if !self.nodes().all(|other| other == node || self.is_repaired(other)) {
+        if !self.nodes().all(|other| other == node || self.is_repaired(other))
+            || !self.map.admit_loss(node)
+        {
             return false;
         }
         self.machine_mut(node).is_wounded = true;

@@ -30,6 +30,7 @@ pub struct Scenario {
 
 /// A cluster and its workload.
 #[derive(Clone, Copy, Debug)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent")]
 pub struct Setup {
     /// The workload, with the seed of everything else that is random.
     pub plan: Plan,
@@ -54,6 +55,8 @@ pub struct Setup {
     pub has_visitors: bool,
     /// Whether every process does nothing but take locks, so that there is always a queue.
     pub has_contenders: bool,
+    /// Whether a restored map shows that it was. If not, the copies withstand only one lost disk.
+    pub has_snapshots: bool,
     /// How much of a write enters the stream at a time.
     pub piece_bytes: usize,
     /// The mean time that a message takes.
@@ -274,6 +277,13 @@ impl Scenario {
         self
     }
 
+    /// The same troubles, but the map goes back without a trace, as old disks under etcd make it.
+    #[must_use]
+    pub const fn traceless(mut self) -> Self {
+        self.setup.has_snapshots = false;
+        self
+    }
+
     /// The same troubles, with so many volumes and such large writes that any outage fills journals.
     #[must_use]
     pub fn cramped(mut self) -> Self {
@@ -358,6 +368,7 @@ impl Setup {
             logging: pick(rng, &[0.0, 0.5, 1.0]),
             has_visitors: rng.random_bool(0.3),
             has_contenders: false,
+            has_snapshots: true,
             piece_bytes: IO_MAX,
             latency: Duration::from_micros(pick(rng, &[50, 500, 4000])),
             flush: Duration::from_micros(pick(rng, &[50, 1000, 6000])),

@@ -1,6 +1,6 @@
 //! The cluster keeps its promises under every mix of faults, and the simulator is not vacuous.
 
-use emberfs_sim::{Path, Scenario, run, sweep};
+use emberfs_sim::{Path, Scenario, Trouble, run, sweep};
 
 #[test]
 fn two_thousand_clusters_keep_every_promise() {
@@ -42,6 +42,17 @@ fn many_volumes_in_small_journals_keep_every_promise() {
 fn a_primary_whose_disk_crawls_starves_no_node() {
     let sweep = sweep(0..150, Scenario::crawling, None, 5);
     assert!(sweep.failures.is_empty(), "{sweep}");
+}
+
+#[test]
+fn a_map_that_goes_back_without_a_trace_breaks_no_promise() {
+    // The seeds that restore the map, of the first two thousand.
+    let restores = |it: &Scenario| it.mishaps.iter().any(|it| it.trouble == Trouble::MapRestore);
+    let scenarios: Vec<_> = (0..2000).map(Scenario::random).filter(restores).collect();
+    let scenario = |index| scenarios[index as usize].clone().traceless();
+    let sweep = sweep(0..scenarios.len() as u64, scenario, None, 5);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+    assert!(sweep.coverage[Path::RestoredCopies] >= 100, "{sweep}");
 }
 
 #[test]
