@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use emberfs_replication::{Notice, Output};
+use emberfs_replication::{Notice, Output, RoleName};
 use emberfs_types::{
     Event, Incarnation, Index, Instant, MapEvent, MapRequest, NodeId, Placement, Position, Record,
     StoreEvent, StoreJob, VolumeId,
@@ -232,15 +232,19 @@ impl World {
         }
     }
 
-    /// What is digested beyond the commit must end in the present epoch, and go to no other copy.
+    /// Only a replica digests beyond the commit. That must end in the present epoch, and go to no
+    /// other copy.
     fn check_job(&self, id: NodeId, job: &StoreJob) {
         let node = &self.nodes[&id];
         let committed = |volume| node.core.as_ref().unwrap().committed(volume);
         match *job {
             StoreJob::Digest(volume, ref records) => {
                 let end = records.last().unwrap().position;
-                let is_current = || end.epoch == self.status(id, volume).unwrap().epoch;
-                assert!(end.index <= committed(volume) || is_current(), "{end} could yet lose");
+                if end.index > committed(volume) {
+                    let status = self.status(id, volume).unwrap();
+                    assert_eq!(end.epoch, status.epoch, "{end} could yet lose");
+                    assert_eq!(status.role, RoleName::Replica, "{end} is not committed");
+                }
             }
             StoreJob::BeginExport(_, volume, _) => {
                 let digested = node.disk.store.now.get(&volume).map(|it| it.stored.digested.index);
