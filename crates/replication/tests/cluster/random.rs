@@ -8,7 +8,7 @@ use std::panic::catch_unwind;
 
 use emberfs_replication::RoleName;
 use emberfs_types::planted::{self, Bug};
-use emberfs_types::{Epoch, InodeId, NodeId, Placement, VolumeId};
+use emberfs_types::{Epoch, InodeId, LEASE_TERM, NodeId, Placement, VolumeId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -338,8 +338,9 @@ fn weather_a_storm_in_a_crowd(seed: u64) {
 }
 
 fn weather(mut storm: Storm) {
+    let term = LEASE_TERM.as_millis() as u64;
     for _ in 0..60 {
-        let lull = storm.pick(&[0, 1, 3, 30, 300, 1000, 4000, 4500]);
+        let lull = storm.pick(&[0, 1, 3, 30, 300, 1000, term, term + 500]);
         let lull = ms(lull).mul_f64(storm.world.rng.random_range(0.9..1.1));
         // Faults are at their worst in the middle of a takeover.
         let (is_ambush, map) = (storm.world.rng.random_bool(0.5), storm.world.map.clone());

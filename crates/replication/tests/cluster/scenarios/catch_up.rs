@@ -87,7 +87,7 @@ fn a_copy_that_cannot_be_read_passes_on_the_records_that_only_it_has() {
     world.cuts.clear();
     assert!(status(&world, B).last > status(&world, C).last);
 
-    expect_primary(&mut world, &[C], ms(6000));
+    expect_primary(&mut world, &[C], LEASE_TERM + ms(2000));
     assert!(status(&world, B).incomplete);
     world.node(B).job_time = ms(2);
     world.start(A);

@@ -36,7 +36,7 @@ fn a_crash_at_any_moment_of_the_first_start_is_survived() {
         for &node in victims {
             world.start(node);
         }
-        expect_primary(&mut world, &FOUNDERS, ms(5500));
+        expect_primary(&mut world, &FOUNDERS, LEASE_TERM + ms(1500));
     }
 }
 

@@ -64,7 +64,7 @@ fn former_copies_do_not_take_over_under_a_restored_map() {
         expect_no_primary(&mut world);
 
         world.each(World::start);
-        expect_primary(&mut world, &[A, D, E], ms(6000));
+        expect_primary(&mut world, &[A, D, E], LEASE_TERM + ms(2000));
         world.run(ms(1000));
         assert_eq!(world.map[&V].copies, [A, E, D]);
         expect_identical_copies(&mut world);
@@ -78,7 +78,7 @@ fn expect_to_wait_for_the_operator(world: &mut World, waiting: NodeId) {
     assert_eq!(status(world, waiting).waiting_for, Some(WaitingFor::Confirmation));
     world.each(World::start);
     world.confirm_map();
-    expect_primary(world, &NODES, ms(6000));
+    expect_primary(world, &NODES, LEASE_TERM + ms(2000));
     world.run(ms(1000));
     expect_identical_copies(world);
 }
@@ -229,7 +229,7 @@ fn a_change_of_copies_that_is_cut_short_at_any_moment_survives_a_restore() {
         world.run(ms(7000));
 
         world.each(World::start);
-        expect_primary(&mut world, &NODES, ms(6000));
+        expect_primary(&mut world, &NODES, LEASE_TERM + ms(2000));
         world.run(ms(2000));
         expect_identical_copies(&mut world);
     }
@@ -256,7 +256,7 @@ fn the_new_copies_never_go_on_alone_while_the_old_ones_still_could() {
         world.run(ms(6000));
 
         world.each(World::start);
-        expect_primary(&mut world, &NODES, ms(6000));
+        expect_primary(&mut world, &NODES, LEASE_TERM + ms(2000));
         world.run(ms(1000));
         expect_identical_copies(&mut world);
     }
@@ -289,7 +289,7 @@ fn a_lost_disk_and_a_restored_map_do_not_bring_a_deposed_primary_back() {
         assert_eq!(status(&world, A).waiting_for, Some(WaitingFor::Copies(vec![successor])));
 
         world.start(successor);
-        expect_primary(&mut world, &[successor], ms(6000));
+        expect_primary(&mut world, &[successor], LEASE_TERM + ms(2000));
         world.run(ms(1000));
         expect_identical_copies(&mut world);
     }
@@ -357,7 +357,7 @@ fn a_node_that_was_given_up_and_returns_with_records_of_its_own_is_kept_apart() 
 
     world.each(World::crash);
     world.each(World::start);
-    expect_primary(&mut world, &[B, C], ms(6000));
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(2000));
     world.run(ms(3000));
     let primary = world.primary(V).unwrap();
     assert!(!status(&world, A).trusted && status(&world, A).role != RoleName::Primary);

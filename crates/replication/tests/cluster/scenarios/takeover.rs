@@ -172,7 +172,7 @@ fn a_promise_renewed_while_a_claim_was_on_its_way_is_kept() {
 fn a_primary_whose_heartbeats_get_through_and_whose_records_do_not_is_replaced() {
     let mut world = running();
     world.choked.insert(A);
-    expect_primary(&mut world, &[B, C], ms(6000));
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(2000));
 }
 
 #[test]
@@ -180,7 +180,7 @@ fn a_late_message_from_the_last_takeover_is_no_agreement_to_another() {
     let mut world = running();
     world.crash(A);
     world.tap = Some(Vec::new());
-    expect_primary(&mut world, &[B, C], ms(6000));
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(2000));
     let sent = world.tap.take().unwrap();
     let (primary, replica) = if world.primary(V) == Some(B) { (B, C) } else { (C, B) };
     world.start(A);
