@@ -74,7 +74,7 @@ pub fn record(options: &Record) -> Result<()> {
     let machine = Machine::new(load, node, boot as u32, dirs.clone(), out.clone())?;
     if node == 1 && clock.now() < start {
         dirs.iter().try_for_each(fs::create_dir_all)?;
-        ensure!(machine.complete(Role::Preparer)?, "the files could not be made");
+        ensure!(machine.complete(Role::Preparer, start)?, "the files could not be made");
         ensure!(clock.now() < start, "the files were made too late; give a later --start");
     }
     thread::sleep(clock.until(start));
@@ -82,7 +82,9 @@ pub fn record(options: &Record) -> Result<()> {
         let tally = machine.work(|| clock.now() < start + seconds)?;
         println!("clients: {} killed, {} frozen", tally.killed, tally.frozen);
     }
-    wait_for("everything to be readable", || match machine.complete(Role::Auditor) {
+    // One process may take as long to read it all as the machines together had to write it.
+    let until = clock.now() + seconds * u64::from(load.nodes);
+    wait_for("everything to be readable", || match machine.complete(Role::Auditor, until) {
         Ok(false) => {
             thread::sleep(Duration::from_secs(1));
             None

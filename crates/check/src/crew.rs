@@ -154,15 +154,18 @@ impl Machine {
         Ok(Member { child, writer, frozen: None, was_killed: false })
     }
 
-    /// Runs a preparer or an auditor, and returns whether none of its calls failed. There is no
-    /// telling how much it has to do, so only a single call can exhaust our patience.
-    pub fn complete(&self, role: Role) -> Result<bool> {
+    /// Runs a preparer or an auditor, and returns whether none of its calls failed. Our patience is
+    /// renewed while it gets answers, but not beyond `until`.
+    pub fn complete(&self, role: Role, until: Nanos) -> Result<bool> {
         let mut member = self.start(role)?;
         let tape = Tape::open(&self.out, &member.writer.to_string())?;
         loop {
             let length = tape.length();
             match member.join() {
-                Err(_) if tape.length() > length && member.ending()?.is_none() => {}
+                Err(_)
+                    if tape.length() > length
+                        && self.clock.now() < until
+                        && member.ending()?.is_none() => {}
                 outcome => return outcome,
             }
         }

@@ -85,7 +85,7 @@ fn exercise(options: &Options, cluster: &Cluster, rounds: &[Round], out: &Path) 
     let machines = cluster.nodes().map(machine).collect::<Result<Vec<_>>>()?;
     let (clock, tape) = (Clock::kept_in(out)?, Tape::open(out, "faults")?);
     let injector = Injector::new(cluster, &machines, &volumes, clock, tape);
-    ensure!(machines[0].complete(Role::Preparer)?, "the files could not be made");
+    ensure!(machines[0].start(Role::Preparer)?.join()?, "the files could not be made");
 
     let is_over = AtomicBool::new(false);
     let tally = thread::scope(|scope| {
