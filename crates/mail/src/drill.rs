@@ -5,6 +5,7 @@
 //! accepted it must be, and if not it may be.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, MutexGuard};
@@ -145,6 +146,12 @@ fn report(site: &Site, post: &Post) -> Result<Report> {
     }
     let complaints = Complaints(site.logged(Dovecot::complaints));
     complaints.judge()?;
+    // Only a delivery that was cut short leaves one. Any other would show a stale read of the map.
+    for path in complaints.strays() {
+        let bytes = fs::read(path).with_context(|| format!("cannot read {path}"))?;
+        let letter = Letter::named_in(&String::from_utf8_lossy(&bytes))?;
+        ensure!(!accepted.contains(&letter), "{letter:?} was accepted, but no map had {path}");
+    }
     let found = stored.intersection(&accepted).count();
     let receipts = post.receipts();
     Ok(Report {

@@ -31,11 +31,16 @@ impl Letter {
 
     /// Which letter a stored message is. It is an error unless that is intact.
     pub fn recognize(stored: &str) -> Result<Self> {
+        let letter = Self::named_in(stored)?;
         let ours = stored.find(HEADER).map(|start| &stored[start..]);
-        let number = ours.and_then(|text| text[HEADER.len()..].lines().next()?.parse().ok());
-        let letter = Self(number.with_context(|| format!("nobody sent this: {stored:?}"))?);
         ensure!(ours == Some(&letter.text()), "{letter:?} is damaged: {stored:?}");
         Ok(letter)
+    }
+
+    /// The first letter whose header is in some text.
+    pub fn named_in(text: &str) -> Result<Self> {
+        let number = text.split_once(HEADER).and_then(|(_, it)| it.lines().next()?.parse().ok());
+        number.map(Self).with_context(|| format!("nobody sent this: {text:?}"))
     }
 }
 

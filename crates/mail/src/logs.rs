@@ -9,8 +9,9 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 
 const KILLED: [&str; 2] = ["killed with signal 9", "emberfs: killed in place of getting EIO"];
+const STRAY: &str = " already exists, rebuilding index";
 /// The map lacks its closing record, or the delivery's file has its name and is not in the map.
-const MARKS: [&str; 2] = ["Inconsistency in map index", "already exists, rebuilding index"];
+const MARKS: [&str; 2] = ["Inconsistency in map index", STRAY];
 const RECOVERY: [&str; 3] =
     ["fscking index file", ": rebuilding indexes", "reset, view is now inconsistent"];
 
@@ -21,6 +22,12 @@ impl Complaints {
     /// The users in whose mdbox a mark was found.
     pub fn interrupted(&self) -> BTreeSet<&str> {
         self.0.iter().filter(|line| says(line, &MARKS)).filter_map(|line| user(line)).collect()
+    }
+
+    /// The files that a delivery found under the name that the map said was free.
+    pub fn strays(&self) -> impl Iterator<Item = &str> {
+        let heads = self.0.iter().filter_map(|line| Some(line.split_once(STRAY)?.0));
+        heads.map(|head| head.rsplit_once("mdbox: ").map_or(head, |(_, path)| path))
     }
 
     /// Fails if any is unexpected.
@@ -50,6 +57,13 @@ fn user(line: &str) -> Option<&str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_that_the_map_did_not_know_is_named() {
+        let line = "lmtp(ada)<1>: Error: mdbox: /home/ada/m.7 already exists, rebuilding index";
+        let complaints = Complaints(vec![line.into(), "lmtp(ada)<1>: Warning: other".into()]);
+        assert_eq!(complaints.strays().collect::<Vec<_>>(), ["/home/ada/m.7"]);
+    }
 
     #[test]
     fn only_a_killed_worker_and_the_recovery_of_its_mdbox_are_expected() {
