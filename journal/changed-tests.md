@@ -114,18 +114,11 @@ Someone who wrote none of them read every change to an existing test, oracle, ch
   delivery its own file, so no fault meets Dovecot appending to a shared one, although `docs/mail.md` allows
   that. To put it back would put back the excuse for a doubled letter. Appends under a lock are left to
   `emberfs check`.
-- **The drill has one new excuse**, `already exists, rebuilding index`, which a stale read of the map index
-  could also cause. And a worker may be killed on any node, where before it could get `EIO` on any.
+- **A worker may be killed on any node**, where before it could get `EIO` on any.
 
 Otherwise the drill is much stricter. Every line that is not expected fails it, the excuses for a second
 `SELECT`, a doubled letter, a half-written message, `Duplicate file entry` and crashes are gone, and each
 fault meets each format. That settles what the first check said of it above, but for mdboxes being made first.
-
-## Looser about time alone
-
-`emberfs check` no longer limits how long the whole reading back may take, only how long it may go without
-an answer (c764872). No promise is about that total, and each of its calls is still held to five seconds.
-The same commit is stricter: a reading that began before the last change no longer counts.
 
 ## As strict, or stricter
 
@@ -167,43 +160,26 @@ bound of 0.8. It passes on 56c0952, so the system is right in that case, and it 
 The limit has stayed, although [the deadlock is gone](full-journals.md): it keeps one dead volume from stopping the
 others. So these two tests stay as they are.
 
-# Noticing a restored map, and claiming early
+# The changes since dd7c415
 
-These were changed by whoever changed the code, and nobody else has judged them yet.
+Someone who wrote none of them read every change to an existing test, oracle, checker or harness, and what
+each commit changed in the new ones. The first three are looser because the system now does less.
 
-| test | change |
-| --- | --- |
-| `a_volume_that_the_map_forgets_while_its_nodes_are_down…` | It runs `emberfs confirm-map` before it reads the old mail. The volume used to start without, on the word of whichever node put it back. |
-| The simulator's restores | They are all snapshots now, so an operator confirms the map once every node has been heard. No backup and no disk is spared any more, and there is one from before the first start. A map that goes back without a trace is left to replication's scenarios and random test, which are unchanged. |
-| `a_claim_that_cannot_win…`, `late_copies_of_a_claim…` | A claim now comes before the promise ends, so their set-up brings the late records sooner, and then waits for that end. Their limits count from it, as before. |
-| `move_replicas_unheard`, in `restore.rs` | The moves are quicker, as a copy that is cut off now reads the map sooner. It asserts that both have heard nothing, which it used to assume. |
-| The replication world's oracle, at a promotion | Seed 1284 of the bypass's random test failed at 62632b8 with "committed beyond a gap": the new primary had digested a record ahead of the commit, and the oracle saw only the tail after it. It now takes such records as served too, and demands that the opening be on two disks. That seed passes at that commit with this oracle. |
-
-# The changes for the five seconds
-
-These are their author's account ([deadlines.md](deadlines.md)), for another to check.
-
-| test | what changed | |
+| test | change | verdict |
 | --- | --- | --- |
-| The checker's **Deadline**, which the simulator shares | The 5 s no longer start again at a second fault, and a slow disk no longer doubles them. | stricter |
-| The recorder's read | It reads on if the count ends exactly where the kernel cuts a read at 1 MiB, and records the whole or the error. Any other short read is still judged as the end of the file. Reading on after *every* short read would have hidden a stale size. If the second piece fails, the first is no longer judged. | as strict, but for that |
-| The simulator's reading back | It begins no sooner than 750 ms after the last call that waited over 250 ms, lock waits aside. Seeds 1164 and 21585 began it sooner, and a call that had to wait was taken to have queued behind that one, as designed, and got `EIO`. Other runs are unchanged. | looser, narrowly |
-| `descriptors_and_locks_on_other_machines_carry_on…`, `waits_for_a_journal_that_stays_full…` | Their pauses count from the term and the deadline, with the margins that they had. | as strict |
-
-# The changes for full journals
-
-Judged by their author only. They have yet to be checked by another.
-
-**The replication world's oracle for digests.** It took every digested record to be in the stream for good, and
-so demanded it on two disks at each swap of the map. That is no longer true of a batch that bypasses the journal, until
-its checkpoint: the oracle failed the new scenarios with "is on 1 of the copies". Records that the node knows to
-be committed, which were all of them before, are judged as they were, at once. Any others must be on another node's
-disk when they are digested, and join the stream as soon as they are durable. Its journal also takes an opening
-when full, as the real one now does. So the two tests of journals too full for an opening no longer need the rule
-that they were written for, and `scenarios/full.rs` asks more of the same situation.
-
-**`jobs_wait_out_a_disk…`.** It took the warning that space is low for a sign that the ballast had gone. But the
-warning comes at 7 MB and the ballast goes at 3, so a look at the disk while it was being filled gave the one
-without the other. Now it waits for the ballast to go, still with no job to prompt that, and then for an empty job,
-which cannot end before the blocks are free. The rest is unchanged. On a very busy machine the old test failed 8 of 60
-runs at that line, and the new one none. With the filling paused at 5 MB, it was 10 of 10 against none.
+| The simulator's reading back (352f327, 617cfd2) | It waited for 750 ms after any long call. Without that, seeds 967, 1056, 1061 and 1862 of the first 2,000 get an `EIO` from [the guess about queues](deadlines.md#stalls). | **Looser**, now narrowly. It begins at once again. Only an `EIO` within 760 ms of a long call on the same node is excused, and then all is read again with no excuse. A queue that fails for 1.2 s is caught by 14 seeds. |
+| `calls_that_go_by_the_kernels_size_wait_out_a_takeover` (1590a81) | An append late in a takeover had to succeed, and may now get `EIO`, having written nothing. | **Looser.** At dd7c415 such an append waited. `docs/semantics.md` admits it. |
+| `a_path_has_five_seconds…` (2bed5ad) | Its fault was lost requests, and is now a cut. | **Looser.** The first form fails, and the hole is [open](deadlines.md#stalls). |
+| Replication's lulls, and its waits for a primary | They stayed when the term became 3 s. No lull ended with a lease, and the limits gained a second. | Restored: they count from the term. |
+| The simulator's restores | All became snapshots, which spare no disk. None went back without a trace any more. | Restored: those seeds run both ways. |
+| The mail drill's `already exists, rebuilding index` (1b019d7) | A stale read of the map would have been excused too. | Restored: the letter in that file must not have been accepted. |
+| Reading back in `emberfs check record` (c764872) | It had no limit but between answers. `emberfs check` itself had lost only the limit on making its files. | That limit is back. A recorder has as long as all machines had to write, which is more than the old minute. |
+| Replication's oracle for digests and promotions | A record beyond the commit must be on another disk, end in the present epoch, and join the stream once durable. We added that only a replica may digest one. | As strict. It caught all five bugs that we planted: digesting what is only written (on the primary, on replicas, on both), and a bypass beyond the primary's flush or in an old epoch. |
+| Replication's journal | It takes an opening when full, as the real one does. | As strict, with `scenarios/full.rs`. |
+| The simulator's check for starvation | New. It counts only changes of names as having overtaken. | Stricter. With the queue for room taken out, 3 of its 150 seeds fail. |
+| The checker's **Deadline** | A second fault and a slow disk are no excuse. | Stricter. |
+| The recorder's read | It reads on only where the kernel cut it at 1 MiB. If that fails, the first piece is not judged. | As strict: what it drops was a false alarm, and the default load has no such read. |
+| `a_claim_that_cannot_win…`, `late_copies_of_a_claim…`, `move_replicas_unheard`, `descriptors_and_locks…`, `waits_for_a_journal…`, admission's tests | Their times follow the early claim, the term, the deadline or the new pace. | As strict: the margins are the same. |
+| `jobs_wait_out_a_disk…`, `a_damaged_record_is_not_replayed` | They wait for the state that their fault needs. | As strict. |
+| `a_volume_that_the_map_forgets…` | It runs `emberfs confirm-map`, which the volume now waits for. | As strict about its data. |
+| The rest | New cases, names, fields and versions. | As strict, or stricter. |
