@@ -83,7 +83,8 @@ fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Err
         Supervisor { config, program, device, warden, state, starts: 0, deaths: 0 };
     let outcome = supervisor.run(signals, &mut server);
     let stopped = supervisor.stop();
-    if !matches!(outcome, Err(Error::Device(DeviceError::Unmounted)))
+    // After a fault the dead mount stays, or the bare directory would pass for an empty file system.
+    if !matches!(outcome, Err(Error::Device(DeviceError::Unmounted) | Error::Warden(_)))
         && let Err(error) = emberfs_fuse::unmount(&config.mount)
     {
         warn!("cannot unmount {}: {error}", config.mount.display());

@@ -111,3 +111,14 @@ fn a_frozen_supervisor_or_warden_keeps_nobody_from_changing_a_file() {
     other.write_all_at(b"b", 0).and_then(|()| other.sync_all()).unwrap();
     assert_eq!(page_in(&file, 0).unwrap(), "b");
 }
+
+#[test]
+fn a_node_whose_warden_is_killed_gives_errors_and_not_an_empty_directory() {
+    let (cluster, _file) = paged();
+    let all = keepers(&cluster, 2);
+    send_signal(all[0], Signal::KILL).unwrap();
+    wait_for("the node to end", || have_ended(&all)).unwrap();
+    let error = fs::metadata(cluster.mount(2).join("inbox")).unwrap_err();
+    _ = emberfs_fuse::unmount(&cluster.mount(2));
+    assert_eq!(error.kind(), io::ErrorKind::NotConnected);
+}
