@@ -78,6 +78,25 @@ pub fn reveal(mount: &Path, file: FileId) -> bool {
     false
 }
 
+/// Drops the pages of one file after another, and gives the files that took long. A thread for each
+/// would make all of them take long.
+pub fn sweep(device: &Device, mut files: &[FileId]) -> Vec<FileId> {
+    let mut slow = Vec::new();
+    while !files.is_empty() {
+        let ((sender, swept), device, all) = (mpsc::channel(), device.clone(), files.to_vec());
+        step(&mpsc::channel().0, move || {
+            all.iter().try_for_each(|file| {
+                device.drop_pages(file.number(), 0..u64::MAX);
+                sender.send(())
+            })
+        });
+        let count = std::iter::from_fn(|| swept.recv_timeout(STEP).ok()).count();
+        files = &files[count..];
+        slow.extend(files.split_off_first());
+    }
+    slow
+}
+
 /// Drops those pages of a file that are not being read, by cutting up each range that takes long.
 pub fn purge(device: &Device, file: FileId) {
     let (page, (sender, done)) = (rustix::param::page_size() as u64, mpsc::channel());

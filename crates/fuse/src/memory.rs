@@ -32,6 +32,9 @@ const ROUND: Duration = Duration::from_millis(200);
 /// warden is waiting for, by way of an `unlink` in the top directory.
 const HOLD_ROUNDS: u32 = 5;
 
+/// How many files that nobody waits for are revealed at once. More would only be in the way of the rest.
+const REVEALING_MAX: usize = 8;
+
 /// Beyond this many sizes, all are forgotten. An open needs only those from just before it.
 const SHOWN_MAX: usize = 1 << 12;
 
@@ -270,6 +273,7 @@ impl Memory {
                 Report::Inspected { call, intent } => return Some((call, intent)),
                 Report::Revealed(file, has_size) => {
                     self.revealing.remove(&file);
+                    self.is_due |= has_size;
                     self.blind.extend((!has_size && self.is_guarded(file)).then_some(file));
                 }
                 Report::Refreshed(file) => {
@@ -286,9 +290,9 @@ impl Memory {
         }
     }
 
-    /// Puts off the deadlines, and reveals what can be: at once if anything `is_waiting` for that.
+    /// Puts off the deadlines, and reveals what can be: first the files that are `awaited`.
     /// Returns when it must next be called.
-    pub fn tend(&mut self, now: Instant, is_waiting: bool, watches: &impl Watches) -> Instant {
+    pub fn tend(&mut self, now: Instant, awaited: &[FileId], watches: &impl Watches) -> Instant {
         if self.guards.deadlines.is_empty() && self.refreshes.is_empty() {
             return Instant::NEVER;
         }
@@ -297,18 +301,25 @@ impl Memory {
             self.round_at = now + ROUND;
             self.make_round(watches);
         }
-        if std::mem::take(&mut self.is_due) || is_round || is_waiting {
+        if std::mem::take(&mut self.is_due) || is_round || !awaited.is_empty() {
             for (volume, old) in self.guards.deadlines.clone() {
                 self.put_off(volume, old, watches.until(volume));
             }
-            for file in self.blind.clone() {
-                if self.lapsing(file).is_none() && self.revealing.insert(file) {
-                    self.blind.remove(&file);
-                    self.order(Order::Reveal(file));
-                }
-            }
+            self.reveal(awaited);
         }
         self.round_at
+    }
+
+    fn reveal(&mut self, awaited: &[FileId]) {
+        let is_ready = |file: &&FileId| self.blind.contains(file) && self.lapsing(**file).is_none();
+        let room = REVEALING_MAX.saturating_sub(self.revealing.len());
+        let others = self.blind.iter().filter(is_ready).take(room);
+        for file in awaited.iter().filter(is_ready).chain(others).copied().collect::<Vec<_>>() {
+            if self.revealing.insert(file) {
+                self.blind.remove(&file);
+                self.order(Order::Reveal(file));
+            }
+        }
     }
 
     fn make_round(&mut self, watches: &impl Watches) {

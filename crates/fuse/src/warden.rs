@@ -11,8 +11,8 @@ use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{fs, thread};
@@ -42,6 +42,9 @@ const POLLING: Duration = Duration::from_millis(2);
 
 /// The most orders that are carried out at once. Each may wait for a volume that is down.
 const THREADS_MAX: usize = 256;
+
+/// How many files one thread blinds. Each that has a page being read holds up the rest a little.
+const SWEEP_MAX: usize = 64;
 
 /// More than a daemon has replies in hand.
 const REPLIES_MAX: usize = 4096;
@@ -107,10 +110,18 @@ pub struct Warden {
     desk: Mutex<Desk>,
     /// A volume that has no deadline here is blind, or is being blinded.
     guards: Mutex<Guards>,
-    threads: AtomicUsize,
-    /// How many of them hold the desk or wait for it.
-    idle: AtomicUsize,
+    crew: Mutex<Crew>,
     has_daemon: AtomicBool,
+}
+
+/// One thread always stays at the desk, since the others may be waiting for an order to be read.
+#[derive(Default)]
+struct Crew {
+    threads: usize,
+    /// How many of them hold the desk or wait for it.
+    idle: usize,
+    /// What there was no thread for. A daemon has only a few orders out for each file and call.
+    backlog: VecDeque<Job>,
 }
 
 #[derive(Default)]
@@ -143,7 +154,7 @@ impl Desk {
 
 /// Something that may have to wait for the kernel.
 enum Job {
-    Blind(FileId),
+    Blind(Vec<FileId>),
     Ordered(Order, Arc<UnixStream>),
 }
 
@@ -154,10 +165,10 @@ impl Warden {
         _ = fs::remove_file(&path);
         let listener = UnixListener::bind(&path)?;
         fs::set_permissions(&path, PermissionsExt::from_mode(0o600))?;
-        let (desk, guards, threads, idle, has_daemon) = Default::default();
-        let this =
-            Arc::new(Self { device, mount, listener, desk, guards, threads, idle, has_daemon });
-        this.clone().hire().map(|()| this)
+        let (desk, guards, crew, has_daemon) = Default::default();
+        let this = Arc::new(Self { device, mount, listener, desk, guards, crew, has_daemon });
+        this.hire(&mut this.crew())?;
+        Ok(this)
     }
 
     /// What is left to do when the mount is about to end, since its descriptors outlive it.
@@ -176,33 +187,57 @@ impl Warden {
 
     /// Whether a thread is waiting for the kernel, or may yet be told to.
     pub fn is_busy(&self) -> bool {
-        self.has_daemon.load(SeqCst)
-            || self.idle.load(SeqCst) < self.threads.load(SeqCst)
-            || blinding::is_busy()
+        let crew = self.crew();
+        self.has_daemon.load(SeqCst) || crew.idle < crew.threads || blinding::is_busy()
     }
 
-    fn hire(self: Arc<Self>) -> io::Result<()> {
-        if self.threads.load(SeqCst) < THREADS_MAX {
-            thread::Builder::new().name("warden".into()).spawn(|| self.work())?;
-        }
+    fn hire(self: &Arc<Self>, crew: &mut Crew) -> io::Result<()> {
+        let this = self.clone();
+        thread::Builder::new().name("warden".into()).spawn(|| this.work())?;
+        crew.threads += 1;
+        crew.idle += 1;
         Ok(())
     }
 
     fn work(self: Arc<Self>) {
-        self.threads.fetch_add(1, SeqCst);
         loop {
-            self.idle.fetch_add(1, SeqCst);
+            let mut next = Some(self.leave_desk());
+            while let Some(job) = next {
+                match job {
+                    Job::Blind(files) => self.purge_and_blind(&files),
+                    Job::Ordered(order, daemon) => self.carry_out(order, &daemon),
+                }
+                let mut crew = self.crew();
+                next = crew.backlog.pop_front();
+                crew.idle += usize::from(next.is_none());
+            }
+        }
+    }
+
+    /// Serves at the desk until there is a job, and another thread to take over there.
+    fn leave_desk(self: &Arc<Self>) -> Job {
+        loop {
             let job = self.take_job();
-            if self.idle.fetch_sub(1, SeqCst) == 1
-                && let Err(error) = self.clone().hire()
+            let mut crew = self.crew();
+            if crew.idle == 1
+                && crew.threads < THREADS_MAX
+                && let Err(error) = self.hire(&mut crew)
             {
                 tracing::error!(%error, "cannot start a thread to drop pages");
             }
             match job {
-                Job::Blind(file) => self.purge_and_blind(file),
-                Job::Ordered(order, daemon) => self.carry_out(order, &daemon),
+                _ if crew.idle > 1 || crew.threads == 1 => {
+                    crew.idle -= 1;
+                    return job;
+                }
+                Job::Blind(_) | Job::Ordered(Order::Reveal(_), _) => crew.backlog.push_front(job),
+                Job::Ordered(..) => crew.backlog.push_back(job),
             }
         }
+    }
+
+    fn crew(&self) -> MutexGuard<'_, Crew> {
+        self.crew.lock().expect("nothing panics over the crew")
     }
 
     fn guards(&self) -> MutexGuard<'_, Guards> {
@@ -212,8 +247,10 @@ impl Warden {
     fn take_job(&self) -> Job {
         let desk = &mut *self.desk.lock().expect("nothing panics at the desk");
         loop {
-            if let Some(file) = desk.paged.pop() {
-                return Job::Blind(file);
+            if !desk.paged.is_empty() {
+                return Job::Blind(
+                    desk.paged.split_off(desk.paged.len().saturating_sub(SWEEP_MAX)),
+                );
             }
             let Some(daemon) = desk.daemon.clone() else {
                 self.has_daemon.store(false, SeqCst);
@@ -289,13 +326,31 @@ impl Warden {
         if has_pages { desk.paged.push(file) } else { self.device.raise_size(file.number(), BLIND) }
     }
 
-    fn purge_and_blind(&self, file: FileId) {
-        blinding::purge(&self.device, file);
+    fn purge_and_blind(&self, files: &[FileId]) {
+        let slow = blinding::sweep(&self.device, files);
+        thread::scope(|scope| {
+            for &file in &slow {
+                let purge = move || {
+                    blinding::purge(&self.device, file);
+                    self.blind_purged([file].iter());
+                };
+                if thread::Builder::new().name("warden".into()).spawn_scoped(scope, purge).is_err()
+                {
+                    purge();
+                }
+            }
+            self.blind_purged(files.iter().filter(|file| !slow.contains(file)));
+        });
+    }
+
+    fn blind_purged<'a>(&self, files: impl Iterator<Item = &'a FileId>) {
         thread::sleep(SETTLING);
         // Under the lock, so that it cannot come after the file has been revealed.
         let guards = self.guards();
-        if !guards.deadlines.contains_key(&file.volume) && guards.files.contains_key(&file) {
-            self.device.raise_size(file.number(), BLIND);
+        for file in files {
+            if !guards.deadlines.contains_key(&file.volume) && guards.files.contains_key(file) {
+                self.device.raise_size(file.number(), BLIND);
+            }
         }
     }
 

@@ -17,6 +17,7 @@ use emberfs_harness::{Cluster, Direction, wait_for};
 use emberfs_types::LEASE_TERM;
 use memmap2::MmapOptions;
 use rustix::io::{ReadWriteFlags, pwritev2};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::{EMBERFS, assert_eio, cluster, in_time, inbox, read, save};
 
@@ -308,6 +309,55 @@ fn calls_that_go_by_the_kernels_size_wait_out_a_takeover() {
         }
         assert_eq!(appended.stream_position().unwrap(), 6);
     });
+}
+
+/// Thousands of open files, each with a page in the node's kernel.
+fn crowd(cluster: &Cluster, node: u32) -> Vec<File> {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let create = |name: u32| {
+        let mut file = File::create_new(cluster.mount(node).join(name.to_string())).unwrap();
+        file.write_all(b"saved").unwrap();
+        file
+    };
+    let files: Vec<_> = (0..3000).map(create).collect();
+    assert!(files.iter().all(|file| sendfile(file, 0).unwrap() == "saved"));
+    files
+}
+
+#[test]
+fn no_page_of_thousands_of_files_outlasts_a_frozen_daemon() {
+    let cluster = cluster(3);
+    let files = crowd(&cluster, 2);
+    let names = [0, 1500, 2999];
+    let open = |name: usize| File::create(cluster.mount(1).join(name.to_string())).unwrap();
+    cluster.pause(2).unwrap();
+    for name in names {
+        save(&open(name), "newer").unwrap();
+    }
+    thread::scope(|scope| {
+        let readers = names.map(|name| &files[name]).map(|file| scope.spawn(|| sendfile(file, 0)));
+        // An answer from memory comes at once.
+        thread::sleep(Duration::from_millis(200));
+        cluster.resume(2).unwrap();
+        for reader in readers {
+            match reader.join().unwrap() {
+                Ok(text) => assert_eq!(text, "newer"),
+                failed => assert_eio(failed),
+            }
+        }
+    });
+}
+
+/// Each is looked up for the new primary, and those lookups wait for an order that comes after them.
+#[test]
+fn a_node_with_more_open_files_than_its_warden_has_threads_gets_through_a_takeover() {
+    let cluster = cluster(4);
+    let (_others, file) = (crowd(&cluster, 4), inbox(&cluster, 4).unwrap());
+    cluster.kill(1).unwrap();
+    cluster.wait_for_takeover(2, 1).unwrap();
+    assert_eq!(read(&file).unwrap(), "saved");
+    save(&file, " more").unwrap();
 }
 
 #[test]

@@ -114,7 +114,8 @@ impl Session {
     /// Keeps the warden from blinding the files that are still watched, and gives the answers that
     /// have waited for that. Returns when this must next be called.
     pub fn tend(&mut self, now: Instant, watches: &impl Watches) -> Instant {
-        let mut next = self.memory.tend(now, !self.deferred.is_empty(), watches);
+        let awaited: Vec<_> = self.deferred.iter().map(|it| self.unanswered[&it.0].file).collect();
+        let mut next = self.memory.tend(now, &awaited, watches);
         for (id, answer, until) in std::mem::take(&mut self.deferred) {
             let waits = self.must_wait(id, &answer).is_some();
             if waits && now < until {
