@@ -265,8 +265,14 @@ pub fn fstat(fd: BorrowedFd) -> Served<Stat> {
 /// `ftruncate`.
 pub fn truncate(fd: BorrowedFd, size: u64) -> Served<()> {
     serve(fd, |open| {
-        open.flags_for(OFlags::WRONLY).filter(|_| size <= Lock::END && open.is_plain())?;
-        done(open.ask(FileCall::Truncate { size }, &[])?.outcome)
+        let flags =
+            open.flags_for(OFlags::WRONLY).filter(|_| size <= Lock::END && open.is_plain())?;
+        let result = done(open.ask(FileCall::Truncate { size }, &[])?.outcome)?;
+        // A raw append will count its offset from the kernel's size.
+        if flags.contains(OFlags::APPEND) && open.descriptor.cached.stx_size != size {
+            refresh(fd);
+        }
+        Some(result)
     })
 }
 

@@ -16,7 +16,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
-use emberfs_types::{FileId, Inode, Instant, Outdated, Position, VolumeId};
+use emberfs_types::{CallId, FileId, Inode, Instant, Outdated, Position, VolumeId};
 use rustc_hash::FxHashMap;
 
 use crate::device::Parcel;
@@ -57,6 +57,8 @@ pub struct Memory {
     /// By file, the refresh that the warden is making, and at most two more to come.
     refreshes: FxHashMap<FileId, Vec<Refresh>>,
     pub refreshed: VecDeque<Outdated>,
+    /// The library's appends that the kernel now knows of.
+    pub raised: VecDeque<CallId>,
     /// Whether the warden may poll for news of other writers.
     pub may_poll: bool,
     round_at: Instant,
@@ -86,6 +88,7 @@ struct Refresh {
     outdated: Outdated,
     follows_truncation: bool,
     held: Vec<Parcel>,
+    appends: Vec<CallId>,
     /// How many rounds it has lasted.
     rounds: u32,
 }
@@ -186,6 +189,16 @@ impl Memory {
         self.refresh(Outdated { file, size, shrunk, foreign, start: 0, end, position });
     }
 
+    /// Takes news of an append that the library has made, which will be among the [`Self::raised`].
+    pub fn raise(&mut self, append: CallId, file: FileId, size: u64) {
+        let (position, shrunk, foreign, end) = (Position::default(), false, true, u64::MAX);
+        self.refresh(Outdated { file, size, shrunk, foreign, start: 0, end, position });
+        match self.refreshes.get_mut(&file).and_then(|refreshes| refreshes.last_mut()) {
+            Some(refresh) => refresh.appends.push(append),
+            None => self.raised.push_back(append),
+        }
+    }
+
     /// Notes that the kernel is itself setting a file's size. Returns whether there has been news
     /// since that was last noted.
     pub fn truncating(&mut self, file: FileId) -> bool {
@@ -225,7 +238,8 @@ impl Memory {
             Some(Truncation::Answered) => self.truncations.remove(&file).is_some(),
             None => false,
         };
-        let refresh = Refresh { outdated, follows_truncation, held: Vec::new(), rounds: 0 };
+        let (held, appends) = Default::default();
+        let refresh = Refresh { outdated, follows_truncation, held, appends, rounds: 0 };
         match self.refreshes.get_mut(&file).map(Vec::as_mut_slice) {
             None => self.begin(refresh),
             // The last may be holding the reply to the truncation.
@@ -256,8 +270,9 @@ impl Memory {
         }
     }
 
-    fn end(&mut self, Refresh { outdated, held, .. }: Refresh) {
+    fn end(&mut self, Refresh { outdated, held, appends, .. }: Refresh) {
         held.into_iter().for_each(Parcel::deliver);
+        self.raised.extend(appends);
         self.refreshed.extend((outdated.position != Position::default()).then_some(outdated));
     }
 
@@ -328,6 +343,7 @@ impl Memory {
             refresh.rounds += 1;
             if refresh.rounds > HOLD_ROUNDS {
                 refresh.held.drain(..).for_each(Parcel::deliver);
+                self.raised.extend(refresh.appends.drain(..));
             }
         }
         let closed = self.guards.files.extract_if(.., |&file, _| !watches.covers(file));

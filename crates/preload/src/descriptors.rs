@@ -101,10 +101,18 @@ hook!(fcntl | fcntl64(fd: c_int, command: c_int, argument: *mut libc::flock) -> 
             let flags = next();
             flags & !own_flags(fd, flags)
         }
-        libc::F_SETFL => match own_flags(fd, libc::syscall(libc::SYS_fcntl, fd, libc::F_GETFL) as c_int) {
-            0 => next(),
-            own => libc::syscall(libc::SYS_fcntl, fd, command, argument.addr().cast_signed() as c_int | own) as c_int,
-        },
+        libc::F_SETFL => {
+            let old = libc::syscall(libc::SYS_fcntl, fd, libc::F_GETFL) as c_int;
+            let new = argument.addr().cast_signed() as c_int;
+            // A raw append will go by the kernel's size, which knows nothing of logged writes.
+            if new & !old & libc::O_APPEND != 0 {
+                descriptor(fd).map(calls::refresh);
+            }
+            match own_flags(fd, old) {
+                0 => next(),
+                own => libc::syscall(libc::SYS_fcntl, fd, command, new | own) as c_int,
+            }
+        }
         libc::F_SETLEASE | libc::F_NOTIFY => {
             descriptor(fd).map(calls::untag);
             next()

@@ -36,6 +36,8 @@ impl ChannelId {
 #[derive(Clone, Copy, Debug)]
 pub struct Bound {
     pub file: FileId,
+    /// What the kernel takes it for: the file, or a blank.
+    pub known_as: FileId,
     pub handle: Handle,
     /// A mask of `R_OK` and `W_OK`.
     pub access: u8,
@@ -49,8 +51,16 @@ pub struct Bound {
 }
 
 impl Bound {
-    pub const fn new(file: FileId, handle: Handle, access: u8) -> Self {
-        Self { file, handle, access, is_directory: false, is_written: false, closed_at: None }
+    pub const fn new(file: FileId, known_as: FileId, handle: Handle, access: u8) -> Self {
+        Self {
+            file,
+            known_as,
+            handle,
+            access,
+            is_directory: false,
+            is_written: false,
+            closed_at: None,
+        }
     }
 }
 

@@ -19,6 +19,7 @@ impl Server {
     /// handed to the engine. Answers the call if it is a knock, and changes it if it is about a
     /// ticket or a blank.
     pub fn intercept(&mut self, id: CallId, call: &mut Call) -> Option<Answer> {
+        let known_as = call.file;
         if let answer @ Some(_) = self.translate(id, call) {
             return answer;
         }
@@ -46,11 +47,11 @@ impl Server {
                     self.closed(call.caller.process, handle);
                 }
                 let knock = Knock::from_range(lock.start, lock.end)?;
-                Some(self.knock_by_lock(knock, call, handle, lock).ok_or(Errno::ENOLCK))
+                Some(self.knock_by_lock(knock, call, (known_as, handle), lock).ok_or(Errno::ENOLCK))
             }
             (&Op::Open { access }, Some(handle)) if newest.is_some() => {
                 for id in self.by_process[&call.caller.process].clone() {
-                    self.opened(id, Bound::new(call.file, handle, access), &call.caller);
+                    self.opened(id, Bound::new(call.file, known_as, handle, access), &call.caller);
                 }
                 None
             }
@@ -96,7 +97,7 @@ impl Server {
         &mut self,
         knock: Knock,
         call: &Call,
-        handle: Handle,
+        (known_as, handle): (FileId, Handle),
         lock: &Lock,
     ) -> Option<Reply> {
         let id = self.knocked(knock, &call.caller)?;
@@ -106,7 +107,8 @@ impl Server {
             LockMode::Unlocked => 0,
         };
         self.channel(id).lock_owner = Some(lock.owner);
-        self.bind(id, knock.binding, Bound::new(call.file, handle, access)).then_some(Reply::Done)
+        self.bind(id, knock.binding, Bound::new(call.file, known_as, handle, access))
+            .then_some(Reply::Done)
     }
 
     /// Binds a file that the kernel is opening, if a ticket led to it.

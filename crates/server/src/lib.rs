@@ -35,7 +35,7 @@ use std::time::Duration;
 use emberfs_channel::{Binding, Board, Outcome, Received, Request, Slot, Wakeup};
 use emberfs_fuse::{FailStop, Handles, Notifier};
 use emberfs_types::{
-    Answer, Call, CallId, Epoch, FileId, Handle, Instant, Op, ProcessId, Reply, VolumeId, Write,
+    Answer, Call, CallId, Epoch, FileId, Handle, Instant, Op, ProcessId, VolumeId, Write,
 };
 use rustc_hash::FxHashMap;
 use tracing::warn;
@@ -68,8 +68,10 @@ const PATIENCE: u32 = 5;
 enum Awaited {
     /// Frees the space of a logged write.
     Logged(ChannelId, u64),
-    /// Answers a call on an open file, and says whether that is an append.
-    File(ChannelId, Slot, FileId, bool),
+    /// Answers a call on an open file. For an append, says what the kernel takes the file for.
+    File(ChannelId, Slot, FileId, Option<FileId>),
+    /// Answers an append that has been made, once the kernel knows where it ended.
+    Raise(ChannelId, Slot, Outcome),
     /// Takes a call on a path one step further.
     Path(ChannelId, Slot, Job),
     Nobody,
@@ -97,6 +99,7 @@ pub struct Server {
 
     gathered: Vec<(ChannelId, Received)>,
     calls: VecDeque<(CallId, Call)>,
+    raises: VecDeque<(CallId, FileId, u64)>,
     awaited: FxHashMap<CallId, Awaited>,
     last_call: CallId,
     wakeups: Vec<Wakeup>,
@@ -135,6 +138,7 @@ impl Server {
             last_channel: ChannelId::random()?,
             gathered: Vec::new(),
             calls: VecDeque::new(),
+            raises: VecDeque::new(),
             awaited: FxHashMap::default(),
             last_call: CallId(OURS),
             wakeups: Vec::new(),
@@ -237,7 +241,8 @@ impl Server {
                             self.permits.want(file.volume, self.now);
                         }
                         let appends = matches!(call.op, Op::Write(Write { offset: None, .. }));
-                        let call_id = self.register(Awaited::File(id, slot, file, appends));
+                        let known_as = appends.then(|| channel.bound[&binding].known_as);
+                        let call_id = self.register(Awaited::File(id, slot, file, known_as));
                         self.calls.push_back((call_id, call));
                     }
                     Err(outcome) => {
@@ -278,6 +283,12 @@ impl Server {
         self.calls.pop_front()
     }
 
+    /// The next append that has been made, with an inode of the kernel's and the size that it must be
+    /// told. When it has been, the append is to be answered again.
+    pub fn next_raise(&mut self) -> Option<(CallId, FileId, u64)> {
+        self.raises.pop_front()
+    }
+
     /// Takes the answer to a call from here. There may be a further call afterwards.
     pub fn handle_answer(&mut self, call: CallId, answer: Answer) {
         match self.awaited.remove(&call).expect("a call is answered once") {
@@ -289,17 +300,26 @@ impl Server {
                     receiver.revoke();
                 }
             }
-            Awaited::File(id, slot, file, appends) => {
-                if let (true, Ok(Reply::Written { end })) = (appends, &answer) {
-                    self.blanks.appended(file, *end);
-                }
+            Awaited::File(id, slot, file, known_as) => {
                 let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
                 let process = channel.process;
                 let (outcome, data) = files::outcome(&answer, || self.logs.seal(process, file));
                 if let Outcome::Failed(_) = outcome {
                     channel.log.receiver.revoke();
                 }
+                // The kernel counts the offset after a raw append from the size that it knows (R15).
+                if let (Some(known_as), Outcome::Written { end, .. }) = (known_as, outcome) {
+                    self.blanks.appended(file, end);
+                    if !self.blanks.tells(file, known_as) {
+                        self.awaited.insert(call, Awaited::Raise(id, slot, outcome));
+                        return self.raises.push_back((call, known_as, end));
+                    }
+                }
                 self.wakeups.extend(channel.log.receiver.answer(slot, &outcome, data));
+            }
+            Awaited::Raise(id, slot, outcome) => {
+                let wakeup = self.channel(id).log.receiver.answer(slot, &outcome, &[]);
+                self.wakeups.extend(wakeup);
             }
             Awaited::Path(id, slot, job) => {
                 if let Some(call) = self.advance(id, slot, job, Some(answer)) {

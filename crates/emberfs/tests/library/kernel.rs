@@ -56,3 +56,32 @@ fn a_raw_append_by_flag_overwrites_nothing() {
         );
     });
 }
+
+#[test]
+fn a_raw_append_counts_its_offset_from_where_the_library_left_the_end() {
+    let raw_append = |file: &File| {
+        rustix::io::write(file, b"raw").unwrap();
+        rustix::fs::tell(file).unwrap()
+    };
+    check(|dir, _| {
+        wait_until_served(dir, || drop(fs::metadata(dir)));
+        for round in 0..2 * OPENS {
+            let mut options = File::options();
+            options.read(round < OPENS).write(true).create(true).append(round % 2 == 0);
+            let mut file = options.open(dir.join(round.to_string())).unwrap();
+            file.write_all(b"first").unwrap();
+            file.write_all(b"second").unwrap();
+            if round % 2 == 1 {
+                assert_eq!(
+                    unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETFL, libc::O_APPEND) },
+                    0
+                );
+            }
+            assert_eq!(raw_append(&file), 14, "round {round}");
+            file.set_len(2).unwrap();
+            assert_eq!(raw_append(&file), 5, "round {round}");
+            file.set_len(100).unwrap();
+            assert_eq!(raw_append(&file), 103, "round {round}");
+        }
+    });
+}

@@ -172,6 +172,18 @@ impl Session {
         self.memory.refreshed.pop_front()
     }
 
+    /// Begins to tell the kernel that an append which did not come through it has left one of its
+    /// inodes with this size. [`Self::pop_raised`] says when it knows.
+    pub fn raise(&mut self, append: CallId, inode: FileId, size: u64, may_poll: bool) {
+        self.memory.may_poll = may_poll;
+        self.memory.raise(append, inode, size);
+    }
+
+    /// The next such append that the kernel knows of.
+    pub fn pop_raised(&mut self) -> Option<CallId> {
+        self.memory.raised.pop_front()
+    }
+
     /// What an unanswered call has to do with the kernel's memory of its file. That is nothing if
     /// the call has been turned to another file than the kernel meant.
     pub fn role(&self, id: CallId, call: &Call) -> Role {

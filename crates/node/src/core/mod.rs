@@ -34,8 +34,8 @@ use emberfs_net::{Lane, Net, Settings, Tls};
 use emberfs_server::opener::Opener;
 use emberfs_server::{Server, Tree};
 use emberfs_types::{
-    Answer, Call, CallId, Event, FileId, Instant, JournalMark, NodeId, ProcessId, Role, StoreJob,
-    Timestamp, VolumeId,
+    Answer, Call, CallId, Event, FileId, Instant, JournalMark, NodeId, ProcessId, Reply, Role,
+    StoreJob, Timestamp, VolumeId,
 };
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -413,6 +413,12 @@ impl Core {
             let Some((id, call)) = self.library.next_call() else { break };
             self.admit(id, call);
             called = true;
+        }
+        while let Some((id, inode, size)) = self.library.next_raise() {
+            self.session.raise(id, inode, size, self.poller.polls(self.now));
+        }
+        while let Some(id) = self.session.pop_raised() {
+            self.library.handle_answer(id, Ok(Reply::Done));
         }
         self.deliveries.extend(self.session.parcels().map(Delivery::Mount));
         self.deliveries.extend(self.library.wakeups().map(Delivery::Library));

@@ -91,6 +91,11 @@ impl Blanks {
             self.kernel.raise_size(blank_file(inode), end);
         }
     }
+
+    /// Whether [`Self::appended`] reaches what the kernel takes a file for.
+    pub fn tells(&self, file: FileId, known_as: FileId) -> bool {
+        self.aliases.of(file).any(|it| blank_file(it) == known_as) && !self.kernel.is_resting()
+    }
 }
 
 const fn blank_file(inode: InodeId) -> FileId {
@@ -217,7 +222,7 @@ impl Server {
         };
         blanks.stocked.remove(&blank.inode);
         blanks.kernel.raise_size(blank_file(blank.inode), inode.size);
-        self.bind(id, binding, Bound::new(file, handle, sort.access()));
+        self.bind(id, binding, Bound::new(file, blank_file(blank.inode), handle, sort.access()));
         Some(Outcome::Blank { file, created, blank: blank_file(blank.inode) })
     }
 }
