@@ -60,6 +60,26 @@ Without the request it is a third faster, and still over six times the floor. Bu
 the only way to hear of a raw `close` of one copy of a descriptor, which must drop the process's
 `fcntl` locks, and take the file out of its reach. **We kept the request.**
 
+## The offset after a raw append
+
+The kernel counts it from the size that it knows, and knew of the library's appends only for write-only
+blanks. On any other descriptor, two appends of 5 bytes through the library and a raw one of 3 left the
+offset at 3. We had filed that with the races that no daemon can mend, but it needs no race, and R15 forbids it.
+
+| who tells the kernel, on a file that stays open | p50 / p99, µs | flat out, a second |
+| --- | --- | --- |
+| nobody | 45 / 88, 49 / 108 | 57,300; 43,100 |
+| the warden, always | 69 / 215, 63 / 179 | 34,700; 27,500 |
+| *a few minutes later:* nobody | 45 / 94, 38 / 90 | 52,400; 63,700 |
+| the core if nobody here can read the file, and otherwise the warden | 39 / 77, 37 / 76 | 51,000; 59,100 |
+
+That is `scripts/measure tmpfs library:held library:held-flat` on a busy Intel machine, and "nobody" is a build that
+is also half an hour older. We kept the last. The core must not wait for a page that is being read, so an append on an
+`O_RDWR` descriptor does pay for the warden. The second row is the commit before this one.
+
+The core also names one page for a whole gibibyte of appends, where it used to leave an empty one in the page
+cache for each.
+
 ## What we got wrong
 
 - We meant to tell the kernel a blank's size with a `FUSE_NOTIFY_STORE` of no bytes, which does

@@ -468,6 +468,11 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         self.routes.get(&file.volume).is_some_and(|route| route.is_watched(file.inode))
     }
 
+    /// Whether there is exactly one open file for it on this machine.
+    pub fn is_open_once(&self, file: FileId) -> bool {
+        self.writers.is_open_once(file)
+    }
+
     /// Until when no change to a volume's watched files can be answered without that.
     pub fn watched_until(&self, volume: VolumeId) -> Instant {
         self.routes.get(&volume).map(Route::watched_until).unwrap_or_default()

@@ -223,6 +223,10 @@ impl<L: Ledger> Writers<L> {
         self.open.contains_key(&file)
     }
 
+    pub fn is_open_once(&self, file: FileId) -> bool {
+        self.open.get(&file) == Some(&1)
+    }
+
     pub fn appended(&mut self, slot: Slot, change: Unconfirmed, position: Position) {
         self.put(&slot, &Fact::Appended(change, position));
         self.appended.entry(change.volume).or_default().push_back((position, change, slot));

@@ -109,11 +109,27 @@ impl Device {
     /// The kernel makes room for what it is told to store before it copies that. So it is told to
     /// store the last byte, from an address that cannot be read.
     pub fn raise_size(&self, node: u64, size: u64) {
-        let Some(offset) = size.checked_sub(1) else { return };
-        let store = abi::StoreOut { node, offset, size: 1, padding: 0 };
-        let len = (size_of::<abi::OutHeader>() + size_of_val(&store) + 1) as u32;
+        self.pretend_to_store(node, size.saturating_sub(1)..size);
+    }
+
+    /// The same, but waits for the page that begins the last gibibyte. The kernel leaves an empty
+    /// page there, and so one for many appends.
+    pub fn raise_size_in_place(&self, node: u64, size: u64) {
+        self.pretend_to_store(node, size.saturating_sub(1) >> 30 << 30..size);
+    }
+
+    fn pretend_to_store(&self, node: u64, bytes: Range<u64>) {
+        let size = (bytes.end - bytes.start) as u32;
+        let store = abi::StoreOut { node, offset: bytes.start, size, padding: 0 };
+        let len = (size_of::<abi::OutHeader>() + size_of_val(&store)) as u32 + size;
         let header = abi::OutHeader { len, error: abi::NOTIFY_STORE, unique: 0 };
-        sys::write_and_fault(self.as_fd(), [header.as_bytes(), store.as_bytes()]);
+        if size > 0 {
+            sys::write_and_fault(
+                self.as_fd(),
+                [header.as_bytes(), store.as_bytes()],
+                size as usize,
+            );
+        }
     }
 
     /// Has the kernel ask for a file's attributes from now on. False if it does not know the file.

@@ -1,6 +1,6 @@
 //! What the core itself tells the kernel, and how it is got out if that should wait for the core.
 //!
-//! Raising a size takes the lock of a page. The core does it only for blanks that nobody may read,
+//! Raising a size takes the lock of a page. The core does it only for inodes that nobody may read,
 //! since a trip to the [warden](crate::warden) would cost what they save. But `posix_fadvise` reads
 //! ahead on any descriptor, and keeps the pages locked until its request is answered. So such a
 //! request is refused on sight, and if the core is waiting for it, a *lookout* reads on in its place.
@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use emberfs_types::{Errno, FileId, VolumeId};
+use emberfs_types::{Errno, FileId};
 use rustix::event::{EventfdFlags, eventfd};
 use tracing::warn;
 use zerocopy::IntoBytes;
@@ -86,13 +86,12 @@ impl Intake {
         Ok(Some((args.take().expect("it was read with its header"), args)))
     }
 
-    /// Answers a request, if it reads a blank through a descriptor that cannot be read, or
+    /// Answers a request, if it reads an inode through a descriptor that cannot be read, or
     /// one whose size is being `raised`. Nobody has been given that one to read yet.
     fn refuses(&self, header: &abi::InHeader, mut args: Arguments, raised: Option<FileId>) -> bool {
         let file = FileId::from_number(header.node);
         let only_writes = |io: abi::IoIn| io.flags & libc::O_ACCMODE == libc::O_WRONLY;
         let is_blind = header.opcode == opcode::READ
-            && file.volume == VolumeId::BLANKS
             && (raised == Some(file) || args.take().is_ok_and(only_writes));
         if is_blind {
             self.device.reply(header.unique, Err(Errno(libc::EBADF)));
@@ -132,7 +131,7 @@ fn keep_lookout(intake: &Weak<Intake>) {
     }
 }
 
-/// Tells the kernel things about blanks that it has not asked.
+/// Tells the kernel things that it has not asked.
 #[derive(Debug)]
 pub struct Notifier(Arc<Intake>);
 
@@ -148,12 +147,12 @@ impl Notifier {
         self.0.state().is_resting()
     }
 
-    /// Has the kernel believe that a blank is at least this long. It must be write-only, or
-    /// not yet have been given to its process.
-    pub fn raise_size(&self, blank: FileId, size: u64) {
+    /// Has the kernel believe that an inode is at least this long. Nobody may have a descriptor
+    /// that can read it.
+    pub fn raise_size(&self, inode: FileId, size: u64) {
         if !self.is_resting() {
-            self.0.state().raising = Some((blank, Instant::now()));
-            self.0.device.raise_size(blank.number(), size);
+            self.0.state().raising = Some((inode, Instant::now()));
+            self.0.device.raise_size_in_place(inode.number(), size);
             self.0.state().raising = None;
         }
     }

@@ -16,11 +16,11 @@ pub fn attach(fresh: BorrowedFd, mounted: BorrowedFd) -> io::Result<()> {
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-/// Writes `parts`, and then one byte from an address that has none.
-pub fn write_and_fault(fd: BorrowedFd, parts: [&[u8]; 2]) {
+/// Writes `parts`, and then so many bytes from an address that has none.
+pub fn write_and_fault(fd: BorrowedFd, parts: [&[u8]; 2], missing: usize) {
     let [first, second] = parts
         .map(|part| libc::iovec { iov_base: part.as_ptr().cast_mut().cast(), iov_len: part.len() });
-    let all = [first, second, libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 }];
+    let all = [first, second, libc::iovec { iov_base: std::ptr::null_mut(), iov_len: missing }];
     // SAFETY: only the kernel follows these pointers, to read, and it checks them as it does.
     unsafe { libc::writev(fd.as_raw_fd(), all.as_ptr(), 3) };
 }

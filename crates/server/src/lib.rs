@@ -42,7 +42,7 @@ use tracing::warn;
 
 use blanks::Blanks;
 pub use blanks::{discard as discard_aliases, opener};
-use channel::{Channel, ChannelId};
+use channel::{Bound, Channel, ChannelId};
 use logs::Logs;
 use permits::Permits;
 use sockets::Sockets;
@@ -68,10 +68,8 @@ const PATIENCE: u32 = 5;
 enum Awaited {
     /// Frees the space of a logged write.
     Logged(ChannelId, u64),
-    /// Answers a call on an open file. For an append, says what the kernel takes the file for.
-    File(ChannelId, Slot, FileId, Option<FileId>),
-    /// Answers an append that has been made, once the kernel knows where it ended.
-    Raise(ChannelId, Slot, Outcome),
+    /// Answers a call on an open file. An append comes with its binding.
+    File(ChannelId, Slot, FileId, Option<Bound>),
     /// Takes a call on a path one step further.
     Path(ChannelId, Slot, Job),
     Nobody,
@@ -100,6 +98,8 @@ pub struct Server {
     gathered: Vec<(ChannelId, Received)>,
     calls: VecDeque<(CallId, Call)>,
     raises: VecDeque<(CallId, FileId, u64)>,
+    /// The appends that have been made, and wait until the kernel knows where they ended.
+    raising: FxHashMap<CallId, (ChannelId, Slot, Outcome)>,
     awaited: FxHashMap<CallId, Awaited>,
     last_call: CallId,
     wakeups: Vec<Wakeup>,
@@ -139,6 +139,7 @@ impl Server {
             gathered: Vec::new(),
             calls: VecDeque::new(),
             raises: VecDeque::new(),
+            raising: FxHashMap::default(),
             awaited: FxHashMap::default(),
             last_call: CallId(OURS),
             wakeups: Vec::new(),
@@ -241,8 +242,8 @@ impl Server {
                             self.permits.want(file.volume, self.now);
                         }
                         let appends = matches!(call.op, Op::Write(Write { offset: None, .. }));
-                        let known_as = appends.then(|| channel.bound[&binding].known_as);
-                        let call_id = self.register(Awaited::File(id, slot, file, known_as));
+                        let append = appends.then(|| channel.bound[&binding]);
+                        let call_id = self.register(Awaited::File(id, slot, file, append));
                         self.calls.push_back((call_id, call));
                     }
                     Err(outcome) => {
@@ -284,13 +285,25 @@ impl Server {
     }
 
     /// The next append that has been made, with an inode of the kernel's and the size that it must be
-    /// told. When it has been, the append is to be answered again.
+    /// told.
     pub fn next_raise(&mut self) -> Option<(CallId, FileId, u64)> {
         self.raises.pop_front()
     }
 
+    /// Answers such an append, now that the kernel has been told.
+    pub fn handle_raised(&mut self, call: CallId) {
+        let (id, slot, outcome) = self.raising.remove(&call).expect("a size is raised once");
+        let wakeup = self.channel(id).log.receiver.answer(slot, &outcome, &[]);
+        self.wakeups.extend(wakeup);
+    }
+
     /// Takes the answer to a call from here. There may be a further call afterwards.
-    pub fn handle_answer(&mut self, call: CallId, answer: Answer) {
+    pub fn handle_answer(
+        &mut self,
+        call: CallId,
+        answer: Answer,
+        is_open_once: impl FnOnce(FileId) -> bool,
+    ) {
         match self.awaited.remove(&call).expect("a call is answered once") {
             Awaited::Logged(id, place) => {
                 let receiver = &mut self.channel(id).log.receiver;
@@ -300,7 +313,7 @@ impl Server {
                     receiver.revoke();
                 }
             }
-            Awaited::File(id, slot, file, known_as) => {
+            Awaited::File(id, slot, file, append) => {
                 let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
                 let process = channel.process;
                 let (outcome, data) = files::outcome(&answer, || self.logs.seal(process, file));
@@ -308,18 +321,13 @@ impl Server {
                     channel.log.receiver.revoke();
                 }
                 // The kernel counts the offset after a raw append from the size that it knows (R15).
-                if let (Some(known_as), Outcome::Written { end, .. }) = (known_as, outcome) {
-                    self.blanks.appended(file, end);
-                    if !self.blanks.tells(file, known_as) {
-                        self.awaited.insert(call, Awaited::Raise(id, slot, outcome));
-                        return self.raises.push_back((call, known_as, end));
-                    }
+                if let (Some(bound), Outcome::Written { end, .. }) = (append, outcome)
+                    && !self.blanks.appended_through(&bound, end, is_open_once(file))
+                {
+                    self.raising.insert(call, (id, slot, outcome));
+                    return self.raises.push_back((call, bound.known_as, end));
                 }
                 self.wakeups.extend(channel.log.receiver.answer(slot, &outcome, data));
-            }
-            Awaited::Raise(id, slot, outcome) => {
-                let wakeup = self.channel(id).log.receiver.answer(slot, &outcome, &[]);
-                self.wakeups.extend(wakeup);
             }
             Awaited::Path(id, slot, job) => {
                 if let Some(call) = self.advance(id, slot, job, Some(answer)) {
@@ -408,7 +416,7 @@ impl Server {
 
     /// Whether every record has been taken and answered.
     pub fn is_settled(&self) -> bool {
-        self.awaited.is_empty() && !self.has_records()
+        self.awaited.is_empty() && self.raising.is_empty() && !self.has_records()
     }
 
     fn channel(&mut self, id: ChannelId) -> &mut Channel {

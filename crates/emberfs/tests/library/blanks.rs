@@ -19,6 +19,7 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::{
     NOBODY, check, check_alone, chmod, counts, errno, in_child, is_root, raw_contents, raw_open,
+    wait_until_served,
 };
 
 fn append(path: &Path) -> std::io::Result<File> {
@@ -150,9 +151,21 @@ fn a_blank_s_flock_is_one_lock_whichever_way_it_is_taken_and_given_up() {
 
 #[test]
 fn reading_ahead_on_a_blank_does_not_stop_the_node() {
+    read_ahead_while_appending(blank);
+}
+
+#[test]
+fn reading_ahead_on_a_file_opened_by_ticket_does_not_stop_the_node() {
+    read_ahead_while_appending(|path| {
+        wait_until_served(path.parent().unwrap(), || drop(fs::metadata(path)));
+        append(path).unwrap()
+    });
+}
+
+fn read_ahead_while_appending(open: fn(&Path) -> File) {
     check_alone(|cluster| {
         let path = cluster.mount(1).join("file");
-        let (file, done) = (blank(&path), AtomicBool::new(false));
+        let (file, done) = (open(&path), AtomicBool::new(false));
         let appended = thread::scope(|scope| {
             scope.spawn(|| {
                 while !done.load(SeqCst) {

@@ -67,7 +67,11 @@ fn a_raw_append_counts_its_offset_from_where_the_library_left_the_end() {
         wait_until_served(dir, || drop(fs::metadata(dir)));
         for round in 0..2 * OPENS {
             let mut options = File::options();
-            options.read(round < OPENS).write(true).create(true).append(round % 2 == 0);
+            options
+                .read((4..OPENS).contains(&round))
+                .write(true)
+                .create(true)
+                .append(round % 2 == 0);
             let mut file = options.open(dir.join(round.to_string())).unwrap();
             file.write_all(b"first").unwrap();
             file.write_all(b"second").unwrap();

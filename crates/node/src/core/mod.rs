@@ -34,8 +34,8 @@ use emberfs_net::{Lane, Net, Settings, Tls};
 use emberfs_server::opener::Opener;
 use emberfs_server::{Server, Tree};
 use emberfs_types::{
-    Answer, Call, CallId, Event, FileId, Instant, JournalMark, NodeId, ProcessId, Reply, Role,
-    StoreJob, Timestamp, VolumeId,
+    Answer, Call, CallId, Event, FileId, Instant, JournalMark, NodeId, ProcessId, Role, StoreJob,
+    Timestamp, VolumeId,
 };
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -402,7 +402,7 @@ impl Core {
             while let Some((id, answer)) = self.engine.pop_answer() {
                 self.activity.end(id, answer.is_err(), now);
                 if Server::owns(id) {
-                    self.library.handle_answer(id, answer);
+                    self.library.handle_answer(id, answer, |file| self.engine.is_open_once(file));
                 } else if Keeper::owns(id) {
                     self.end_keeping(id, answer);
                 } else if let Some(call) = self.answer_mount(id, answer) {
@@ -418,7 +418,7 @@ impl Core {
             self.session.raise(id, inode, size, self.poller.polls(self.now));
         }
         while let Some(id) = self.session.pop_raised() {
-            self.library.handle_answer(id, Ok(Reply::Done));
+            self.library.handle_raised(id);
         }
         self.deliveries.extend(self.session.parcels().map(Delivery::Mount));
         self.deliveries.extend(self.library.wakeups().map(Delivery::Library));

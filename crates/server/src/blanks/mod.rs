@@ -86,15 +86,23 @@ impl Blanks {
 
     /// Tells the kernel where an append has ended, under each alias of the file. It
     /// counts a descriptor's offset after its own appends from there.
-    pub fn appended(&self, file: FileId, end: u64) {
+    fn appended(&self, file: FileId, end: u64) {
         for inode in self.aliases.of(file) {
             self.kernel.raise_size(blank_file(inode), end);
         }
     }
 
-    /// Whether [`Self::appended`] reaches what the kernel takes a file for.
-    pub fn tells(&self, file: FileId, known_as: FileId) -> bool {
-        self.aliases.of(file).any(|it| blank_file(it) == known_as) && !self.kernel.is_resting()
+    /// The same for an append through the library, whose own descriptor is told too if that cannot
+    /// wait for a reader. Returns whether it was.
+    pub fn appended_through(&self, bound: &Bound, end: u64, is_open_once: bool) -> bool {
+        let Bound { file, known_as, is_write_only, .. } = *bound;
+        self.appended(file, end);
+        let is_unread = known_as == file && is_write_only && is_open_once;
+        if is_unread {
+            self.kernel.raise_size(file, end);
+        }
+        (is_unread || self.aliases.of(file).any(|it| blank_file(it) == known_as))
+            && !self.kernel.is_resting()
     }
 }
 
