@@ -48,6 +48,16 @@ nothing else. The first version was not kept.
 Sending every record through the pumps gave 2,724 and 3,563 in the same rounds as the second row, which
 is within that noise. It was not kept.
 
+## What it came to
+
+On the AMD machine, in three alternating runs, Dovecot went from 363 to 458 deliveries a second to 528 to 612 with Maildir,
+and from 442 to 474 to 494 to 712 with mdbox. **Plain Maildir did not move**: 2,628 to 2,730, and then 2,510 to 2,842.
+We do not know why taking the wake-ups off the core bought nothing there, and have no profile from that machine. So the
+shared queue is argued for, and its gain is not shown. The later commit has other changes too.
+
+With journals on tmpfs at 1,667/s, the p99 of write and fsync was 473, 410 and 359 µs before, and 678, 346 and 386 after. That of
+a whole append was 1,093, 805 and 962, and then 1,825, 802 and 772. The host was short of processors in the first run after.
+
 ## What is left
 
 The core thread, flat out with Maildir, after all but the shared queue:
