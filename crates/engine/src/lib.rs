@@ -19,6 +19,7 @@ mod fetching;
 mod message;
 mod namespace;
 mod primary;
+mod questions;
 mod route;
 mod stalls;
 mod status;
@@ -31,7 +32,7 @@ use emberfs_fs::Cache;
 use emberfs_replication::{self as replication, Notice, Replicator};
 use emberfs_types::{
     Answer, Call, CallId, Damage, Epoch, Event, FileId, Incarnation, Instant, Journal, JournalCopy,
-    Ledger, MapEvent, MapRequest, Name, NodeId, Outdated, Placement, ProcessId, Role, SharedArea,
+    Ledger, MapEvent, MapRequest, NodeId, Outdated, Placement, ProcessId, Role, SharedArea,
     StoreEvent, StoreJob, StoredCopy, Timestamp, VolumeId,
 };
 use rustc_hash::FxHashMap;
@@ -461,91 +462,6 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             route.handle_refreshed(outdated, &mut self.shared);
         }
         self.deliver_loopback();
-    }
-
-    /// Whether [`Self::pop_outdated`] tells of the changes to a file.
-    pub fn is_watched(&self, file: FileId) -> bool {
-        self.routes.get(&file.volume).is_some_and(|route| route.is_watched(file.inode))
-    }
-
-    /// Whether there is exactly one open file for it on this machine.
-    pub fn is_open_once(&self, file: FileId) -> bool {
-        self.writers.is_open_once(file)
-    }
-
-    /// Until when no change to a volume's watched files can be answered without that.
-    pub fn watched_until(&self, volume: VolumeId) -> Instant {
-        self.routes.get(&volume).map(Route::watched_until).unwrap_or_default()
-    }
-
-    /// Until when local processes may put writes to a volume in their logs without waiting.
-    ///
-    /// The shell shows this to them before it next calls [`Self::set_time`], and then hands in all
-    /// that they logged before any message. A permit that has been taken back is then out of use.
-    pub fn permit(&self, volume: VolumeId) -> Option<(Epoch, Instant)> {
-        let epoch = self.routes.get(&volume)?.permit()?;
-        let open = self.primaries.get(&volume)?.allows_logging()
-            && !self.replicator.space_low(volume)
-            && !self.replicator.is_nearly_full();
-        open.then(|| (epoch, self.replicator.lease(volume)))
-    }
-
-    /// A number that changes whenever a path may come to lead to another directory, or to be closed
-    /// to someone: by the map, or in a volume that this node [leads](Self::leads).
-    pub const fn shape(&self) -> u64 {
-        self.shared.shape
-    }
-
-    /// Whether this node may answer for a volume from its own state just now (R10).
-    pub fn leads(&self, volume: VolumeId) -> bool {
-        self.primaries.contains_key(&volume) && self.shared.now < self.replicator.lease(volume)
-    }
-
-    /// Whether a process has been fenced on any volume, and so must wait for its writes' answers.
-    pub fn is_fenced(&self, process: ProcessId) -> bool {
-        self.writers.is_fenced(process)
-    }
-
-    /// Whether every change that a local process has been told of is committed, so that stopping
-    /// now would fence nobody for a lost write.
-    pub fn is_settled(&self) -> bool {
-        self.writers.is_settled()
-    }
-
-    /// The processes that are remembered, and whose exits must be reported.
-    pub fn processes(&self) -> Vec<ProcessId> {
-        self.writers.processes()
-    }
-
-    /// Every volume, and who holds it as far as this node knows.
-    pub fn holders(&self) -> impl Iterator<Item = (VolumeId, &[NodeId])> {
-        self.namespace.rows().map(|(volume, row)| (volume, &*row.copies))
-    }
-
-    /// One volume's entry in the map, as far as this node knows it.
-    pub fn placement(&self, volume: VolumeId) -> Option<Placement> {
-        self.namespace.placement(volume)
-    }
-
-    /// The entry of the volume that holds the file at the end of these names.
-    pub fn locate(&self, path: &[Name]) -> Option<Placement> {
-        self.namespace.locate(path)
-    }
-
-    /// How the copies that this node holds are.
-    pub fn copies(&self) -> Vec<replication::VolumeStatus> {
-        self.replicator.status(self.shared.now).volumes
-    }
-
-    /// A report for the operator.
-    pub fn status(&self) -> Status {
-        Status {
-            node: self.shared.config.node,
-            replication: self.replicator.status(self.shared.now),
-            routes: self.routes.values().map(Route::status).collect(),
-            fenced_processes: self.writers.fenced_processes(),
-            counters: self.shared.counters,
-        }
     }
 
     /// The journal, for the shell to flush.

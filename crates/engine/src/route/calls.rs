@@ -177,7 +177,12 @@ impl Route {
     }
 
     /// Whether a call may still take effect.
-    fn admit<L: Ledger>(&self, call: &Call, writers: &mut Writers<L>, now: Instant) -> Answer {
+    pub(super) fn admit<L: Ledger>(
+        &self,
+        call: &Call,
+        writers: &mut Writers<L>,
+        now: Instant,
+    ) -> Answer {
         if let Arrival::Logged(epoch) = call.arrival
             && self.accepts_logged.is_none_or(|(accepted, until)| accepted != epoch || now > until)
         {
@@ -359,7 +364,7 @@ impl Route {
     }
 
     /// Frees what a sent call held.
-    fn retire<L: Ledger>(&mut self, sent: Sent, writers: &mut Writers<L>) -> Pending {
+    pub(super) fn retire<L: Ledger>(&mut self, sent: Sent, writers: &mut Writers<L>) -> Pending {
         if let Once::Slot(slot) = sent.once {
             self.slots.free.push(slot);
         }
@@ -368,7 +373,7 @@ impl Route {
         sent.pending
     }
 
-    fn finish<L: Ledger>(
+    pub(super) fn finish<L: Ledger>(
         &mut self,
         pending: Pending,
         answer: Answer,
@@ -404,137 +409,6 @@ impl Route {
             let wait = Wait { arrived, deadline, behind, met_silence, has_failed };
             shared.stalls.note_answer(call, role, wait, shared.now);
         }
-    }
-
-    /// Fails a change that may or may not have been made.
-    fn finish_in_doubt<L: Ledger>(
-        &mut self,
-        pending: Pending,
-        writers: &mut Writers<L>,
-        shared: &mut Shared,
-    ) {
-        if pending.id.is_some() && !is_unlock(&pending.call) {
-            writers.doubt(pending.call.caller.process, self.volume);
-            shared.counters.fences += 1;
-        }
-        self.finish(pending, Err(Errno::EIO), writers, shared);
-    }
-
-    /// Fails a call that has changed nothing.
-    fn time_out<L: Ledger>(
-        &mut self,
-        pending: Pending,
-        writers: &mut Writers<L>,
-        shared: &mut Shared,
-    ) {
-        shared.counters.timeouts += 1;
-        if is_unlock(&pending.call) {
-            self.end_session(writers, shared);
-        }
-        self.finish(pending, Err(Errno::EIO), writers, shared);
-    }
-
-    /// Takes back the calls of a session that has ended. Those that change nothing start again, as
-    /// do those for locks: whatever they took went with the session.
-    pub(super) fn recall_sent<L: Ledger>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
-        for sent in std::mem::take(&mut self.sent).into_values().rev() {
-            let pending = self.retire(sent, writers);
-            match &pending.call.op {
-                _ if pending.interrupted => {
-                    self.finish(pending, Err(Errno::EINTR), writers, shared);
-                }
-                _ if is_unlock(&pending.call) => {
-                    self.finish(pending, Ok(Reply::Done), writers, shared);
-                }
-                Op::Lock { .. } => self.queued.push_front(pending),
-                op if op.mutates() => self.finish_in_doubt(pending, writers, shared),
-                _ => self.queued.push_front(pending),
-            }
-        }
-    }
-
-    /// Fails the logged writes that the last primary did not take and the next must not (R8).
-    pub(super) fn refuse_stale_calls<L: Ledger>(
-        &mut self,
-        writers: &mut Writers<L>,
-        shared: &mut Shared,
-    ) {
-        let mut is_stale = |sent: &Sent| {
-            let call = &sent.pending.call;
-            matches!(call.arrival, Arrival::Logged(_))
-                && self.admit(call, writers, shared.now).is_err()
-        };
-        let stale: Vec<_> = self
-            .sent
-            .iter()
-            .filter(|(_, sent)| is_stale(sent))
-            .map(|(&ticket, _)| ticket)
-            .collect();
-        for ticket in stale {
-            let sent = self.sent.remove(&ticket).expect("it was just found");
-            let pending = self.retire(sent, writers);
-            self.finish(pending, Err(Errno::EIO), writers, shared);
-        }
-    }
-
-    pub(super) fn release_paused(&mut self, shared: &mut Shared) {
-        while let Some(first) = self.paused.first_entry() {
-            let (at, id) = *first.key();
-            if at > shared.now {
-                return shared.wake_at(at);
-            }
-            shared.answers.push_back((id, first.remove()));
-        }
-    }
-
-    /// The waits for locks that have been sent and not answered, even if they were interrupted.
-    pub(super) fn lock_waits(&self) -> Vec<Ticket> {
-        let is_wait = |sent: &Sent| matches!(sent.pending.call.op, Op::Lock { wait: true, .. });
-        self.sent.iter().filter(|(_, sent)| is_wait(sent)).map(|(&ticket, _)| ticket).collect()
-    }
-
-    /// A wait for a lock lasts for as long as the primary is heard from.
-    pub(super) fn prolong_lock_waits(&mut self, heard: Instant) {
-        for Sent { pending, .. } in self.sent.values_mut() {
-            if pending.waits_for_lock() {
-                pending.deadline = pending.deadline.max(heard + CALL_DEADLINE);
-            }
-        }
-    }
-
-    pub(super) fn expire_calls<L: Ledger>(
-        &mut self,
-        writers: &mut Writers<L>,
-        shared: &mut Shared,
-    ) {
-        let now = shared.now;
-        let sent = self.sent.values().map(|sent| &sent.pending);
-        let Some(deadline) = self.queued.iter().chain(sent).map(|it| it.deadline).min() else {
-            return;
-        };
-        if now < deadline {
-            return shared.wake_at(deadline);
-        }
-
-        if (now >= self.valid_until || self.is_silent(now)) && !self.unreachable {
-            tracing::warn!(volume = %self.volume, "no primary answers: calls fail until one does");
-            self.unreachable = true;
-        }
-        let is_late = |pending: &Pending| now >= pending.deadline;
-        if self.sent.values().any(|sent| is_late(&sent.pending) && sent.once != Once::Harmless) {
-            self.end_session(writers, shared);
-        }
-        let sent: Vec<_> = self.sent.extract_if(.., |_, sent| is_late(&sent.pending)).collect();
-        let mut late: Vec<_> =
-            sent.into_iter().map(|(_, sent)| self.retire(sent, writers)).collect();
-        for pending in std::mem::take(&mut self.queued) {
-            if is_late(&pending) { late.push(pending) } else { self.queued.push_back(pending) }
-        }
-        for pending in late {
-            self.time_out(pending, writers, shared);
-        }
-        self.pump(writers, shared);
-        shared.wake_soon();
     }
 
     /// Whether a create that was sent before this ticket may yet open a file.
@@ -573,7 +447,7 @@ fn unlocking(call: &Call, lock: Lock) -> Call {
 }
 
 impl Pending {
-    fn waits_for_lock(&self) -> bool {
+    pub(super) fn waits_for_lock(&self) -> bool {
         matches!(self.call.op, Op::Lock { wait: true, .. }) && !self.interrupted
     }
 }

@@ -11,6 +11,7 @@ mod cache;
 mod calls;
 mod leases;
 mod session;
+mod unanswered;
 mod watches;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

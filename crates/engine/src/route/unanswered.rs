@@ -1,0 +1,141 @@
+//! What becomes of a call that its primary has not answered: it waits on, is taken back, or fails.
+
+use super::barriers::is_unlock;
+use super::{Pending, Route, Sent};
+use crate::Shared;
+use crate::message::{Once, Ticket};
+use crate::writers::Writers;
+use emberfs_types::{Arrival, CALL_DEADLINE, Errno, Instant, Ledger, Op, Reply};
+
+impl Route {
+    /// Fails a change that may or may not have been made.
+    pub(super) fn finish_in_doubt<L: Ledger>(
+        &mut self,
+        pending: Pending,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        if pending.id.is_some() && !is_unlock(&pending.call) {
+            writers.doubt(pending.call.caller.process, self.volume);
+            shared.counters.fences += 1;
+        }
+        self.finish(pending, Err(Errno::EIO), writers, shared);
+    }
+
+    /// Fails a call that has changed nothing.
+    pub(super) fn time_out<L: Ledger>(
+        &mut self,
+        pending: Pending,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        shared.counters.timeouts += 1;
+        if is_unlock(&pending.call) {
+            self.end_session(writers, shared);
+        }
+        self.finish(pending, Err(Errno::EIO), writers, shared);
+    }
+
+    /// Takes back the calls of a session that has ended. Those that change nothing start again, as
+    /// do those for locks: whatever they took went with the session.
+    pub(super) fn recall_sent<L: Ledger>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
+        for sent in std::mem::take(&mut self.sent).into_values().rev() {
+            let pending = self.retire(sent, writers);
+            match &pending.call.op {
+                _ if pending.interrupted => {
+                    self.finish(pending, Err(Errno::EINTR), writers, shared);
+                }
+                _ if is_unlock(&pending.call) => {
+                    self.finish(pending, Ok(Reply::Done), writers, shared);
+                }
+                Op::Lock { .. } => self.queued.push_front(pending),
+                op if op.mutates() => self.finish_in_doubt(pending, writers, shared),
+                _ => self.queued.push_front(pending),
+            }
+        }
+    }
+
+    /// Fails the logged writes that the last primary did not take and the next must not (R8).
+    pub(super) fn refuse_stale_calls<L: Ledger>(
+        &mut self,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let mut is_stale = |sent: &Sent| {
+            let call = &sent.pending.call;
+            matches!(call.arrival, Arrival::Logged(_))
+                && self.admit(call, writers, shared.now).is_err()
+        };
+        let stale: Vec<_> = self
+            .sent
+            .iter()
+            .filter(|(_, sent)| is_stale(sent))
+            .map(|(&ticket, _)| ticket)
+            .collect();
+        for ticket in stale {
+            let sent = self.sent.remove(&ticket).expect("it was just found");
+            let pending = self.retire(sent, writers);
+            self.finish(pending, Err(Errno::EIO), writers, shared);
+        }
+    }
+
+    pub(super) fn release_paused(&mut self, shared: &mut Shared) {
+        while let Some(first) = self.paused.first_entry() {
+            let (at, id) = *first.key();
+            if at > shared.now {
+                return shared.wake_at(at);
+            }
+            shared.answers.push_back((id, first.remove()));
+        }
+    }
+
+    /// The waits for locks that have been sent and not answered, even if they were interrupted.
+    pub(super) fn lock_waits(&self) -> Vec<Ticket> {
+        let is_wait = |sent: &Sent| matches!(sent.pending.call.op, Op::Lock { wait: true, .. });
+        self.sent.iter().filter(|(_, sent)| is_wait(sent)).map(|(&ticket, _)| ticket).collect()
+    }
+
+    /// A wait for a lock lasts for as long as the primary is heard from.
+    pub(super) fn prolong_lock_waits(&mut self, heard: Instant) {
+        for Sent { pending, .. } in self.sent.values_mut() {
+            if pending.waits_for_lock() {
+                pending.deadline = pending.deadline.max(heard + CALL_DEADLINE);
+            }
+        }
+    }
+
+    pub(super) fn expire_calls<L: Ledger>(
+        &mut self,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let now = shared.now;
+        let sent = self.sent.values().map(|sent| &sent.pending);
+        let Some(deadline) = self.queued.iter().chain(sent).map(|it| it.deadline).min() else {
+            return;
+        };
+        if now < deadline {
+            return shared.wake_at(deadline);
+        }
+
+        if (now >= self.valid_until || self.is_silent(now)) && !self.unreachable {
+            tracing::warn!(volume = %self.volume, "no primary answers: calls fail until one does");
+            self.unreachable = true;
+        }
+        let is_late = |pending: &Pending| now >= pending.deadline;
+        if self.sent.values().any(|sent| is_late(&sent.pending) && sent.once != Once::Harmless) {
+            self.end_session(writers, shared);
+        }
+        let sent: Vec<_> = self.sent.extract_if(.., |_, sent| is_late(&sent.pending)).collect();
+        let mut late: Vec<_> =
+            sent.into_iter().map(|(_, sent)| self.retire(sent, writers)).collect();
+        for pending in std::mem::take(&mut self.queued) {
+            if is_late(&pending) { late.push(pending) } else { self.queued.push_back(pending) }
+        }
+        for pending in late {
+            self.time_out(pending, writers, shared);
+        }
+        self.pump(writers, shared);
+        shared.wake_soon();
+    }
+}
