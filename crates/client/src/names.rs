@@ -169,8 +169,12 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     let ticket =
         |link: &Link| place.process.mounts.path_of(place.mount, &link.knock(binding).name());
     // A blank's mode and its being synchronous were settled when it was made.
-    let suits_blank =
-        matches!(flags & (libc::O_ACCMODE | libc::O_SYNC), libc::O_WRONLY | libc::O_RDWR);
+    let suits_blank = match flags & (libc::O_ACCMODE | libc::O_SYNC) {
+        libc::O_WRONLY => true,
+        // It would not be told of others' appends, and would count its raw ones from too early.
+        libc::O_RDWR => flags & libc::O_APPEND == 0,
+        _ => false,
+    };
     place.process.serve(place.mount, |link| {
         let blanks = suits_blank.then(|| link.blanks()).flatten();
         let call =

@@ -89,3 +89,19 @@ fn a_raw_append_counts_its_offset_from_where_the_library_left_the_end() {
         }
     });
 }
+
+#[test]
+fn raw_appends_that_take_turns_on_one_machine_count_each_other() {
+    check(|dir, _| {
+        wait_until_served(dir, || drop(fs::metadata(dir)));
+        for round in 0..OPENS {
+            let path = dir.join(round.to_string());
+            let open = || File::options().read(true).append(true).create(true).open(&path).unwrap();
+            let files = [open(), open()];
+            for (file, end) in files.iter().cycle().zip(1..=4) {
+                rustix::io::write(file, b"x").unwrap();
+                assert_eq!(rustix::fs::tell(file), Ok(end), "round {round}");
+            }
+        }
+    });
+}
