@@ -87,6 +87,8 @@ enum Truncation {
 struct Refresh {
     outdated: Outdated,
     follows_truncation: bool,
+    /// The reply to a truncation is among those `held`.
+    holds_truncation: bool,
     held: Vec<Parcel>,
     appends: Vec<CallId>,
     /// How many rounds it has lasted.
@@ -211,8 +213,10 @@ impl Memory {
         )
     }
 
+    /// Whether the kernel is waiting for the reply to a truncation, and so keeps no attributes.
     pub fn is_truncating(&self, file: FileId) -> bool {
         matches!(self.truncations.get(&file), Some(Truncation::Asked(_)))
+            || self.refreshes.get(&file).into_iter().flatten().any(|it| it.holds_truncation)
     }
 
     /// Gives the result of a truncation the size in any later news, and keeps older news from undoing it.
@@ -224,6 +228,10 @@ impl Memory {
         }
         for Refresh { outdated, .. } in self.refreshes.get_mut(&file).into_iter().flatten() {
             outdated.size = outdated.size.min(inode.size);
+        }
+        let is_held = !self.has_pages(file);
+        if let Some(last) = self.refreshes.get_mut(&file).and_then(|it| it.last_mut()) {
+            last.holds_truncation |= is_held;
         }
     }
 
@@ -238,8 +246,9 @@ impl Memory {
             Some(Truncation::Answered) => self.truncations.remove(&file).is_some(),
             None => false,
         };
-        let (held, appends) = Default::default();
-        let refresh = Refresh { outdated, follows_truncation, held, appends, rounds: 0 };
+        let (holds_truncation, held, appends, rounds) = Default::default();
+        let refresh =
+            Refresh { outdated, follows_truncation, holds_truncation, held, appends, rounds };
         match self.refreshes.get_mut(&file).map(Vec::as_mut_slice) {
             None => self.begin(refresh),
             // The last may be holding the reply to the truncation.
@@ -343,6 +352,7 @@ impl Memory {
             refresh.rounds += 1;
             if refresh.rounds > HOLD_ROUNDS {
                 refresh.held.drain(..).for_each(Parcel::deliver);
+                refresh.holds_truncation = false;
                 self.raised.extend(refresh.appends.drain(..));
             }
         }
@@ -399,6 +409,8 @@ impl Link {
 
 #[cfg(test)]
 mod tests {
+    use emberfs_types::{Kind, Timestamp};
+
     use super::*;
 
     /// Whether an open at `size` waits for the warden, after answers that gave these sizes.
@@ -410,11 +422,30 @@ mod tests {
         memory.refreshes.drain().count() > 0
     }
 
+    fn with_warden() -> (Memory, UnixStream) {
+        let (stream, warden) = UnixStream::pair().unwrap();
+        let link = Link { stream, pid: 0, unsent: Vec::new(), unread: Vec::new() };
+        (Memory { warden: Some(link), ..Memory::default() }, warden)
+    }
+
+    /// The refresh would go on looking until the kernel had the reply that waits for it.
+    #[test]
+    fn a_truncation_lasts_for_as_long_as_its_reply_is_held() {
+        let ((mut memory, mut warden), file) = (with_warden(), FileId::ROOT);
+        memory.correct(file, 1, true);
+        memory.truncating(file);
+        memory.truncated(file, Some(&mut Inode::empty(Kind::File, 0, Timestamp::default())));
+        assert!(memory.holding(file).is_some() && memory.is_truncating(file));
+
+        warden.write_all(&warden::frame(&Report::Refreshed(file))).unwrap();
+        memory.warden.as_ref().unwrap().stream.set_nonblocking(true).unwrap();
+        memory.hear_warden();
+        assert!(!memory.is_truncating(file));
+    }
+
     #[test]
     fn an_open_corrects_the_size_unless_every_answer_since_the_last_open_gave_it() {
-        let (stream, _warden) = UnixStream::pair().unwrap();
-        let link = Link { stream, pid: 0, unsent: Vec::new(), unread: Vec::new() };
-        let memory = &mut Memory { warden: Some(link), ..Memory::default() };
+        let (memory, _warden) = &mut with_warden();
         assert!(!corrects(memory, &[1, 1], 1));
         assert!(!corrects(memory, &[2, 2], 2));
         assert!(corrects(memory, &[2, 2], 3));
