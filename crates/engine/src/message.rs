@@ -141,6 +141,8 @@ pub(crate) struct Ask {
     pub hurry: bool,
     /// The caller has heard already: this is a logged write, or a leased one.
     pub told: bool,
+    /// Its node watches the file, which it may have begun to do under a lease and so not have said.
+    pub watched: bool,
 }
 
 /// What keeps a call from being applied twice (R6).

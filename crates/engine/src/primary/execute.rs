@@ -128,6 +128,7 @@ impl Primary {
             role: Role::None,
             hurry: false,
             told: false,
+            watched: false,
         };
         let job = Job { node, session, ask, arrived: env.shared.now };
         if let Ok(Some(Outcome { answer, shows, .. })) = self.plan(&job, env)
@@ -276,6 +277,8 @@ impl Primary {
         if let (Role::Remember, Ok(reply)) = (ask.role, &answer) {
             let inode = if let Reply::Found(file, _) = reply { file.inode } else { ask.inode };
             self.watch(job.node, inode, ask.ticket);
+        } else if ask.watched && ask.role == Role::None && ask.op.changes_contents() {
+            self.watch(job.node, ask.inode, ask.ticket);
         }
 
         let mut grants = Vec::new();

@@ -234,7 +234,8 @@ impl Route {
             }
         }
         let (after, hurry) = (self.leased_count, unconfirmed.is_some());
-        let sent = Sent { pending, once, after, hurry, at: shared.now, unconfirmed, lock };
+        let watched = self.is_watched(call.file.inode);
+        let sent = Sent { pending, once, after, hurry, watched, at: shared.now, unconfirmed, lock };
         let ticket = self.next_ticket;
         self.next_ticket += 1;
         self.ship_lingering(shared);
@@ -471,6 +472,7 @@ impl Sent {
             role: self.pending.role,
             hurry: *hurry,
             told,
+            watched: self.watched,
         }
     }
 }

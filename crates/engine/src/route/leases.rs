@@ -79,6 +79,7 @@ impl Route {
             role: if role == Role::None { role } else { Role::Plain },
             hurry: false,
             told: true,
+            watched: self.is_watched(call.file.inode),
         };
         self.next_ticket += 1;
         self.leased_count += 1;

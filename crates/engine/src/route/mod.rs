@@ -52,6 +52,7 @@ struct Sent {
     once: Once,
     after: u64,
     hurry: bool,
+    watched: bool,
     at: Instant,
     /// Ledger slots for a hurried change, and for the lock that it may take.
     unconfirmed: Option<Slot>,

@@ -1,7 +1,8 @@
 //! Watches at their holder: the files that this node's kernel remembers something of.
 //!
 //! The primary learns of a watch from the call that begins it. If a lease has answered that call,
-//! nobody else can change the file yet, and it learns when the lease is returned.
+//! no other node can change the file yet. It learns when the lease is returned, or from a change
+//! that this node's library makes meanwhile.
 
 use emberfs_types::{Call, FileId, InodeId, Instant, Ledger, Op, Outdated, Position, Role};
 

@@ -78,6 +78,25 @@ fn a_write_under_the_lock_of_another_process_waits_for_itself() {
 }
 
 #[test]
+fn a_watch_that_began_under_a_write_lease_hears_of_its_own_nodes_library() {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    let writer = rig.open(D, file);
+    for _ in 0..3 {
+        rig.call(writer, write("old")).unwrap();
+        rig.call(writer, Op::Sync).unwrap();
+    }
+    let watcher = rig.open(D, file);
+    rig.call_as(Role::Remember, watcher, Op::Open { access: 4 }).unwrap();
+    rig.call(writer, write("new")).unwrap();
+    let call = rig.begin(writer, Op::Sync);
+    rig.run(A_WHILE);
+    assert_eq!(rig.answer(call), None);
+    assert_eq!(rig.refresh(D), Some(3));
+    rig.finish(call).unwrap();
+}
+
+#[test]
 fn nobody_waits_for_a_kernel_that_has_closed_the_file() {
     let mut rig = Rig::new();
     let (writer, watcher) = watched(&mut rig);
