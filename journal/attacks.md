@@ -316,3 +316,44 @@ All by reading.
 
 Not reached: a hostile process against a running node's staged writes, the asynchronous flush under a real power
 cut or on file systems other than the tests', and versions of etcd whose restore might keep its log.
+
+# Attacking blinding, the warden's process, readable blanks and trails
+
+Mostly with small programs on `emberfs dev`, on a busy machine. Each fix has a test that failed before it,
+but for the last, whose evidence is its figures.
+
+## Found and fixed
+
+1. **A node with thousands of open files did not get through a takeover.** With 6,000, every call on the
+   volume still gave `EIO` nine seconds after the kill. The new primary has each file looked up, and those
+   lookups wait until the warden's deadline is put off. All 256 of its threads waited so, and none was left to
+   read that order. One now stays at the desk. Files that somebody waits for are revealed first.
+2. **Old pages outlasted a frozen daemon**, with 3,000 files in the page cache. Each file had a thread, so each
+   seemed slow and was cut into more threads, and the blinding came late. One thread now sweeps 64 files.
+3. **A killed warden left an empty directory.** The supervisor unmounted, so every name gave `ENOENT`. The dead
+   mount now stays, and gives `ENOTCONN`.
+4. **Truncating a shared file took a second**, as the audit saw. Its reply was held for a refresh, whose lookups
+   the kernel does not keep until it has that reply. Forty processes on four mounts, a fifth of whose calls
+   truncate, made 266 calls in 8 s, and 32,483 afterwards (one run each).
+
+## Open
+
+- `FIONREAD`, and a lock whose range is counted from `SEEK_END`, go by the size that the kernel last saw. On a
+  file that the library opened that is old. On a blind file it should be huge, which we did not try.
+- `F_GETFL` through the library hides a program's own `O_NOFOLLOW` on a file that can be read.
+- Revealing 6,000 files took over a second, and an append that begins on one meanwhile gets `EIO`. We did not
+  find at how many files blinding outlasts its half second.
+- By reading: under `RLIMIT_FSIZE`, an append on a blind file raises `SIGXFSZ` as well.
+
+## Tried, and held
+
+| attack | what was seen |
+| --- | --- |
+| Fifteen kinds of call in loops, through a takeover (with and without the library), five handovers and short pauses | No error, no huge size or offset, no short `sendfile`, and no fault in a mapping. |
+| The same, with the node cut off or its daemon restarted | Only `EIO`, and `SIGBUS` in the mapping of a node that was cut off for 5 s. Nothing stayed blind. |
+| All of a node's processes frozen; its opener frozen and killed; its daemon killed under a frozen warden and supervisor | No wrong answer, and nothing hung afterwards. |
+| Raw reads, stdio, `sendfile`, `splice`, `copy_file_range`, mappings, four kinds of lock, `/dev/fd` and `exec` on blanks and tickets, compared with tmpfs | The same, but for the above and what semantics.md says of raw appends and of a blank's mappings. |
+| A trail's directory moved, removed, replaced or closed from another machine; a change of user | The same as tmpfs. |
+
+Not reached: trails across a takeover, a new volume or a mount, and a read at the end of a file whose write
+is then lost (all by reading only); the guesses of `stalls.rs` under two faults; and io_uring.
