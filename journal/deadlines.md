@@ -72,9 +72,10 @@ What is left is the guess itself, and it is a real loss. Just after a long wait,
 wait too gets `EIO` early where it would have been answered, and its directory then fails at once for 300 ms. That is in
 about one of the simulator's runs in 500 as it begins to read back ([changed-tests.md](changed-tests.md)).
 
-And three waits in one call can still pass 5 s if the primary is heard throughout, and the first two last under
-2.25 s each. The first form of `a_path_has_five_seconds…` did that by losing only the requests. It passed while stalls
-added up from 1.5 s, and when we gave that up we changed its fault to a cut, which is looser.
+Giving up the rule of 1.5 s had left a hole: three waits in one call could pass 5 s if only its requests were lost, and the
+primary was heard throughout. `a_path_has_five_seconds…` showed it, and for an hour we had that test use a cut instead.
+The route cannot tell a lost request from a slow one, but the primary can: it says whether what it answers was a repeat.
+Such a wait now counts as an outage, and the test has its first form again.
 
 ## The result
 

@@ -143,6 +143,8 @@ pub(crate) struct Ask {
     pub told: bool,
     /// Its node watches the file, which it may have begun to do under a lease and so not have said.
     pub watched: bool,
+    /// It has been sent before.
+    pub repeated: bool,
 }
 
 /// What keeps a call from being applied twice (R6).
@@ -217,11 +219,14 @@ pub(crate) struct Answered {
     /// How long to keep the answer from the caller, to pace it.
     pub pause: Duration,
     pub grants: Vec<Grant>,
+    /// It answers a repeat, so the first request or its answer was lost.
+    pub repeated: bool,
 }
 
 impl Answered {
-    pub fn plain(ticket: Ticket, answer: Answer) -> Self {
-        Self { ticket, answer, unconfirmed: None, pause: Duration::ZERO, grants: Vec::new() }
+    pub fn plain(&Ask { ticket, repeated, .. }: &Ask, answer: Answer) -> Self {
+        let (unconfirmed, pause, grants) = (None, Duration::ZERO, Vec::new());
+        Self { ticket, answer, unconfirmed, pause, grants, repeated }
     }
 }
 

@@ -43,7 +43,7 @@ pub(crate) struct Wait {
     pub arrived: Instant,
     pub deadline: Instant,
     pub behind: Option<Stall>,
-    /// The primary was silent for some of it.
+    /// The primary was silent for some of it, or the call did not get through.
     pub met_silence: bool,
     pub has_failed: bool,
 }

@@ -129,6 +129,7 @@ impl Primary {
             hurry: false,
             told: false,
             watched: false,
+            repeated: false,
         };
         let job = Job { node, session, ask, arrived: env.shared.now };
         if let Ok(Some(Outcome { answer, shows, .. })) = self.plan(&job, env)
@@ -357,7 +358,7 @@ impl Primary {
         let mut shows = shows.max(self.last_ending);
         let Job { node, session, ref ask, .. } = *job;
         let now = env.shared.now;
-        let mut answered = Answered { grants, ..Answered::plain(ask.ticket, answer) };
+        let mut answered = Answered { grants, ..Answered::plain(ask, answer) };
         env.shared.counters.executed += 1;
         self.sessions
             .get_mut(&node)

@@ -225,7 +225,7 @@ impl Primary {
         }
         let earlier = session.earlier_answer(&job.ask);
         if let Some(answer) = earlier.filter(|_| !is_planted(Bug::ApplyResendTwice)) {
-            let answered = ToSession::Answered(Answered::plain(ticket, answer));
+            let answered = ToSession::Answered(Answered::plain(&job.ask, answer));
             let response = Response::In(job.session, answered);
             match self.awaited_by(&job) {
                 Some(needs) => {

@@ -128,7 +128,17 @@ impl Route {
         let behind = id.and_then(|_| shared.stalls.behind(&call, role, arrived));
         let deadline = behind.map_or(deadline, |stall| deadline.min(stall.deadline(arrived)));
         let (interrupted, crossed) = (false, false);
-        let pending = Pending { id, call, role, arrived, deadline, behind, interrupted, crossed };
+        let pending = Pending {
+            id,
+            call,
+            role,
+            arrived,
+            deadline,
+            behind,
+            was_lost: false,
+            interrupted,
+            crossed,
+        };
         let call = &pending.call;
         let blocked = self.barriers.block(call);
         self.barriers.raise(call);
@@ -264,7 +274,7 @@ impl Route {
         let mut asks: Vec<_> = leased.chain(sent).collect();
         asks.sort_by_key(|ask| ask.ticket);
         for ask in asks {
-            self.tell(InSession::Ask(ask), shared);
+            self.tell(InSession::Ask(Ask { repeated: true, ..ask }), shared);
         }
     }
 
@@ -296,11 +306,12 @@ impl Route {
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
-        let Answered { ticket, mut answer, unconfirmed, pause, grants } = answered;
+        let Answered { ticket, mut answer, unconfirmed, pause, grants, repeated } = answered;
         let Some(mut sent) = self.sent.remove(&ticket) else {
             self.take_grants(grants, None, shared);
             return self.confirm_leased(ticket, writers, shared);
         };
+        sent.pending.was_lost = repeated;
         // An answer that was long on its way shows only that the primary was there when it was asked.
         self.silent_since = self.silent_since.map(|since| since.min(sent.at));
         let call = &sent.pending.call;
@@ -406,7 +417,8 @@ impl Route {
 
     fn note_wait(&self, pending: &Pending, has_failed: bool, shared: &mut Shared) {
         if let Pending { id: Some(_), ref call, role, arrived, deadline, behind, .. } = *pending {
-            let met_silence = arrived < self.silence_ended || self.is_silent(shared.now);
+            let met_silence =
+                pending.was_lost || arrived < self.silence_ended || self.is_silent(shared.now);
             let wait = Wait { arrived, deadline, behind, met_silence, has_failed };
             shared.stalls.note_answer(call, role, wait, shared.now);
         }
@@ -473,6 +485,7 @@ impl Sent {
             hurry: *hurry,
             told,
             watched: self.watched,
+            repeated: false,
         }
     }
 }

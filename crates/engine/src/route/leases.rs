@@ -79,6 +79,7 @@ impl Route {
             role: if role == Role::None { role } else { Role::Plain },
             hurry: false,
             told: true,
+            repeated: false,
             watched: self.is_watched(call.file.inode),
         };
         self.next_ticket += 1;

@@ -37,6 +37,8 @@ struct Pending {
     deadline: Instant,
     /// What its system call may have waited for already.
     behind: Option<Stall>,
+    /// It had to be sent again to be answered.
+    was_lost: bool,
     /// It was a wait for a lock, and a signal has turned it into a last try.
     interrupted: bool,
     /// A wait for a lock is in no order with its owner's other calls, and has crossed this one, an

@@ -134,6 +134,20 @@ fn a_path_has_five_seconds_however_many_of_its_steps_are_held_up() {
     let dir = Open { file: FileId::ROOT, ..rig.create(D) };
     let began = rig.now();
     for name in ["a", "b"] {
+        assert_eq!(delayed(&mut rig, dir, lookup(name), 1600), Err(Errno::ENOENT));
+        rig.call_as(Role::Plain, dir, Op::GetAttr).unwrap();
+    }
+    rig.lose(|_, _, message| message.contains("Ask"));
+    assert_eq!(rig.call_as(Role::Plain, dir, create("c")), Err(Errno::EIO));
+    assert_in_time(&rig, began);
+}
+
+#[test]
+fn a_path_has_five_seconds_however_often_its_node_is_cut_off() {
+    let mut rig = Rig::new();
+    let dir = Open { file: FileId::ROOT, ..rig.create(D) };
+    let began = rig.now();
+    for name in ["a", "b"] {
         rig.lose(|from, _, _| from == D);
         let step = rig.begin_mounted(dir, lookup(name));
         rig.run(Duration::from_millis(1600));
@@ -154,7 +168,12 @@ fn calls_that_are_only_slow_do_not_fail_however_long_that_lasts() {
     rig.call_as(Role::Plain, open, durable()).unwrap();
     rig.heal();
     for millis in [400, 400, 400, 400, 400, 1200, 1800, 900, 1200, 1800, 900] {
-        delayed(&mut rig, open, durable(), millis).unwrap();
+        rig.hung = vec![A, B, C];
+        let call = rig.begin_mounted(open, durable());
+        rig.run(Duration::from_millis(millis));
+        assert_eq!(rig.answer(call), None);
+        rig.hung.clear();
+        rig.finish(call).unwrap();
     }
 }
 
