@@ -320,7 +320,7 @@ cut or on file systems other than the tests', and versions of etcd whose restore
 # Attacking blinding, the warden's process, readable blanks and trails
 
 Mostly with small programs on `emberfs dev`, on a busy machine. Each fix has a test that failed before it,
-but for the last, whose evidence is its figures.
+but for the fourth, whose evidence is its figures.
 
 ## Found and fixed
 
@@ -335,14 +335,20 @@ but for the last, whose evidence is its figures.
 4. **Truncating a shared file took a second**, as the audit saw. Its reply was held for a refresh, whose lookups
    the kernel does not keep until it has that reply. Forty processes on four mounts, a fifth of whose calls
    truncate, made 266 calls in 8 s, and 32,483 afterwards (one run each).
+5. **`sendfile` gave zeros after a blind spell or a restart**, as the audit saw too. The kernel takes a lookup's
+   size before it drops the pages. Reading a delayed page again was not enough: one run in about fifty still had
+   zeros. Now the warden's lookups also show no size beyond a padded page, and a refresh raises the rest.
+   Our first such cap outlived the watch and gave an old end of file, which an existing test caught. A reveal
+   could also fail behind a page that was being read, since every lookup brought a new `mtime`.
 
 ## Open
 
 - `FIONREAD`, and a lock whose range is counted from `SEEK_END`, go by the size that the kernel last saw. On a
   file that the library opened that is old. On a blind file it should be huge, which we did not try.
 - `F_GETFL` through the library hides a program's own `O_NOFOLLOW` on a file that can be read.
-- Revealing 6,000 files took over a second, and an append that begins on one meanwhile gets `EIO`. We did not
-  find at how many files blinding outlasts its half second.
+- Revealing 6,000 files took over a second, and an append that begins on one meanwhile gets `EIO`. With pages
+  of them all, a takeover's first call took 3.6 to 3.9 s, and once, under more load, calls gave `EIO` for a
+  moment. We did not find at how many files blinding outlasts its half second.
 - By reading: under `RLIMIT_FSIZE`, an append on a blind file raises `SIGXFSZ` as well.
 
 ## Tried, and held

@@ -16,7 +16,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
-use emberfs_types::{CallId, FileId, Inode, Instant, Outdated, Position, VolumeId};
+use emberfs_types::{CallId, FileId, Inode, Instant, Outdated, Position, Timestamp, VolumeId};
 use rustc_hash::FxHashMap;
 
 use crate::device::Parcel;
@@ -53,6 +53,9 @@ pub struct Memory {
     revealing: BTreeSet<FileId>,
     /// The least and the greatest size in the answers since each file was last opened.
     shown: FxHashMap<FileId, (u64, u64)>,
+    /// The most that the warden's lookups may show of files with pages. It lasts only while they are
+    /// watched without a break, so no change beyond it has been answered.
+    caps: FxHashMap<FileId, u64>,
     truncations: FxHashMap<FileId, Truncation>,
     /// By file, the refresh that the warden is making, and at most two more to come.
     refreshes: FxHashMap<FileId, Vec<Refresh>>,
@@ -166,6 +169,32 @@ impl Memory {
         self.blind.contains(&file) || self.revealing.contains(&file) || self.lapsing(file).is_some()
     }
 
+    /// Notes that the kernel may have a page that is padded from here on.
+    pub fn cap(&mut self, file: FileId, end: u64) {
+        if self.has_pages(file) {
+            self.caps.entry(file).and_modify(|cap| *cap = end.min(*cap)).or_insert(end);
+        }
+    }
+
+    /// Notes that the kernel has itself changed a file, and must not be set back.
+    pub fn uncap(&mut self, file: FileId) {
+        self.caps.remove(&file);
+    }
+
+    /// Makes the answer to a lookup of the warden's safe. The kernel takes its size before it drops the
+    /// pages, so the rest of a greater one is left to a refresh.
+    pub fn looked_at(&mut self, file: FileId, inode: &mut Inode) {
+        // To be revealed while a page is being read, a file must look the same twice.
+        if self.revealing.contains(&file) && self.has_pages(file) {
+            self.cap(file, inode.size);
+            inode.mtime = Timestamp::default();
+        }
+        if let Some(&cap) = self.caps.get(&file).filter(|&&cap| cap < inode.size) {
+            self.correct(file, inode.size, false);
+            inode.size = cap;
+        }
+    }
+
     /// Notes the size that an answer gives the kernel.
     pub fn shown(&mut self, file: FileId, size: u64) {
         if self.shown.len() == SHOWN_MAX {
@@ -221,6 +250,7 @@ impl Memory {
 
     /// Gives the result of a truncation the size in any later news, and keeps older news from undoing it.
     pub fn truncated(&mut self, file: FileId, result: Option<&mut Inode>) {
+        self.uncap(file);
         let asked = self.truncations.insert(file, Truncation::Answered);
         let Some(inode) = result else { return };
         if let Some(Truncation::Asked(Some(size))) = asked {
@@ -280,6 +310,7 @@ impl Memory {
     }
 
     fn end(&mut self, Refresh { outdated, held, appends, .. }: Refresh) {
+        self.caps.entry(outdated.file).and_modify(|cap| *cap = outdated.size.max(*cap));
         held.into_iter().for_each(Parcel::deliver);
         self.raised.extend(appends);
         self.refreshed.extend((outdated.position != Position::default()).then_some(outdated));
@@ -359,6 +390,7 @@ impl Memory {
         let closed = self.guards.files.extract_if(.., |&file, _| !watches.covers(file));
         for (file, _) in closed.collect::<Vec<_>>() {
             self.blind.remove(&file);
+            self.uncap(file);
             self.order(Order::Dismiss(file));
         }
         let mut deadlines = std::mem::take(&mut self.guards.deadlines);
@@ -377,6 +409,7 @@ impl Memory {
         // The clock is read only now, as we may have been frozen before the order was given.
         if is_behind(self) || now() >= old {
             self.blind.extend(self.guards.files_in(volume).map(|(file, _)| file));
+            self.caps.retain(|file, _| file.volume != volume);
         }
     }
 }
@@ -409,7 +442,7 @@ impl Link {
 
 #[cfg(test)]
 mod tests {
-    use emberfs_types::{Kind, Timestamp};
+    use emberfs_types::Kind;
 
     use super::*;
 

@@ -317,7 +317,11 @@ impl Warden {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
         self.has_daemon.store(true, SeqCst);
-        let files = self.guards().files.clone().into_iter().map(Some).chain([None]);
+        let files = self.guards().files.clone();
+        // The new daemon cannot know where the last one's pages are padded.
+        let paged = files.iter().filter_map(|(&file, &has_pages)| has_pages.then_some(file));
+        self.purge_and_blind(&paged.collect::<Vec<_>>());
+        let files = files.into_iter().map(Some).chain([None]);
         let reports = files.flat_map(|file| frame(&Report::Inherited(file)));
         daemon.write_all(&reports.collect::<Vec<_>>()).map(|()| daemon)
     }

@@ -311,6 +311,44 @@ fn calls_that_go_by_the_kernels_size_wait_out_a_takeover() {
     });
 }
 
+#[test]
+fn a_page_that_waits_out_a_blind_spell_does_not_pass_its_padding_for_an_append() {
+    let cluster = cluster(3);
+    let (file, other) = (open(&cluster, 2), open(&cluster, 1));
+    // The writes of a lock's holder do not wait for the watcher.
+    other.lock().unwrap();
+    cluster.pause(2).unwrap();
+    thread::sleep(LEASE_TERM);
+    thread::scope(|scope| {
+        let sent = scope.spawn(|| sendfile(&file, 0));
+        scope.spawn(|| cluster.resume(2).unwrap());
+        for end in (5..).take_while(|_| !sent.is_finished()) {
+            other.write_all_at(b"+", end).unwrap();
+            thread::sleep(Duration::from_micros(50));
+        }
+        assert_eq!(sent.join().unwrap().unwrap().trim_end_matches('+'), "saved");
+    });
+}
+
+#[test]
+fn a_page_from_before_a_restart_does_not_pass_its_padding_for_an_append() {
+    let cluster = cluster(3);
+    let (file, other) = (open(&cluster, 2), open(&cluster, 1));
+    overwrite(&other, 1 << 20, "saved");
+    other.lock().unwrap();
+    assert_eq!(sendfile(&file, 1 << 20).unwrap(), "saved");
+    cluster.kill(2).unwrap();
+    other.write_all_at(b"+", (1 << 20) + 5).unwrap();
+    thread::scope(|scope| {
+        // A page that is being read keeps a lookup from dropping those after it.
+        let waiting = scope.spawn(|| sendfile(&file, 0));
+        scope.spawn(|| cluster.start(2).unwrap());
+        while !waiting.is_finished() {
+            assert!(!sendfile(&file, 1 << 20).is_ok_and(|text| text.contains('\0')));
+        }
+    });
+}
+
 /// Thousands of open files, each with a page in the node's kernel.
 fn crowd(cluster: &Cluster, node: u32) -> Vec<File> {
     let limit = getrlimit(Resource::Nofile);

@@ -86,10 +86,7 @@ impl Session {
         let Unanswered { unique, file, role, ref awaits, .. } = self.unanswered[&id];
         let (file, waits) = match (awaits, answer.as_ref().ok()?) {
             // The kernel goes on to use its size: for the offset, or to tell data from padding.
-            (Awaits::Seek | Awaits::Reply(Shape::Data), _)
-                if self.memory.is_guarded(file)
-                    && (role == Role::Remember || matches!(awaits, Awaits::Seek)) =>
-            {
+            (Awaits::Seek | Awaits::Pages(_), _) if self.memory.is_guarded(file) => {
                 let waits = self.memory.may_be_blind(file) || {
                     let (volume, device) = (file.volume, self.device.as_fd().as_raw_fd());
                     self.memory.order(Order::Replying(InHand { volume, unique, device }));
@@ -112,10 +109,10 @@ impl Session {
     }
 
     /// Keeps the warden from blinding the files that are still watched, and gives the answers that
-    /// have waited for that. Returns when this must next be called.
-    pub fn tend(&mut self, now: Instant, watches: &impl Watches) -> Instant {
+    /// have waited for that. Returns when this must next be called, and the calls to make again.
+    pub fn tend(&mut self, now: Instant, watches: &impl Watches) -> (Instant, Vec<(CallId, Call)>) {
         let awaited: Vec<_> = self.deferred.iter().map(|it| self.unanswered[&it.0].file).collect();
-        let mut next = self.memory.tend(now, &awaited, watches);
+        let (mut next, mut again) = (self.memory.tend(now, &awaited, watches), Vec::new());
         for (id, answer, until) in std::mem::take(&mut self.deferred) {
             let waits = self.must_wait(id, &answer).is_some();
             if waits && now < until {
@@ -123,11 +120,19 @@ impl Session {
                 self.deferred.push((id, answer, until));
                 continue;
             }
+            // The kernel would keep these, and the file may have changed meanwhile.
+            if !waits
+                && let Awaits::Pages(call) | Awaits::Look(call, _) = &self.unanswered[&id].awaits
+            {
+                again.push((id, call.clone()));
+                next = now;
+                continue;
+            }
             let is_made = matches!(answer, Ok(Reply::Written { .. } | Reply::Done));
             let further = self.reply(id, if waits && !is_made { Err(Errno::EIO) } else { answer });
             assert!(further.is_none(), "no step of an open is deferred");
             self.parcels().for_each(Parcel::deliver);
         }
-        next
+        (next, again)
     }
 }

@@ -96,8 +96,10 @@ enum Awaits {
         end: u64,
         shape: Shape,
     },
+    /// Bytes for the kernel to keep as pages.
+    Pages(Call),
     /// A lookup of the warden's, with its mark.
-    Look(i64),
+    Look(Call, i64),
     /// An `fsync`, or attributes. The kernel does not keep those if it has been told anything since it
     /// asked, so its own size must be right by then.
     Refresh(Shape),
@@ -257,7 +259,11 @@ impl Session {
             (Awaits::Resize { .. } | Awaits::Resized(_), found) => {
                 self.memory.truncated(request.file, found);
             }
-            (&Awaits::Look(mark), Some(inode)) => inode.atime.seconds = mark,
+            (&Awaits::Look(_, mark), Some(inode)) => {
+                inode.atime.seconds = mark;
+                self.memory.looked_at(request.file, inode);
+            }
+            (Awaits::Write { .. }, _) => self.memory.uncap(request.file),
             _ => {}
         }
         let awaited = self.remember(&request, &answer);
@@ -269,7 +275,8 @@ impl Session {
             Awaits::Seek | Awaits::Resize { .. } | Awaits::Resized(_) => {
                 (Shape::Attributes, answer)
             }
-            Awaits::Look(_) => (Shape::Entry, answer),
+            Awaits::Pages(_) => (Shape::Data, answer),
+            Awaits::Look(..) => (Shape::Entry, answer),
             Awaits::Step(mut opening, caller) => match opening.advance(answer, caller.uid) {
                 Some(answer) => (opening.shape(), answer),
                 None => return Some(step(&mut self.unanswered, unique, tid, opening, caller)),
@@ -308,6 +315,12 @@ impl Session {
             self.memory.guard(file, false);
         }
         match (awaits, answer.as_ref().ok()?) {
+            (
+                &Awaits::Pages(Call { file, op: Op::Read { offset, len }, .. }),
+                Reply::Data(data),
+            ) if data.len() < len as usize => {
+                self.memory.cap(file, offset + data.len() as u64);
+            }
             (Awaits::Write { call, end: believed, .. }, &Reply::Written { end })
                 if end > *believed =>
             {
@@ -410,6 +423,7 @@ fn admit(
             match &call.op {
                 Op::Read { .. } if role == Role::Remember && file.volume != VolumeId::BLANKS => {
                     memory.guard(file, true);
+                    awaits = Awaits::Pages(call.clone());
                 }
                 // Only a daemon that has since died can have given the kernel this page.
                 Op::Write(_) if role == Role::WriteBack && !memory.has_pages(file) => {
@@ -434,7 +448,7 @@ fn admit(
                     let look = looked_for(name.as_bytes()).filter(|it| !memory.is_truncating(it.0));
                     let (file, mark) = look.ok_or(Errno::ENOENT)?;
                     (call.file, call.op) = (file, Op::GetAttr);
-                    (role, awaits) = (Role::None, Awaits::Look(mark));
+                    (role, awaits) = (Role::None, Awaits::Look(call.clone(), mark));
                 }
                 _ => {}
             }

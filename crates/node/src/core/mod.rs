@@ -401,7 +401,10 @@ impl Core {
         }
         self.admission.look_ahead(|| self.engine.uncommitted());
         self.deadline = self.deadline.min(self.admission.deadline());
-        let tend_at = self.session.tend(now, &Watching(&self.engine));
+        let (tend_at, again) = self.session.tend(now, &Watching(&self.engine));
+        for (id, call) in again {
+            self.hand_in_from_mount(id, call);
+        }
         self.deadline = self.deadline.min(tend_at);
         self.library.turn(|volume| self.engine.permit(volume));
         for job in self.jobs.drain(..) {
