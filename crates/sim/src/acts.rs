@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use emberfs_history::{Action, Client, Operation, Outcome, Report, check};
 use emberfs_replication::{RoleName, VolumeStatus};
-use emberfs_types::{Errno, NodeId, VolumeId};
+use emberfs_types::{Errno, LEASE_TERM, NodeId, VolumeId};
 
 use crate::daemon::Input;
 use crate::process::Duty;
@@ -25,6 +25,9 @@ const ENCORE: Duration = Duration::from_millis(700);
 /// have queued behind it (R11). A node's clock may be a little fast.
 const STALL: Duration = Duration::from_millis(245);
 const AFTERMATH: Duration = Duration::from_millis(760);
+
+/// A primary with less of its lease left may be one that its replicas have already given up on.
+const RENEWED: Duration = Duration::from_millis(LEASE_TERM.as_millis() as u64 * 5 / 6);
 
 /// Why a run failed.
 #[derive(Debug, thiserror::Error)]
@@ -162,7 +165,7 @@ impl World {
             let copies = self.copies(placement.volume);
             let left = placement.copies.iter().filter(|&&node| !self.machine(node).is_gone);
             copies.len() == left.count()
-                && copies.iter().any(|it| it.role == RoleName::Primary && !it.lease_left.is_zero())
+                && copies.iter().any(|it| it.role == RoleName::Primary && it.lease_left > RENEWED)
                 && copies.iter().all(|copy| {
                     (copy.epoch, copy.primary) == (placement.epoch, Some(placement.primary))
                         && copy.trusted

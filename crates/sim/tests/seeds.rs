@@ -33,6 +33,12 @@ fn journals_that_hold_different_volumes_uncommitted_records_do_not_wait_for_each
 }
 
 #[test]
+fn a_primary_that_is_given_up_on_just_as_its_fault_ends_is_replaced() {
+    let sweep = sweep(66_814..66_815, Scenario::random, None, 1);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+}
+
+#[test]
 fn many_volumes_in_small_journals_keep_every_promise() {
     let sweep = sweep(0..30, |seed| Scenario::random(seed).cramped(), None, 5);
     assert!(sweep.failures.is_empty(), "{sweep}");
