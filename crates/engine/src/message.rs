@@ -127,6 +127,7 @@ pub(crate) const SLOTS: u16 = 4096;
 
 /// A call on its way to the primary.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 pub(crate) struct Ask {
     pub ticket: Ticket,
     /// How many leased writes the session made before this call. It waits for them all (R2).
