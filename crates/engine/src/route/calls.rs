@@ -461,7 +461,9 @@ fn unlocking(call: &Call, lock: Lock) -> Call {
 
 impl Pending {
     pub(super) fn waits_for_lock(&self) -> bool {
-        matches!(self.call.op, Op::Lock { wait: true, .. }) && !self.interrupted
+        matches!(self.call.op, Op::Lock { wait: true, .. })
+            && !is_unlock(&self.call)
+            && !self.interrupted
     }
 }
 
