@@ -41,6 +41,7 @@ pub use admission::{Admission, Admitted, Piece};
 pub use emberfs_replication::Refusal;
 pub use message::Message;
 pub use status::{Counters, Status, VolumeUse};
+pub use writers::end_mount;
 
 use fetching::Promotion;
 use message::{Body, Mail, Request, Response};

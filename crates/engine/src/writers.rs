@@ -78,6 +78,27 @@ enum Fact {
     Fence(Scope, Fence),
 }
 
+/// Takes out of a ledger what ends with a mount. Returns whether any process that `is_alive` may have
+/// yet to hear of a loss. If none may, the rest is of no use either.
+pub fn end_mount(ledger: &mut impl Ledger, mut is_alive: impl FnMut(ProcessId) -> bool) -> bool {
+    let mut is_needed = false;
+    for slot in 0..ledger.slots() {
+        let Some(entry) = ledger.get(slot) else { continue };
+        let process = match postcard::from_bytes(&entry) {
+            Ok(Fact::Open(..) | Fact::Fence(_, Fence { told: true, .. })) | Err(_) => {
+                ledger.clear(slot);
+                None
+            }
+            Ok(Fact::Appended(change, _) | Fact::Leased(change)) => change.process,
+            Ok(Fact::Lock(_, locker)) => locker.process,
+            Ok(Fact::Fence(Scope::Process(process, _), _)) => Some(process),
+            Ok(Fact::Fence(..)) => None,
+        };
+        is_needed = is_needed || process.is_some_and(&mut is_alive);
+    }
+    is_needed
+}
+
 /// The ledger, and its contents arranged for use.
 pub(crate) struct Writers<L> {
     ledger: L,

@@ -11,7 +11,7 @@ use std::process::{Child, ExitStatus};
 use std::time::{Duration, Instant};
 use std::{env, fs, io};
 
-use emberfs_fuse::{DeviceError, Options, Outage, Tether};
+use emberfs_fuse::{DeviceError, Options, Outage, Processes, Tether};
 use emberfs_log::MappedLedger;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -41,8 +41,10 @@ pub fn main(config: &Config) -> Result<(), Error> {
     let signals = StopSignals::catch()?;
     let _runtime = dirs::claim_runtime(config)?;
     let outcome = mount_and_supervise(config, &signals);
-    // One that the operator chose may hold files that are not ours.
-    if config.runtime_dir.is_none() {
+    // One that the operator chose may hold files that are not ours. After a daemon's death, a process
+    // log may hold a write that is lost.
+    let is_orderly = !matches!(outcome, Err(Error::DaemonFailed(_) | Error::Warden(_)));
+    if config.runtime_dir.is_none() && is_orderly && !keep_ledger(config) {
         _ = fs::remove_dir_all(config.runtime_dir());
     }
     outcome
@@ -55,13 +57,25 @@ pub fn warden(config: &Config) -> Result<(), Error> {
     emberfs_fuse::be_warden(&config.mount, &config.runtime_dir()).map_err(Error::Warden)
 }
 
+/// Readies the ledger for another mount. Returns whether that needs it: processes outlive mounts, and
+/// one that has lost a write must still be told (R6).
+fn keep_ledger(config: &Config) -> bool {
+    let (Ok(mut ledger), Ok(mut processes)) =
+        (MappedLedger::open(&config.runtime_dir()), Processes::new())
+    else {
+        return false;
+    };
+    emberfs_engine::end_mount(&mut ledger, |process| processes.watch(process))
+}
+
 fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Error> {
     // The daemon will check again, but these mistakes are best reported before anything is mounted.
     drop(dirs::claim_data(config)?);
     daemon::load_tls(config)?;
     let mut server = Server::bind(&config.runtime_dir().join(admin::SUPERVISOR_SOCKET))?;
-    // What an old ledger says of open files and fences is about a mount that is gone.
-    MappedLedger::discard(&config.runtime_dir())
+    let stale =
+        if keep_ledger(config) { Ok(()) } else { MappedLedger::discard(&config.runtime_dir()) };
+    stale
         .and_then(|()| emberfs_server::discard_aliases(&config.runtime_dir()))
         .map_err(|error| Error::Log("ledger", error))?;
     let source = config.runtime_dir().to_string_lossy().into_owned();

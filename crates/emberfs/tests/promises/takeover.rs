@@ -1,11 +1,13 @@
 //! A primary is lost, or only seems to be.
 
 use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind::NotConnected;
 use std::io::Write;
+use std::process::Stdio;
 use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
 
-use emberfs_harness::{Cluster, Direction, wait_for};
+use emberfs_harness::{Cluster, Direction, Signal, send_signal, wait_for};
 use emberfs_types::LEASE_TERM;
 use nix::fcntl::{FcntlArg, fcntl};
 
@@ -15,19 +17,24 @@ use crate::{assert_eio, assert_everywhere, cluster, in_time, inbox, read, save, 
 const QUEUEING: Duration = Duration::from_millis(200);
 
 /// The primary takes a write that no replica hears of, and is frozen until it has been replaced.
-fn check_fence(come_back: impl Fn(&Cluster)) {
-    let cluster = cluster(3);
+/// Gives another file that the writer has open.
+fn lose_a_write(cluster: &Cluster) -> File {
     let kept = File::create(cluster.mount(1).join("other")).unwrap();
     kept.sync_all().unwrap();
-    let mut closed = inbox(&cluster, 1).unwrap();
+    let mut closed = inbox(cluster, 1).unwrap();
     cluster.cut(1, None, Direction::Out).unwrap();
     closed.write_all(b" lost").unwrap();
     drop(closed);
     cluster.pause(1).unwrap();
     cluster.heal(1).unwrap();
     cluster.wait_for_takeover(2, 1).unwrap();
-    save(&inbox(&cluster, 2).unwrap(), " newer").unwrap();
+    save(&inbox(cluster, 2).unwrap(), " newer").unwrap();
+    kept
+}
 
+fn check_fence(come_back: impl Fn(&Cluster)) {
+    let cluster = cluster(3);
+    let kept = lose_a_write(&cluster);
     come_back(&cluster);
     assert_everywhere(&cluster, "saved newer");
     assert_eio(inbox(&cluster, 1).unwrap().write(b" out of order"));
@@ -47,6 +54,28 @@ fn a_writer_is_told_of_its_lost_write_even_by_a_restarted_daemon() {
         cluster.kill(1).unwrap();
         cluster.start(1).unwrap();
     });
+}
+
+#[test]
+fn a_writer_is_told_of_its_lost_write_even_through_a_new_mount() {
+    let cluster = cluster(3);
+    // Closing it would wait for the frozen daemon.
+    let _kept = lose_a_write(&cluster);
+    send_signal(cluster.supervisor(1).unwrap(), Signal::KILL).unwrap();
+    let is_dead = || fs::metadata(cluster.mount(1)).err().filter(|it| it.kind() == NotConnected);
+    wait_for("the mount to end", is_dead).unwrap();
+
+    let mut node = cluster.command();
+    node.args(["node", "--config"]).arg(cluster.node_dir(1).join("config.toml"));
+    let mut node = node.stderr(Stdio::null()).spawn().unwrap();
+    let written = wait_for("the new mount", || inbox(&cluster, 1).ok())
+        .map(|mut file| file.write(b" out of order"));
+    let told = inbox(&cluster, 1).and_then(|file| save(&file, " told"));
+    send_signal(node.id(), Signal::TERM).unwrap();
+    node.wait().unwrap();
+    assert_eio(written.unwrap());
+    told.unwrap();
+    assert_eq!(fs::read_to_string(cluster.mount(2).join("inbox")).unwrap(), "saved newer told");
 }
 
 #[test]
