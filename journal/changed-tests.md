@@ -169,7 +169,7 @@ each commit changed in the new ones. The first three are looser because the syst
 | --- | --- | --- |
 | The simulator's reading back (352f327, 617cfd2) | It waited for 750 ms after any long call. Without that, seeds 967, 1056, 1061 and 1862 of the first 2,000 get an `EIO` from [the guess about queues](deadlines.md#stalls). | **Looser**, now narrowly. It begins at once again. Only an `EIO` within 760 ms of a long call on the same node is excused, and then all is read again with no excuse. A queue that fails for 1.2 s is caught by 14 seeds. |
 | `calls_that_go_by_the_kernels_size_wait_out_a_takeover` (1590a81) | An append late in a takeover had to succeed, and may now get `EIO`, having written nothing. | **Looser.** At dd7c415 such an append waited. `docs/semantics.md` admits it. |
-| `a_path_has_five_seconds…` (2bed5ad) | Its fault was lost requests, and is now a cut. | **Looser.** The first form fails, and the hole is [open](deadlines.md#stalls). |
+| `a_path_has_five_seconds…` (2bed5ad) | Its fault was lost requests, and is now a cut. | **Looser**, until the hole was closed and the first form came back (below). |
 | Replication's lulls, and its waits for a primary | They stayed when the term became 3 s. No lull ended with a lease, and the limits gained a second. | Restored: they count from the term. |
 | The simulator's restores | All became snapshots, which spare no disk. None went back without a trace any more. | Restored: those seeds run both ways. |
 | The mail drill's `already exists, rebuilding index` (1b019d7) | A stale read of the map would have been excused too. | Restored: the letter in that file must not have been accepted. |
@@ -183,3 +183,16 @@ each commit changed in the new ones. The first three are looser because the syst
 | `jobs_wait_out_a_disk…`, `a_damaged_record_is_not_replayed` | They wait for the state that their fault needs. | As strict. |
 | `a_volume_that_the_map_forgets…` | It runs `emberfs confirm-map`, which the volume now waits for. | As strict about its data. |
 | The rest | New cases, names, fields and versions. | As strict, or stricter. |
+
+# The changes since be8eff9
+
+Someone who wrote none of them judged these, and the two tightenings that the last check had written itself.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_path_has_five_seconds_however_many…` | It loses requests again. The form with a cut stays, as a second test. | Restored: it is the first form, line for line. It fails if a lost request is not counted as an outage. |
+| `calls_that_are_only_slow_do_not_fail…` | It hangs all three disks, where it lost requests. The times are the same. | As strict about slowness. It fails if stalls add up from 1.5 s, from any stall or however short the next wait, or if every answer counts as a repeat. **Looser** about loss, because the system now does less: the old form fails. If every request is lost for 0.6 s, about one call in six gets `EIO`, and for 1.2 s one in three or four. Before, such calls all succeeded. The node cannot tell them from the steps of one path, so the old form and the test above cannot both pass. |
+| The simulator's excuse in reading back (8be34f1) | See above. | Looser than the first form, and as narrow as it says. Of 2,000 seeds it excuses only the four named. A queue that fails for 1.2 s is caught by the same seeds with it as without, but for three of those four. One that fails for 0.7 s is caught by neither form. |
+| The recorder's limit on reading back (a6a1866) | See above. | It works. Three recorders ran and were verified. A reader that we let run for only a millisecond every few seconds was given up on after 60 s where the limit was 30, and after 120 s where it was 66: the limit is looked at once a minute. So it is looser than the first form's minute for all but short runs. No promise is about that time. |
+| The simulator's `is_whole` | It wants five sixths of the lease left, where any would do. | The old one was wrong. In seed 66814 it said that all was well as a cut of 3 s ended, 1.9 s after the last promise. A claim won 75 ms later, and the reading back fell into the takeover. As strict otherwise: the 20 s to recover and the limit on each call are the same, and eight planted bugs are each caught by as many of 200 seeds as before (three more by none, either way). |
+| `reading_ahead_on_a_blank…`, `an_open_corrects_the_size…` | Their bodies or set-ups are now shared with new tests. | As strict. |
