@@ -226,11 +226,11 @@ impl Link {
 
     fn poll(&self, waiter: &Waiter, began: Instant) -> Option<Outcome> {
         let unused = (began - Instant(self.tight_used.load(Relaxed))).min(TIGHT_SHARE * TIGHT_MAX);
-        let tight = self.board.tight().min(unused / TIGHT_SHARE);
+        let tight = || self.board.tight().min(unused / TIGHT_SHARE);
         loop {
             let spent = now() - began;
             match waiter.outcome() {
-                None if spent < tight && self.board.runs_elsewhere() => std::hint::spin_loop(),
+                None if spent < tight() && self.board.runs_elsewhere() => std::hint::spin_loop(),
                 None if spent < self.board.spin() => rustix::thread::sched_yield(),
                 outcome => {
                     let left = unused.saturating_sub(TIGHT_SHARE * spent);

@@ -15,9 +15,9 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         self.routes.get(&file.volume).is_some_and(|route| route.is_watched(file.inode))
     }
 
-    /// Whether there is exactly one open file for it on this machine.
-    pub fn is_open_once(&self, file: FileId) -> bool {
-        self.writers.is_open_once(file)
+    /// Whether anything on this machine may have a file open for reading.
+    pub fn may_be_read(&self, file: FileId) -> bool {
+        self.writers.may_be_read(file)
     }
 
     /// Until when no change to a volume's watched files can be answered without that.

@@ -106,6 +106,8 @@ pub(crate) struct Writers<L> {
     newest: Handle,
     handles: BTreeMap<Handle, (FileId, Option<Slot>)>,
     open: BTreeMap<FileId, u32>,
+    /// The handles that are not known to be write-only.
+    readers: BTreeSet<(FileId, Handle)>,
     /// In order of position.
     appended: BTreeMap<VolumeId, VecDeque<(Position, Unconfirmed, Slot)>>,
     /// In the order written.
@@ -126,6 +128,7 @@ impl<L: Ledger> Writers<L> {
             newest: Handle::default(),
             handles: BTreeMap::new(),
             open: BTreeMap::new(),
+            readers: BTreeSet::new(),
             appended: BTreeMap::new(),
             leased: BTreeMap::new(),
             locks: BTreeMap::new(),
@@ -220,11 +223,17 @@ impl<L: Ledger> Writers<L> {
         self.newest = self.newest.max(handle);
         self.handles.insert(handle, (file, slot));
         *self.open.entry(file).or_default() += 1;
+        self.readers.insert((file, handle));
+    }
+
+    pub fn only_writes(&mut self, handle: Handle, file: FileId) {
+        self.readers.remove(&(file, handle));
     }
 
     pub fn closed(&mut self, handle: Handle) {
         let Some((file, slot)) = self.handles.remove(&handle) else { return };
         self.free(slot);
+        self.readers.remove(&(file, handle));
         self.lift(Scope::Handle(handle));
         let count = self.open.get_mut(&file).expect("every handle is counted");
         *count -= 1;
@@ -244,8 +253,8 @@ impl<L: Ledger> Writers<L> {
         self.open.contains_key(&file)
     }
 
-    pub fn is_open_once(&self, file: FileId) -> bool {
-        self.open.get(&file) == Some(&1)
+    pub fn may_be_read(&self, file: FileId) -> bool {
+        self.readers.range((file, Handle(0))..=(file, Handle(u64::MAX))).next().is_some()
     }
 
     pub fn appended(&mut self, slot: Slot, change: Unconfirmed, position: Position) {

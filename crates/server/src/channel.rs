@@ -43,8 +43,6 @@ pub struct Bound {
     pub access: u8,
     /// The kernel does not say when a directory is closed, so it is good for nothing but `fsync`.
     pub is_directory: bool,
-    /// Whether it is known not to allow reading, which `access` may only have failed to show.
-    pub is_write_only: bool,
     /// Whether it has been written through, after which the process may log writes to it.
     pub is_written: bool,
     /// Where the log ended when the process last closed a descriptor of it. It may have another,
@@ -60,7 +58,6 @@ impl Bound {
             handle,
             access,
             is_directory: false,
-            is_write_only: false,
             is_written: false,
             closed_at: None,
         }

@@ -129,9 +129,8 @@ impl Server {
             self.unbind(id, rival);
         }
         if let Some(ticket) = ticket.filter(|ticket| alone && ticket.user == (by.uid, by.gid))
-            && let is_write_only = bound.access == libc::W_OK as u8
             && let is_directory = ticket.inode.kind == Kind::Directory
-            && self.bind(id, ticket.binding, Bound { is_directory, is_write_only, ..bound })
+            && self.bind(id, ticket.binding, Bound { is_directory, ..bound })
         {
             let fresh = &mut self.channel(id).fresh;
             if fresh.len() == 2 * SLOTS {
@@ -160,7 +159,7 @@ impl Server {
     pub(crate) fn bind(&mut self, id: ChannelId, binding: Binding, mut new: Bound) -> bool {
         if let Some(old) = self.unbind(id, binding).filter(|old| old.handle == new.handle) {
             new.access |= old.access;
-            (new.is_write_only, new.is_written) = (old.is_write_only, old.is_written);
+            new.is_written = old.is_written;
         }
         let shared = self.by_handle.get(&new.handle).map_or(0, Vec::len);
         let fits = shared < SHARERS_MAX && self.channel(id).bound.len() < BINDINGS_MAX;

@@ -82,6 +82,7 @@ pub struct Server {
     logs: Logs,
     board: Board,
     spin: Duration,
+    tight: Duration,
     fail_stop: FailStop,
     permits: Permits,
     blanks: Blanks,
@@ -127,6 +128,7 @@ impl Server {
             sockets: Sockets::listen(runtime_dir)?,
             board: Board::new(spin)?,
             spin,
+            tight: Duration::ZERO,
             fail_stop,
             permits: Permits::default(),
             blanks: Blanks::new(runtime_dir, kernel, opener)?,
@@ -158,8 +160,8 @@ impl Server {
     }
 
     /// Lets processes poll for so long without yielding. At first they may not.
-    pub fn allow_tight_polling(&self, tight: Duration) {
-        self.board.set_tight(tight);
+    pub const fn allow_tight_polling(&mut self, tight: Duration) {
+        self.tight = tight;
     }
 
     /// The processes that have a channel, and whose exits must be reported.
@@ -302,7 +304,7 @@ impl Server {
         &mut self,
         call: CallId,
         answer: Answer,
-        is_open_once: impl FnOnce(FileId) -> bool,
+        may_be_read: impl FnOnce(FileId) -> bool,
     ) {
         match self.awaited.remove(&call).expect("a call is answered once") {
             Awaited::Logged(id, place) => {
@@ -322,7 +324,7 @@ impl Server {
                 }
                 // The kernel counts the offset after a raw append from the size that it knows (R15).
                 if let (Some(bound), Outcome::Written { end, .. }) = (append, outcome)
-                    && !self.blanks.appended_through(&bound, end, is_open_once(file))
+                    && !self.blanks.appended_through(&bound, end, may_be_read(file))
                 {
                     self.raising.insert(call, (id, slot, outcome));
                     return self.raises.push_back((call, bound.known_as, end));
@@ -383,6 +385,8 @@ impl Server {
         }
         let patience = if self.awaited.len() <= FEW_WAITING { PATIENCE } else { 1 };
         self.board.set_spin(self.spin * patience);
+        // The warden may have been woken on the very processor of whoever waits for it.
+        self.board.set_tight(if self.raising.is_empty() { self.tight } else { Duration::ZERO });
         if self.now >= self.tidy_at {
             self.tidy_at = self.now + TIDY_EVERY;
             self.surroundings.shares.tidy(self.now);

@@ -14,6 +14,8 @@ use crate::primary::lock_files::{DISOWNED, is_lock_file};
 use crate::stalls::Wait;
 use crate::writers::{Unconfirmed, Writers};
 
+const W_OK: u8 = 2;
+
 impl Route {
     pub fn handle_call<L: Ledger>(
         &mut self,
@@ -33,7 +35,12 @@ impl Route {
                 return shared.answers.push_back((id, Ok(Reply::Done)));
             }
             // Counted before it is answered, so that the file cannot be reclaimed in between.
-            (Op::Open { .. }, Some(handle)) => writers.opened(handle, call.file),
+            (&Op::Open { access }, Some(handle)) => {
+                writers.opened(handle, call.file);
+                if access == W_OK {
+                    writers.only_writes(handle, call.file);
+                }
+            }
             _ => {}
         }
         self.submit(Some(id), call, role, writers, shared);

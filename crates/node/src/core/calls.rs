@@ -63,7 +63,7 @@ impl Core {
             while let Some((id, answer)) = self.engine.pop_answer() {
                 self.activity.end(id, answer.is_err(), now);
                 if Server::owns(id) {
-                    self.library.handle_answer(id, answer, |file| self.engine.is_open_once(file));
+                    self.library.handle_answer(id, answer, |file| self.engine.may_be_read(file));
                 } else if Keeper::owns(id) {
                     self.end_keeping(id, answer);
                 } else if let Some(call) = self.answer_mount(id, answer) {

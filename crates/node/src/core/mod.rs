@@ -149,7 +149,7 @@ impl Core {
         let processes = Processes::new()?;
         let spin = polling::waiters_poll_for(config.polling);
         let (runtime_dir, (kernel, backlog)) = (config.runtime_dir(), session.notifier()?);
-        let library =
+        let mut library =
             Server::start(&runtime_dir, &config.mount, spin, config.fail_stop(), kernel, opener)?;
         if !spin.is_zero() {
             library.allow_tight_polling(polling::tight(engine.journal_mut().is_volatile()));

@@ -94,10 +94,10 @@ impl Blanks {
 
     /// The same for an append through the library, whose own descriptor is told too if that cannot
     /// wait for a reader. Returns whether it was.
-    pub fn appended_through(&self, bound: &Bound, end: u64, is_open_once: bool) -> bool {
-        let Bound { file, known_as, is_write_only, .. } = *bound;
+    pub fn appended_through(&self, bound: &Bound, end: u64, may_be_read: bool) -> bool {
+        let Bound { file, known_as, .. } = *bound;
         self.appended(file, end);
-        let is_unread = known_as == file && is_write_only && is_open_once;
+        let is_unread = known_as == file && !may_be_read;
         if is_unread {
             self.kernel.raise_size(file, end);
         }
