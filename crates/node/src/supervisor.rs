@@ -73,9 +73,9 @@ fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Err
     drop(dirs::claim_data(config)?);
     daemon::load_tls(config)?;
     let mut server = Server::bind(&config.runtime_dir().join(admin::SUPERVISOR_SOCKET))?;
-    let stale =
+    let emptied =
         if keep_ledger(config) { Ok(()) } else { MappedLedger::discard(&config.runtime_dir()) };
-    stale
+    emptied
         .and_then(|()| emberfs_server::discard_aliases(&config.runtime_dir()))
         .map_err(|error| Error::Log("ledger", error))?;
     let source = config.runtime_dir().to_string_lossy().into_owned();
