@@ -196,3 +196,16 @@ fn a_node_that_hears_its_primary_again_waits_for_a_commit_that_is_a_little_late(
     rig.hung.clear();
     assert!(rig.finish(waiting).is_ok());
 }
+
+#[test]
+fn an_unlock_that_may_wait_has_the_deadline_of_any_change() {
+    let mut rig = Rig::new();
+    let open = rig.create(D);
+    rig.call(open, crate::locks::lock(1)).unwrap();
+    let Op::Lock { mut lock, .. } = crate::locks::lock(1) else { unreachable!() };
+    lock.mode = emberfs_types::LockMode::Unlocked;
+    rig.lose(|_, _, message| message.contains("Ask"));
+    let unlock = rig.begin(open, Op::Lock { lock, wait: true });
+    rig.run(Duration::from_secs(5));
+    assert!(rig.answer(unlock).is_some());
+}
