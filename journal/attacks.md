@@ -186,9 +186,8 @@ The first four have tests in `tests/library`, which were seen to fail before the
 
 ## Open
 
-The first was seen. The others were found by reading.
+These were found by reading.
 
-- **Each raise leaves a page.** 5,000 appends of 4 KiB through one blank left 5,000 in the page cache.
 - If the daemon is killed in the very moment for which 1 holds it up, it never finishes dying, and the
   mount needs `umount -f`.
 - 4 stands before Linux 6.16, which has no way to refuse a descriptor.

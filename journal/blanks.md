@@ -75,7 +75,12 @@ offset at 3. We had filed that with the races that no daemon can mend, but it ne
 
 That is `scripts/measure tmpfs library:held library:held-flat` on a busy Intel machine, and "nobody" is a build that
 is also half an hour older. We kept the last. The core must not wait for a page that is being read, so an append on an
-`O_RDWR` descriptor does pay for the warden. The second row is the commit before this one.
+`O_RDWR` descriptor does pay for the warden. The second row is 3edd888.
+
+Our first test for "nobody can read it" was that it is open just once. That was too narrow, and only the AMD machine showed it:
+write and fsync on tmpfs had a p99 of 1,070, 1,067 and 428 µs, where it had been about 330. A busy mailbox is open in more processes
+than it may have blanks. 1 ms is how long a caller polls without yielding, so we took it that the warden woke behind the caller.
+Now the engine counts readers, and callers yield while the warden is needed.
 
 The core also names one page for a whole gibibyte of appends, where it used to leave an empty one in the page
 cache for each.

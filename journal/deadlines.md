@@ -77,6 +77,10 @@ primary was heard throughout. `a_path_has_five_seconds…` showed it, and for an
 The route cannot tell a lost request from a slow one, but the primary can: it says whether what it answers was a repeat.
 Such a wait now counts as an outage, and the test has its first form again.
 
+That is a trade. If *every* request is lost for 0.6 s, about one lookup in six now gets `EIO`, and a write that does
+fences its process. They used to get through. The node cannot tell that from one long path, and the five seconds are promised.
+Disks that hang for as long still fail nothing.
+
 ## The result
 
 The checker's rule now has no excuse but a lock, and a stopped node or process of the caller's own.

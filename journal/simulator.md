@@ -166,9 +166,9 @@ while others read the file and nobody writes it. Aimed at that, the simulator fi
   the process, so the model was wrong and was changed.
 - **The five seconds were first relaxed too far.** For a while the checker allowed an open 10 s under
   faults on two nodes. With that, the test of the 9.6 s open passed even without its fix, so it went.
-  One allowance is left: a call by path may take 10 s if slow disks are the only fault, since its two requests may
-  each wait for room without anyone being unreachable (seed 1256: 5.2 s, behind its own node's leased
-  writes to another file). Each single request is held to 5 s whatever happens.
+  The last such allowance, for slow disks, has gone too ([deadlines.md](deadlines.md)).
+- **A volume counted as whole while its primary had any lease left.** In seed 66814 its replicas had stopped
+  renewing before the last fault ended, so reading back met the takeover that had to follow.
 
 ## The planted bugs
 

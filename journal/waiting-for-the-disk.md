@@ -68,3 +68,6 @@ core does, and that stops when others want the processor. Otherwise it sleeps in
 
 An asynchronous write can outlive the daemon that began it. It keeps the journal's file locked until it has
 landed, and the next daemon waits for that.
+
+Beside 300 appenders to one file, other mail's p99 was 1.5 to 1.9 ms in six rounds, and 1.4 to 1.7 with a flusher that waits in `pwritev2`.
+Alone, in the same rounds, its median was 305 to 409 µs against 388 to 440. So the gain is for a disk with time to spare.
