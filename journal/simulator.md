@@ -146,6 +146,14 @@ answer, lost data or was stuck.
 Each failure (21585, 10192 and 22354 in turn) is an `open` that got `EIO` when all was well, just after another call of its node
 had been answered late. It was taken to have queued behind that one, and given [what was left](deadlines.md).
 
+## 200,000 seeds on one commit
+
+At a08919c, seeds 0 to 99,999 passed, and one of the next 100,000 did not. **140069 broke promise 2.** A process had logged two
+appends. The first timed out behind a dead node's lease, and the process was fenced, had its error, and exited. That lifted the
+fence while the second was still queued, and the second was then made. An exit now first refuses what the fence would have.
+
+Only the seeds that we had always run were clean. New ones are worth their five minutes.
+
 ## What it missed
 
 `emberfs check` found, on real nodes, a leased write that was missed by another machine's fsync after

@@ -299,6 +299,9 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
 
     /// Forgets a process that has exited.
     pub fn handle_exit(&mut self, process: ProcessId) {
+        for route in self.routes.values_mut() {
+            route.refuse_fenced_writes(process, &mut self.writers, &mut self.shared);
+        }
         self.writers.forget(process);
         for route in self.routes.values_mut() {
             route.handle_exit(process, &mut self.writers, &mut self.shared);

@@ -39,6 +39,12 @@ fn a_primary_that_is_given_up_on_just_as_its_fault_ends_is_replaced() {
 }
 
 #[test]
+fn a_write_that_was_logged_after_a_lost_one_is_not_made_when_its_process_exits() {
+    let sweep = sweep(140_069..140_070, Scenario::random, None, 1);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+}
+
+#[test]
 fn many_volumes_in_small_journals_keep_every_promise() {
     let sweep = sweep(0..30, |seed| Scenario::random(seed).cramped(), None, 5);
     assert!(sweep.failures.is_empty(), "{sweep}");

@@ -5,7 +5,7 @@ use super::{Pending, Route, Sent};
 use crate::Shared;
 use crate::message::{Once, Ticket};
 use crate::writers::Writers;
-use emberfs_types::{Arrival, CALL_DEADLINE, Errno, Instant, Ledger, Op, Reply};
+use emberfs_types::{Arrival, CALL_DEADLINE, Errno, Instant, Ledger, Op, ProcessId, Reply};
 
 impl Route {
     /// Fails a change that may or may not have been made.
@@ -76,6 +76,26 @@ impl Route {
             let sent = self.sent.remove(&ticket).expect("it was just found");
             let pending = self.retire(sent, writers);
             self.finish(pending, Err(Errno::EIO), writers, shared);
+        }
+    }
+
+    /// Fails the logged writes that a process has left behind one that was lost. Its fence would stop
+    /// them when their turn came, but that is lifted when it exits (R6).
+    pub fn refuse_fenced_writes<L: Ledger>(
+        &mut self,
+        process: ProcessId,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        for pending in std::mem::take(&mut self.queued) {
+            let call = &pending.call;
+            let is_left =
+                call.caller.process == process && matches!(call.arrival, Arrival::Logged(_));
+            if is_left && writers.admit(call).is_err() {
+                self.finish(pending, Err(Errno::EIO), writers, shared);
+            } else {
+                self.queued.push_back(pending);
+            }
         }
     }
 
