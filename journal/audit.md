@@ -1,169 +1,167 @@
 # Auditing the promises on separate machines
 
-Done twice, each time by someone who wrote none of the system. The promises are listed in
+Done three times, each time by someone who wrote none of the system. The promises are listed in
 [promises.md](../docs/promises.md).
 
-The last audit ran on **38a55b8**, for 30 minutes on each of two clusters at once:
-16.5 million calls. Nothing confirmed was lost, and no `read` gave a stale or wrong byte. **But two of its
-eight runs did not pass, and neither cause is fixed**: two calls took over 5 s, and one read was short.
-
-**One more fix followed it, 56c0952, and that has not run on separate machines.** It was checked again
-[on one machine](#after-56c0952-on-one-machine).
+The last audit ran on **b745aa6**: six runs of 305 s, with 7.3 million recorded calls and a second load beside
+them. Nothing confirmed was lost, and no `read` gave a stale or wrong byte. **But it did not pass.** In the crowd,
+102 calls took over 5 s. And `sendfile` gave old data 84 times, once in a way that the documents did not allow for.
 
 ## How
 
-Each cluster had five virtual machines of four cores, with TLS between them. Both used three members of
-etcd on three more, with client certificates. `emberfs check record` ran on every server, half of its
-processes through the mount and half through the library. The faults came from outside. A loss of power
-killed every program and dropped all that the kernel had not synced. Afterwards every machine read
-everything back, `emberfs check verify` judged the tapes, and `emberfs fsck` compared the copies.
+Two clusters ran side by side. Each had five virtual machines of three cores, 2 ms apart, with TLS, and its own
+etcd of three members, with client certificates, on three more. `emberfs check record` ran on every server, half
+of its processes through the mount and half through the library. A loss of power killed every program and dropped
+all that the kernel had not synced. Afterwards every machine read everything back, `emberfs check verify` judged
+the tapes, and `emberfs fsck` compared the copies.
 
 | load | options of `check record` |
 | --- | --- |
-| mail | Five volumes, `--clients 8`. Beside it a second recorder, `--clients 2 --write-size 60000`. Journals and caches of 32 MiB, under 2 to 3 GB of data. |
-| large | The same with `--write-size 150000`, journals of 256 MiB and caches of 512. |
+| map | Five volumes, `--clients 8`, journals of 32 MiB. etcd is restored twice, and copies are rebuilt after 25 s. |
+| mail | Five volumes, `--clients 8`, journals of 32 MiB. Beside it `--clients 2 --write-size 40000 --rest-ms 150`. |
+| large | The same with `--write-size 200000 --rest-ms 500`, and journals of 256 MiB. |
+| stale | Three volumes, `--clients 4`, beside the million blocks below. |
 | lock | One volume, `--clients 64 --contenders 60 --shared 1`: 300 processes behind one lock. |
 | crowd | One volume, `--clients 60 --shared 1`: 300 processes that share one log and one lock. |
-| stale | Three volumes, `--clients 4`, beside the million blocks below. |
 
-The recorder reads with `pread`, which the kernel's memory cannot spoil. So in every run fifteen more
-processes took *turns* under a lock, with their files kept open. Each appended to a second file, and
-compared `sendfile` and the offset after its append with what `pread` gave. A third of them used the
-library, and locked and wrote through descriptors that were opened for that turn.
+The recorder reads with `pread`, which the kernel's memory cannot spoil. So every run had a second load, with a
+judge of the auditor's own. Each machine overwrote and grew files whose every block named its write. All machines
+followed them, mostly by `sendfile` on descriptors that stayed open, and each read was held against the last
+fsync before it. Others took turns under a lock, and compared `sendfile` and the offset after an append with `pread`.
+That made 477,640 writes, 10,785 of them of 1 MiB less 4 KiB; 3.3 million reads by `sendfile` and 1.2 million
+by `pread`; 40,832 turns; and 367,667 opens that got an `O_RDWR` blank.
 
-Each machine compared its clock with one reference twenty times a second, and the tapes were corrected
-before they were judged, which left an allowance of 1.4 to 1.8 ms. The rules are content with a volume
-that fails every call at once, so the tapes were also searched for spells without an fsync.
+Each machine compared its clock with one reference twenty times a second, and the tapes were corrected, which left
+an allowance of 2.8 to 3.3 ms. A node counted as stopped only for as long as it was seen to be. Processes that
+outlived their whole node got `ENOTCONN`, `ECONNABORTED`, or a path with nothing mounted on it. Those 66,303 errors
+were judged as if they were `EIO`.
 
-## The runs on 38a55b8
+## The runs on b745aa6
 
-| load | seconds | calls | fsyncs | longest wait | calls over 5 s | verdict |
+| load | calls | fsyncs | longest wait | over 5 s | the recorder's rules | stale `sendfile`: items 3, 4, 5 |
 | --- | --- | --- | --- | --- | --- | --- |
-| mail | 230 | 1,508,789 | 135,057 | 4.61 s | 0 | held |
-| lock | 230 | 1,254,749 | 36,905 | 6.59 s | 9 | held; down for half of it (8) |
-| mail | 570 | 2,773,145 | 248,950 | 6.86 s | 2 | **broken** (3) |
-| crowd | 570 | 2,381,703 | 182,465 | 4.63 s | 0 | held |
-| large | 560 | 2,573,573 | 233,499 | 6.63 s | 7 | **broken** (4) |
-| lock | 560 | 2,159,225 | 165,078 | 6.75 s | 11 | held |
-| stale | 445 | 1,582,751 | 146,303 | 4.61 s | 0 | held |
-| mail | 445 | 2,251,671 | 207,585 | 4.62 s | 0 | held |
+| map | 1,341,125 | 116,277 | 4.21 s | 0 | held | 0, 33, 13 |
+| large | 1,230,815 | 103,118 | 4.45 s | 0 | held | none |
+| mail | 1,419,516 | 115,288 | 4.90 s | 0 | held | 0, 3, 1 |
+| stale | 985,807 | 81,011 | 3.85 s | 0 | held | 0, 8, 0 |
+| lock | 845,621 | 57,132 | 4.60 s | 0 | held | 0, 12, 7 |
+| crowd | 1,498,123 | 88,215 | 7.74 s | 97 | **broken** (1) | 1, 2, 4 |
 
-Each pair of rows ran side by side. The calls over 5 s, but for those of item 3, met two faults in turn,
-which the rules allow. `fsck` found the three copies of every volume identical, and no daemon crashed.
-There were 258,779 turns, at least 51,386 of them through blanks.
+`fsck` found the three copies of every volume identical, and no daemon crashed. The rules are content with a volume
+that fails every call, so the tapes were searched for spells without an fsync. A volume spent 11 to 61 s of its 305
+in spells of over a second. The longest was 13.6 s, when all five lost power as etcd was restored.
 
-| fault, over both clusters | |
+| fault, over all six runs | |
 | --- | --- |
-| one machine loses power; all five do | 19; 8 |
-| after one of those, a disk is empty; is old | 7; 7 |
-| a machine is destroyed, and replaced 45 to 85 s later | 4 |
-| a machine is frozen; only its daemon is | 19; 45 |
-| a daemon is killed; is told to stop | 31; 27 |
-| a partition: both ways; one way; one link, one way | 14; 19; 32 |
-| packets are lost, repeated and reordered | 4 |
-| a disk is held to 20 or 60 operations a second | 9 |
-| a wall clock is stepped, by 3 s to 30 days | 40 |
-| a member of etcd loses power; all three are frozen | 1; 1 |
-| digestion is held back on all machines | 7 |
-| a volume is told to move | 61 |
+| one machine loses power; all five do | 15; 5 |
+| after one of those, a disk is empty; is old | 4; 5 |
+| a machine is destroyed, and replaced some 45 s later | 2 |
+| a machine is frozen; only its daemon is; only its supervisor and warden are | 7; 35; 11 |
+| a daemon is killed; is told to stop; is killed with its supervisor and warden | 20; 10; 20 |
+| a partition: both ways; one way | 7; 7 |
+| a daemon drops its messages one way: to or from all peers; one peer | 18; 18 |
+| a node is cut off from etcd; packets are lost, repeated and reordered | 12; 1 |
+| a disk is held to 20 or 60 operations a second; flushes are delayed by 0.05 to 6 s | 5; 11 |
+| a node's digestion is held to 1 or 12 MB/s | 63 |
+| a wall clock is stepped, by 3 s to 30 days, for 8 s | 90 |
+| etcd: its leader is frozen; a member loses power; all are frozen; a snapshot is restored | 12; 1; 1; 2 |
+| a volume is told to move; and that fails or takes over 15 s | 101; 4 |
 
-About half of the old and empty disks were followed within ten seconds by another fault, to meet the catching up.
-The recorder also killed and froze its own clients throughout.
+Two thirds of the daemons' freezes and cuts were drawn to end near the early claim or the lease's end. Nearly half of
+the drawn faults were followed by another within 5 s. The recorder also killed and froze its own clients throughout.
 
 ## The three failures
 
-- **A burst.** Eight processes offered 400 MB/s while digestion was held to 12 MB/s, much of which the
-  recorders took. They were paced to 3 to 6 MB/s, and every byte was right. Mail beside them kept its
-  300 a second, but **was paced too**: in six bursts its p99 was 5 to 180 ms from the call, and up to 2 s from
-  arrival. (In one of them its own machine was frozen for 6 s, which showed as that from arrival.)
+- **A burst.** Five times, eight processes offered 400 MB/s in writes of 1 MiB, while all digestion was held to
+  12 MB/s. They got 7 to 14 MB/s, and what was read back was right. Mail's fsyncs beside them had a p99 of 25 to 38 ms.
 - **300 processes on one index.** The `lock` and `crowd` runs. No lock had two holders, and no update was lost.
-- **A million stale blocks.** The primary, and a node without a copy, each read 1,000,192 blocks twice,
-  a quarter of them also by `sendfile`, and kept the files open. Both daemons were frozen while a third
-  machine overwrote every block. Reads were queued before the thaw. While the old primary caught up, one
-  of the other copies was killed and then the other frozen. Each node then read every block twice: none was
-  stale. On each, 40 reads got an error and were made again. The daemons held only part of the data, in 0.4 and 0.9 GB.
+  But see item 1.
+- **A million stale blocks.** The primary, and a node without a copy, each read 1,000,448 blocks by `sendfile` and by
+  `pread`, and kept the files open. Both daemons were frozen for 31 s while a third machine overwrote every block. Reads
+  were queued before the thaw. Each node then read every block both ways, while the new primary or its replica was
+  frozen and then killed: none was stale, and none failed.
 
 ## What was found
 
-Before 38a55b8 there were 15 minutes more on each cluster, with 10.5 million calls, on f41a462,
-d5e8103 and 95bdf00.
+Still there on b745aa6:
 
-1. **An open through the library took the kernel back to an older size. Fixed in 95bdf00.** One turn
-   appended, and its `sendfile` then ended before that append. On one machine it was one turn in ten, with
-   others opening the file. A ticket's name was answered with the attributes from the walk, which the
-   kernel takes for newer than any write that it has seen since. It is now answered afresh, at the price
-   of one more call, which holds the top directory's shared lock for as long as it waits.
-   We did not have the kernel ignore the answer instead, since it would then drop other callers' too.
-2. **An open through the mount could leave the size short. Fixed in 38a55b8.** Seen twice, in some 20,000
-   racing opens on one machine. By our reading of the kernel, of two answers that are under way at once it
-   keeps the first that arrives, and we trusted the last that we sent. The test is of that rule, and not of
-   the race. Three short runs of the race afterwards were right, which is too few to show much.
-3. **Two listings took 6.6 and 6.9 s. [Fixed since](deadlines.md).** A primary's disk was held to 20 operations a second, and
-   its journal was nearly full. It answered other nodes at once, but left one node's calls unanswered for
-   11 s; we do not know why. They got `EIO` after 4.5 s each. None failed at once, we think because the primary was
-   still heard (R11), so the listings would have queued behind unlinks for the kernel's lock on the directory. The
-   rules allow a listing 10 s if a slow disk is the only fault, but another node was frozen just then.
-   *Since then* such a silence has been reproduced, and its causes removed: [full-journals.md](full-journals.md).
-4. **A read of 1.2 MB came back short, and was judged torn and stale. The recorder has since been corrected.** It spanned a freeze
-   of its own daemon, at whose end that node's calls on the volume failed. The kernel cuts a read at 1 MiB, and
-   returns the first piece if the second fails. Cutting a node off reproduced that: 1,045,808 bytes, all
-   right. The tape has six right cells and cannot show the bytes of the seventh. Linux allows this, and
-   [semantics.md](../docs/semantics.md) now says so. The recorder took a short read for the end of the file.
-5. **Two turns went by an old size, 3 and 5 ms after a takeover.** In each, the file had grown by an append
-   of a turn that was cut short, and the lock was on another file. That is the moment
-   which semantics.md excepts, but it lasts until the new primary has told the kernel, and not only until it is found.
-6. **A supervisor that is killed together with its daemon may not die.** Its warden was seen waiting for
-   its own mount, until `umount -f`. [Fixed since](deadlines.md#a-node-that-would-not-die).
-7. **Two early calls of 6.6 and 7.5 s were judged late.** They had waited for a dead machine, and then the
-   primary was told to stop, and exited 2 s later. Only the telling had been recorded as a fault. Later runs
-   record the exit too.
-8. **A node with its clock 30 days back would not start**, as its certificate was not yet valid, and its
-   volume waited for it (R13). That is as documented. All was read back once the clock was set. Later runs
-   undid such a step after 10 s, or at a loss of power.
-9. **Volumes were down for up to 51 s** when one copy was gone and another restarted, as R13 demands.
-10. **One early pair of runs was spoilt by the audit itself.** Item 6, it seems, kept some losses of power from
-    finishing, an old disk was put back without a sync, and recorders then ran where nothing was mounted. Without
-    their tapes only item 7 is left, but one of the two runs was never read back, and proves nothing about loss.
+1. **A crowd's appends through the mount take over 5 s.** 97 calls, of up to 7.74 s. The 96 that we listed were all
+   appends or fsyncs of the one shared log, around a fault or a move. With no fault such an append already took 1.4 s
+   at the median, against 70 ms through the library: the primary is overloaded, and the kernel lets a mount's appends
+   through [one at a time](hot-files.md). A takeover comes on top. The worst met a handover, and then a killed primary.
+   The audit before saw none, on four cores and with less load beside the crowd.
+2. **Five calls of `sendfile` took 6.2 to 7.0 s**, in the same crowd, around a handover, a killed daemon and a cut link.
+   At least four were of 1 MiB through the mount, and gave the right bytes. One in ten such calls took over 1.8 s in
+   that run, so we think that it is many requests in turn. We did not trace it.
+3. **One `sendfile` missed an fsynced write, outside every exception.** Node 2 was deaf to the primary for 3 s, and lost
+   its session. A `sendfile` there, of the file's last record, waited from 93.40 s until 96.702 s. Meanwhile node 4 wrote
+   the next record, and its fsync returned at 96.536 s. The reader's next `sendfile`, at 96.702 s, found the end of the file
+   before that record. The file should have been blind. Our guess is that blinding waited for the page that was being
+   read. It was not reproduced.
+4. **After a whole node is killed, its old descriptors answer `sendfile` from memory**, with no error: 58 times.
+   [semantics.md](../docs/semantics.md#what-the-kernel-gets-wrong) has said so since this audit found it.
+5. **A machine that was frozen gives old pages and sizes** when it goes on: 25 times, for up to 215 ms (280 ms on 1eec35c).
+   That was already documented.
+
+Before that, the whole audit ran on 1eec35c with the same seeds (7.5 million calls), after 16 minutes of trials on
+86a57f9, 6c5ed11 and 82dcf08 (4.6 million). Those showed items 1, 4 and 5, and these, which b745aa6 did not show:
+
+6. **A file that a crowd truncates crawled. Fixed in 82dcf08.** With no fault at all, calls took up to 9.3 s, where
+   dd7c415 took at most 1.6 s. The fix for a racing truncation had brought that in, an hour before.
+7. **`sendfile` missed the library's fsynced writes on the same machine. Fixed in 1eec35c.** It needed no fault, and
+   dd7c415 had it too: an open that a write lease answered told the primary of no watch. It was met once, by luck. A load
+   that was then added for it showed it 225 times.
+8. **`sendfile` sent zeros that nobody wrote. Fixed in aa51292.** 19 times, mostly at the end of a wait for a blind
+   file, and once in place of fsynced data.
+9. **A lost write was told to nobody after a whole node was killed. Fixed in 58e5529.** Three appends without an fsync
+   were rightly lost in a partition. The node was then killed and started, and its processes lived on. One of them fsynced
+   the file without an error, which the rules took for 41 breaches of Durable. It was one case in 20 such kills, so its
+   absence afterwards shows little.
+10. **An unlock took 6.5 s. Fixed in 7ac9e25.** It came as `F_SETLKW`, and so had no deadline, behind a primary whose disk
+    crawled. It too was seen only once.
+11. **One open through the library gave `EIO` after 5.02 s**, on 82dcf08, in a crowd with a crawling disk and a
+    handover. It was not traced.
+12. **Two volumes were down for 45 and 47 s**, until a destroyed machine was replaced. In the one that we looked at, one
+    of the other copies had restarted while the third was frozen, so we take it for R13.
+
+The audit's own mistakes: its judge at first called every turn missing, by comparing a number with a string. And on
+1eec35c the faults of one pair of runs slipped by a minute, so that the last three fell after the load. On b745aa6 they
+were moved back into it.
 
 ## Not tested
 
 - Real disks and real power cuts. The machines were virtual, and no block was ever half written.
-- A loss of power in the run with a million blocks, whose data did not fit on the disk that could lose it.
-- Damaged or full disks, clocks at the wrong rate, a restored map, `give-up`, a frozen supervisor alone,
-  and more than five nodes.
-- Whether each second fault did fall within an import. That was aimed at by the clock.
-- Dovecot and Postfix, and all that [promises.md](../docs/promises.md) lists as not checked under faults.
-- The judge itself. Its rules are the project's own: they were read, but for those on names, and not
-  written again. The scripts for the faults, clocks and turns depend on those machines, and are not kept.
+- A loss of power in the run with a million blocks. Damaged or full disks, clocks at the wrong rate, `give-up`, a node
+  that was forgotten, etcd's disks put back, and more than five nodes.
+- Whether a replica did digest from memory, or a second fault fell within an import. Journals were seen full in three runs,
+  but nothing else shows it.
+- Mappings, `splice`, `io_submit`, Dovecot and Postfix, and all that [promises.md](../docs/promises.md) lists as not
+  checked under faults. The time that a takeover takes.
+- The recorder's rules, which are the project's own. The scripts for the faults, the clocks and the second load depend on
+  those machines, and are not kept. So only the tests that came with the fixes keep items 6 to 10.
 
-## After 56c0952, on one machine
+## The earlier audits
 
-That fix lets a volume's uncommitted records fill only a quarter of a journal ([simulator.md](simulator.md)).
-Someone who wrote none of the system then ran `emberfs check --nodes N --repeats 5` on it, with three nodes
-and with five, side by side on the same 16 cores. Each ran once, with the default seed, load and limits.
+Both ran in much the same way, with a lease term of 4 s, and rules that excused a call that met two faults.
+Neither found a confirmed write lost, or a wrong byte from `read`.
 
-| nodes | seconds | calls | fsyncs | clients killed; frozen | longest wait | calls over 5 s | verdict |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| 3 | 303 | 719,549 | 56,664 | 194; 96 | 5.50 s | 2 | held |
-| 5 | 328 | 1,799,479 | 119,963 | 332; 167 | 5.78 s | 5 | held |
+**The second** ran for an hour and 16.5 million calls on 38a55b8, and two of its eight runs did not pass. It found:
 
-Each had 75 faults, five of each of the 15 kinds, in 43 rounds, of which 22 had several at once. With one
-seed, the two schedules were alike but for the nodes that they struck. Every rule held, and everything was
-read back, 9 and 25 times. The rules allowed the seven calls over 5 s, as they do after a second fault
-or on a slow disk; we did not look at them singly.
+- Two races in which an open took the kernel back to an older size, so that `sendfile` ended early. Fixed in 95bdf00 and 38a55b8.
+- Two listings of 6.6 and 6.9 s. A primary with a crawling disk answered other nodes at once, and one not at all for 11 s
+  ([since explained](full-journals.md#the-node-that-was-not-answered)). 27 more calls took over 5 s across two faults.
+- A read of 1.2 MB that came back short across a fault, which Linux allows and the recorder took for the end of the file.
+- Two turns that went by an old size, 3 and 5 ms after a takeover.
+- A supervisor that would not die when it was killed with its daemon.
+- A node that would not start with its clock 30 days back, and volumes that were down for up to 51 s, as R13 demands.
+- Its own mistakes: a daemon's exit that was not recorded as a fault, an old disk that was put back without a sync, and
+  recorders that ran where nothing was mounted.
 
-This is much less than the audit. Losses of power were simulated, and there was no etcd, no stepped clock,
-no crowd, no turns and no `fsck`. Nothing shows that the new limit was reached, and nothing here clears
-items 3 and 4. The fix also [changed one fault test](changed-tests.md#the-change-in-56c0952).
+One more fix, 56c0952, followed it, and was checked only on one machine, where 2.5 million calls kept every rule.
 
-## The first audit
+**The first** ran for 41 minutes and 16.5 million calls, the last 13 minutes on 670e7ae. It found:
 
-It ran in the same way for 41 minutes and 16.5 million calls, the last 13 minutes on 670e7ae. Nothing
-confirmed was lost, and no answer was wrong. It found:
-
-- **A crowd on one mount waits over 5 s. [Fixed since](deadlines.md#more-slack).** With 300 processes appending
-  to one file through one mount, and the primary frozen, the longest call took 4.72 s. With 600 it took 5.38 s.
-  The kernel lets such calls through [one at a time](hot-files.md), so each waits for the takeover and then for its turn.
-- Three volumes were down for 128 s, because a clock had been stepped to before etcd's certificate.
-- 17 breaches of Prefix were its own, from a correction of clocks that was extrapolated too far.
-- The recorder gave up reading back after 60 s, even while it made progress. It no longer does.
+- A crowd on one mount: with 600 processes appending to one file and the primary frozen, a call took 5.38 s. That is item 1.
+- Three volumes that were down for 128 s, because a clock had been stepped to before etcd's certificate.
+- 17 breaches of Prefix that were its own, from a correction of clocks that was extrapolated too far.
+- That the recorder gave up reading back after 60 s, even while it made progress.
