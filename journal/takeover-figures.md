@@ -3,6 +3,22 @@
 Unless said, they are from a quiet virtual machine with 32 AMD EPYC cores. All nodes run on it, and
 their journals and shared areas are on its one disk.
 
+## The latest
+
+One run of each on b745aa6, with a lease of 3 s. The host kept the machine's processors waiting for 637 s in all during the
+first, and for 74 s during the second.
+
+| `emberfs bench takeover` | target | best of ten | worst of ten |
+| --- | --- | --- | --- |
+| lease expiry to first fsync and read, ms | 250 | 21 | 116 |
+| longest call on a healthy node, ms | 5,000 | 2,891 | 3,108 |
+| read p99, after over before | 2× | 0.47 | 1.28 |
+| replica lost and back: longest fsync, ms | 50 | 4.9 | **56.8** |
+| handover: longest call, ms | 100 | 8.6 | 14.3 |
+
+No call failed, and no snapshot was fetched. Two copies were read back right, and a time limit seems to have ended the third's check.
+`emberfs bench rejoin` had no failed read, its first right answer after 70 ms, and caught up in 26 s with 1.01 times the changed bytes.
+
 ## Takeover, at full size
 
 `emberfs bench takeover --json`, on d30308a with the change of c0c9679: forty processes at 1,667
