@@ -7,6 +7,8 @@ The last audit ran on **b745aa6**: six runs of 305 s, with 7.3 million recorded 
 them. Nothing confirmed was lost, and no `read` gave a stale or wrong byte. **But it did not pass.** In the crowd,
 102 calls took over 5 s. And `sendfile` gave old data 84 times, once in a way that the documents did not allow for.
 
+**One more fix followed it, 33dfc4b**, of a breach of promise 2 that the simulator found. The whole audit has not run on that.
+
 ## How
 
 Two clusters ran side by side. Each had five virtual machines of three cores, 2 ms apart, with TLS, and its own
@@ -107,11 +109,11 @@ Before that, the whole audit ran on 1eec35c with the same seeds (7.5 million cal
 86a57f9, 6c5ed11 and 82dcf08 (4.6 million). Those showed items 1, 4 and 5, and these, which b745aa6 did not show:
 
 6. **A file that a crowd truncates crawled. Fixed in 82dcf08.** With no fault at all, calls took up to 9.3 s, where
-   dd7c415 took at most 1.6 s. The fix for a racing truncation had brought that in, an hour before.
+   dd7c415 took at most 1.6 s. The fix for a racing truncation had brought that in, half an hour before.
 7. **`sendfile` missed the library's fsynced writes on the same machine. Fixed in 1eec35c.** It needed no fault, and
    dd7c415 had it too: an open that a write lease answered told the primary of no watch. It was met once, by luck. A load
    that was then added for it showed it 225 times.
-8. **`sendfile` sent zeros that nobody wrote. Fixed in aa51292.** 19 times, mostly at the end of a wait for a blind
+8. **`sendfile` sent zeros that nobody wrote. Fixed in aa51292.** 19 times, often at the end of a wait for a blind
    file, and once in place of fsynced data.
 9. **A lost write was told to nobody after a whole node was killed. Fixed in 58e5529.** Three appends without an fsync
    were rightly lost in a partition. The node was then killed and started, and its processes lived on. One of them fsynced
