@@ -152,6 +152,9 @@ At a08919c, seeds 0 to 99,999 passed, and one of the next 100,000 did not. **140
 appends. The first timed out behind a dead node's lease, and the process was fenced, had its error, and exited. That lifted the
 fence while the second was still queued, and the second was then made. An exit now first refuses what the fence would have.
 
+With that mended, at 33dfc4b, one of seeds 200,000 to 299,999 fails. In **227856** opens get `EIO` 0.9 s after a node was destroyed,
+when the run has judged all to be well. No answer is wrong. It has not been traced.
+
 Only the seeds that we had always run were clean. New ones are worth their five minutes.
 
 ## What it missed
