@@ -7,7 +7,8 @@ The last audit ran on **b745aa6**: six runs of 305 s, with 7.3 million recorded 
 them. Nothing confirmed was lost, and no `read` gave a stale or wrong byte. **But it did not pass.** In the crowd,
 102 calls took over 5 s. And `sendfile` gave old data 84 times, once in a way that the documents did not allow for.
 
-**One more fix followed it, 33dfc4b**, of a breach of promise 2 that the simulator found. The whole audit has not run on that.
+**One more fix followed it, 33dfc4b**, of a breach of promise 2 that the simulator found. Only two of the six runs
+[were repeated on that](#after-33dfc4b).
 
 ## How
 
@@ -129,6 +130,13 @@ Before that, the whole audit ran on 1eec35c with the same seeds (7.5 million cal
 The audit's own mistakes: its judge at first called every turn missing, by comparing a number with a string. And on
 1eec35c the faults of one pair of runs slipped by a minute, so that the last three fell after the load. On b745aa6 they
 were moved back into it.
+
+## After 33dfc4b
+
+`map` and `large`, which have the most faults, ran once more with the same seeds, on new machines 1 ms apart: 3,476,362 calls,
+298,227 of them fsyncs, and 1.1 million reads by `sendfile`. The recorder's rules held, the longest wait was 4.40 s, and `fsck`
+found the copies identical. Items 4 and 5 showed 30 and 14 times, and item 12 once, for 45 s. The crowd was not run, so nothing
+here clears items 1 to 3. No run, before or after, showed the breach that the fix is for.
 
 ## Not tested
 
