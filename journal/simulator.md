@@ -153,7 +153,11 @@ appends. The first timed out behind a dead node's lease, and the process was fen
 fence while the second was still queued, and the second was then made. An exit now first refuses what the fence would have.
 
 With that mended, at 33dfc4b, one of seeds 200,000 to 299,999 fails. In **227856** opens get `EIO` 0.9 s after a node was destroyed,
-when the run has judged all to be well. No answer is wrong. It has not been traced.
+when the run has judged all to be well. No answer is wrong. The volume's commits had been stuck for 6 s while its only other copy
+caught up, and the primary had said so in every renewal. They resumed at 20.00 s. An idle session is renewed only every 250 ms, so at
+20.16 s one route still counted the primary as silent since 16.37 s, and gave a new lookup the 6 ms that were left of its deadline.
+The primary now makes every session renew as soon as stuck commits resume. A seed's run changes with the code, so a directed test
+in `engine/tests/directed/deadlines.rs` keeps the case too.
 
 Only the seeds that we had always run were clean. New ones are worth their five minutes.
 

@@ -45,6 +45,12 @@ fn a_write_that_was_logged_after_a_lost_one_is_not_made_when_its_process_exits()
 }
 
 #[test]
+fn a_call_does_not_time_out_just_after_stuck_commits_have_resumed() {
+    let sweep = sweep(227_856..227_857, Scenario::random, None, 1);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+}
+
+#[test]
 fn many_volumes_in_small_journals_keep_every_promise() {
     let sweep = sweep(0..30, |seed| Scenario::random(seed).cramped(), None, 5);
     assert!(sweep.failures.is_empty(), "{sweep}");

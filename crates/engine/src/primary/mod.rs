@@ -283,6 +283,12 @@ impl Primary {
         index: Index,
         env: &mut Env<'_, J, S>,
     ) {
+        if !self.stuck_for(env.shared.now).is_zero() {
+            // Routes were told that commits are stuck, and fail calls early until their next renewal.
+            // This message makes them renew at once.
+            let moved = Response::Moved { primary: env.shared.config.node };
+            self.sessions.keys().for_each(|&node| self.respond(node, moved.clone(), env.shared));
+        }
         (self.committed, self.awaited_since) = (index, env.shared.now);
         self.fs.committed(index);
         while let Some(first) = self.held.first_entry().filter(|first| first.key().0 <= index) {

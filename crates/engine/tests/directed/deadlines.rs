@@ -209,3 +209,18 @@ fn an_unlock_that_may_wait_has_the_deadline_of_any_change() {
     rig.run(Duration::from_secs(5));
     assert!(rig.answer(unlock).is_some());
 }
+
+#[test]
+fn a_call_gets_its_whole_deadline_as_soon_as_stuck_commits_resume() {
+    // The idle session of `D` is renewed every 250 ms, so commits resume at several points of that.
+    for phase in [0, 60, 120, 180].map(Duration::from_millis) {
+        let mut rig = Rig::new();
+        let (writer, idle) = (rig.create(A), rig.create(D));
+        rig.hung = vec![B, C];
+        rig.begin(writer, write("stuck"));
+        rig.run(CALL_DEADLINE + Duration::from_secs(1) + phase);
+        rig.hung.clear();
+        rig.run(Duration::from_millis(10));
+        assert!(delayed(&mut rig, idle, durable(), 20).is_ok(), "{phase:?}");
+    }
+}
