@@ -1,4 +1,4 @@
-//! `emberfs demo`: a [drill], told as it happens.
+//! `emberfs demo`: a [failover] test, told as it happens.
 
 use std::env;
 use std::time::Instant;
@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::Args;
 use emberfs_harness::Cluster;
 
-use crate::drill::{self, Fault, Report};
+use crate::failover::{self, Fault, Report};
 use crate::{Format, Site, Way};
 
 /// What to show.
@@ -35,7 +35,7 @@ pub fn run(&Options { fault, format, way, messages }: &Options) -> Result<()> {
     site.start_dovecots(format, [way; 3], false)?;
     say(&format!("Three nodes run, each with a Dovecot that uses {format} through the {way}."));
     let Report { accepted, found, refused, kept_anyway, reindexed, gap } =
-        drill::run(&site, fault, messages, say)?;
+        failover::run(&site, fault, messages, say)?;
     site.check_way(2, way, messages)?;
     println!(
         "

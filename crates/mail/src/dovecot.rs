@@ -112,7 +112,7 @@ impl Dovecot {
     }
 
     /// The lines of its log that tell of anything wrong.
-    pub fn complaints(&self) -> Vec<String> {
+    pub fn warnings(&self) -> Vec<String> {
         let is_grave = |line: &&str| !line.contains(": Info: ");
         self.log().lines().filter(is_grave).map(String::from).collect()
     }

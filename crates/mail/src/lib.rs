@@ -8,9 +8,9 @@
 
 pub mod demo;
 mod dovecot;
-pub mod drill;
-mod letter;
+pub mod failover;
 mod logs;
+mod message;
 mod postfix;
 mod protocol;
 mod server;
@@ -18,7 +18,7 @@ mod site;
 pub mod speed;
 
 pub use dovecot::{Dovecot, Format, Way};
-pub use letter::Letter;
+pub use message::Message;
 pub use postfix::Postfix;
 pub use protocol::{Imap, Sender};
 pub use site::Site;

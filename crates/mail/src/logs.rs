@@ -1,4 +1,4 @@
-//! Judges what the Dovecots log during a drill. Every warning and error fails it, but for two:
+//! Judges what the Dovecots log during a failover test. Every warning and error fails it, but for two:
 //!
 //! - A worker was killed because its node could not serve it.
 //! - An mdbox delivery ends in several writes under one lock. If its worker dies between them, the
@@ -15,10 +15,10 @@ const MARKS: [&str; 2] = ["Inconsistency in map index", STRAY];
 const RECOVERY: [&str; 3] =
     ["fscking index file", ": rebuilding indexes", "reset, view is now inconsistent"];
 
-/// Every complaint of a site's Dovecots.
-pub struct Complaints(pub Vec<String>);
+/// Every warning of a site's Dovecots.
+pub struct Warnings(pub Vec<String>);
 
-impl Complaints {
+impl Warnings {
     /// The users in whose mdbox a mark was found.
     pub fn interrupted(&self) -> BTreeSet<&str> {
         self.0.iter().filter(|line| says(line, &MARKS)).filter_map(|line| user(line)).collect()
@@ -61,8 +61,8 @@ mod tests {
     #[test]
     fn a_file_that_the_map_did_not_know_is_named() {
         let line = "lmtp(ada)<1>: Error: mdbox: /home/ada/m.7 already exists, rebuilding index";
-        let complaints = Complaints(vec![line.into(), "lmtp(ada)<1>: Warning: other".into()]);
-        assert_eq!(complaints.strays().collect::<Vec<_>>(), ["/home/ada/m.7"]);
+        let warnings = Warnings(vec![line.into(), "lmtp(ada)<1>: Warning: other".into()]);
+        assert_eq!(warnings.strays().collect::<Vec<_>>(), ["/home/ada/m.7"]);
     }
 
     #[test]
@@ -81,8 +81,8 @@ mod tests {
             ("imap(ada)<2>: Error: Log synchronization error at seq=2", false),
             ("imap(ada)<2>: Error: readdir(cur) failed: Input/output error", false),
         ] {
-            let complaints = Complaints(vec![mark.into(), line.into()]);
-            assert_eq!(complaints.judge().is_ok(), is_expected, "{line}");
+            let warnings = Warnings(vec![mark.into(), line.into()]);
+            assert_eq!(warnings.judge().is_ok(), is_expected, "{line}");
         }
     }
 }

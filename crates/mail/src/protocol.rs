@@ -1,4 +1,4 @@
-//! As much of LMTP, SMTP and IMAP as it takes to send letters and to read them back.
+//! As much of LMTP, SMTP and IMAP as it takes to send messages and to read them back.
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -6,7 +6,7 @@ use std::net::{SocketAddr, TcpStream};
 use anyhow::{Context, Result, ensure};
 use emberfs_harness::PATIENCE;
 
-use crate::Letter;
+use crate::Message;
 
 /// Everybody's.
 pub(crate) const PASSWORD: &str = "secret";
@@ -55,12 +55,12 @@ impl Sender {
         Ok(sender)
     }
 
-    /// Succeeds if the server accepts the letter. If not, it may have stored it all the same.
-    pub fn deliver(&mut self, user: &str, letter: Letter) -> Result<()> {
+    /// Succeeds if the server accepts the message. If not, it may have stored it all the same.
+    pub fn deliver(&mut self, user: &str, message: Message) -> Result<()> {
         self.ask("MAIL FROM:<post@example.net>", "250")?;
         self.ask(&format!("RCPT TO:<{user}@example.org>"), "250")?;
         self.ask("DATA", "354")?;
-        self.ask(&(letter.text() + "."), "250")
+        self.ask(&(message.text() + "."), "250")
     }
 
     fn ask(&mut self, command: &str, code: &str) -> Result<()> {
@@ -96,11 +96,11 @@ impl Imap {
         Ok(imap)
     }
 
-    /// Every message. It is an error if one is not an intact letter.
-    pub fn letters(&mut self) -> Result<Vec<Letter>> {
+    /// Every message. It is an error if one is not an intact message.
+    pub fn messages(&mut self) -> Result<Vec<Message>> {
         self.ask("NOOP")?;
         let bodies = self.ask("UID FETCH 1:* BODY.PEEK[]")?;
-        bodies.iter().map(|body| Letter::recognize(body)).collect()
+        bodies.iter().map(|body| Message::recognize(body)).collect()
     }
 
     /// Reads the newest message and flags it, which changes the index and in a Maildir renames it.

@@ -11,7 +11,7 @@ use emberfs_harness::wait_for;
 use nix::unistd::{Gid, Uid};
 
 /// Runs its arguments in a process group of their own, and kills that once its input ends.
-const MINDER: &str = r#"setsid "$@" & read -r _; kill -s KILL -- "-$!"; wait"#;
+const REAPER: &str = r#"setsid "$@" & read -r _; kill -s KILL -- "-$!"; wait"#;
 /// Stands in for the examples' `vmail` if root runs the servers.
 const NOBODY: u32 = 65534;
 
@@ -22,7 +22,7 @@ pub fn mail_owner() -> (u32, u32) {
 }
 
 pub struct Server {
-    minder: Child,
+    reaper: Child,
     log: PathBuf,
 }
 
@@ -30,8 +30,8 @@ impl Server {
     /// Returns once it listens on `address`. What it prints is added to `log`.
     pub fn start(command: &Command, log: &Path, address: SocketAddr) -> Result<Self> {
         let output = File::options().append(true).create(true).open(log)?;
-        let minder = Command::new("sh")
-            .args(["-c", MINDER, "sh"])
+        let reaper = Command::new("sh")
+            .args(["-c", REAPER, "sh"])
             .arg(command.get_program())
             .args(command.get_args())
             .envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))))
@@ -40,7 +40,7 @@ impl Server {
             .stderr(output)
             .process_group(0)
             .spawn()?;
-        let server = Self { minder, log: log.into() };
+        let server = Self { reaper, log: log.into() };
         let has_failed = || server.log().to_lowercase().contains("fatal");
         wait_for("a server", || {
             (TcpStream::connect(address).is_ok() || has_failed()).then_some(())
@@ -59,6 +59,6 @@ impl Server {
 impl Drop for Server {
     fn drop(&mut self) {
         // Waiting closes the pipe.
-        _ = self.minder.wait();
+        _ = self.reaper.wait();
     }
 }

@@ -1,7 +1,7 @@
 //! `emberfs bench dovecot`: Dovecot's deliveries on emberfs, beside those on the disk beneath it.
 //!
 //! Each client delivers by LMTP to inboxes of its own, as fast as it is answered. The places take
-//! turns, so that they share whatever else the machine is doing. Every letter is read back.
+//! turns, so that they share whatever else the machine is doing. Every message is read back.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -13,7 +13,7 @@ use clap::Args;
 use emberfs_harness::Cluster;
 use nix::sys::statfs::{EXT4_SUPER_MAGIC, statfs};
 
-use crate::{Dovecot, Format, Imap, Letter, Sender, Site, Way};
+use crate::{Dovecot, Format, Imap, Message, Sender, Site, Way};
 
 const INBOXES_PER_CLIENT: u64 = 4;
 
@@ -48,7 +48,7 @@ struct Place {
     /// `None` is the local disk.
     way: Option<Way>,
     dovecot: Dovecot,
-    /// How many letters each client has delivered. They are numbered from 0.
+    /// How many messages each client has delivered. They are numbered from 0.
     delivered: Vec<u64>,
     waits: Vec<Duration>,
     rates: Vec<f64>,
@@ -110,7 +110,7 @@ impl Place {
         let warm_up = |(client, next): (usize, &mut u64)| {
             let mut sender = Sender::lmtp(self.dovecot.lmtp)?;
             let Range { start, end } = *next..*next + INBOXES_PER_CLIENT;
-            (start..end).try_for_each(|it| sender.deliver(&inbox(client, it), Letter(it)))?;
+            (start..end).try_for_each(|it| sender.deliver(&inbox(client, it), Message(it)))?;
             *next = end;
             Ok(sender)
         };
@@ -121,7 +121,7 @@ impl Place {
             let mut waits = Vec::new();
             while waits.is_empty() || start.elapsed() < length {
                 let began = Instant::now();
-                sender.deliver(&inbox(client, *next), Letter(*next))?;
+                sender.deliver(&inbox(client, *next), Message(*next))?;
                 waits.push(began.elapsed());
                 *next += 1;
             }
@@ -152,13 +152,13 @@ impl Place {
         for (client, &count) in self.delivered.iter().enumerate() {
             for first in 0..INBOXES_PER_CLIENT {
                 let user = inbox(client, first);
-                let sent = (first..count).step_by(INBOXES_PER_CLIENT as usize).map(Letter);
-                let found = Imap::open(self.dovecot.imap, &user)?.letters()?;
+                let sent = (first..count).step_by(INBOXES_PER_CLIENT as usize).map(Message);
+                let found = Imap::open(self.dovecot.imap, &user)?.messages()?;
                 ensure!(sent.eq(found), "{user}'s inbox holds other mail than was accepted");
             }
         }
-        let complaints = self.dovecot.complaints();
-        ensure!(complaints.is_empty(), "Dovecot logged:\n{}", complaints.join("\n"));
+        let warnings = self.dovecot.warnings();
+        ensure!(warnings.is_empty(), "Dovecot logged:\n{}", warnings.join("\n"));
         Ok(())
     }
 }

@@ -1,12 +1,12 @@
 //! Debian's Dovecot and Postfix on real nodes, configured by the files in `examples/`.
 
-mod drills;
+mod failover;
 mod routing;
 
 use std::time::{Duration, Instant};
 
 use emberfs_harness::{Builder, Cluster, wait_for};
-use emberfs_mail::{Dovecot, Format, Imap, Letter, Sender, Site, Way};
+use emberfs_mail::{Dovecot, Format, Imap, Message, Sender, Site, Way};
 
 const EMBERFS: &str = env!("CARGO_BIN_EXE_emberfs");
 
@@ -20,17 +20,17 @@ fn site(format: Format, ways: [Way; 3]) -> Site {
     site
 }
 
-fn deliver(site: &Site, node: u32, user: &str, letter: Letter) {
-    Sender::lmtp(site.dovecot(node).lmtp).unwrap().deliver(user, letter).unwrap();
+fn deliver(site: &Site, node: u32, user: &str, message: Message) {
+    Sender::lmtp(site.dovecot(node).lmtp).unwrap().deliver(user, message).unwrap();
 }
 
-fn inbox(site: &Site, node: u32, user: &str) -> Vec<Letter> {
-    Imap::open(site.dovecot(node).imap, user).unwrap().letters().unwrap()
+fn inbox(site: &Site, node: u32, user: &str) -> Vec<Message> {
+    Imap::open(site.dovecot(node).imap, user).unwrap().messages().unwrap()
 }
 
 #[track_caller]
-fn assert_no_complaints(site: &Site) {
-    assert_eq!(site.logged(Dovecot::complaints), [""; 0]);
+fn assert_no_warnings(site: &Site) {
+    assert_eq!(site.logged(Dovecot::warnings), [""; 0]);
 }
 
 /// Each node delivers in turn, to clients that idle on all three.
@@ -43,7 +43,7 @@ fn check_idle(format: Format, ways: [Way; 3]) {
         client.idle().unwrap();
     }
     for node in 1..=3 {
-        deliver(&site, node, "ada", Letter(node.into()));
+        deliver(&site, node, "ada", Message(node.into()));
         let delivered = Instant::now();
         for client in &mut clients {
             client.hear_of(node as usize).unwrap();
@@ -52,10 +52,10 @@ fn check_idle(format: Format, ways: [Way; 3]) {
         assert!(delivered.elapsed() < UNTOLD);
     }
     for (node, way) in (1..).zip(ways) {
-        assert_eq!(inbox(&site, node, "ada"), [1, 2, 3].map(Letter));
+        assert_eq!(inbox(&site, node, "ada"), [1, 2, 3].map(Message));
         site.check_way(node, way, 1).unwrap();
     }
-    assert_no_complaints(&site);
+    assert_no_warnings(&site);
 }
 
 #[test]
@@ -73,12 +73,12 @@ fn what_postfix_has_delivered_with_dirsync_outlives_its_node() {
     const EACH: usize = 20;
     let mut site = Site::on(cluster().options(["--dirsync"]).start().unwrap()).unwrap();
     site.start_dovecots(Format::Maildir, [Way::Mount; 3], false).unwrap();
-    let letters: Vec<_> = (0..2 * EACH as u64).map(Letter).collect();
-    for (way, letters) in [Way::Mount, Way::Library].into_iter().zip(letters.chunks(EACH)) {
+    let messages: Vec<_> = (0..2 * EACH as u64).map(Message).collect();
+    for (way, messages) in [Way::Mount, Way::Library].into_iter().zip(messages.chunks(EACH)) {
         let postfix = site.postfix(1, way).unwrap();
         let mut sender = Sender::smtp(postfix.smtp()).unwrap();
-        for &letter in letters {
-            sender.deliver("ada", letter).unwrap();
+        for &message in messages {
+            sender.deliver("ada", message).unwrap();
         }
         let is_done = || (postfix.delivered() == EACH).then_some(());
         wait_for("Postfix", is_done).unwrap_or_else(|_| panic!("{}", postfix.log()));
@@ -90,8 +90,8 @@ fn what_postfix_has_delivered_with_dirsync_outlives_its_node() {
     wait_for("the mail", || std::fs::metadata(site.homes(2)).ok()).unwrap();
     let mut found = inbox(&site, 2, "ada");
     found.sort();
-    assert_eq!(found, letters);
-    assert_no_complaints(&site);
+    assert_eq!(found, messages);
+    assert_no_warnings(&site);
 }
 
 #[test]

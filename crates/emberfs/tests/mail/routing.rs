@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use emberfs_harness::{Signal, wait_for};
-use emberfs_mail::{Dovecot, Format, Imap, Letter, Site, Way};
+use emberfs_mail::{Dovecot, Format, Imap, Message, Site, Way};
 use emberfs_node::Config;
 
 use crate::{EMBERFS, cluster, deliver, inbox};
@@ -34,17 +34,17 @@ fn users_are_served_at_their_primary_and_follow_it_when_it_moves() {
         let found = wait_for(what, || (count(what) == counts).then_some(()));
         found.unwrap_or_else(|_| panic!("{:#?}", site.logged(|it| vec![it.log()])));
     };
-    (1..=3).for_each(|node| deliver(&site, node, "ada", Letter(node.into())));
+    (1..=3).for_each(|node| deliver(&site, node, "ada", Message(node.into())));
     wait_for_log("saved mail to INBOX", [3, 0, 0]);
     let [mut ada, mut bob] = ["ada", "bob"].map(|it| Imap::open(site.dovecot(3).imap, it).unwrap());
-    assert_eq!(ada.letters().unwrap().len(), 3);
+    assert_eq!(ada.messages().unwrap().len(), 3);
 
     (1..=3).for_each(|node| cluster.move_volume(&site.homes(node), 2).unwrap());
-    wait_for("her session to be ended", || ada.letters().err()).unwrap();
-    bob.letters().expect("his volume has stayed");
-    (1..=3).for_each(|node| deliver(&site, node, "ada", Letter(u64::from(node) + 3)));
+    wait_for("her session to be ended", || ada.messages().err()).unwrap();
+    bob.messages().expect("his volume has stayed");
+    (1..=3).for_each(|node| deliver(&site, node, "ada", Message(u64::from(node) + 3)));
     wait_for_log("saved mail to INBOX", [3, 3, 0]);
-    assert_eq!(inbox(&site, 1, "ada"), [1, 2, 3, 4, 5, 6].map(Letter));
-    let complaints = site.logged(Dovecot::complaints);
-    assert!(complaints.iter().all(|it| it.contains("Killed with signal 15")), "{complaints:#?}");
+    assert_eq!(inbox(&site, 1, "ada"), [1, 2, 3, 4, 5, 6].map(Message));
+    let warnings = site.logged(Dovecot::warnings);
+    assert!(warnings.iter().all(|it| it.contains("Killed with signal 15")), "{warnings:#?}");
 }

@@ -2,18 +2,18 @@
 
 use emberfs_mail::Format::{self, Maildir, Mdbox};
 use emberfs_mail::Way::{self, Library, Mount};
-use emberfs_mail::drill::{self, Fault};
+use emberfs_mail::failover::{self, Fault};
 
 /// For each node, in each phase.
-const LETTERS: usize = 15;
+const MESSAGES: usize = 15;
 
 fn check(fault: Fault, format: Format, ways: [Way; 3]) {
     let site = crate::site(format, ways);
-    let report = drill::run(&site, fault, LETTERS, |_| {}).unwrap();
+    let report = failover::run(&site, fault, MESSAGES, |_| {}).unwrap();
     println!("{report:?}");
     assert_eq!(report.found, report.accepted);
     for (node, way) in (1..).zip(ways) {
-        site.check_way(node, way, LETTERS).unwrap();
+        site.check_way(node, way, MESSAGES).unwrap();
     }
 }
 

@@ -8,19 +8,19 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 /// The first header that is ours. Servers put theirs before it.
-const HEADER: &str = "X-Letter: ";
+const HEADER: &str = "X-Number: ";
 
 /// A message, by its number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Letter(pub u64);
+pub struct Message(pub u64);
 
-impl Letter {
+impl Message {
     /// What is sent. No line starts with a dot.
     pub fn text(self) -> String {
         let Self(number) = self;
         let mut text = format!(
             "{HEADER}{number}\r\nMessage-ID: <{number}@example.net>\r\nFrom: <post@example.net>\r\n\
-             Date: Mon, 1 Jan 2024 00:00:00 +0000\r\nSubject: Letter {number}\r\n\r\n"
+             Date: Mon, 1 Jan 2024 00:00:00 +0000\r\nSubject: Message {number}\r\n\r\n"
         );
         let mut random = SmallRng::seed_from_u64(number);
         for _ in 0..random.random_range(12..=108) {
@@ -29,15 +29,15 @@ impl Letter {
         text
     }
 
-    /// Which letter a stored message is. It is an error unless that is intact.
+    /// Which message a stored message is. It is an error unless that is intact.
     pub fn recognize(stored: &str) -> Result<Self> {
-        let letter = Self::named_in(stored)?;
+        let message = Self::named_in(stored)?;
         let ours = stored.find(HEADER).map(|start| &stored[start..]);
-        ensure!(ours == Some(&letter.text()), "{letter:?} is damaged: {stored:?}");
-        Ok(letter)
+        ensure!(ours == Some(&message.text()), "{message:?} is damaged: {stored:?}");
+        Ok(message)
     }
 
-    /// The first letter whose header is in some text.
+    /// The first message whose header is in some text.
     pub fn named_in(text: &str) -> Result<Self> {
         let number = text.split_once(HEADER).and_then(|(_, it)| it.lines().next()?.parse().ok());
         number.map(Self).with_context(|| format!("nobody sent this: {text:?}"))
@@ -49,11 +49,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_whole_letter_is_recognized() {
-        let stored = format!("Received: by a server\r\n{}", Letter(7).text());
-        assert_eq!(Letter::recognize(&stored).unwrap(), Letter(7));
-        assert!(Letter::recognize(&stored[..stored.len() - 1]).is_err());
-        assert!(Letter::recognize(&stored.replace("Letter: 7", "Letter: 8")).is_err());
-        assert!(Letter::recognize("").is_err());
+    fn only_a_whole_message_is_recognized() {
+        let stored = format!("Received: by a server\r\n{}", Message(7).text());
+        assert_eq!(Message::recognize(&stored).unwrap(), Message(7));
+        assert!(Message::recognize(&stored[..stored.len() - 1]).is_err());
+        assert!(Message::recognize(&stored.replace("Number: 7", "Number: 8")).is_err());
+        assert!(Message::recognize("").is_err());
     }
 }

@@ -1,7 +1,7 @@
 //! Loses the primary while mail arrives, and then counts the mail.
 //!
 //! Every node's Dovecot delivers to and reads from the same few inboxes, which is harder than any
-//! real site would make it. A letter is sent only once, so it may be stored only once: if it was
+//! real site would make it. A message is sent only once, so it may be stored only once: if it was
 //! accepted it must be, and if not it may be.
 
 use std::collections::BTreeSet;
@@ -16,14 +16,14 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use emberfs_harness::{Direction, wait_for};
 
-use crate::logs::Complaints;
-use crate::{Dovecot, Format, Imap, Letter, Sender, Site};
+use crate::logs::Warnings;
+use crate::{Dovecot, Format, Imap, Message, Sender, Site};
 
 const USERS: [&str; 4] = ["ada", "grace", "edsger", "barbara"];
 const SENDERS_PER_NODE: usize = 2;
 /// Between one client's calls, so that a small machine has time for its heartbeats.
-const REST: Duration = Duration::from_millis(5);
-const REST_AFTER_ERROR: Duration = Duration::from_millis(100);
+const PAUSE: Duration = Duration::from_millis(5);
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 /// What happens to the primary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -36,80 +36,80 @@ pub enum Fault {
     Partition,
 }
 
-/// How a drill went, if no mail was lost.
+/// How a failover test went, if no mail was lost.
 #[derive(Debug)]
 pub struct Report {
-    /// Letters that a Dovecot accepted.
+    /// Messages that a Dovecot accepted.
     pub accepted: usize,
     /// Those of them that every node then gave back intact.
     pub found: usize,
-    /// Letters that a Dovecot did not accept, and that a real sender would send again.
+    /// Messages that a Dovecot did not accept, and that a real sender would send again.
     pub refused: usize,
     /// Those of them that were stored all the same.
     pub kept_anyway: usize,
     /// The mdbox inboxes whose index Dovecot rebuilt, as it does whenever a delivery is cut short.
     pub reindexed: usize,
-    /// The longest time in which no letter was accepted.
+    /// The longest time in which no message was accepted.
     pub gap: Duration,
 }
 
-struct Receipt {
-    letter: Letter,
+struct Acceptance {
+    message: Message,
     node: u32,
     at: Instant,
 }
 
 #[derive(Default)]
-struct Post {
+struct Traffic {
     sent: AtomicU64,
-    receipts: Mutex<Vec<Receipt>>,
+    acceptances: Mutex<Vec<Acceptance>>,
     closed: AtomicBool,
 }
 
-/// Runs a drill, with at least `letters` accepted by each working node in each of its three phases.
+/// Runs a failover test, with at least `messages` accepted by each working node in each of its three phases.
 /// It tells `say` what it is doing.
-pub fn run(site: &Site, fault: Fault, letters: usize, say: impl Fn(&str)) -> Result<Report> {
+pub fn run(site: &Site, fault: Fault, messages: usize, say: impl Fn(&str)) -> Result<Report> {
     // On any file system, workers that race to make an mdbox can each give its map an identity.
     if site.dovecot(1).format == Format::Mdbox {
         for user in USERS {
             Imap::open(site.dovecot(1).imap, user)?;
         }
     }
-    let post = &Post::default();
-    let conducted = thread::scope(|scope| {
+    let traffic = &Traffic::default();
+    let outcome = thread::scope(|scope| {
         for node in site.cluster.nodes() {
             for _ in 0..SENDERS_PER_NODE {
-                scope.spawn(move || post.send(node, site.dovecot(node)));
+                scope.spawn(move || traffic.send(node, site.dovecot(node)));
             }
-            scope.spawn(move || post.read(site.dovecot(node), USERS[node as usize]));
+            scope.spawn(move || traffic.read(site.dovecot(node), USERS[node as usize]));
         }
-        let conducted = conduct(site, post, fault, letters, say);
-        post.closed.store(true, Relaxed);
-        // Clients may still be waiting for it, if the drill has failed.
+        let outcome = run_phases(site, traffic, fault, messages, say);
+        traffic.closed.store(true, Relaxed);
+        // Clients may still be waiting for it, if the failover test has failed.
         _ = site.cluster.resume(1);
-        conducted
+        outcome
     });
-    let complaints = || {
-        let mut lines = site.logged(Dovecot::complaints);
+    let warnings = || {
+        let mut lines = site.logged(Dovecot::warnings);
         lines.truncate(100);
         format!("Dovecot logged:\n{}", lines.join("\n"))
     };
-    conducted.and_then(|()| report(site, post)).with_context(complaints)
+    outcome.and_then(|()| report(site, traffic)).with_context(warnings)
 }
 
-fn conduct(
+fn run_phases(
     site: &Site,
-    post: &Post,
+    traffic: &Traffic,
     fault: Fault,
-    letters: usize,
+    messages: usize,
     say: impl Fn(&str),
 ) -> Result<()> {
     let cluster = &site.cluster;
     say("Delivering by LMTP, and reading by IMAP, on all three nodes.");
-    post.wait_for_more(letters, &[1, 2, 3])?;
+    traffic.wait_for_more(messages, &[1, 2, 3])?;
     ensure!(cluster.locate(&site.homes(2))?.primary.0 == 1, "node 1 has lost the mail too soon");
-    let complaints = site.logged(Dovecot::complaints);
-    ensure!(complaints.is_empty(), "Dovecot complains, though nothing has failed yet");
+    let warnings = site.logged(Dovecot::warnings);
+    ensure!(warnings.is_empty(), "Dovecot complains, though nothing has failed yet");
 
     let (done, what) = match fault {
         Fault::Kill => (cluster.kill(1), "killed"),
@@ -117,11 +117,11 @@ fn conduct(
         Fault::Partition => (cluster.cut(1, None, Direction::Both), "cut off"),
     };
     done?;
-    say(&format!("Node 1, the primary, is {what}, with {} accepted.", post.receipts().len()));
+    say(&format!("Node 1, the primary, is {what}, with {} accepted.", traffic.acceptances().len()));
     let primary = || Some(cluster.locate(&site.homes(2)).ok()?.primary.0).filter(|&it| it != 1);
     let successor = wait_for("a takeover", primary)?;
-    post.wait_for_more(letters, &[2, 3])?;
-    let accepted = post.accepted();
+    traffic.wait_for_more(messages, &[2, 3])?;
+    let accepted = traffic.accepted();
     audit(site, successor, &accepted)?;
     say(&format!(
         "Node {successor} has taken over, and has all {} so far by IMAP.",
@@ -133,47 +133,47 @@ fn conduct(
         Fault::Pause => cluster.resume(1)?,
         Fault::Partition => cluster.heal(1)?,
     }
-    post.wait_for_more(letters, &[1, 2, 3])?;
+    traffic.wait_for_more(messages, &[1, 2, 3])?;
     say("Node 1 is back, and delivers again. Reading everything on every node.");
     Ok(())
 }
 
-fn report(site: &Site, post: &Post) -> Result<Report> {
-    let accepted = post.accepted();
+fn report(site: &Site, traffic: &Traffic) -> Result<Report> {
+    let accepted = traffic.accepted();
     let stored = audit(site, 1, &accepted)?;
     for node in [2, 3] {
         ensure!(audit(site, node, &accepted)? == stored, "nodes 1 and {node} have different mail");
     }
-    let complaints = Complaints(site.logged(Dovecot::complaints));
-    complaints.judge()?;
+    let warnings = Warnings(site.logged(Dovecot::warnings));
+    warnings.judge()?;
     // Only a delivery that was cut short leaves one. Any other would show a stale read of the map.
-    for path in complaints.strays() {
+    for path in warnings.strays() {
         let bytes = fs::read(path).with_context(|| format!("cannot read {path}"))?;
-        let letter = Letter::named_in(&String::from_utf8_lossy(&bytes))?;
-        ensure!(!accepted.contains(&letter), "{letter:?} was accepted, but no map had {path}");
+        let message = Message::named_in(&String::from_utf8_lossy(&bytes))?;
+        ensure!(!accepted.contains(&message), "{message:?} was accepted, but no map had {path}");
     }
     let found = stored.intersection(&accepted).count();
-    let receipts = post.receipts();
+    let acceptances = traffic.acceptances();
     Ok(Report {
         accepted: accepted.len(),
         found,
-        refused: post.sent.load(Relaxed) as usize - accepted.len(),
+        refused: traffic.sent.load(Relaxed) as usize - accepted.len(),
         kept_anyway: stored.len() - found,
-        reindexed: complaints.interrupted().len(),
-        gap: receipts.windows(2).map(|pair| pair[1].at - pair[0].at).max().unwrap_or_default(),
+        reindexed: warnings.interrupted().len(),
+        gap: acceptances.windows(2).map(|pair| pair[1].at - pair[0].at).max().unwrap_or_default(),
     })
 }
 
-/// The letters on a node. Fails if one is damaged, misplaced, there twice, or missing.
-fn audit(site: &Site, node: u32, accepted: &BTreeSet<Letter>) -> Result<BTreeSet<Letter>> {
+/// The messages on a node. Fails if one is damaged, misplaced, there twice, or missing.
+fn audit(site: &Site, node: u32, accepted: &BTreeSet<Message>) -> Result<BTreeSet<Message>> {
     let mut stored = BTreeSet::new();
     for user in USERS {
-        let letters = Imap::open(site.dovecot(node).imap, user).and_then(|mut it| it.letters());
-        for letter in
-            letters.with_context(|| format!("cannot read {user}'s mail on node {node}"))?
+        let messages = Imap::open(site.dovecot(node).imap, user).and_then(|mut it| it.messages());
+        for message in
+            messages.with_context(|| format!("cannot read {user}'s mail on node {node}"))?
         {
-            ensure!(addressee(letter) == user, "{letter:?} is in {user}'s inbox on node {node}");
-            ensure!(stored.insert(letter), "{letter:?} is there twice on node {node}");
+            ensure!(addressee(message) == user, "{message:?} is in {user}'s inbox on node {node}");
+            ensure!(stored.insert(message), "{message:?} is there twice on node {node}");
         }
     }
     let missing: Vec<_> = accepted.difference(&stored).collect();
@@ -181,18 +181,18 @@ fn audit(site: &Site, node: u32, accepted: &BTreeSet<Letter>) -> Result<BTreeSet
     Ok(stored)
 }
 
-const fn addressee(letter: Letter) -> &'static str {
-    USERS[letter.0 as usize % USERS.len()]
+const fn addressee(message: Message) -> &'static str {
+    USERS[message.0 as usize % USERS.len()]
 }
 
-impl Post {
+impl Traffic {
     fn send(&self, node: u32, dovecot: &Dovecot) {
         self.repeat(
             || Sender::lmtp(dovecot.lmtp),
             |sender| {
-                let letter = Letter(self.sent.fetch_add(1, Relaxed));
-                sender.deliver(addressee(letter), letter)?;
-                self.receipts().push(Receipt { letter, node, at: Instant::now() });
+                let message = Message(self.sent.fetch_add(1, Relaxed));
+                sender.deliver(addressee(message), message)?;
+                self.acceptances().push(Acceptance { message, node, at: Instant::now() });
                 Ok(())
             },
         );
@@ -202,28 +202,28 @@ impl Post {
         self.repeat(|| Imap::open(dovecot.imap, user), |imap| imap.read_newest().map(drop));
     }
 
-    /// Acts until the post closes, on a new connection after each error.
+    /// Acts until the traffic stops, on a new connection after each error.
     fn repeat<C>(&self, connect: impl Fn() -> Result<C>, act: impl Fn(&mut C) -> Result<()>) {
         let mut kept = None;
         while !self.closed.load(Relaxed) {
             let connection = kept.map_or_else(&connect, Ok);
             kept = connection.and_then(|mut it| act(&mut it).map(|()| it)).ok();
-            thread::sleep(if kept.is_some() { REST } else { REST_AFTER_ERROR });
+            thread::sleep(if kept.is_some() { PAUSE } else { PAUSE_AFTER_ERROR });
         }
     }
 
-    fn wait_for_more(&self, letters: usize, nodes: &[u32]) -> Result<()> {
-        let before = self.receipts().len();
-        let count = |node| self.receipts()[before..].iter().filter(|it| it.node == node).count();
-        let is_enough = || nodes.iter().all(|&node| count(node) >= letters).then_some(());
-        wait_for(&format!("nodes {nodes:?} to accept {letters} letters each"), is_enough)
+    fn wait_for_more(&self, messages: usize, nodes: &[u32]) -> Result<()> {
+        let before = self.acceptances().len();
+        let count = |node| self.acceptances()[before..].iter().filter(|it| it.node == node).count();
+        let is_enough = || nodes.iter().all(|&node| count(node) >= messages).then_some(());
+        wait_for(&format!("nodes {nodes:?} to accept {messages} messages each"), is_enough)
     }
 
-    fn accepted(&self) -> BTreeSet<Letter> {
-        self.receipts().iter().map(|receipt| receipt.letter).collect()
+    fn accepted(&self) -> BTreeSet<Message> {
+        self.acceptances().iter().map(|acceptance| acceptance.message).collect()
     }
 
-    fn receipts(&self) -> MutexGuard<'_, Vec<Receipt>> {
-        self.receipts.lock().expect("no client panics")
+    fn acceptances(&self) -> MutexGuard<'_, Vec<Acceptance>> {
+        self.acceptances.lock().expect("no client panics")
     }
 }
