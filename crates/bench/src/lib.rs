@@ -3,27 +3,42 @@
 //! Only `faults` and `dovecot` know emberfs. The load comes from real processes that make ordinary libc calls, so
 //! `LD_PRELOAD` applies to them, and every byte that they were told is saved is read back and checked.
 
+mod dovecot;
 mod faults;
 mod floor;
 mod hot;
 mod load;
 mod mail;
+mod mailboxes;
 mod message;
 mod summary;
 mod sys;
+mod tree;
 mod worker;
+
+use mailboxes::Load;
 
 /// The benchmarks.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Deliver mail from many processes, time each fsync, and check every byte
     Mail(mail::Options),
+    /// Deliver, list, read, flag and expunge mail in Maildirs, and check every answer
+    Maildir(mailboxes::Options),
+    /// Deliver to a store that has been aged, while mail is expunged as fast as it arrives
+    Aged(mailboxes::Options),
+    /// Deliver through Dovecot's LMTP server, and read every message back
+    Lmtp(dovecot::Options),
+    /// Run IMAP sessions against Dovecot, and check every answer
+    Imap(dovecot::Options),
+    /// Create many small files, then time `ls -lR` and `tar c` and check their output
+    Tree(tree::Options),
     /// Time only the unavoidable work of a replicated fsync, with no file system around it
     Floor(floor::Options),
     /// Write one file from many processes, and check every record
     Hot(hot::Options),
     /// Deliver through Dovecot, on a cluster of its own and on the disk beneath it
-    Dovecot(emberfs_mail::speed::Options),
+    Dovecot(dovecot::Comparison),
     /// Lose primaries and replicas under load, on a cluster of its own, and time what mail feels
     Takeover(faults::takeover::Options),
     /// Pause a node, overwrite what it has cached, and time its return
@@ -44,7 +59,12 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Mail(options) => mail::run(&options),
         Command::Floor(options) => floor::run(&options),
         Command::Hot(options) => hot::run(&options),
-        Command::Dovecot(options) => emberfs_mail::speed::run(&options),
+        Command::Dovecot(options) => dovecot::compare(&options),
+        Command::Maildir(options) => options.run(Load::Maildir),
+        Command::Aged(options) => options.run(Load::Aged),
+        Command::Lmtp(options) => options.run(Load::Lmtp),
+        Command::Imap(options) => options.run(Load::Imap),
+        Command::Tree(options) => tree::run(&options),
         Command::Takeover(options) => faults::takeover::run(&options),
         Command::Rejoin(options) => faults::rejoin::run(&options),
         Command::TakeoverWorker(options) => faults::worker::run(&options),

@@ -16,6 +16,7 @@ use rand_distr::Exp1;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+use crate::message::Checked;
 use crate::summary::{Sample, Summary, Tally};
 use crate::worker::{self, Job, Worker};
 
@@ -91,6 +92,11 @@ pub trait Operation {
 
     /// The part that is.
     fn perform(&mut self) -> io::Result<()>;
+
+    /// After the run, reads back the mail that only this worker knows about.
+    fn verify(&mut self) -> Result<Checked> {
+        Ok(Checked::default())
+    }
 }
 
 /// Which of one worker's operations may have left something behind, and which must have.
@@ -101,6 +107,7 @@ pub struct Outcome {
     pub failed: Vec<u64>,
     pub first_error: Option<String>,
     pub missed: u64,
+    pub checked: Checked,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -148,6 +155,8 @@ pub fn drive(mut operation: impl Operation, pace: Pace, common: Common) -> Resul
         }
     }
     worker::tell(&Report::Samples(samples))?;
+    thread::sleep((start + common.length()).saturating_sub(now()));
+    outcome.checked.add(operation.verify());
     worker::tell(&Report::Done(outcome))?;
     // Exiting costs time and frees locks, so it waits until nobody is being measured.
     worker::hear()
@@ -203,7 +212,7 @@ pub fn measure<const N: usize>(groups: &[Vec<Job>; N], common: Common) -> Result
     let mut ends = ends?.into_iter();
     Ok(std::array::from_fn(|group| {
         let (outcomes, counts): (Vec<_>, _) = ends.by_ref().take(groups[group].len()).unzip();
-        let summary = tallies[group].lock().expect("no panic").summarize(&outcomes);
+        let summary = tallies[group].lock().expect("no panic").summarize(start, &outcomes);
         Measured { summary, outcomes, counts }
     }))
 }

@@ -9,15 +9,18 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{BufRead, Write};
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::rngs::SmallRng;
-use rand::{RngCore, SeedableRng};
-use serde::Serialize;
+use rand::{Rng, RngCore, SeedableRng};
+use serde::{Deserialize, Serialize};
 
 use crate::load::Outcome;
 
 pub const HEADER: usize = 24;
+/// The lengths of ordinary mail.
+pub const MAIL_LEN: RangeInclusive<usize> = 1024..=8192;
 pub const LEN_MAX: usize = 16 << 20;
 
 /// Names a message. No two have the same bytes, within a run or between runs.
@@ -34,6 +37,18 @@ impl Id {
         let mut hasher = DefaultHasher::new();
         (self, purpose).hash(&mut hasher);
         SmallRng::seed_from_u64(hasher.finish())
+    }
+
+    /// The length of this message, if it is ordinary mail.
+    pub fn mail_len(self) -> usize {
+        self.rng("length").random_range(MAIL_LEN)
+    }
+
+    /// The bytes of this message, if it is ordinary mail.
+    pub fn mail(self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.compose(self.mail_len(), &mut bytes);
+        bytes
     }
 
     pub fn compose(self, len: usize, into: &mut Vec<u8>) {
@@ -73,7 +88,7 @@ pub fn sent<'a>(
 }
 
 /// What reading back found.
-#[derive(Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Checked {
     pub messages: u64,
     pub bytes: u64,
@@ -88,6 +103,8 @@ impl Checked {
             Ok(other) => {
                 self.messages += other.messages;
                 self.bytes += other.bytes;
+                self.wrong_files += other.wrong_files;
+                self.first_wrong = self.first_wrong.take().or(other.first_wrong);
             }
             Err(error) => {
                 self.wrong_files += 1;

@@ -86,7 +86,7 @@ impl Tally {
         self.waits.len()
     }
 
-    pub fn summarize(&self, outcomes: &[Outcome]) -> Summary {
+    pub fn summarize(&self, start: Duration, outcomes: &[Outcome]) -> Summary {
         let elapsed = self.end as f64 / SECOND as f64;
         let per_second = self.seconds.iter().map(|second| PerSecond {
             ops: second.operations,
@@ -95,6 +95,7 @@ impl Tally {
         });
         let per_second: Vec<_> = per_second.collect();
         Summary {
+            started_s: (start + Duration::from_nanos(self.warmup)).as_secs_f64(),
             ops: self.count(),
             ops_per_s: tenths(self.count() as f64 / elapsed),
             mb_per_s: tenths(self.bytes as f64 / 1e6 / elapsed),
@@ -120,9 +121,9 @@ fn micros(nanos: u64) -> f64 {
 
 #[derive(Debug, Serialize)]
 #[expect(clippy::struct_field_names, reason = "the names are those of the JSON")]
-struct Percentiles {
-    p50_us: f64,
-    p99_us: f64,
+pub struct Percentiles {
+    pub p50_us: f64,
+    pub p99_us: f64,
     p999_us: f64,
     max_us: f64,
 }
@@ -149,19 +150,21 @@ struct PerSecond {
 /// The figures of a group of workers. Scripts rely on the names.
 #[derive(Debug, Serialize)]
 pub struct Summary {
-    ops: u64,
-    ops_per_s: f64,
+    /// When measuring began, on the monotonic clock, so that a script can match its own samples.
+    started_s: f64,
+    pub ops: u64,
+    pub ops_per_s: f64,
     mb_per_s: f64,
     /// From when an operation was due.
     #[serde(flatten)]
-    wait: Percentiles,
+    pub wait: Percentiles,
     /// From when it began.
     service: Percentiles,
     worst_second_p99_us: f64,
     worst_second_ops: u64,
     /// Operations that failed, even in the warm-up. They are in none of the other figures.
     errors: usize,
-    first_error: Option<String>,
+    pub first_error: Option<String>,
     /// Operations that were due but never begun, because the rate could not be held.
     missed: u64,
     per_second: Vec<PerSecond>,
@@ -199,7 +202,7 @@ mod tests {
         let sample = |at, wait| Sample::new(ms(at), ms(at), ms(at + wait - 1), ms(at + wait), 1);
         let mut tally = Tally::new(Common { seconds: 2, warmup: 1, json: false });
         let counted = tally.add(&[sample(500, 9000), sample(1900, 200), sample(2500, 1)]);
-        let summary = tally.summarize(&[]);
+        let summary = tally.summarize(Duration::ZERO, &[]);
         assert_eq!((counted, summary.worst_second_ops, summary.per_second[1].ops), (2, 0, 2));
         assert!((summary.per_second[0].p99_us - 200_000.0).abs() < 2000.0);
         assert!((summary.wait.max_us - 200_000.0).abs() < 200.0);

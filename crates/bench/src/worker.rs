@@ -8,7 +8,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{floor, hot, mail};
+use crate::{floor, hot, mail, mailboxes};
 
 /// The first thing that a worker is told.
 #[derive(Debug, Serialize, Deserialize)]
@@ -16,6 +16,7 @@ pub enum Job {
     Mail(mail::Job),
     Hot(hot::Job),
     Floor(floor::Job),
+    Mailboxes(mailboxes::Job),
 }
 
 pub fn run() -> Result<()> {
@@ -24,6 +25,7 @@ pub fn run() -> Result<()> {
         Job::Mail(job) => job.run(),
         Job::Hot(job) => job.run(),
         Job::Floor(job) => job.run(),
+        Job::Mailboxes(job) => job.run(),
     }
 }
 

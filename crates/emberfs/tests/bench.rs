@@ -1,7 +1,8 @@
 //! The benchmarks run, keep the options and the JSON that scripts rely on, and check what they wrote.
 
 use std::fs;
-use std::path::Path;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::thread;
 use std::time::Duration;
@@ -80,4 +81,37 @@ fn mail_survives_the_faults_of_the_takeover_benchmark_and_a_stale_node_fetches_o
 
     let worst = figures("rejoin --blocks 15000");
     assert!(worst("all bytes received, over those changed") <= 1.2);
+}
+
+#[test]
+fn the_mixed_loads_check_their_answers_and_leave_nothing_behind() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::set_permissions(dir.path(), PermissionsExt::from_mode(0o755)).unwrap();
+    for load in ["maildir", "aged", "lmtp", "imap", "imap --format mdbox"] {
+        let output =
+            bench(dir.path(), &format!("{load} --mailboxes 9 --rate 100")).output().unwrap();
+        let report = report(&output);
+        assert!(output.status.success() && report["errors"] == 0, "{load}: {report}");
+        assert!(report["ops"] != 0 && report["checked"]["messages"] != 0, "{load}: {report}");
+        assert_eq!(dir.path().read_dir().unwrap().count(), 0, "{load}");
+    }
+    let mut tree = Command::new(env!("CARGO_BIN_EXE_emberfs"));
+    tree.args(["bench", "tree", "--files=250", "--json", "--dir"]).arg(dir.path());
+    assert_eq!(report(&tree.output().unwrap())["files"], 250);
+}
+
+#[test]
+fn a_message_that_vanishes_fails_the_maildir_mix() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut command = bench(dir.path(), "maildir --mailboxes 3 --rate 200");
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let entries = |dir: PathBuf| dir.read_dir().into_iter().flatten().flatten().map(|it| it.path());
+    while child.try_wait().unwrap().is_none() {
+        for message in entries(dir.path().into()).flat_map(|run| entries(run.join("0/0/cur"))) {
+            let _ = fs::remove_file(message);
+        }
+        thread::sleep(Duration::from_millis(1));
+    }
+    let output = child.wait_with_output().unwrap();
+    assert!(!output.status.success() && report(&output)["checked"]["wrong_files"] == 1);
 }

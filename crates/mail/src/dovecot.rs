@@ -8,6 +8,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use emberfs_harness::Port;
 use nix::unistd::{Gid, Group, Uid, User};
 
 use crate::protocol::PASSWORD;
@@ -89,6 +90,29 @@ pub struct Dovecot {
 }
 
 impl Dovecot {
+    /// Starts a Dovecot that routes nobody, with its configuration and log in `dir`. `homes` may be
+    /// on any file system, and may contain Dovecot's variables.
+    pub fn standalone(
+        dir: &Path,
+        homes: &Path,
+        format: Format,
+        preload: Option<&Path>,
+    ) -> Result<Self> {
+        let ports = [Port::reserve()?, Port::reserve()?];
+        let [imap, lmtp] = ports.each_ref().map(Port::address);
+        Self::start(&Settings {
+            dir: dir.into(),
+            homes: homes.into(),
+            format,
+            preload: preload.map(Into::into),
+            imap,
+            lmtp,
+            routing: None,
+            switches_user: false,
+            overrides: "",
+        })
+    }
+
     pub(crate) fn start(settings: &Settings) -> Result<Self> {
         let Settings { dir, imap, lmtp, .. } = settings;
         ensure!(Path::new(PROGRAM).exists(), "Dovecot is not installed; `make demo` installs it");

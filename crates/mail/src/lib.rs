@@ -1,4 +1,4 @@
-//! Real mail software on a real cluster: for `emberfs demo`, `emberfs bench dovecot` and tests.
+//! Real mail software on a real cluster: for `emberfs demo`, `emberfs bench` and tests.
 //!
 //! Dovecot and Postfix are Debian's, unmodified, and configured by the files in `examples/`. Each
 //! is a private instance on loopback, which ends with the process that started it. They are judged
@@ -15,10 +15,10 @@ mod postfix;
 mod protocol;
 mod server;
 mod site;
-pub mod speed;
 
 pub use dovecot::{Dovecot, Format, Way};
 pub use message::Message;
 pub use postfix::Postfix;
-pub use protocol::{Imap, Sender};
+pub use protocol::{Imap, Response, Sender};
+pub use server::make_homes;
 pub use site::Site;

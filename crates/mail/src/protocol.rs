@@ -1,5 +1,6 @@
 //! As much of LMTP, SMTP and IMAP as it takes to send messages and to read them back.
 
+use std::fmt::Write as _;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
@@ -79,7 +80,23 @@ impl Sender {
     }
 }
 
-/// A session with a user's inbox selected.
+/// The untagged part of the answer to an IMAP command.
+#[derive(Debug, Default)]
+pub struct Response {
+    /// Every line, without the literals.
+    pub lines: Vec<String>,
+    /// The literals, such as the bodies of messages.
+    pub literals: Vec<String>,
+}
+
+impl Response {
+    /// The messages that were fetched. It is an error if one is not intact.
+    pub fn messages(&self) -> Result<Vec<Message>> {
+        self.literals.iter().map(|body| Message::recognize(body)).collect()
+    }
+}
+
+/// One user's IMAP session.
 pub struct Imap {
     connection: Connection,
     /// How many messages the server has last said that there are.
@@ -87,26 +104,45 @@ pub struct Imap {
 }
 
 impl Imap {
-    /// Logs in.
-    pub fn open(address: SocketAddr, user: &str) -> Result<Self> {
+    /// Logs in, and selects no folder.
+    pub fn login(address: SocketAddr, user: &str) -> Result<Self> {
         let mut imap = Self { connection: Connection::open(address)?, exists: 0 };
         imap.connection.line()?;
-        imap.ask(&format!("LOGIN {user} {PASSWORD}"))?;
-        imap.ask("SELECT INBOX")?;
+        imap.command(&format!("LOGIN {user} {PASSWORD}"))?;
         Ok(imap)
     }
 
-    /// Every message. It is an error if one is not an intact message.
+    /// Logs in, and selects the inbox.
+    pub fn open(address: SocketAddr, user: &str) -> Result<Self> {
+        let mut imap = Self::login(address, user)?;
+        imap.command("SELECT INBOX")?;
+        Ok(imap)
+    }
+
+    /// How many messages the server last said are in the selected folder.
+    pub fn exists(&self) -> usize {
+        self.exists
+    }
+
+    /// Every message in the selected folder. It is an error if one is not intact.
     pub fn messages(&mut self) -> Result<Vec<Message>> {
-        self.ask("NOOP")?;
-        let bodies = self.ask("UID FETCH 1:* BODY.PEEK[]")?;
-        bodies.iter().map(|body| Message::recognize(body)).collect()
+        self.command("NOOP")?;
+        self.command("UID FETCH 1:* BODY.PEEK[]")?.messages()
+    }
+
+    /// Adds messages to the inbox, in one transaction.
+    pub fn append(&mut self, messages: impl IntoIterator<Item = Message>) -> Result<()> {
+        let mut command = String::from("APPEND INBOX");
+        for text in messages.into_iter().map(Message::text) {
+            write!(command, " {{{}+}}\r\n{text}", text.len())?;
+        }
+        self.command(&command).map(drop)
     }
 
     /// Reads the newest message and flags it, which changes the index and in a Maildir renames it.
-    pub fn read_newest(&mut self) -> Result<Vec<String>> {
-        self.ask("NOOP")?;
-        self.ask("UID FETCH * BODY[]")
+    pub fn read_newest(&mut self) -> Result<Response> {
+        self.command("NOOP")?;
+        self.command("UID FETCH * BODY[]")
     }
 
     /// Begins to wait for new mail.
@@ -124,21 +160,23 @@ impl Imap {
         Ok(())
     }
 
-    /// Gives the literals of the response.
-    fn ask(&mut self, command: &str) -> Result<Vec<String>> {
+    /// Sends a command, and fails unless the server answers `OK`.
+    pub fn command(&mut self, command: &str) -> Result<Response> {
         self.connection.send(&format!("a {command}"))?;
-        let mut literals = Vec::new();
+        let summary = command.lines().next().unwrap_or_default();
+        let mut response = Response::default();
         loop {
-            let line = self.line().with_context(|| command.to_owned())?;
-            if let Some(verdict) = line.strip_prefix("a ") {
-                ensure!(verdict.starts_with("OK"), "{command}: {verdict}");
-                return Ok(literals);
+            let line = self.line().with_context(|| summary.to_owned())?;
+            if let Some(status) = line.strip_prefix("a ") {
+                ensure!(status.starts_with("OK"), "{summary}: {status}");
+                return Ok(response);
             }
             if let Some((_, len)) = line.strip_suffix('}').and_then(|line| line.rsplit_once('{')) {
                 let mut literal = vec![0; len.parse()?];
                 self.connection.0.read_exact(&mut literal)?;
-                literals.push(String::from_utf8_lossy(&literal).into_owned());
+                response.literals.push(String::from_utf8_lossy(&literal).into_owned());
             }
+            response.lines.push(line);
         }
     }
 

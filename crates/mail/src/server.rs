@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::{SocketAddr, TcpStream};
+use std::os::unix::fs::chown;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -19,6 +20,13 @@ const NOBODY: u32 = 65534;
 pub fn mail_owner() -> (u32, u32) {
     let me = Uid::effective();
     if me.is_root() { (NOBODY, NOBODY) } else { (me.as_raw(), Gid::effective().as_raw()) }
+}
+
+/// Makes a directory, unless it exists, in which the mail's owner can create homes.
+pub fn make_homes(homes: &Path) -> Result<()> {
+    let (uid, gid) = mail_owner();
+    fs::create_dir_all(homes)?;
+    Ok(chown(homes, Some(uid), Some(gid))?)
 }
 
 pub struct Server {

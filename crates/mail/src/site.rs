@@ -1,9 +1,7 @@
 //! A mail site on one machine: a cluster, the volume `/mail`, and a Dovecot beside each node.
 
-use std::fs;
 use std::net::SocketAddr;
-use std::os::unix::fs::chown;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -11,7 +9,7 @@ use anyhow::{Result, ensure};
 use emberfs_harness::{Cluster, Port};
 
 use crate::dovecot::Settings;
-use crate::server::mail_owner;
+use crate::server::make_homes;
 use crate::{Dovecot, Format, Postfix, Way};
 
 /// A running site. At first node 1 leads the mail.
@@ -80,26 +78,6 @@ impl Site {
         &self.dovecots[node as usize - 1]
     }
 
-    /// Starts a further Dovecot, whose `homes` may be on any file system.
-    pub(crate) fn lone_dovecot(&self, homes: &Path, format: Format, way: Way) -> Result<Dovecot> {
-        make_homes(homes)?;
-        let ports = [Port::reserve()?, Port::reserve()?];
-        let [imap, lmtp] = ports.each_ref().map(Port::address);
-        let (dir, homes, preload) = (self.new_dir(), homes.into(), self.preload(way)?);
-        Dovecot::start(&Settings {
-            dir,
-            homes,
-            format,
-            preload,
-            imap,
-            lmtp,
-            routing: None,
-            switches_user: false,
-            // Dovecot's default, or nothing would share an mdbox's files or measure that.
-            overrides: "mdbox_rotate_size = 10M",
-        })
-    }
-
     /// Starts a Postfix that delivers to Maildirs through a node.
     pub fn postfix(&self, node: u32, way: Way) -> Result<Postfix> {
         Postfix::start(&self.new_dir(), &self.homes(node), self.preload(way)?.as_deref())
@@ -138,10 +116,4 @@ impl Site {
     fn preload(&self, way: Way) -> Result<Option<PathBuf>> {
         (way == Way::Library).then(|| self.cluster.preload()).transpose()
     }
-}
-
-fn make_homes(homes: &Path) -> Result<()> {
-    let (uid, gid) = mail_owner();
-    fs::create_dir(homes)?;
-    Ok(chown(homes, Some(uid), Some(gid))?)
 }

@@ -22,10 +22,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Options, Style};
 use crate::load::progress;
-use crate::message::{self, Checked, Id, Sent};
+use crate::message::{self, Checked, Id, MAIL_LEN, Sent};
 
-const LEN_MIN: usize = 1024;
-const LEN_MAX: usize = 8192;
 const MAILBOXES_PER_LEAF: u32 = 256;
 const LEAVES_PER_BRANCH: u32 = 64;
 /// A prime above every count of mailboxes. Multiplying by it scatters the popular ones.
@@ -53,7 +51,7 @@ impl Spool {
 
     pub fn mean_heavy_len(&self) -> f64 {
         match self.options.burst_kb {
-            0 => LEN_MIN.midpoint(LEN_MAX) as f64,
+            0 => MAIL_LEN.start().midpoint(*MAIL_LEN.end()) as f64,
             kb => f64::from(kb) * 1024.0,
         }
     }
@@ -61,7 +59,7 @@ impl Spool {
     pub fn len(&self, id: Id) -> usize {
         match self.options.burst_kb {
             kb @ 1.. if self.is_heavy(id.writer) => kb as usize * 1024,
-            _ => id.rng("length").random_range(LEN_MIN..=LEN_MAX),
+            _ => id.mail_len(),
         }
     }
 
@@ -129,7 +127,7 @@ impl Spool {
         })?;
         for (at, dir) in dirs.iter().enumerate() {
             // Otherwise the run would be timed against the write-back of all this.
-            rustix::fs::syncfs(File::open(dir)?)?;
+            nix::unistd::syncfs(File::open(dir)?)?;
             fs::write(counter(at), mailboxes.to_string())?;
             File::open(counter(at))?.sync_all()?;
         }
@@ -145,7 +143,7 @@ impl Spool {
                 id.compose(self.len(id), &mut bytes);
                 fs::write(mailbox, &bytes)?;
             }
-            id.compose(LEN_MIN, &mut bytes);
+            id.compose(*MAIL_LEN.start(), &mut bytes);
             fs::write(mailbox.with_extension(companion.to_string()), &bytes)?;
         }
         Ok(())

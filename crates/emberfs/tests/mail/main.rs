@@ -96,7 +96,7 @@ fn what_postfix_has_delivered_with_dirsync_outlives_its_node() {
 
 #[test]
 fn the_benchmark_reports_both_formats_and_both_ways_beside_the_local_disk() {
-    let brief = ["bench", "dovecot", "--clients=2", "--seconds=0.1", "--rounds=1"];
+    let brief = ["bench", "dovecot", "--clients=2", "--seconds=1", "--mailboxes=8", "--rounds=1"];
     let output = std::process::Command::new(EMBERFS).args(brief).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     assert_eq!(String::from_utf8_lossy(&output.stdout).lines().count(), 2 + 2 * 3);
