@@ -1,7 +1,7 @@
 # make run       build, and start a cluster of three nodes in $(DIR)
 # make demo      deliver mail through Dovecot, kill the primary in the middle, and count the mail
 # make test      formatting, lints and every test
-# make deb       a Debian package, in target/debian
+# make deb       the Debian packages emberfs and emberfs-lab, in target/debian
 # make planted   target/planted/emberfs, in which EMBERFS_PLANT=BUG switches a bug on
 #
 # RocksDB takes half an hour of one core to compile, and cargo compiles it again for each profile
@@ -66,3 +66,4 @@ planted: build
 	cargo build $(RELEASE) --example planted \
 		--config profile.release.package.emberfs-types.debug-assertions=true
 	install -D target/release/examples/planted target/planted/emberfs
+	install -t target/planted target/release/emberfs-lab target/release/libemberfs_preload.so

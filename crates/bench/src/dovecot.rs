@@ -90,7 +90,7 @@ pub struct Comparison {
 
 /// Starts a cluster, and runs `bench lmtp` on it and on the disk beneath it in turn.
 pub fn compare(options: &Comparison) -> Result<()> {
-    let builder = Cluster::builder(std::env::current_exe()?).under(&options.dir);
+    let builder = Cluster::builder(emberfs_harness::installed_command()?).under(&options.dir);
     let builder = options.log_dir.iter().fold(builder, emberfs_harness::Builder::logs_under);
     let site = Site::on(builder.start()?)?;
     println!("{} clients. emberfs keeps three copies, and the local disk one.", options.clients);

@@ -60,7 +60,8 @@ pub fn run(options: &Options) -> Result<bool> {
     ensure!(load.nodes >= 3, "the promises are about three copies: give --nodes 3 or more");
     let under = options.under.clone().unwrap_or_else(env::temp_dir);
     let mut out = tempfile::Builder::new().prefix("emberfs-check-").tempdir_in(&under)?;
-    let builder = Cluster::builder(env::current_exe()?).nodes(load.nodes).under(under);
+    let builder =
+        Cluster::builder(emberfs_harness::installed_command()?).nodes(load.nodes).under(under);
     let cluster = builder.options(SIZES).options(&options.dev).start()?;
     let kinds = if options.faults.is_empty() { Kind::value_variants() } else { &options.faults };
     let rounds = schedule::deal(load.seed, kinds, *repeats, (*at_once).into(), load.nodes as usize);

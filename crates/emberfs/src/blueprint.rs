@@ -25,8 +25,11 @@ const FILE: &str = "cluster.toml";
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Blueprint {
+    /// The name of the cluster.
     pub cluster: String,
+    /// Where its map is kept.
     pub map: Location,
+    /// The addresses of the nodes that it was founded with.
     pub nodes: BTreeMap<NodeId, String>,
 }
 
@@ -36,11 +39,13 @@ impl Blueprint {
         dir.join(FILE).exists()
     }
 
+    /// Reads `cluster.toml` from `dir`.
     pub fn load(dir: &Path) -> Result<Self> {
         let path = dir.join(FILE);
         toml::from_str(&files::read(&path)?).with_context(|| format!("{} is wrong", path.display()))
     }
 
+    /// Writes `cluster.toml` into `dir`.
     pub fn save(&self, dir: &Path) -> Result<()> {
         files::write(&dir.join(FILE), &toml::to_string(self)?, PUBLIC)
     }

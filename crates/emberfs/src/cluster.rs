@@ -250,3 +250,15 @@ pub fn patiently<T>(call: impl Fn() -> Result<T, emberfs_map::Error>) -> Result<
 fn describe(target: &Target) -> String {
     format!("led by node {} with replicas on {}", target.copies[0], list(&target.copies[1..]))
 }
+
+/// Polls until the answer is `Some`, and gives up after a minute.
+pub fn wait_for<T>(what: &str, mut poll: impl FnMut() -> Option<T>) -> Result<T> {
+    let deadline = Instant::now() + Duration::from_mins(1);
+    loop {
+        if let Some(answer) = poll() {
+            return Ok(answer);
+        }
+        ensure!(Instant::now() < deadline, "timed out after a minute, waiting for {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}

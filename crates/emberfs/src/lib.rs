@@ -2,16 +2,18 @@
 //!
 //! Scripts rely on its arguments, its JSON and its exit codes. Every error says what happened and,
 //! where there is something to do, what.
+//!
+//! The public items are those that `emberfs-lab` needs to set up its development cluster.
 
-mod blueprint;
+pub mod blueprint;
 mod cluster;
-mod dev;
 mod doctor;
 mod events;
 mod exec;
-mod files;
+pub mod files;
 mod fleet;
 mod fsck;
+mod lab;
 mod manual;
 mod presence;
 mod restore;
@@ -25,9 +27,13 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use emberfs_node::admin::{self, Request};
 use emberfs_types::NodeId;
+
+pub use self::manual::write_pages as write_manual_pages;
+pub use self::setup::{Tuning, etcd_settings};
+pub use self::status::expect_healthy;
 
 /// Where the Debian package's unit looks for the node's configuration.
 const PACKAGED_CONFIG: &str = "/etc/emberfs/config.toml";
@@ -42,10 +48,10 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Runs a cluster on this machine, or does faults to one that runs
-    Dev(dev::Arguments),
-    /// Delivers mail through Dovecot, loses the primary in the middle, and counts the mail
-    Demo(emberfs_mail::demo::Options),
+    /// Runs a local test cluster, or injects faults into it
+    Dev(lab::Arguments),
+    /// Delivers mail through Dovecot, fails the primary meanwhile, and counts the mail
+    Demo(lab::Arguments),
     /// Says whether the mail is safe, and what needs attention
     Status(status::Arguments),
     /// Shows fsync latency, lag, and the busiest processes and files, as they change
@@ -66,11 +72,10 @@ enum Command {
     Volume(volume::Command),
     /// Runs a program with the client library, which makes its calls on a mount much faster
     Exec(exec::Arguments),
-    /// Measures speed, on any file system, and what faults cost
-    #[command(subcommand)]
-    Bench(emberfs_bench::Command),
-    /// Does faults to a cluster under load, and holds every answer against the promises
-    Check(emberfs_check::Arguments),
+    /// Measures speed on any file system, and what faults cost
+    Bench(lab::Arguments),
+    /// Injects faults into a cluster under load, and checks every answer against the promises
+    Check(lab::Arguments),
     /// Founds a cluster of separate servers: its certificate authority and its map in etcd
     Init(setup::Init),
     /// Prepares one server's configuration and certificate
@@ -109,7 +114,12 @@ enum Command {
 
 /// Runs the command that the process's arguments give.
 pub fn main() -> ExitCode {
-    run(Arguments::parse().command).unwrap_or_else(|error| {
+    exit_code(run(Arguments::parse().command))
+}
+
+/// Prints a command's error, if it has failed, and returns the code to exit with.
+pub fn exit_code(outcome: Result<ExitCode>) -> ExitCode {
+    outcome.unwrap_or_else(|error| {
         eprintln!("emberfs: {error:#}");
         ExitCode::FAILURE
     })
@@ -119,18 +129,17 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Status(arguments) => return status::run(&arguments),
         Command::Exec(arguments) => return exec::run(&arguments),
-        Command::Check(arguments) => return emberfs_check::run(arguments),
+        Command::Dev(_) | Command::Demo(_) | Command::Bench(_) | Command::Check(_) => {
+            return lab::run();
+        }
         Command::Doctor(arguments) => return Ok(doctor::run(arguments)),
         Command::Fsck(arguments) => return Ok(fsck::run(&arguments)),
         Command::Top(arguments) => top::run(&arguments)?,
         Command::Completions { shell } => manual::print_completions(shell),
-        Command::Manual { dir } => manual::write_pages(&dir)?,
-        Command::Dev(arguments) => dev::run(arguments)?,
-        Command::Demo(options) => emberfs_mail::demo::run(&options)?,
+        Command::Manual { dir } => manual::write_pages(Arguments::command(), &dir)?,
         Command::Locate(arguments) => volume::locate(&arguments)?,
         Command::Events { mount } => events::run(&mount)?,
         Command::Volume(command) => volume::run(command)?,
-        Command::Bench(command) => emberfs_bench::run(command)?,
         Command::Init(arguments) => setup::init(arguments)?,
         Command::Enroll(arguments) => setup::enroll(arguments)?,
         Command::Node(node) => node.run()?,
@@ -144,17 +153,18 @@ fn run(command: Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn node_id(text: &str) -> Result<NodeId, &'static str> {
+/// Parses a node's number on the command line.
+pub fn node_id(text: &str) -> Result<NodeId, &'static str> {
     text.parse().ok().filter(|&id| id > 0).map(NodeId).ok_or("nodes are numbered from 1")
 }
 
 /// `2, 3`, for messages.
-fn list<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
+pub fn list<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
     items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
 }
 
 /// Prints what may be long. A reader that stops early, such as `head`, is no error.
-fn print(text: &str) {
+pub fn print(text: &str) {
     use std::io::Write;
     let _ = writeln!(std::io::stdout(), "{}", text.trim_end());
 }

@@ -9,9 +9,10 @@ use clap_complete::Shell;
 
 use crate::{Arguments, files};
 
-pub fn write_pages(dir: &Path) -> Result<()> {
+/// Writes a page for `command`, and one for each of its subcommands.
+pub fn write_pages(command: clap::Command, dir: &Path) -> Result<()> {
     files::make_dir(dir)?;
-    clap_mangen::generate_to(Arguments::command(), dir)
+    clap_mangen::generate_to(command, dir)
         .with_context(|| format!("cannot write to {}", dir.display()))
 }
 

@@ -105,6 +105,7 @@ pub struct Tuning {
 }
 
 impl Tuning {
+    /// Copies the settings that were given into a configuration.
     pub fn apply(&self, config: &mut Config) {
         config.journal_mb = self.journal_mb.unwrap_or(config.journal_mb);
         config.cache_mb = self.cache_mb.unwrap_or(config.cache_mb);

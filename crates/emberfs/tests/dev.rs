@@ -346,6 +346,7 @@ fn an_ordinary_user_can_run_a_cluster_and_make_a_volume() {
     fs::set_permissions(dir.path(), PermissionsExt::from_mode(0o777)).unwrap();
     fs::create_dir(dir.path().join("dev")).unwrap();
     fs::copy(EMBERFS, dir.path().join("emberfs")).unwrap();
+    fs::copy(format!("{EMBERFS}-lab"), dir.path().join("emberfs-lab")).unwrap();
     let mut command = Command::new("timeout");
     command.args(["120", "unshare", "--mount", "sh", "-c", AS_NOBODY, SESSION]);
     let output = command.current_dir(dir.path()).output().unwrap();

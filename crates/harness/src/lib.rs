@@ -66,6 +66,11 @@ pub fn send_signal(pid: u32, signal: Signal) -> Result<()> {
     Ok(kill_process(Pid::from_raw(pid.cast_signed()).context("0 is no process")?, signal)?)
 }
 
+/// The `emberfs` command that is installed beside the running program.
+pub fn installed_command() -> io::Result<PathBuf> {
+    Ok(env::current_exe()?.with_file_name("emberfs"))
+}
+
 /// Finds a program that `make test` installs: in the source tree's `.tools/bin`, or on the path.
 pub fn tool(name: &str) -> Result<PathBuf> {
     let installed = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.tools/bin");

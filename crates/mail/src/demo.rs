@@ -1,6 +1,5 @@
 //! `emberfs demo`: a [failover] test, told as it happens.
 
-use std::env;
 use std::time::Instant;
 
 use anyhow::Result;
@@ -31,7 +30,7 @@ pub struct Options {
 pub fn run(&Options { fault, format, way, messages }: &Options) -> Result<()> {
     let start = Instant::now();
     let say = |what: &str| println!("{:5.1} s  {what}", start.elapsed().as_secs_f64());
-    let mut site = Site::on(Cluster::builder(env::current_exe()?).start()?)?;
+    let mut site = Site::on(Cluster::builder(emberfs_harness::installed_command()?).start()?)?;
     site.start_dovecots(format, [way; 3], false)?;
     say(&format!("Three nodes run, each with a Dovecot that uses {format} through the {way}."));
     let Report { accepted, found, refused, kept_anyway, reindexed, gap } =

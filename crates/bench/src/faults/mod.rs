@@ -11,7 +11,6 @@ mod report;
 pub mod takeover;
 pub mod worker;
 
-use std::env;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -39,7 +38,8 @@ impl Site {
     fn start(&self, cache_mb: u64) -> Result<Cluster> {
         eprintln!("starting a cluster under {}", self.dir.display());
         let sizes = [format!("--journal-mb={}", self.journal_mb), format!("--cache-mb={cache_mb}")];
-        let builder = Cluster::builder(env::current_exe()?).under(&self.dir).options(sizes);
+        let builder =
+            Cluster::builder(emberfs_harness::installed_command()?).under(&self.dir).options(sizes);
         self.log_dir.iter().fold(builder, emberfs_harness::Builder::logs_under).start()
     }
 }

@@ -13,7 +13,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use emberfs_fleet::{COPIES, Fleet};
-use emberfs_harness::wait_for;
 use emberfs_node::moves::Whereabouts;
 use emberfs_types::{
     Errno, FileId, Keeping, MemberState, Name, NodeId, Placement, Reply, Timestamp, VolumeId,
@@ -21,7 +20,7 @@ use emberfs_types::{
 };
 
 use super::batch::{BATCH, Batch};
-use crate::cluster::{Cluster, patiently};
+use crate::cluster::{Cluster, patiently, wait_for};
 use crate::presence::absent;
 use crate::{list, node_id};
 

@@ -12,12 +12,11 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use emberfs_fleet::Target;
-use emberfs_harness::wait_for;
 use emberfs_node::admin;
 use emberfs_node::moves::Whereabouts;
 use emberfs_types::NodeId;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, wait_for};
 use crate::{list, node_id, print};
 
 #[derive(Args)]

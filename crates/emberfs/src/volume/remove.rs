@@ -10,13 +10,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use emberfs_harness::wait_for;
 use emberfs_map::Swap;
 use emberfs_node::admin::{self, Request, Response};
 use emberfs_types::{Errno, FileId, Keeping, Placement, VolumeId};
 
 use super::batch::Batch;
-use crate::cluster::{Cluster, patiently};
+use crate::cluster::{Cluster, patiently, wait_for};
 
 const HOLDS_FILES: &str = "it holds files; delete them, or give --destroy-files";
 

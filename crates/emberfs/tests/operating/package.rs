@@ -92,6 +92,7 @@ fn the_package_runs_a_cluster_that_is_upgraded_with_its_files_open() {
     let package = printed.lines().next().unwrap();
     expect(root.dpkg().args(["--install", package]), 0, &["deploy.md"]);
     check_what_is_installed(&root);
+    check_the_lab_package(&root, printed.lines().nth(1).unwrap());
 
     let mut etcd = EtcdCluster::start(&[]).unwrap();
     let ports = [(); 3].map(|()| Port::reserve().unwrap());
@@ -141,6 +142,17 @@ fn the_package_runs_a_cluster_that_is_upgraded_with_its_files_open() {
     assert!(events.iter().any(|it| it["message"] == "running" && it["span"]["node"] == 1), "{log}");
     expect(root.dpkg().args(["--purge", "emberfs"]), 0, &[]);
     assert!(!root.join("usr").exists() && root.join("data1/store").exists());
+}
+
+/// The benchmarks are missing until their own package is installed.
+fn check_the_lab_package(root: &Root, package: &str) {
+    expect(root.emberfs().args(["bench", "--help"]), 1, &["install the package emberfs-lab"]);
+    expect(root.dpkg().args(["--install", package]), 0, &[]);
+    expect(root.emberfs().args(["bench", "--help"]), 0, &["emberfs bench", "floor"]);
+    let mut man = Command::new("man");
+    man.arg("--local-file").arg(root.join("usr/share/man/man1/emberfs-dev.1.gz"));
+    expect(&mut man, 0, &["--nodes"]);
+    expect(root.dpkg().args(["--purge", "emberfs-lab"]), 0, &[]);
 }
 
 fn check_what_is_installed(root: &Root) {

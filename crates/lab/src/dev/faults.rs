@@ -14,7 +14,7 @@ use emberfs_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::{Layout, Process};
-use crate::files::{self, PUBLIC};
+use emberfs::files::{self, PUBLIC};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Faults {

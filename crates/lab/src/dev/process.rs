@@ -8,7 +8,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
-use std::{env, io, thread};
+use std::{io, thread};
 
 use anyhow::{Context, Result};
 use emberfs_harness::wait_for;
@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use rustix::process::{self, Pid, PidfdFlags, Signal};
 
 use super::Layout;
-use crate::blueprint::Blueprint;
+use emberfs::blueprint::Blueprint;
 
 /// A supervisor, a warden or a daemon.
 pub struct Process {
@@ -94,7 +94,7 @@ const SOON: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 #[expect(unsafe_code, reason = "only the child itself can ask for a signal at its parent's death")]
 pub fn spawn_supervisor(layout: &Layout, node: NodeId) -> io::Result<Child> {
     let log = File::options().create(true).append(true).open(layout.log(node))?;
-    let mut command = Command::new(env::current_exe()?);
+    let mut command = Command::new(emberfs_harness::installed_command()?);
     command.args(["node", "--config"]).arg(layout.config(node));
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     let cores = thread::available_parallelism()?.get();

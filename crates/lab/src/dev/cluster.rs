@@ -23,8 +23,8 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::process::{self, Process};
 use super::{Layout, Options, prepare};
-use crate::blueprint::Blueprint;
-use crate::{files, status};
+use emberfs::blueprint::Blueprint;
+use emberfs::files;
 
 const TICK: Duration = Duration::from_millis(25);
 /// How long the nodes have to stop by themselves. Killing them loses nothing that was confirmed.
@@ -137,7 +137,7 @@ impl Cluster {
             thread::sleep(TICK);
         }
         probe.join().map_err(|_| anyhow!("the check for readiness has panicked"))??;
-        crate::print(&welcome(layout, ids.len()));
+        emberfs::print(&welcome(layout, ids.len()));
 
         while !should_stop() {
             for node in &mut self.nodes {
@@ -240,7 +240,7 @@ fn wait_until_ready(layout: &Layout, nodes: &[NodeId]) -> Result<()> {
         })
     };
     for &node in nodes {
-        insist("its copies to be in sync", node, &status::expect_healthy)?;
+        insist("its copies to be in sync", node, &emberfs::expect_healthy)?;
     }
     let first = nodes[0];
     insist("it to lead the root volume", first, &|mount| {
@@ -254,7 +254,7 @@ fn wait_until_ready(layout: &Layout, nodes: &[NodeId]) -> Result<()> {
     })?;
     for &node in nodes {
         insist("a write to work", node, &|mount| {
-            status::expect_healthy(mount)?;
+            emberfs::expect_healthy(mount)?;
             let path = mount.join(format!(".emberfs-ready-{node}"));
             let mut file = File::create(&path)?;
             file.write_all(b"ready\n")?;

@@ -13,8 +13,8 @@ use emberfs_node::Config;
 use emberfs_types::{Member, MemberState, NodeId};
 
 use super::{Layout, Options};
-use crate::blueprint::{self, Blueprint};
-use crate::{files, setup};
+use emberfs::blueprint::{self, Blueprint};
+use emberfs::files;
 
 /// More would not fit one machine.
 const NODES_MAX: u32 = 1000;
@@ -72,7 +72,7 @@ fn new_blueprint(options: &Options) -> Blueprint {
     let map = if options.etcd.is_empty() {
         Location::Embedded("map".into())
     } else {
-        Location::Etcd(setup::etcd_settings(&cluster, options.etcd.clone()))
+        Location::Etcd(emberfs::etcd_settings(&cluster, options.etcd.clone()))
     };
     Blueprint { cluster, map, nodes: [].into() }
 }

@@ -23,9 +23,9 @@ use rustix::process::Signal;
 use self::faults::Faults;
 use self::layout::Layout;
 use self::process::Process;
-use crate::blueprint::Blueprint;
-use crate::setup::Tuning;
-use crate::{list, node_id};
+use emberfs::Tuning;
+use emberfs::blueprint::Blueprint;
+use emberfs::{list, node_id};
 
 #[derive(Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]

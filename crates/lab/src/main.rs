@@ -1,0 +1,45 @@
+//! `emberfs-lab`: the tools for trying, measuring and checking emberfs, which a server does not need.
+//!
+//! `emberfs dev`, `demo`, `bench` and `check` run this program, as git runs its subcommands. It
+//! never serves files itself: its clusters run the `emberfs` that is installed beside it.
+
+mod dev;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+
+/// Tools for trying, measuring and checking emberfs.
+#[derive(Parser)]
+#[command(name = "emberfs", bin_name = "emberfs", version)]
+enum Command {
+    /// Runs a local test cluster, or injects faults into it
+    Dev(dev::Arguments),
+    /// Delivers mail through Dovecot, fails the primary meanwhile, and counts the mail
+    Demo(emberfs_mail::demo::Options),
+    /// Measures speed on any file system, and what faults cost
+    #[command(subcommand)]
+    Bench(emberfs_bench::Command),
+    /// Injects faults into a cluster under load, and checks every answer against the promises
+    Check(emberfs_check::Arguments),
+    /// Writes the manual pages
+    #[command(hide = true)]
+    Manual { dir: PathBuf },
+}
+
+fn main() -> ExitCode {
+    emberfs::exit_code(run(Command::parse()))
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Check(arguments) => return emberfs_check::run(arguments),
+        Command::Dev(arguments) => dev::run(arguments)?,
+        Command::Demo(options) => emberfs_mail::demo::run(&options)?,
+        Command::Bench(command) => emberfs_bench::run(command)?,
+        Command::Manual { dir } => emberfs::write_manual_pages(Command::command(), &dir)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
