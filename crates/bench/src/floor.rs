@@ -83,10 +83,10 @@ pub fn run(options: &Options) -> Result<()> {
 
     let mut first = Worker::spawn(&job(Role::Replica(1)))?;
     let mut second = Worker::spawn(&job(Role::Replica(2)))?;
-    let mut node = Worker::spawn(&job(Role::Node([first.hear()?, second.hear()?])))?;
-    node.hear::<()>()?;
+    let mut node = Worker::spawn(&job(Role::Node([first.receive()?, second.receive()?])))?;
+    node.receive::<()>()?;
 
-    // Being patient, writers are timed from when they wake: none of their lateness pads the floor.
+    // In a closed loop, writers are timed from when they wake: none of their lateness pads the floor.
     let (rate, of) = (options.rate.into(), options.processes);
     let pace = Pace { rate, of, seed: rand::random(), ..Pace::FLAT_OUT };
     let writers = (0..of).map(|turn| job(Role::Writer(Pace { turn, ..pace })));
@@ -187,7 +187,7 @@ fn receive(socket: &TcpStream, into: &mut [u8]) -> Result<()> {
 
 fn replica(mut journal: Journal, mut batch: Vec<u8>) -> Result<()> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-    worker::tell(&listener.local_addr()?)?;
+    worker::send(&listener.local_addr()?)?;
     let (mut node, _) = listener.accept()?;
     node.set_nodelay(true)?;
     let mut len = [0; PREFIX];
@@ -209,7 +209,7 @@ fn node(
 ) -> Result<()> {
     let mut replicas = [TcpStream::connect(to[0])?, TcpStream::connect(to[1])?];
     replicas.iter().try_for_each(|replica| replica.set_nodelay(true))?;
-    worker::tell(&())?;
+    worker::send(&())?;
     let (mut sent, mut acknowledged, mut taken) = (0, [0; 2], Vec::new());
     loop {
         let mut end = PREFIX;
@@ -253,7 +253,7 @@ impl Operation for Writer {
 
     fn perform(&mut self) -> io::Result<()> {
         /// A node that has died would otherwise be waited for for ever.
-        const PATIENCE: futex::Timespec = futex::Timespec { tv_sec: 30, tv_nsec: 0 };
+        const TIMEOUT: futex::Timespec = futex::Timespec { tv_sec: 30, tv_nsec: 0 };
         let state = self.slots.state(self.slot);
         self.slots.put(self.slot, &self.data[..self.len]);
         state.store(POSTED, SeqCst);
@@ -263,7 +263,7 @@ impl Operation for Writer {
         }
         if state.compare_exchange(POSTED, ASLEEP, SeqCst, SeqCst).is_ok() {
             while state.load(SeqCst) == ASLEEP {
-                match futex::wait(state, futex::Flags::empty(), ASLEEP, Some(&PATIENCE)) {
+                match futex::wait(state, futex::Flags::empty(), ASLEEP, Some(&TIMEOUT)) {
                     Ok(()) | Err(Errno::AGAIN | Errno::INTR) => {}
                     Err(errno) => return Err(errno.into()),
                 }

@@ -20,8 +20,8 @@ use crate::message::Checked;
 use crate::summary::{Sample, Summary, Tally};
 use crate::worker::{self, Job, Worker};
 
-/// From the word to start until the start, so that every worker has heard it.
-const LEAD: Duration = Duration::from_millis(100);
+/// From announcing the start until the start, so that every worker has received it.
+const START_DELAY: Duration = Duration::from_millis(100);
 /// How long after the end a worker that is behind goes on. What is left then is reported as missed.
 const GRACE: Duration = Duration::from_secs(5);
 const REPORT_EVERY: Duration = Duration::from_millis(500);
@@ -65,12 +65,12 @@ pub struct Pace {
     /// How long before an arrival to wake and poll the clock. Waking takes longer than a fast fsync.
     pub spin: Duration,
     /// Whether arrivals wait for the worker. If so, being behind counts against nothing but the rate.
-    pub patient: bool,
+    pub closed_loop: bool,
 }
 
 impl Pace {
     pub const FLAT_OUT: Self =
-        Self { rate: 0.0, turn: 0, of: 1, seed: 0, spin: Duration::ZERO, patient: true };
+        Self { rate: 0.0, turn: 0, of: 1, seed: 0, spin: Duration::ZERO, closed_loop: true };
 
     /// This worker's arrivals, from the start. Flat out, they are all there at once.
     fn arrivals(self) -> impl Iterator<Item = Duration> {
@@ -119,31 +119,31 @@ enum Report {
 /// In a worker: says that it is ready, waits for the start, and runs the load.
 pub fn drive(mut operation: impl Operation, pace: Pace, common: Common) -> Result<()> {
     rustix::thread::set_current_timer_slack(NonZeroU64::new(1))?;
-    worker::tell(&())?;
-    let start: Duration = worker::hear()?;
-    let patient = pace.patient || pace.rate <= 0.0;
-    let deadline = start + common.length() + if patient { Duration::ZERO } else { GRACE };
+    worker::send(&())?;
+    let start: Duration = worker::receive()?;
+    let closed_loop = pace.closed_loop || pace.rate <= 0.0;
+    let deadline = start + common.length() + if closed_loop { Duration::ZERO } else { GRACE };
     let mut arrivals = pace.arrivals().take_while(|&at| at < common.length());
     let (mut outcome, mut samples) = (Outcome::default(), Vec::new());
     let mut reported = start;
     while let Some(arrival) = arrivals.next() {
         let (sequence, due) = (outcome.attempted, start + arrival);
         if now() >= deadline {
-            outcome.missed = if patient { 0 } else { 1 + arrivals.count() as u64 };
+            outcome.missed = if closed_loop { 0 } else { 1 + arrivals.count() as u64 };
             break;
         }
         outcome.attempted += 1;
         let timed = operation.prepare(sequence).and_then(|bytes| {
             let began = wait_until(due, pace.spin);
             operation.perform()?;
-            let due = if patient { began } else { due };
+            let due = if closed_loop { began } else { due };
             Ok((Sample::new(due.saturating_sub(start), due, began, now(), bytes), began))
         });
         match timed {
             Ok((sample, began)) => {
                 samples.push(sample);
                 if began >= reported + REPORT_EVERY {
-                    worker::tell(&Report::Samples(std::mem::take(&mut samples)))?;
+                    worker::send(&Report::Samples(std::mem::take(&mut samples)))?;
                     reported = began;
                 }
             }
@@ -154,12 +154,12 @@ pub fn drive(mut operation: impl Operation, pace: Pace, common: Common) -> Resul
             }
         }
     }
-    worker::tell(&Report::Samples(samples))?;
+    worker::send(&Report::Samples(samples))?;
     thread::sleep((start + common.length()).saturating_sub(now()));
     outcome.checked.add(operation.verify());
-    worker::tell(&Report::Done(outcome))?;
+    worker::send(&Report::Done(outcome))?;
     // Exiting costs time and frees locks, so it waits until nobody is being measured.
-    worker::hear()
+    worker::receive()
 }
 
 fn wait_until(due: Duration, spin: Duration) -> Duration {
@@ -189,9 +189,9 @@ pub fn measure<const N: usize>(groups: &[Vec<Job>; N], common: Common) -> Result
             workers.push((group, Worker::spawn(job)?));
         }
     }
-    workers.iter_mut().try_for_each(|(_, worker)| worker.hear::<()>())?;
-    let start = now() + LEAD;
-    workers.iter_mut().try_for_each(|(_, worker)| worker.tell(&start))?;
+    workers.iter_mut().try_for_each(|(_, worker)| worker.receive::<()>())?;
+    let start = now() + START_DELAY;
+    workers.iter_mut().try_for_each(|(_, worker)| worker.send(&start))?;
 
     let tallies = [(); N].map(|()| Mutex::new(Tally::new(common)));
     let ends = thread::scope(|scope| {
@@ -220,7 +220,7 @@ pub fn measure<const N: usize>(groups: &[Vec<Job>; N], common: Common) -> Result
 fn listen(worker: &mut Worker, tally: &Mutex<Tally>) -> Result<(Outcome, u64)> {
     let mut count = 0;
     loop {
-        match worker.hear()? {
+        match worker.receive()? {
             Report::Samples(samples) => count += tally.lock().expect("no panic").add(&samples),
             Report::Done(outcome) => return Ok((outcome, count)),
         }

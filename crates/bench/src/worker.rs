@@ -21,7 +21,7 @@ pub enum Job {
 
 pub fn run() -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
-    match hear()? {
+    match receive()? {
         Job::Mail(job) => job.run(),
         Job::Hot(job) => job.run(),
         Job::Floor(job) => job.run(),
@@ -30,12 +30,12 @@ pub fn run() -> Result<()> {
 }
 
 /// In a worker, the parent's next message.
-pub fn hear<T: DeserializeOwned>() -> Result<T> {
+pub fn receive<T: DeserializeOwned>() -> Result<T> {
     read_frame(&mut io::stdin())
 }
 
 /// In a worker, sends the parent a message.
-pub fn tell(message: &impl Serialize) -> Result<()> {
+pub fn send(message: &impl Serialize) -> Result<()> {
     write_frame(&mut io::stdout(), message)
 }
 
@@ -47,15 +47,15 @@ impl Worker {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["bench", "worker"]).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut worker = Self(command.spawn().context("cannot start a worker")?);
-        worker.tell(job)?;
+        worker.send(job)?;
         Ok(worker)
     }
 
-    pub fn tell(&mut self, message: &impl Serialize) -> Result<()> {
+    pub fn send(&mut self, message: &impl Serialize) -> Result<()> {
         write_frame(self.0.stdin.as_mut().expect("piped"), message).context("a worker has died")
     }
 
-    pub fn hear<T: DeserializeOwned>(&mut self) -> Result<T> {
+    pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
         read_frame(self.0.stdout.as_mut().expect("piped")).context("a worker has died")
     }
 }

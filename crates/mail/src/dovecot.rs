@@ -137,8 +137,8 @@ impl Dovecot {
 
     /// The lines of its log that tell of anything wrong.
     pub fn warnings(&self) -> Vec<String> {
-        let is_grave = |line: &&str| !line.contains(": Info: ");
-        self.log().lines().filter(is_grave).map(String::from).collect()
+        let is_problem = |line: &&str| !line.contains(": Info: ");
+        self.log().lines().filter(is_problem).map(String::from).collect()
     }
 }
 

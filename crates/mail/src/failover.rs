@@ -109,7 +109,7 @@ fn run_phases(
     traffic.wait_for_more(messages, &[1, 2, 3])?;
     ensure!(cluster.locate(&site.homes(2))?.primary.0 == 1, "node 1 has lost the mail too soon");
     let warnings = site.logged(Dovecot::warnings);
-    ensure!(warnings.is_empty(), "Dovecot complains, though nothing has failed yet");
+    ensure!(warnings.is_empty(), "Dovecot has logged warnings, though nothing has failed yet");
 
     let (done, what) = match fault {
         Fault::Kill => (cluster.kill(1), "killed"),
@@ -145,9 +145,9 @@ fn report(site: &Site, traffic: &Traffic) -> Result<Report> {
         ensure!(audit(site, node, &accepted)? == stored, "nodes 1 and {node} have different mail");
     }
     let warnings = Warnings(site.logged(Dovecot::warnings));
-    warnings.judge()?;
+    warnings.check()?;
     // Only a delivery that was cut short leaves one. Any other would show a stale read of the map.
-    for path in warnings.strays() {
+    for path in warnings.orphans() {
         let bytes = fs::read(path).with_context(|| format!("cannot read {path}"))?;
         let message = Message::named_in(&String::from_utf8_lossy(&bytes))?;
         ensure!(!accepted.contains(&message), "{message:?} was accepted, but no map had {path}");

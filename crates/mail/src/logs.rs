@@ -1,4 +1,4 @@
-//! Judges what the Dovecots log during a failover test. Every warning and error fails it, but for two:
+//! Checks what the Dovecots log during a failover test. Every warning and error fails it, but for two:
 //!
 //! - A worker was killed because its node could not serve it.
 //! - An mdbox delivery ends in several writes under one lock. If its worker dies between them, the
@@ -9,9 +9,9 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 
 const KILLED: [&str; 2] = ["killed with signal 9", "emberfs: killed in place of getting EIO"];
-const STRAY: &str = " already exists, rebuilding index";
+const ORPHAN: &str = " already exists, rebuilding index";
 /// The map lacks its closing record, or the delivery's file has its name and is not in the map.
-const MARKS: [&str; 2] = ["Inconsistency in map index", STRAY];
+const MARKS: [&str; 2] = ["Inconsistency in map index", ORPHAN];
 const RECOVERY: [&str; 3] =
     ["fscking index file", ": rebuilding indexes", "reset, view is now inconsistent"];
 
@@ -25,13 +25,13 @@ impl Warnings {
     }
 
     /// The files that a delivery found under the name that the map said was free.
-    pub fn strays(&self) -> impl Iterator<Item = &str> {
-        let heads = self.0.iter().filter_map(|line| Some(line.split_once(STRAY)?.0));
+    pub fn orphans(&self) -> impl Iterator<Item = &str> {
+        let heads = self.0.iter().filter_map(|line| Some(line.split_once(ORPHAN)?.0));
         heads.map(|head| head.rsplit_once("mdbox: ").map_or(head, |(_, path)| path))
     }
 
     /// Fails if any is unexpected.
-    pub fn judge(&self) -> Result<()> {
+    pub fn check(&self) -> Result<()> {
         let interrupted = self.interrupted();
         let is_expected = |line: &str| {
             let recovers = says(line, &MARKS) || says(line, &RECOVERY);
@@ -40,7 +40,7 @@ impl Warnings {
         };
         let rest: Vec<_> =
             self.0.iter().map(String::as_str).filter(|it| !is_expected(it)).collect();
-        ensure!(rest.is_empty(), "Dovecot complains:\n{}", rest.join("\n"));
+        ensure!(rest.is_empty(), "Dovecot has logged warnings:\n{}", rest.join("\n"));
         Ok(())
     }
 }
@@ -62,7 +62,7 @@ mod tests {
     fn a_file_that_the_map_did_not_know_is_named() {
         let line = "lmtp(ada)<1>: Error: mdbox: /home/ada/m.7 already exists, rebuilding index";
         let warnings = Warnings(vec![line.into(), "lmtp(ada)<1>: Warning: other".into()]);
-        assert_eq!(warnings.strays().collect::<Vec<_>>(), ["/home/ada/m.7"]);
+        assert_eq!(warnings.orphans().collect::<Vec<_>>(), ["/home/ada/m.7"]);
     }
 
     #[test]
@@ -82,7 +82,7 @@ mod tests {
             ("imap(ada)<2>: Error: readdir(cur) failed: Input/output error", false),
         ] {
             let warnings = Warnings(vec![mark.into(), line.into()]);
-            assert_eq!(warnings.judge().is_ok(), is_expected, "{line}");
+            assert_eq!(warnings.check().is_ok(), is_expected, "{line}");
         }
     }
 }

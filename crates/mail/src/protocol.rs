@@ -153,7 +153,7 @@ impl Imap {
     }
 
     /// Returns once the server, unasked, has said that there are so many messages.
-    pub fn hear_of(&mut self, messages: usize) -> Result<()> {
+    pub fn wait_for_count(&mut self, messages: usize) -> Result<()> {
         while self.exists < messages {
             self.line()?;
         }

@@ -23,9 +23,9 @@ pub struct Mail {
 }
 
 /// The mailbox processes of one server. They are killed when this is dropped.
-pub struct Shift(Vec<(Child, File)>);
+pub struct Workers(Vec<(Child, File)>);
 
-/// What a shift met with.
+/// What the workers of one server observed.
 #[derive(Default)]
 pub struct Summary {
     pub errors: u64,
@@ -52,35 +52,35 @@ impl Mail {
         Ok(Self { confirmed: vec![FIRST_SIZE; mailboxes as usize], processes, rate })
     }
 
-    pub fn start_shift(&self, mount: &Path) -> Result<Shift> {
-        let mut shift = Shift(Vec::new());
+    pub fn start_workers(&self, mount: &Path) -> Result<Workers> {
+        let mut workers = Workers(Vec::new());
         for index in 0..self.processes {
             let samples = tempfile::tempfile()?;
             let numbers = [index, self.processes, self.confirmed.len() as u64];
             let mut worker = Command::new(std::env::current_exe()?);
             worker.args(["bench", "takeover-worker"]).arg(mount);
             worker.args(numbers.map(|number| number.to_string())).arg(self.rate.to_string());
-            shift.0.push((
+            workers.0.push((
                 worker.stdin(Stdio::piped()).stdout(samples.try_clone()?).spawn()?,
                 samples,
             ));
         }
-        Ok(shift)
+        Ok(workers)
     }
 
-    /// Lets a shift's processes finish what they are doing, and checks what they saw.
-    pub fn end_shift(&mut self, shift: &mut Shift) -> Result<Summary> {
-        shift.0.iter_mut().for_each(|(worker, _)| drop(worker.stdin.take()));
-        for (worker, _) in &mut shift.0 {
+    /// Lets the workers finish what they are doing, and checks what they saw.
+    pub fn stop_workers(&mut self, workers: &mut Workers) -> Result<Summary> {
+        workers.0.iter_mut().for_each(|(worker, _)| drop(worker.stdin.take()));
+        for (worker, _) in &mut workers.0 {
             ensure!(worker.wait()?.success(), "a mailbox process has failed");
         }
-        self.account_for(shift)
+        self.account_for(workers)
     }
 
-    /// Checks what a shift saw, once it has ended or been killed.
-    pub fn account_for(&mut self, shift: &mut Shift) -> Result<Summary> {
+    /// Checks what the workers saw, once they have ended or been killed.
+    pub fn account_for(&mut self, workers: &mut Workers) -> Result<Summary> {
         let (mut summary, mut reads) = (Summary::default(), Vec::new());
-        for (_, samples) in &mut shift.0 {
+        for (_, samples) in &mut workers.0 {
             samples.rewind()?;
             for line in BufReader::new(samples).lines() {
                 let sample: Sample = serde_json::from_str(&line?)?;
@@ -123,7 +123,7 @@ impl Mail {
     }
 }
 
-impl Shift {
+impl Workers {
     /// Kills the processes. It does not wait, since one in a call to a frozen node cannot end yet.
     pub fn kill(&mut self) {
         for (worker, _) in &mut self.0 {
@@ -132,7 +132,7 @@ impl Shift {
     }
 }
 
-impl Drop for Shift {
+impl Drop for Workers {
     fn drop(&mut self) {
         self.kill();
         for (mut worker, _) in self.0.drain(..) {

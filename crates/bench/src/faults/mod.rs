@@ -19,7 +19,7 @@ use emberfs_harness::Cluster;
 
 /// Where a benchmark's cluster runs, and how it reports.
 #[derive(Args, Debug)]
-struct Site {
+struct ClusterOptions {
     /// The cluster is made under this directory, and removed afterwards
     #[arg(long, default_value = "/var/tmp")]
     dir: PathBuf,
@@ -34,7 +34,7 @@ struct Site {
     json: bool,
 }
 
-impl Site {
+impl ClusterOptions {
     fn start(&self, cache_mb: u64) -> Result<Cluster> {
         eprintln!("starting a cluster under {}", self.dir.display());
         let sizes = [format!("--journal-mb={}", self.journal_mb), format!("--cache-mb={cache_mb}")];

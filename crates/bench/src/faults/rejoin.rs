@@ -16,7 +16,7 @@ use clap::Args;
 use emberfs_harness::Cluster;
 
 use super::report::Report;
-use super::{Site, content, in_parallel};
+use super::{ClusterOptions, content, in_parallel};
 
 const BLOCK: usize = 4096;
 /// Blocks that are overwritten together. One that is kept follows them.
@@ -25,13 +25,13 @@ const RUNS_PER_FILE: u64 = 256;
 const FILE_BYTES: usize = (RUNS_PER_FILE * (RUN + 1)) as usize * BLOCK;
 /// Descriptors that are kept open through the pause.
 const KEPT_OPEN: u64 = 256;
-const CATCH_UP_PATIENCE: Duration = Duration::from_mins(10);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_mins(10);
 
 /// Measures how a paused node with a stale cache rejoins, on a cluster of its own.
 #[derive(Args, Debug)]
 pub struct Options {
     #[command(flatten)]
-    site: Site,
+    cluster: ClusterOptions,
     /// How many cached blocks of 4 KiB are overwritten, rounded up to whole files
     #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u64).range(1..))]
     blocks: u64,
@@ -44,9 +44,9 @@ pub struct Options {
 pub fn run(options: &Options) -> Result<()> {
     let files = options.blocks.div_ceil(RUN * RUNS_PER_FILE);
     let twice_the_data = (2 * files * FILE_BYTES as u64) >> 20;
-    let cluster = options.site.start(options.cache_mb.unwrap_or(twice_the_data.max(64)))?;
+    let cluster = options.cluster.start(options.cache_mb.unwrap_or(twice_the_data.max(64)))?;
     let report = measure(&cluster, files).with_context(|| cluster.logs())?;
-    report.print(options.site.json);
+    report.print(options.cluster.json);
     Ok(())
 }
 
@@ -150,7 +150,7 @@ fn wake(cluster: &Cluster) -> Result<(Instant, Instant)> {
     cluster.resume(1)?;
     loop {
         match cluster.wait_until_healthy() {
-            Err(_) if woken.elapsed() < CATCH_UP_PATIENCE => {}
+            Err(_) if woken.elapsed() < CATCH_UP_TIMEOUT => {}
             result => return result.map(|()| (woken, Instant::now())),
         }
     }

@@ -18,7 +18,7 @@ use emberfs_types::LEASE_TERM;
 use super::load::Mail;
 use super::probe::Probe;
 use super::report::Report;
-use super::{Site, content};
+use super::{ClusterOptions, content};
 
 /// Lets processes start and connections form.
 const SETTLE: Duration = Duration::from_secs(1);
@@ -29,7 +29,7 @@ const FILL: (f64, Duration) = (0.85, Duration::from_secs(20));
 #[derive(Args, Debug)]
 pub struct Options {
     #[command(flatten)]
-    site: Site,
+    cluster: ClusterOptions,
     /// How many times each fault is done
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
     rounds: u32,
@@ -92,7 +92,7 @@ pub fn run(options: &Options) -> Result<()> {
         options.mailboxes >= options.processes,
         "give each process at least one of the --mailboxes"
     );
-    let cluster = options.site.start(options.cache_mb)?;
+    let cluster = options.cluster.start(options.cache_mb)?;
     measure(&cluster, options).with_context(|| cluster.logs())
 }
 
@@ -109,7 +109,7 @@ fn measure(cluster: &Cluster, options: &Options) -> Result<()> {
         bench.hand_over()?;
     }
     // At full size the check that follows takes minutes.
-    bench.report.print(options.site.json);
+    bench.report.print(options.cluster.json);
     for node in cluster.nodes() {
         eprintln!("checking every byte of node {node}'s copy");
         cluster.move_volume(&cluster.mount(node), node)?;
@@ -140,11 +140,11 @@ impl Bench<'_> {
     fn lose_primary(&mut self, fault: Fault) -> Result<()> {
         let (cluster, old) = (self.cluster, self.primary);
         cluster.wait_until_healthy()?;
-        let mut shift = self.mail.start_shift(&cluster.mount(old))?;
+        let mut workers = self.mail.start_workers(&cluster.mount(old))?;
         sleep(self.window);
-        let before = self.mail.end_shift(&mut shift)?;
+        let before = self.mail.stop_workers(&mut workers)?;
 
-        let mut doomed = self.mail.start_shift(&cluster.mount(old))?;
+        let mut doomed = self.mail.start_workers(&cluster.mount(old))?;
         let replicas = self.replicas();
         let probe = |&node: &u32| Probe::start(&cluster.mount(node).join(format!("probe-{node}")));
         let probes = replicas.iter().map(probe).collect::<Result<Vec<_>>>()?;
@@ -157,7 +157,7 @@ impl Bench<'_> {
         doomed.kill();
         self.primary = cluster.wait_for_takeover(replicas[0], old)?.primary.0;
 
-        let mut shift = self.mail.start_shift(&cluster.mount(self.primary))?;
+        let mut workers = self.mail.start_workers(&cluster.mount(self.primary))?;
         let mut findings = Vec::new();
         // Digestion stays held until the probes have had time to get through.
         sleep(Duration::from_millis(250));
@@ -167,7 +167,7 @@ impl Bench<'_> {
         }
         sleep(self.window);
         self.mail.account_for(&mut doomed)?;
-        let after = self.mail.end_shift(&mut shift)?;
+        let after = self.mail.stop_workers(&mut workers)?;
         let fetched =
             self.copy(self.primary)?.imported - imported_before[self.primary as usize - 1];
         let expired = self.copy(self.primary)?.promise_expired.context("no promise ran out")?;
@@ -215,14 +215,14 @@ impl Bench<'_> {
     fn lose_replica(&mut self, fault: Fault) -> Result<()> {
         let (cluster, replica) = (self.cluster, self.replicas()[0]);
         cluster.wait_until_healthy()?;
-        let mut shift = self.mail.start_shift(&cluster.mount(self.primary))?;
+        let mut workers = self.mail.start_workers(&cluster.mount(self.primary))?;
         sleep(SETTLE);
         fault.begin(cluster, replica)?;
-        // Long enough for its promise to run out, and its return counts too.
+        // Long enough for its lease to run out, and its return counts too.
         sleep(LEASE_TERM + SETTLE);
         fault.end(cluster, replica)?;
         cluster.wait_until_healthy()?;
-        let summary = self.mail.end_shift(&mut shift)?;
+        let summary = self.mail.stop_workers(&mut workers)?;
         self.report.add_count("replica lost and back: errors", summary.errors, Some(0.0));
         self.report.add_time(
             "replica lost and back: longest fsync",
@@ -234,12 +234,12 @@ impl Bench<'_> {
 
     fn hand_over(&mut self) -> Result<()> {
         let (mount, to) = (self.cluster.mount(self.primary), self.primary % 3 + 1);
-        let mut shift = self.mail.start_shift(&mount)?;
+        let mut workers = self.mail.start_workers(&mount)?;
         sleep(SETTLE);
         self.cluster.move_volume(&mount, to)?;
         self.primary = to;
         sleep(SETTLE);
-        let summary = self.mail.end_shift(&mut shift)?;
+        let summary = self.mail.stop_workers(&mut workers)?;
         self.report.add_count("handover: errors", summary.errors, Some(0.0));
         self.report.add_time("handover: longest call", summary.longest_call, Some(100.0));
         Ok(())

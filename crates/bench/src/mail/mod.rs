@@ -94,7 +94,10 @@ pub fn run(options: &Options) -> Result<()> {
     let job = |writer, pace| worker::Job::Mail(Job { spool: spool.clone(), writer, pace });
     let light = (0..options.processes).map(|turn| {
         let (rate, spin) = (options.rate.into(), Duration::from_micros(options.spin.into()));
-        job(turn, Pace { rate, turn, of: options.processes, seed: spool.run, spin, patient: false })
+        job(
+            turn,
+            Pace { rate, turn, of: options.processes, seed: spool.run, spin, closed_loop: false },
+        )
     });
     let heavy = options.burst.into_iter().flat_map(|mb_per_s| {
         let rate = f64::from(mb_per_s) * 1e6 / spool.mean_heavy_len();

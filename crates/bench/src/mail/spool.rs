@@ -120,7 +120,7 @@ impl Spool {
                         fs::create_dir_all(path.parent().expect("a mailbox is in a leaf"))?;
                     }
                     make_mailbox(&path, *style)
-                        .and_then(|()| self.furnish(&path, number))
+                        .and_then(|()| self.add_companions(&path, number))
                         .with_context(|| format!("cannot make {}", path.display()))
                 },
             )
@@ -135,7 +135,7 @@ impl Spool {
     }
 
     /// Gives a new mailbox its companions, and a message that counts as an earlier run's.
-    fn furnish(&self, mailbox: &Path, number: u32) -> std::io::Result<()> {
+    fn add_companions(&self, mailbox: &Path, number: u32) -> std::io::Result<()> {
         let mut bytes = Vec::new();
         for companion in 0..self.options.companions {
             let id = Id { run: !self.run, writer: companion, sequence: number.into() };

@@ -95,7 +95,7 @@ impl Options {
         ensure!(self.mailboxes >= self.processes, "each process needs a mailbox of its own");
         let (rate, of, seed) = (self.rate.into(), self.processes, rand::random());
         let job = |turn| {
-            let pace = Pace { rate, turn, of, seed, patient: false, ..Pace::FLAT_OUT };
+            let pace = Pace { rate, turn, of, seed, closed_loop: false, ..Pace::FLAT_OUT };
             worker::Job::Mailboxes(Job { options: self.clone(), load, server, pace })
         };
         let [measured] = load::measure(&[(0..of).map(job).collect()], self.common)?;

@@ -46,7 +46,7 @@ fn check_idle(format: Format, ways: [Way; 3]) {
         deliver(&site, node, "ada", Message(node.into()));
         let delivered = Instant::now();
         for client in &mut clients {
-            client.hear_of(node as usize).unwrap();
+            client.wait_for_count(node as usize).unwrap();
         }
         println!("{format}: all heard from node {node} in {:?}", delivered.elapsed());
         assert!(delivered.elapsed() < UNTOLD);
