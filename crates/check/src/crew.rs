@@ -6,7 +6,6 @@
 //! No step waits for a process, except when all are dismissed: one whose daemon is frozen cannot
 //! even die.
 
-use std::env;
 use std::mem;
 use std::ops::AddAssign;
 use std::path::PathBuf;
@@ -111,7 +110,7 @@ impl Machine {
         dirs: Vec<PathBuf>,
         out: PathBuf,
     ) -> Result<Self> {
-        let (program, way) = (env::current_exe()?, load.way);
+        let (program, way) = (emberfs_harness::installed_command()?, load.way);
         let seats = load.nodes * load.clients;
         let plan = Plan {
             shared_logs: load.shared,
