@@ -41,6 +41,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         let epoch = promotion.epoch;
         self.primaries.insert(volume, Primary::load(volume, promotion, notes, cache, env));
         self.shared.shape += 1;
+        self.shared.revoke_all();
         let (node, now) = (self.shared.config.node, self.shared.now);
         let route = self.routes.entry(volume).or_insert_with(|| Route::new(volume, now));
         route.follow_winner(node, epoch, &mut self.shared);

@@ -15,6 +15,7 @@
 #![forbid(unsafe_code)]
 
 mod admission;
+mod cacheable;
 mod fetching;
 mod message;
 mod namespace;
@@ -28,6 +29,7 @@ mod writers;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use emberfs_cache::{Generations, Topic};
 use emberfs_fs::Cache;
 use emberfs_replication::{self as replication, Notice, Replicator};
 use emberfs_types::{
@@ -113,6 +115,8 @@ struct Shared {
     shape: u64,
     /// How many logged writes to each file have returned to their processes, and not been made yet.
     logged: FxHashMap<FileId, u32>,
+    /// Through these the caches of local processes are revoked. Without them nothing is cached.
+    generations: Option<Generations>,
     stalls: Stalls,
     /// The volumes led here in which changes wait for room.
     shortages: BTreeMap<VolumeId, Shortage>,
@@ -140,6 +144,26 @@ impl Shared {
         } else {
             self.outputs.push_back(Output::Send(to, mail.into()));
         }
+    }
+
+    /// Invalidates what local processes have cached about a topic.
+    fn revoke(&self, topic: Topic<'_>) {
+        if let Some(generations) = &self.generations {
+            generations.revoke(topic);
+        }
+    }
+
+    /// Invalidates all that local processes have cached.
+    fn revoke_all(&self) {
+        if let Some(generations) = &self.generations {
+            generations.revoke_all();
+        }
+    }
+
+    /// Counts new fences. A fenced descriptor must fail, so it may not be read from a cache (R6).
+    fn note_fences(&mut self, count: u64) {
+        self.counters.fences += count;
+        self.revoke_all();
     }
 
     fn wake_at(&mut self, at: Instant) {
@@ -203,6 +227,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 batch: 0,
                 shape: 0,
                 logged: FxHashMap::default(),
+                generations: None,
                 stalls: Stalls::default(),
                 shortages: BTreeMap::new(),
                 mail_until: now,
@@ -342,6 +367,9 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         let is_first = self.namespace.row(placement.volume).is_none();
         self.namespace.learn(placement);
         self.shared.shape += 1;
+        if is_first || placement.is_removed() {
+            self.shared.revoke_all();
+        }
         let Some(route) = self.routes.get_mut(&placement.volume) else { return };
         route.follow(placement.primary, placement.epoch, &mut self.shared);
         // The junctions inside a volume are heard of before it, but calls may have come earlier still.
@@ -516,6 +544,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             }
             Notice::Deposed { volume, planned } => {
                 tracing::info!(%volume, planned, "no longer the primary");
+                self.shared.revoke_all();
                 self.primaries.remove(&volume);
                 self.promotions.remove(&volume);
                 self.shared.shortages.remove(&volume);

@@ -107,7 +107,13 @@ impl Namespace {
         self.placement(dir.volume)
     }
 
-    fn target(&self, dir: FileId, name: &Name) -> Option<FileId> {
+    /// The attributes of a fixed directory.
+    pub fn attributes(&self, dir: FileId) -> Option<Inode> {
+        Some(self.fixed.get(&dir)?.shown)
+    }
+
+    /// The directory that a name leads to, if the map says so.
+    pub fn target(&self, dir: FileId, name: &Name) -> Option<FileId> {
         let junction = self.volumes.beyond(dir, name).map(FileId::root_of);
         junction.or_else(|| self.names.get(&dir)?.get(name).copied())
     }

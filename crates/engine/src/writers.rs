@@ -469,6 +469,13 @@ impl<L: Ledger> Writers<L> {
         self.fences_of(process).next().is_some()
     }
 
+    /// Whether a fence may stop a process from reading a file through one of its descriptors.
+    pub fn may_refuse_reads(&self, process: ProcessId, file: FileId) -> bool {
+        let is_on_file = |(scope, _): (&Scope, _)| matches!(scope, Scope::Handle(it) if self.handles.get(it).is_none_or(|it| it.0 == file));
+        self.fences.contains_key(&Scope::Process(process, file.volume))
+            || self.fences.range(Scope::Handle(Handle(0))..).any(is_on_file)
+    }
+
     fn fenced(&self) -> BTreeSet<ProcessId> {
         let process = |scope: &Scope| match *scope {
             Scope::Process(process, _) => Some(process),

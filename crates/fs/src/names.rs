@@ -185,7 +185,7 @@ impl<A: SharedArea> Draft<'_, A> {
     }
 
     /// Looks for a name, as one step of a path walk does.
-    fn search(&mut self, dir: &File, name: &Name) -> Outcome<Option<File>> {
+    pub fn search(&mut self, dir: &File, name: &Name) -> Outcome<Option<File>> {
         dir.require_open_directory()?;
         access::permit(self.caller(), &dir.inode, EXECUTE)?;
         self.child(dir, name)

@@ -145,7 +145,7 @@ impl Tail {
             let key = match change {
                 Change::PutInode(id, inode) => {
                     let file = self.set_inode(*id, Some(*inode), index, author);
-                    if !changes_names_in(edit, *id) {
+                    if !edit.changes_names_in(*id) {
                         file.itself.record(index, author);
                         reshapes |= inode.kind == Kind::Directory && *id < first_unused;
                     }
@@ -269,10 +269,4 @@ impl Tail {
             }
         }
     }
-}
-
-fn changes_names_in(edit: &Edit, inode: InodeId) -> bool {
-    edit.changes.iter().any(|change| {
-        matches!(change, Change::PutEntry { dir, .. } | Change::RemoveEntry { dir, .. } if *dir == inode)
-    })
 }

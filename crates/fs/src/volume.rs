@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Change, Edit, Errno, Index, Inode, InodeId, Kind, NoteKey, Op, Pieces, Query, Reading, Record,
-    Reply, SharedArea, Timestamp, VolumeId, read_note,
+    Change, Edit, Errno, FileId, Index, Inode, InodeId, Kind, Name, NoteKey, Op, Pieces, Query,
+    Reading, Record, Reply, SharedArea, Timestamp, VolumeId, read_note,
 };
 
 use crate::cache::{Cache, Section};
@@ -99,6 +99,23 @@ impl Volume {
     ) -> Result<Plan, Miss> {
         let mut draft = Draft::new(self, area, context);
         let outcome = execute(&mut draft, inode, op);
+        draft.finish(outcome)
+    }
+
+    /// Plans a lookup whose caller is told only which file the name leads to. So it does not depend
+    /// on uncommitted changes to the names inside that file, as the attributes of a directory do.
+    pub fn resolve(
+        &self,
+        area: &impl SharedArea,
+        context: &Context<'_>,
+        dir: InodeId,
+        name: &Name,
+    ) -> Result<Plan, Miss> {
+        let mut draft = Draft::new(self, area, context);
+        let outcome = draft.file(dir).and_then(|dir| {
+            let file = draft.search(&dir, name)?.ok_or(Errno::ENOENT)?;
+            Ok(Reply::Found(FileId { volume: self.id, inode: file.id }, file.inode))
+        });
         draft.finish(outcome)
     }
 

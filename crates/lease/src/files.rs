@@ -80,6 +80,11 @@ impl LeaseTable {
         self.leases.contains_key(&inode)
     }
 
+    /// Whether the write lease on the file is out.
+    pub fn has_writer(&self, inode: InodeId) -> bool {
+        self.written.contains(&inode)
+    }
+
     /// Whether any write lease is out.
     pub fn has_writers(&self) -> bool {
         !self.written.is_empty()

@@ -39,6 +39,10 @@ pub enum Failure {
     Late { node: NodeId, call: String, waited: Duration, at: Duration },
     #[error("at {at:?} node {node} was refused, while node {other} was served later: {call:.300}")]
     Starved { node: NodeId, other: NodeId, call: String, at: Duration },
+    #[error(
+        "at {at:?} a cache on node {node} hid a logged write that had returned (R9): {call:.300}"
+    )]
+    Stale { node: NodeId, call: String, at: Duration },
     #[error("all is well, and yet a call fails: {0}")]
     Refused(Operation),
     #[error("all is well, and yet at {at:?} it has not come about that {hope}\n{state}")]

@@ -58,19 +58,23 @@ paths! {
 
 /// How often each [`Path`] was reached.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Coverage([u64; Path::ALL.len()]);
+pub struct Coverage {
+    paths: [u64; Path::ALL.len()],
+    /// Calls that a process answered from its own cache, in the scenarios that have caches.
+    pub cache_hits: u64,
+}
 
 impl Index<Path> for Coverage {
     type Output = u64;
 
     fn index(&self, path: Path) -> &u64 {
-        &self.0[path as usize]
+        &self.paths[path as usize]
     }
 }
 
 impl IndexMut<Path> for Coverage {
     fn index_mut(&mut self, path: Path) -> &mut u64 {
-        &mut self.0[path as usize]
+        &mut self.paths[path as usize]
     }
 }
 
@@ -79,11 +83,15 @@ impl AddAssign for Coverage {
         for &path in Path::ALL {
             self[path] += other[path];
         }
+        self.cache_hits += other.cache_hits;
     }
 }
 
 impl fmt::Display for Coverage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        Path::ALL.iter().try_for_each(|&path| writeln!(f, "{:12} {}", self[path], path.meaning()))
+        for &path in Path::ALL {
+            writeln!(f, "{:12} {}", self[path], path.meaning())?;
+        }
+        writeln!(f, "{:12} calls answered from a process's cache", self.cache_hits)
     }
 }

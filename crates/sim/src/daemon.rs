@@ -16,6 +16,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::Path;
 use crate::agenda::Time;
+use crate::caching::{Entries, NodeCaching};
 use crate::kernel::{Notices, Request};
 use crate::machine::{Area, Machine, SharedLedger};
 use crate::world::{Event, World};
@@ -57,7 +58,7 @@ enum Deed {
     Output(Output),
     Publish(Notices),
     Flush,
-    Answer(CallId, Answer),
+    Answer(CallId, Answer, Option<Entries>),
 }
 
 pub struct Daemon {
@@ -65,6 +66,7 @@ pub struct Daemon {
     pub engine: Engine,
     pub paused_until: Time,
     worker: Worker,
+    caching: Option<NodeCaching>,
     admission: Admission,
     inputs: Vec<Input>,
     deeds: VecDeque<Deed>,
@@ -148,7 +150,9 @@ impl World {
                 engine.handle_exit(process);
             }
         }
+        let caching = setup.has_caches.then(|| self.start_caching(node, &mut engine));
         self.machine_mut(node).daemon = Some(Daemon {
+            caching,
             life,
             engine,
             paused_until: Time::ZERO,
@@ -243,7 +247,7 @@ impl World {
     fn ambush(&mut self, node: NodeId, deeds: usize) -> Option<usize> {
         let Machine { armed, daemon, kernel, .. } = self.machine(node);
         let wants_fsync = (*armed)?.wants_fsync;
-        let is_prey = |deed: &Deed| matches!(deed, Deed::Answer(id, _) if !wants_fsync || kernel.is_fsync(*id));
+        let is_prey = |deed: &Deed| matches!(deed, Deed::Answer(id, ..) if !wants_fsync || kernel.is_fsync(*id));
         daemon.as_ref()?.deeds.iter().find(|deed| is_prey(deed))?;
         Some(if wants_fsync { deeds } else { self.rng.random_range(0..=deeds) })
     }
@@ -252,7 +256,7 @@ impl World {
     fn decide(&mut self, life: Life) -> usize {
         let (node, now) = (life.node, self.now());
         let machine = &mut self.machines[node.0 as usize - 1];
-        let Daemon { engine, admission, inputs, deeds, .. } =
+        let Daemon { engine, admission, caching, inputs, deeds, .. } =
             machine.daemon.as_mut().expect("it is running");
         let wall = Timestamp { seconds: now.as_secs().cast_signed(), nanos: now.subsec_nanos() };
         let clock = machine.clock.read(now);
@@ -271,6 +275,9 @@ impl World {
             trace!(self, "node {node} is asked {request}");
             match request {
                 Request::Call(id, call) => {
+                    if let Some(caching) = caching {
+                        caching.handle_call(id, &call);
+                    }
                     admission.push(id, *call, clock);
                     drain(admission, engine, life);
                 }
@@ -312,8 +319,10 @@ impl World {
         let deadline = if inputs.is_empty() { deadline.max(now + WAKING) } else { now + WAKING };
         deeds.extend(std::iter::from_fn(|| engine.poll()).map(Deed::Output));
         deeds.push_back(Deed::Flush);
-        let answers = std::iter::from_fn(|| engine.pop_answer());
-        deeds.extend(answers.map(|(id, answer)| Deed::Answer(id, answer)));
+        while let Some((id, answer)) = engine.pop_answer() {
+            let entries = caching.as_mut().and_then(|it| it.handle_answer(id, &answer, engine));
+            deeds.push_back(Deed::Answer(id, answer, entries));
+        }
         deeds.push_back(Deed::Publish(machine.kernel.notices_of(engine)));
         engine.use_lull();
         let undone = deeds.len();
@@ -332,7 +341,12 @@ impl World {
                 Deed::Output(Output::Remember(entry)) => self.map.remember(life.node, *entry),
                 Deed::Output(Output::StoreDamaged) => self.set_store_aside(life.node),
                 Deed::Flush => self.begin_flush(life),
-                Deed::Answer(id, answer) => self.answer(life.node, id, answer),
+                Deed::Answer(id, answer, entries) => {
+                    if let Some(entries) = entries {
+                        self.store_entries(entries);
+                    }
+                    self.answer(life.node, id, answer);
+                }
             }
         }
     }

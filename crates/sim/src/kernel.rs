@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Epoch, Errno, Instant, NodeId, Op, ProcessId, VolumeId,
+    Answer, Arrival, Call, CallId, Epoch, Errno, FileId, Instant, NodeId, Op, ProcessId, VolumeId,
 };
 
 use crate::agenda::Time;
@@ -121,6 +121,13 @@ impl Kernel {
 
     pub fn is_fsync(&self, id: CallId) -> bool {
         self.unanswered[&id].call.op == Op::Sync
+    }
+
+    /// Whether a write to a file has returned, and is still in its process's log.
+    pub fn has_logged_write(&self, file: FileId) -> bool {
+        self.unanswered.values().any(|Unanswered { call, is_taken, .. }| {
+            call.file == file && matches!(call.arrival, Arrival::Logged(_)) && !is_taken
+        })
     }
 
     pub fn is_idle(&self) -> bool {

@@ -24,6 +24,7 @@ macro_rules! trace {
 
 mod acts;
 mod agenda;
+mod caching;
 mod copies;
 mod coverage;
 mod daemon;

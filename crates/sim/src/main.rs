@@ -22,6 +22,9 @@ struct Arguments {
     /// Has every process queue for locks, and do nothing else.
     #[arg(long)]
     contended: bool,
+    /// Has processes answer what they can from their own caches.
+    #[arg(long)]
+    caching: bool,
     /// Has writes enter in pieces, as large ones do.
     #[arg(long)]
     heavy: bool,
@@ -53,6 +56,7 @@ fn main() -> ExitCode {
         count,
         trace,
         contended,
+        caching,
         heavy,
         cramped,
         crawling,
@@ -63,6 +67,7 @@ fn main() -> ExitCode {
     let scenario = |seed| {
         let scenario = if crawling { Scenario::crawling(seed) } else { Scenario::random(seed) };
         let scenario = if cramped { scenario.cramped() } else { scenario };
+        let scenario = if caching { scenario.caching() } else { scenario };
         let scenario = if heavy { scenario.heavy() } else { scenario };
         let scenario = if traceless { scenario.traceless() } else { scenario };
         if contended { scenario.contended() } else { scenario }

@@ -8,12 +8,13 @@ use emberfs_history::{
     self as history, Action, Client, File, LockKind, Operation, Outcome, Place, Stamp, Step,
 };
 use emberfs_types::{
-    Answer, Arrival, Call, Caller, Cookie, Create, Errno, FileId, Handle, Kind, Lock, LockMode,
-    LockOwner, Name, NodeId, Op, ProcessId, RenameMode, Reply, SetAttr, VolumeId, Write,
+    Answer, Arrival, Call, CallId, Caller, Cookie, Create, Errno, FileId, Handle, Kind, Lock,
+    LockMode, LockOwner, Name, NodeId, Op, ProcessId, RenameMode, Reply, SetAttr, VolumeId, Write,
 };
 use rand::Rng;
 
 use crate::agenda::Time;
+use crate::caching::ProcessCache;
 use crate::world::{Event, World};
 use crate::{Failure, Path, Setup};
 
@@ -38,6 +39,8 @@ pub struct Process {
     pub client: Client,
     pub who: history::Process,
     pub duty: Duty,
+    /// Empty until the present daemon has answered one of its calls.
+    pub cache: Option<ProcessCache>,
     descriptors: BTreeMap<File, (FileId, Handle)>,
     /// What it is resting before, or doing.
     step: Option<Step>,
@@ -95,6 +98,7 @@ impl World {
             client: client(writer),
             who: history::Process { writer, node: node.0, boot: self.machine(node).boot, logs },
             duty,
+            cache: None,
             descriptors: BTreeMap::new(),
             step: None,
             began: None,
@@ -160,10 +164,13 @@ impl World {
         if let Some(arrival) = self.permit_for(node, &call) {
             call.arrival = arrival;
             self.coverage[Path::LoggedWrites] += 1;
+            if let Some(cache) = &self.processes[&writer].cache {
+                cache.note_logged_write(call.file);
+            }
             self.call(node, call);
             return self.end_step(writer, Outcome::Done);
         }
-        let id = self.call(node, call);
+        let Some(id) = self.call_unless_cached(node, call) else { return };
         if matches!(step.action, Action::Lock { wait: true, .. })
             && matches!(self.processes[&writer].duty, Duty::Work(_))
             && self.rng.random_bool(0.2)
@@ -174,11 +181,28 @@ impl World {
         }
     }
 
+    fn call_unless_cached(&mut self, node: NodeId, call: Call) -> Option<CallId> {
+        let Some(answer) = self.cached_answer(node, &call) else {
+            return Some(self.call(node, call));
+        };
+        trace!(self, "process {} has {answer:?} in its cache", call.caller.process.pid);
+        self.coverage.cache_hits += 1;
+        // The history cannot show this, since it excuses a logged write until an fsync covers it.
+        let shown = if let Ok(Reply::Found(file, _)) = answer { file } else { call.file };
+        if self.machine(node).kernel.has_logged_write(shown) {
+            let (call, at) = (format!("{call:?}"), self.now());
+            self.failure.get_or_insert(Failure::Stale { node, call, at });
+        }
+        self.continue_step(&call, answer);
+        None
+    }
+
     fn permit_for(&self, node: NodeId, call: &Call) -> Option<Arrival> {
         let (machine, process) = (self.machine(node), call.caller.process);
         let &(epoch, until) = machine.kernel.notices.permits.get(&call.file.volume)?;
         (matches!(call.op, Op::Write(_))
             && machine.kernel.loggers.contains(&process)
+            && self.may_log(call)
             && !machine.kernel.notices.fenced.contains(&process)
             && machine.clock.read(self.now()) < until)
             .then_some(Arrival::Logged(epoch))
@@ -244,7 +268,7 @@ impl World {
     pub fn continue_step(&mut self, call: &Call, answer: Answer) {
         let writer = call.caller.process.pid;
         match self.after(writer, call, answer) {
-            Next::Call(call) => drop(self.call(self.processes[&writer].node(), call)),
+            Next::Call(call) => drop(self.call_unless_cached(self.processes[&writer].node(), call)),
             Next::Return(outcome) => self.end_step(writer, outcome),
         }
     }

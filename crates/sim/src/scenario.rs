@@ -50,6 +50,8 @@ pub struct Setup {
     pub dirsync: bool,
     /// The share of processes that log their writes when they have a permit, as the library does.
     pub logging: f64,
+    /// Whether processes cache answers, as the library does.
+    pub has_caches: bool,
     /// Whether only the primaries' own processes write much, as in a mail fleet. Nobody may log
     /// while another node has a write lease, so without this few do.
     pub has_visitors: bool,
@@ -270,6 +272,22 @@ impl Scenario {
         self
     }
 
+    /// The same troubles, while every process answers what it can from its own cache.
+    #[must_use]
+    pub const fn caching(mut self) -> Self {
+        self.setup.has_caches = true;
+        self
+    }
+
+    /// The same troubles, while the processes on the primary's node log their writes to a few files.
+    #[must_use]
+    pub const fn logging(mut self) -> Self {
+        let Setup { plan, logging, has_visitors, nodes, .. } = &mut self.setup;
+        (*logging, *has_visitors, *nodes) = (1.0, true, 3);
+        (plan.seats, plan.block_files, plan.shared_logs) = (12, 1, 1);
+        self
+    }
+
     /// The same troubles, while writes enter in pieces.
     #[must_use]
     pub fn heavy(mut self) -> Self {
@@ -367,6 +385,7 @@ impl Setup {
             dirsync: rng.random_bool(0.2),
             logging: pick(rng, &[0.0, 0.5, 1.0]),
             has_visitors: rng.random_bool(0.3),
+            has_caches: false,
             has_contenders: false,
             has_snapshots: true,
             piece_bytes: IO_MAX,

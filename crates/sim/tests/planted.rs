@@ -7,7 +7,7 @@ use emberfs_sim::{Cut, Disk, Failure, Scenario, Trouble, run, sweep};
 use emberfs_types::planted::Bug;
 
 /// The trouble that a bug needs in order to show, and the rule that it then breaks, unless all that
-/// it does is leave a call waiting for ever.
+/// it does is leave a call waiting for ever or hide a logged write.
 const fn exposure(bug: Bug) -> (&'static [Trouble], Option<Rule>) {
     match bug {
         Bug::ConfirmBeforeReplicating => (&[Trouble::Cut(Cut::All)], Some(Rule::Durable)),
@@ -26,6 +26,9 @@ const fn exposure(bug: Bug) -> (&'static [Trouble], Option<Rule>) {
         Bug::SkipRecall => (&[Trouble::Exit], Some(Rule::Fresh)),
         Bug::ApplyResendTwice => (&[Trouble::Noise], Some(Rule::Once)),
         Bug::KeepRefusedHeir => (&[Trouble::Cut(Cut::All), Trouble::Handover], None),
+        Bug::SkipCacheDeadline => (&[Trouble::Pause], Some(Rule::Fresh)),
+        Bug::SkipRevocation | Bug::SkipRevocationOnReturn => (&[Trouble::Exit], Some(Rule::Fresh)),
+        Bug::CacheDespiteLoggers => (&[Trouble::Pause], None),
     }
 }
 
@@ -41,12 +44,17 @@ fn every_planted_bug_is_caught() {
             match bug {
                 Bug::SkipEpochCheck => scenario.with_unwitting_primary(),
                 Bug::KeepRefusedHeir => scenario.contended(),
+                Bug::SkipCacheDeadline | Bug::SkipRevocation | Bug::SkipRevocationOnReturn => {
+                    scenario.caching()
+                }
+                Bug::CacheDespiteLoggers => scenario.caching().logging(),
                 _ => scenario,
             }
         };
         let breaks_the_rule = |(_, failure): &&(u64, Failure)| match (failure, rule) {
             (Failure::Wrong(report), Some(rule)) => report.count(rule) > 0,
-            (Failure::Stuck { .. }, None) => true,
+            (Failure::Stuck { .. }, None) => bug == Bug::KeepRefusedHeir,
+            (Failure::Stale { .. }, None) => bug == Bug::CacheDespiteLoggers,
             _ => false,
         };
         let mut from = 0;

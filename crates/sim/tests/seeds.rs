@@ -21,6 +21,20 @@ fn locks_that_are_fought_over_keep_every_promise() {
 }
 
 #[test]
+fn processes_that_answer_from_their_own_caches_keep_every_promise() {
+    let sweep = sweep(0..400, |seed| Scenario::random(seed).caching(), None, 5);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+    assert!(sweep.coverage.cache_hits > sweep.coverage[Path::Calls] / 10, "{sweep}");
+}
+
+#[test]
+fn caches_beside_logged_writes_keep_every_promise() {
+    let sweep = sweep(0..100, |seed| Scenario::random(seed).caching().logging(), None, 5);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+    assert!(sweep.coverage[Path::LoggedWrites] > sweep.coverage[Path::Calls] / 50, "{sweep}");
+}
+
+#[test]
 fn writes_that_enter_in_pieces_keep_every_promise() {
     let sweep = sweep(0..200, |seed| Scenario::random(seed).heavy(), None, 5);
     assert!(sweep.failures.is_empty(), "{sweep}");

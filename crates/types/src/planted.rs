@@ -30,11 +30,19 @@ pub enum Bug {
     ApplyResendTwice,
     /// The next in line stops waiting for a lock, and stays in the note (R6).
     KeepRefusedHeir,
+    /// A process answers from its cache after the lease has run out (R10).
+    SkipCacheDeadline,
+    /// A primary changes a file without revoking what its own processes have cached.
+    SkipRevocation,
+    /// A node gives a file lease back without revoking what its processes have cached under it (R8).
+    SkipRevocationOnReturn,
+    /// A process caches a file that another process may log writes to (R9).
+    CacheDespiteLoggers,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 16] = [
         Self::ConfirmBeforeReplicating,
         Self::SkipFlush,
         Self::SkipEpochCheck,
@@ -47,6 +55,10 @@ impl Bug {
         Self::SkipRecall,
         Self::ApplyResendTwice,
         Self::KeepRefusedHeir,
+        Self::SkipCacheDeadline,
+        Self::SkipRevocation,
+        Self::SkipRevocationOnReturn,
+        Self::CacheDespiteLoggers,
     ];
 }
 

@@ -74,6 +74,13 @@ impl Edit {
         body.into()
     }
 
+    /// Whether the edit adds or removes a name in a directory.
+    pub fn changes_names_in(&self, inode: InodeId) -> bool {
+        self.changes.iter().any(|change| {
+            matches!(change, Change::PutEntry { dir, .. } | Change::RemoveEntry { dir, .. } if *dir == inode)
+        })
+    }
+
     /// The inverse of [`Self::encode`]. The data shares the body's memory.
     pub fn decode(body: &Bytes) -> postcard::Result<Self> {
         let (changes, data) = postcard::take_from_bytes(body)?;

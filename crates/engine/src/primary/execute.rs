@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use emberfs_cache::Topic;
 use emberfs_fs::{Author, Context, Miss, Plan};
 use emberfs_lease::{Access, Occasion};
 use emberfs_types::planted::{Bug, is_planted};
@@ -332,6 +333,9 @@ impl Primary {
         }
         let (number, write) = self.leases.grant(shared.now, inode, job.session, occasion)?;
         shared.counters.grants += 1;
+        if write {
+            shared.revoke(Topic::File(FileId { volume: self.volume, inode }));
+        }
         let after = self.sessions[&job.node].leased;
         Some(Grant { inode, number, write, attributes, after, contents: Vec::new() })
     }

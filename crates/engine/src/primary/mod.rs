@@ -9,6 +9,7 @@
 //! and the routes send their calls again.
 
 mod backlogs;
+mod cacheable;
 mod crowds;
 mod execute;
 mod hints;
@@ -404,6 +405,7 @@ impl Primary {
         if self.last == self.committed {
             self.awaited_since = env.shared.now;
         }
+        self.revoke_changed(edit, env.shared);
         self.last = env.replicator.append_lingering(self.volume, body).index;
         env.shared.shape += u64::from(self.fs.apply(self.last, edit, author));
         self.full_since = None;

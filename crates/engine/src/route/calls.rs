@@ -413,7 +413,7 @@ impl Route {
             (Op::Open { .. }, Some(handle), Err(_)) => writers.closed(handle),
             (_, _, Err(_)) if matches!(call.arrival, Arrival::Logged(_)) => {
                 writers.lose(Unconfirmed::of(&call));
-                shared.counters.fences += 1;
+                shared.note_fences(1);
             }
             _ => {}
         }

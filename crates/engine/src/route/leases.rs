@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use emberfs_cache::Topic;
 use emberfs_lease::GrantNumber;
 use emberfs_types::planted::{Bug, is_planted};
-use emberfs_types::{Answer, Call, InodeId, Ledger, Lock, Op, Reply, Role, Write};
+use emberfs_types::{Answer, Call, FileId, InodeId, Instant, Ledger, Lock, Op, Reply, Role, Write};
 
 use super::Route;
 use crate::Shared;
@@ -50,6 +51,16 @@ impl Route {
         Some(answer)
     }
 
+    /// The answer that the node's leases give to a call that changes nothing, and when they run out.
+    pub fn peek(&mut self, call: &Call, now: Instant) -> Option<(Answer, Instant)> {
+        let is_current =
+            self.is_ready() && now < self.valid_until && !self.barriers.has_logged(call.file.inode);
+        // Only the primary knows whether a lock file has been abandoned.
+        let is_lock = matches!(&call.op, Op::Lookup(name) if is_lock_file(name));
+        (is_current && !is_lock).then_some(())?;
+        Some((self.cache.answer(call, now)?, self.valid_until))
+    }
+
     fn write_under_lease<L: Ledger>(
         &mut self,
         call: &Call,
@@ -85,6 +96,7 @@ impl Route {
         self.next_ticket += 1;
         self.leased_count += 1;
         self.leased_bytes += write.data.len();
+        shared.revoke(Topic::File(call.file));
         self.cache.written(ask.inode, end, ask.ticket, shared.now);
         self.lingering.push(ask.clone());
         self.leased.push_back((ask, shared.now));
@@ -158,7 +170,7 @@ impl Route {
         self.ship_lingering(shared);
         let mut returns = Vec::new();
         for &(inode, number) in leases {
-            returns.extend(self.surrender(inode, number));
+            returns.extend(self.surrender(inode, number, shared));
         }
         self.send_returns(returns, shared);
     }
@@ -179,14 +191,22 @@ impl Route {
     fn give_back(&mut self, mut inodes: Vec<InodeId>, shared: &mut Shared) {
         inodes.retain(|&inode| self.cache.holds(inode));
         let returns =
-            inodes.into_iter().filter_map(|it| self.surrender(it, GrantNumber::default()));
+            inodes.into_iter().filter_map(|it| self.surrender(it, GrantNumber::default(), shared));
         let returns = returns.collect();
         self.send_returns(returns, shared);
     }
 
     /// Stops using a lease. It can be returned only when the writes under it are committed (R8);
     /// until then this gives `None`, and it is tried again as they are.
-    fn surrender(&mut self, inode: InodeId, number: GrantNumber) -> Option<(InodeId, GrantNumber)> {
+    fn surrender(
+        &mut self,
+        inode: InodeId,
+        number: GrantNumber,
+        shared: &Shared,
+    ) -> Option<(InodeId, GrantNumber)> {
+        if !is_planted(Bug::SkipRevocationOnReturn) {
+            shared.revoke(Topic::File(FileId { volume: self.volume, inode }));
+        }
         let oldest = self.leased.front().map(|(ask, _)| ask.ticket);
         if self.cache.want_back(inode, number, oldest) && !is_planted(Bug::MoveLeaseEarly) {
             return None;

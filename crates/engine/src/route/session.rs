@@ -7,7 +7,6 @@ use emberfs_types::{
 };
 
 use super::Route;
-use super::cache::Cache;
 use crate::message::{Attempt, Backlog, Body, InSession, Request, Response, ToSession};
 use crate::namespace::Namespace;
 use crate::writers::Writers;
@@ -145,7 +144,9 @@ impl Route {
 
     /// File leases end with the epoch (R8, R14). The session itself is in the stream, and lives on.
     fn lose_primary(&mut self, shared: &mut Shared) {
-        self.cache = Cache::default();
+        if std::mem::take(&mut self.cache).len() > 0 {
+            shared.revoke_all();
+        }
         self.orphans = None;
         self.lingering.clear();
         self.valid_until = Instant::default();
@@ -338,7 +339,7 @@ impl Route {
         let lost = history.map_or(0, |history| writers.settle(self.volume, history));
         if lost > 0 {
             tracing::warn!(volume = %self.volume, lost, "uncommitted changes were lost: fencing");
-            shared.counters.fences += lost;
+            shared.note_fences(lost);
             // Among them may be an unlock, which only the end of the session makes good.
             return self.end_session(writers, shared);
         }
@@ -365,7 +366,7 @@ impl Route {
         if lost > 0 {
             let session = replaces.unwrap_or_default();
             tracing::warn!(volume = %self.volume, %session, lost, "locks or writes lost: fencing");
-            shared.counters.fences += lost;
+            shared.note_fences(lost);
         }
         self.recall_sent(writers, shared);
     }

@@ -17,7 +17,7 @@ impl Route {
     ) {
         if pending.id.is_some() && !is_unlock(&pending.call) {
             writers.doubt(pending.call.caller.process, self.volume);
-            shared.counters.fences += 1;
+            shared.note_fences(1);
         }
         self.finish(pending, Err(Errno::EIO), writers, shared);
     }

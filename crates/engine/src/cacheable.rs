@@ -1,0 +1,109 @@
+//! Which answers local processes may cache, and under what conditions.
+//!
+//! An answer comes from one of three places, and is revoked from the same place: the map, this
+//! node's primary, or the file leases that its route holds. Revocations are stores to shared memory,
+//! made at once, so they come before every answer and message that could reveal the change.
+
+use emberfs_cache::{Generations, Sequence, Source, Target, Topic, Validity};
+use emberfs_fs::permits;
+use emberfs_types::{
+    Answer, Arrival, Call, Caller, Errno, FileId, Inode, Instant, Journal, Kind, LEASE_TERM,
+    Ledger, Name, Op, Reply, SharedArea,
+};
+
+use crate::Engine;
+use crate::primary::Env;
+
+const X_OK: u8 = 1;
+
+impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
+    /// Lets local processes cache answers, which will be revoked through these counters.
+    ///
+    /// A restarted node takes back its leases without waiting for them to run out. So the shell must
+    /// first make sure that no process still trusts the counters of an earlier daemon.
+    pub fn allow_caching(&mut self, generations: Generations) {
+        self.shared.generations = Some(generations);
+    }
+
+    fn validity(&self, topics: &[Topic<'_>], until: Instant) -> Option<Validity> {
+        Some(self.shared.generations.as_ref()?.validity(topics, until))
+    }
+
+    /// No lease covers the map. The deadline only stops a process whose daemon no longer hears it.
+    fn map_validity(&self) -> Option<Validity> {
+        self.validity(&[], self.shared.now + LEASE_TERM)
+    }
+
+    /// Whether this node is the volume's primary, and its own calls reach that primary.
+    fn serves(&self, file: FileId) -> bool {
+        self.routes.get(&file.volume).is_some_and(|route| route.permit().is_some())
+    }
+
+    /// The answer that this node's file leases give. It holds until the lease on `file` is returned.
+    fn peek_leased(&mut self, caller: &Caller, file: FileId, op: Op) -> Option<(Answer, Validity)> {
+        let call =
+            Call { caller: caller.clone(), file, handle: None, op, arrival: Arrival::Waiting };
+        let (answer, until) = self.routes.get_mut(&file.volume)?.peek(&call, self.shared.now)?;
+        Some((answer, self.validity(&[Topic::File(file)], until)?))
+    }
+}
+
+impl<J: Journal, S: SharedArea, L: Ledger> Source for Engine<J, S, L> {
+    fn resolve(&mut self, caller: &Caller, dir: FileId, name: &Name) -> Option<(Target, Validity)> {
+        if let Some(target) = self.namespace.target(dir, name) {
+            permits(caller, &self.namespace.attributes(dir)?, X_OK).then_some(())?;
+            return Some((Some((target, Kind::Directory)), self.map_validity()?));
+        }
+        let (answer, validity) = if self.serves(dir) {
+            let Self { shared, replicator, area, primaries, .. } = self;
+            let env = &Env { shared, replicator, area };
+            let (answer, until) = primaries.get(&dir.volume)?.resolve(caller, dir, name, env)?;
+            (answer, self.validity(&[Topic::Name(dir, name), Topic::Search(dir)], until)?)
+        } else {
+            self.peek_leased(caller, dir, Op::Lookup(name.clone()))?
+        };
+        match answer {
+            Ok(Reply::Found(file, inode)) => Some((Some((file, inode.kind)), validity)),
+            Err(Errno::ENOENT) => Some((None, validity)),
+            _ => None,
+        }
+    }
+
+    fn peek(&mut self, caller: &Caller, file: FileId, op: &Op) -> Option<(Reply, Validity)> {
+        if *op == Op::GetAttr
+            && let Some(inode) = self.namespace.attributes(file)
+        {
+            return Some((Reply::Found(file, inode), self.map_validity()?));
+        }
+        if self.writers.may_refuse_reads(caller.process, file) {
+            return None;
+        }
+        if !self.serves(file) {
+            let (answer, validity) = self.peek_leased(caller, file, op.clone())?;
+            return Some((answer.ok()?, validity));
+        }
+        let Self { shared, replicator, area, primaries, .. } = self;
+        let env = &mut Env { shared, replicator, area };
+        let (reply, until) = primaries.get_mut(&file.volume)?.peek(caller, file, op, env)?;
+        Some((reply, self.validity(&[Topic::File(file)], until)?))
+    }
+
+    fn confirm(
+        &mut self,
+        caller: &Caller,
+        file: FileId,
+        (op, reply): (&Op, &Reply),
+        since: Sequence,
+    ) -> Option<Validity> {
+        if !self.serves(file) {
+            let (current, validity) = self.peek(caller, file, op)?;
+            return (current == *reply).then_some(validity);
+        }
+        // Any change to the file, or of its primary, has advanced a counter beyond `since`.
+        Some(self.peek(caller, file, &Op::GetAttr)?.1.backdated(since))
+    }
+
+    fn permits(&self, caller: &Caller, inode: &Inode, mask: u8) -> bool {
+        permits(caller, inode, mask)
+    }
+}

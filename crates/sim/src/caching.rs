@@ -1,0 +1,160 @@
+//! The caches in processes, and the daemon's part in filling them. This stands in for the library
+//! and its server, around the real cache, batches and revocations.
+//!
+//! A process reads the counters directly, so it goes on doing so while its daemon is frozen or dead.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use emberfs_cache::{Batch, Cache, Generations, Identity, Loggers, OwnWrites, Sequence, Validator};
+use emberfs_types::{
+    Answer, Arrival, Call, CallId, Errno, FileId, Handle, NodeId, Op, ProcessId, Reply,
+};
+use rand::Rng;
+
+use crate::daemon::Engine;
+use crate::world::World;
+
+/// The room for entries in one reply.
+const BATCH_BYTES: usize = 32 << 10;
+
+/// How many names the reply to a lookup brings ahead.
+const STAT_AHEAD: u32 = 2;
+
+/// A daemon's side.
+pub struct NodeCaching {
+    generations: Generations,
+    loggers: Loggers,
+    /// The descriptors through which writes may be logged: those that have made a write and waited.
+    logging: BTreeMap<Handle, (FileId, ProcessId)>,
+    calls: BTreeMap<CallId, (Call, Sequence)>,
+}
+
+/// What a reply brings besides its answer.
+pub struct Entries {
+    process: ProcessId,
+    generations: Generations,
+    encoded: Vec<u8>,
+    may_log: Option<Handle>,
+}
+
+/// A process's side.
+pub struct ProcessCache {
+    cache: Box<Cache>,
+    generations: Generations,
+    own_writes: OwnWrites,
+    logging: BTreeSet<Handle>,
+}
+
+impl ProcessCache {
+    pub fn note_logged_write(&self, file: FileId) {
+        self.own_writes.note(file);
+    }
+}
+
+impl NodeCaching {
+    pub fn handle_call(&mut self, id: CallId, call: &Call) {
+        if call.op == Op::Release
+            && let Some((file, process)) = call.handle.and_then(|it| self.logging.remove(&it))
+        {
+            self.loggers.remove(file, process);
+        } else if !matches!(call.arrival, Arrival::Logged(_)) {
+            self.calls.insert(id, (call.clone(), self.generations.latest()));
+        }
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        id: CallId,
+        answer: &Answer,
+        engine: &mut Engine,
+    ) -> Option<Entries> {
+        let (Call { caller, file, handle, op, .. }, since) = self.calls.remove(&id)?;
+        let may_log = handle.filter(|_| matches!(answer, Ok(Reply::Written { .. })));
+        if let Some(handle) = may_log
+            && self.logging.insert(handle, (file, caller.process)).is_none()
+        {
+            self.loggers.add(file, caller.process, &self.generations);
+        }
+        let mut encoded = Vec::new();
+        let mut batch = Batch {
+            source: engine,
+            loggers: &self.loggers,
+            caller: &caller,
+            identity: Some(Identity::default()),
+            entries: &mut encoded,
+            limit: BATCH_BYTES,
+        };
+        batch.add_after(file, &op, answer, since);
+        match (&op, answer) {
+            (Op::Lookup(name), _) => batch.add_following(file, name.cookie(), STAT_AHEAD),
+            (Op::List { .. }, Ok(reply)) => {
+                let page = postcard::to_stdvec(reply).expect("a vector grows");
+                batch.add_listing(file, (&op, reply), since, &page);
+            }
+            _ => {}
+        }
+        let generations = self.generations.clone();
+        Some(Entries { process: caller.process, generations, encoded, may_log })
+    }
+}
+
+impl World {
+    /// Readies a new daemon, which first closes the channels of the last one.
+    pub fn start_caching(&mut self, node: NodeId, engine: &mut Engine) -> NodeCaching {
+        for process in self.processes.values_mut().filter(|it| it.node() == node) {
+            process.cache = None;
+        }
+        let generations = Generations::private(&self.rng.random());
+        engine.allow_caching(generations.clone());
+        let (loggers, logging, calls) = Default::default();
+        NodeCaching { generations, loggers, logging, calls }
+    }
+
+    pub fn store_entries(&mut self, Entries { process, generations, encoded, may_log }: Entries) {
+        let Some(process) = self.processes.get_mut(&process.pid) else { return };
+        let cache = process.cache.get_or_insert_with(|| ProcessCache {
+            cache: Cache::boxed(),
+            generations,
+            own_writes: OwnWrites::default(),
+            logging: BTreeSet::new(),
+        });
+        // The process has one thread, so it has logged nothing since it made the call.
+        cache.cache.insert(&encoded, cache.own_writes.count());
+        cache.logging.extend(may_log);
+    }
+
+    /// Whether the node has allowed logged writes through a call's descriptor. That matters only
+    /// where there are caches.
+    pub fn may_log(&self, call: &Call) -> bool {
+        let cache = self.processes[&call.caller.process.pid].cache.as_ref();
+        !self.setup.has_caches
+            || cache.zip(call.handle).is_some_and(|(cache, handle)| cache.logging.contains(&handle))
+    }
+
+    pub fn cached_answer(&self, node: NodeId, call: &Call) -> Option<Answer> {
+        let ProcessCache { cache, generations, own_writes, .. } =
+            self.processes[&call.caller.process.pid].cache.as_ref()?;
+        let now = self.machine(node).clock.read(self.now());
+        let validator = Validator { counters: generations.counters(), own_writes, now };
+        let found = |file| Some(Reply::Found(file, cache.attributes(validator, file)?));
+        Some(Ok(match call.op {
+            Op::Lookup(ref name) => {
+                match cache.lookup(validator, Identity::default(), call.file, name.as_bytes())? {
+                    Some((file, _)) => found(file)?,
+                    None => return Some(Err(Errno::ENOENT)),
+                }
+            }
+            Op::GetAttr => found(call.file)?,
+            Op::Read { offset, len } => {
+                let data = cache.read(validator, call.file, offset, len as usize)?;
+                Reply::Data(Bytes::copy_from_slice(data))
+            }
+            Op::List { after, .. } => {
+                postcard::from_bytes(cache.listing(validator, call.file, after)?)
+                    .expect("a page is cached as it was encoded")
+            }
+            _ => return None,
+        }))
+    }
+}
