@@ -58,6 +58,8 @@ struct Cluster {
     map: Placement,
     now: Instant,
     calls: u64,
+    /// Outputs of the primary that have yet to be carried out.
+    outputs: Vec<Output>,
     /// Spent on everything but the primary's engine.
     elsewhere: Duration,
 }
@@ -77,7 +79,7 @@ impl Cluster {
             is_restored: false,
         };
         let nodes = NODES.map(|node| Node::new(node, &map, now));
-        Self { nodes, map, now, calls: 0, elsewhere: Duration::ZERO }
+        Self { nodes, map, now, calls: 0, outputs: Vec::new(), elsewhere: Duration::ZERO }
     }
 
     /// Does what the shells would, and gives the replicas a turn.
@@ -87,8 +89,9 @@ impl Cluster {
         for (at, id) in NODES.into_iter().enumerate() {
             if at > 0 {
                 self.nodes[at].turn(self.now);
+                self.outputs.extend(std::iter::from_fn(|| self.nodes[at].engine.poll()));
             }
-            while let Some(output) = self.nodes[at].engine.poll() {
+            for output in self.outputs.drain(..) {
                 let Node { worker, events, .. } = &mut self.nodes[at];
                 match output {
                     Output::Send(to, message) => {
@@ -103,7 +106,7 @@ impl Cluster {
                     }
                     Output::Map(_) => events.push(Event::Map(MapEvent::Read(self.map.clone()))),
                     Output::Remember(_) => {}
-                    Output::StoreDamaged => unreachable!("nothing damages a store here"),
+                    other => unreachable!("{other:?} is not expected here"),
                 }
             }
         }
@@ -120,9 +123,18 @@ impl Cluster {
             if turns {
                 self.now = self.now + Duration::from_micros(20);
                 self.nodes[0].turn(self.now);
+            }
+            let mut answer = None;
+            while let Some(output) = self.nodes[0].engine.poll() {
+                match output {
+                    Output::Answer(_, given) => answer = Some(given),
+                    other => self.outputs.push(other),
+                }
+            }
+            if turns {
                 self.carry_out();
             }
-            if let Some((_, answer)) = self.nodes[0].engine.pop_answer() {
+            if let Some(answer) = answer {
                 return answer;
             }
             turns = true;

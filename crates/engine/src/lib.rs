@@ -60,8 +60,8 @@ const TICK: Duration = Duration::from_millis(10);
 /// A gap between turns that means this node was not running, rather than its peers not answering.
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// How many digested changes are freed in a lull: a microsecond or two.
-const TIDY_LULL: usize = 4;
+/// How many digested changes are freed in one idle moment: a microsecond or two.
+const TIDY_IDLE: usize = 4;
 
 /// What a node is, and how much it may keep.
 #[derive(Clone, Copy, Debug)]
@@ -89,9 +89,16 @@ pub struct Recovered {
     pub started: Instant,
 }
 
-/// Something for the shell to do.
+/// Something for the shell to do. Outputs are to be taken in the order given.
 #[derive(Debug)]
 pub enum Output {
+    /// Answer a call.
+    Answer(CallId, Answer),
+    /// Tell the kernel that a file has changed, before giving any later answer. Calls on other
+    /// machines wait until the shell reports back with [`Engine::handle_refreshed`].
+    Outdated(Outdated),
+    /// A lock that calls are queueing for has changed hands. This is a hint for scheduling only.
+    LockPassed,
     /// Send a message. It may be lost.
     Send(NodeId, Message),
     /// Run a job on the shared area.
@@ -122,14 +129,10 @@ struct Shared {
     shortages: BTreeMap<VolumeId, Shortage>,
     /// Until when crowds must leave room for ordinary mail, in any volume that is led here.
     mail_until: Instant,
-    /// See [`Engine::take_lock_passed`].
-    lock_passed: bool,
     /// When timers are next looked at.
     wake: Instant,
     /// When the engine started, from which beats are counted.
     origin: Instant,
-    answers: VecDeque<(CallId, Answer)>,
-    outdated: VecDeque<Outdated>,
     outputs: VecDeque<Output>,
     /// Mail from this node to itself.
     loopback: VecDeque<Mail>,
@@ -164,6 +167,10 @@ impl Shared {
     fn note_fences(&mut self, count: u64) {
         self.counters.fences += count;
         self.revoke_all();
+    }
+
+    fn answer(&mut self, id: CallId, answer: Answer) {
+        self.outputs.push_back(Output::Answer(id, answer));
     }
 
     fn wake_at(&mut self, at: Instant) {
@@ -231,11 +238,8 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 stalls: Stalls::default(),
                 shortages: BTreeMap::new(),
                 mail_until: now,
-                lock_passed: false,
                 wake: now,
                 origin: now,
-                answers: VecDeque::new(),
-                outdated: VecDeque::new(),
                 outputs: VecDeque::new(),
                 loopback: VecDeque::new(),
                 counters: Counters::default(),
@@ -279,7 +283,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
 
     fn route_call(&mut self, id: CallId, mut call: Call, role: Role) {
         if let Some(answer) = self.namespace.answer(&mut call) {
-            return self.shared.answers.push_back((id, answer));
+            return self.shared.answer(id, answer);
         }
         let volume = call.file.volume;
         let route = self.routes.entry(volume).or_insert_with(|| {
@@ -297,7 +301,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             let Self { shared, replicator, area, .. } = self;
             let env = &mut primary::Env { shared, replicator, area };
             if let Some(answer) = primary.answer_at_once(session, &mut call, env) {
-                return self.shared.answers.push_back((id, answer));
+                return self.shared.answer(id, answer);
             }
         }
         route.handle_call(id, call, role, &mut self.writers, &mut self.shared);
@@ -459,9 +463,9 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
 
     /// Does a very little of what would otherwise be done in some call's time. A shell that polls
     /// calls this whenever it has found nothing.
-    pub fn use_lull(&mut self) {
+    pub fn use_idle_time(&mut self) {
         if let Some(volume) = self.untidy.first()
-            && !self.primaries.get_mut(volume).is_some_and(|primary| primary.tidy(TIDY_LULL))
+            && !self.primaries.get_mut(volume).is_some_and(|primary| primary.tidy(TIDY_IDLE))
         {
             self.untidy.pop_first();
         }
@@ -472,23 +476,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         self.shared.outputs.pop_front()
     }
 
-    /// The next answer to a call.
-    pub fn pop_answer(&mut self) -> Option<(CallId, Answer)> {
-        self.shared.answers.pop_front()
-    }
-
-    /// Whether a lock that calls are queueing for has changed hands here, since this was last asked.
-    pub fn take_lock_passed(&mut self) -> bool {
-        std::mem::take(&mut self.shared.lock_passed)
-    }
-
-    /// The next change that the kernel must be told of. Other machines' calls wait for that, and so
-    /// for [`Self::handle_refreshed`]. It is to be taken before the answers that came after it.
-    pub fn pop_outdated(&mut self) -> Option<Outdated> {
-        self.shared.outdated.pop_front()
-    }
-
-    /// Takes word that the kernel has been told.
+    /// Takes word that the kernel has been told of an [`Output::Outdated`].
     pub fn handle_refreshed(&mut self, outdated: &Outdated) {
         if let Some(route) = self.routes.get_mut(&outdated.file.volume) {
             route.handle_refreshed(outdated, &mut self.shared);

@@ -10,7 +10,7 @@ use crate::route::Route;
 use crate::{Engine, Status};
 
 impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
-    /// Whether [`Self::pop_outdated`] tells of the changes to a file.
+    /// Whether [`Output::Outdated`](crate::Output::Outdated) tells of the changes to a file.
     pub fn is_watched(&self, file: FileId) -> bool {
         self.routes.get(&file.volume).is_some_and(|route| route.is_watched(file.inode))
     }

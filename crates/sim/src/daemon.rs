@@ -311,20 +311,26 @@ impl World {
         drain(admission, engine, life);
 
         let mut deadline = engine.turn();
-        while let Some(outdated) = engine.pop_outdated() {
-            engine.handle_refreshed(&outdated);
-            deadline = engine.turn();
+        while let Some(output) = engine.poll() {
+            match output {
+                Output::Answer(id, answer) => {
+                    let entries =
+                        caching.as_mut().and_then(|it| it.handle_answer(id, &answer, engine));
+                    deeds.push_back(Deed::Answer(id, answer, entries));
+                }
+                Output::Outdated(outdated) => {
+                    engine.handle_refreshed(&outdated);
+                    deadline = engine.turn();
+                }
+                Output::LockPassed => {}
+                output => deeds.push_back(Deed::Output(output)),
+            }
         }
         let deadline = machine.clock.when(deadline.min(admission.deadline().max(clock + PIECE)));
         let deadline = if inputs.is_empty() { deadline.max(now + WAKING) } else { now + WAKING };
-        deeds.extend(std::iter::from_fn(|| engine.poll()).map(Deed::Output));
         deeds.push_back(Deed::Flush);
-        while let Some((id, answer)) = engine.pop_answer() {
-            let entries = caching.as_mut().and_then(|it| it.handle_answer(id, &answer, engine));
-            deeds.push_back(Deed::Answer(id, answer, entries));
-        }
         deeds.push_back(Deed::Publish(machine.kernel.notices_of(engine)));
-        engine.use_lull();
+        engine.use_idle_time();
         let undone = deeds.len();
         self.turn_by(node, deadline);
         undone
@@ -347,6 +353,7 @@ impl World {
                     }
                     self.answer(life.node, id, answer);
                 }
+                Deed::Output(output) => unreachable!("{output:?} is dealt with in the turn"),
             }
         }
     }

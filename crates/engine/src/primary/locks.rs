@@ -143,7 +143,9 @@ impl Primary {
             }
             if let Some((token, ..)) = self.locks.grant_next(inode) {
                 let wait = self.lock_waits.remove(&token).expect("every waiter has its call");
-                env.shared.lock_passed |= self.locks.has_waiters(inode);
+                if self.locks.has_waiters(inode) {
+                    env.shared.outputs.push_back(crate::Output::LockPassed);
+                }
                 self.conclude_lock(&wait.job, wait.named, env);
             } else if self.locks_unnoted.contains(&inode) || self.next_heir(inode, env).is_some() {
                 let edit = self.note_locks(inode, env);

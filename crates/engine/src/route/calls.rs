@@ -32,7 +32,7 @@ impl Route {
         match (&call.op, call.handle) {
             (Op::Release, _) => {
                 self.release(&call, writers, shared);
-                return shared.answers.push_back((id, Ok(Reply::Done)));
+                return shared.answer(id, Ok(Reply::Done));
             }
             // Counted before it is answered, so that the file cannot be reclaimed in between.
             (&Op::Open { access }, Some(handle)) => {
@@ -338,11 +338,12 @@ impl Route {
                     undo = sent.pending.crossed.then(|| unlocking(call, lock));
                     // An unlock that is still unanswered may have come before this.
                     let key = Some((call.file.inode, lock.owner));
+                    let mut is_contended = false;
                     for other in self.sent.values_mut().filter(|_| wait).map(|it| &mut it.pending) {
                         other.crossed |= is_unlock(&other.call) && lock_barrier(&other.call) == key;
-                        shared.lock_passed |=
-                            other.call.file == call.file && other.waits_for_lock();
+                        is_contended |= other.call.file == call.file && other.waits_for_lock();
                     }
+                    shared.outputs.extend(is_contended.then_some(crate::Output::LockPassed));
                 }
                 None if (lock.start, lock.end) == (0, Lock::END) && !sent.pending.crossed => {
                     writers.unlocked(call.file, lock.owner);
@@ -418,7 +419,7 @@ impl Route {
             _ => {}
         }
         if let Some(id) = id {
-            shared.answers.push_back((id, answer));
+            shared.answer(id, answer);
         }
     }
 

@@ -105,7 +105,7 @@ impl Route {
             if at > shared.now {
                 return shared.wake_at(at);
             }
-            shared.answers.push_back((id, first.remove()));
+            shared.answer(id, first.remove());
         }
     }
 

@@ -7,9 +7,9 @@
 use emberfs_types::{Call, FileId, InodeId, Instant, Ledger, Op, Outdated, Position, Role};
 
 use super::Route;
-use crate::Shared;
 use crate::message::{Ask, InSession, Ticket};
 use crate::writers::Writers;
+use crate::{Output, Shared};
 
 impl Route {
     /// Watches all that an earlier daemon had open, not knowing which of it the kernel remembers.
@@ -46,11 +46,15 @@ impl Route {
         shared: &mut Shared,
     ) {
         // Changes that shared a commit come together, and are to share a trip to the kernel.
-        match shared.outdated.back_mut() {
+        let queued = shared.outputs.iter_mut().rev().find_map(|output| match output {
+            Output::Outdated(queued) => Some(queued),
+            _ => None,
+        });
+        match queued {
             Some(last) if last.file == outdated.file && last.position < outdated.position => {
                 *last = last.followed_by(outdated);
             }
-            _ => shared.outdated.push_back(outdated),
+            _ => shared.outputs.push_back(Output::Outdated(outdated)),
         }
         // The word that ended the watch may have been lost.
         let inode = outdated.file.inode;

@@ -12,8 +12,8 @@ use emberfs_replication::VolumeStatus;
 use emberfs_store::{Memory, Reader, Worker};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Create, Damage, Epoch, Event, FileId, Handle,
-    Incarnation, Instant, Kind, MapEvent, MapRequest, Name, NodeId, Op, Placement, ProcessId,
-    Query, Reading, Reply, Role, SharedArea, StoreJob, Timestamp, VolumeId, Write,
+    Incarnation, Instant, Kind, MapEvent, MapRequest, Name, NodeId, Op, Outdated, Placement,
+    ProcessId, Query, Reading, Reply, Role, SharedArea, StoreJob, Timestamp, VolumeId, Write,
 };
 
 /// The first primary, its replicas, and a node that holds no copy.
@@ -44,6 +44,25 @@ struct Node {
     worker: Worker,
     jobs: Vec<StoreJob>,
     events: Vec<Event>,
+    /// Outputs that have been taken from the engine, and that the next step carries out.
+    outputs: Vec<Output>,
+    /// The last change that the kernel has yet to be told of.
+    outdated: Option<Outdated>,
+    saw_lock_pass: bool,
+}
+
+impl Node {
+    /// Takes the engine's outputs. Answers are given at once.
+    fn collect(&mut self, answers: &mut BTreeMap<CallId, Answer>) {
+        while let Some(output) = self.engine.poll() {
+            match output {
+                Output::Answer(id, answer) => _ = answers.insert(id, answer),
+                Output::Outdated(outdated) => self.outdated = Some(outdated),
+                Output::LockPassed => self.saw_lock_pass = true,
+                other => self.outputs.push(other),
+            }
+        }
+    }
 }
 
 /// An open file. Each has a process of its own, unless a test says otherwise.
@@ -117,7 +136,8 @@ impl Rig {
             let (ledger, recovered) = (MemoryLedger::new(64), Recovered::default());
             let area = Area(worker.reader(), Rc::clone(&is_cold));
             let engine = Engine::new(config, log, area, ledger, recovered, now);
-            (node, Node { engine, worker, jobs: Vec::new(), events: Vec::new() })
+            let (jobs, events, outputs, outdated, saw_lock_pass) = Default::default();
+            (node, Node { engine, worker, jobs, events, outputs, outdated, saw_lock_pass })
         };
         let nodes = [A, B, C, D].map(start).into();
         let (mail, answers) = Default::default();
@@ -218,9 +238,9 @@ impl Rig {
 
     /// Has a node's kernel take in all that it has been told, and gives the last size among that.
     pub fn refresh(&mut self, node: NodeId) -> Option<u64> {
-        let engine = &mut self.nodes.get_mut(&node).unwrap().engine;
-        let last = std::iter::from_fn(|| engine.pop_outdated()).last()?;
-        engine.handle_refreshed(&last);
+        let node = self.nodes.get_mut(&node).unwrap();
+        let last = node.outdated.take()?;
+        node.engine.handle_refreshed(&last);
         Some(last.size)
     }
 
@@ -240,9 +260,9 @@ impl Rig {
         let Open { node, pid, file, handle } = open;
         let caller = Caller { process: ProcessId { pid, started: 0 }, ..Caller::default() };
         let call = Call { caller, file, handle: Some(handle), op, arrival };
-        let engine = &mut self.nodes.get_mut(&node).unwrap().engine;
-        engine.handle_kernel_call(CallId(self.serial), call, role);
-        self.answers.extend(std::iter::from_fn(|| engine.pop_answer()));
+        let node = self.nodes.get_mut(&node).unwrap();
+        node.engine.handle_kernel_call(CallId(self.serial), call, role);
+        node.collect(&mut self.answers);
         CallId(self.serial)
     }
 
@@ -271,7 +291,9 @@ impl Rig {
     /// The nodes that have seen a contended lock change hands, since this was last asked.
     pub fn saw_lock_pass(&mut self) -> Vec<NodeId> {
         let nodes = self.nodes.iter_mut();
-        nodes.filter_map(|(&id, node)| node.engine.take_lock_passed().then_some(id)).collect()
+        nodes
+            .filter_map(|(&id, node)| std::mem::take(&mut node.saw_lock_pass).then_some(id))
+            .collect()
     }
 
     pub fn interrupt(&mut self, node: NodeId, id: CallId) {
@@ -312,10 +334,12 @@ impl Rig {
             }
         }
         let before = self.map.clone();
-        for (&id, Node { engine, worker, jobs, events }) in &mut self.nodes {
-            events.drain(..).for_each(|event| engine.handle_event(event));
-            engine.turn();
-            while let Some(output) = engine.poll() {
+        for (&id, node) in &mut self.nodes {
+            node.events.drain(..).for_each(|event| node.engine.handle_event(event));
+            node.engine.turn();
+            node.collect(&mut self.answers);
+            let Node { engine, worker, jobs, events, outputs, .. } = node;
+            for output in outputs.drain(..) {
                 match output {
                     Output::Send(to, message) => self.mail.push((id, to, message)),
                     Output::Store(job) => jobs.push(job),
@@ -324,7 +348,7 @@ impl Rig {
                     }
                     Output::Map(request) => events.push(Event::Map(ask(&mut self.map, request))),
                     Output::Remember(_) => {}
-                    Output::StoreDamaged => panic!("nothing damages a store here"),
+                    other => panic!("{other:?} is not expected here"),
                 }
             }
             let is_done = |job: &mut StoreJob| match job {
@@ -340,7 +364,6 @@ impl Rig {
                 engine.journal_mut().complete(&flush).unwrap();
                 events.push(Event::Flushed(flush.mark));
             }
-            self.answers.extend(std::iter::from_fn(|| engine.pop_answer()));
         }
         if self.map != before {
             for node in self.map.audience(&before).expect("no path changes") {
