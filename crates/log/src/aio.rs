@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use std::{io, mem, ptr, thread};
 
 /// A write that takes longer than this gains little from being polled for.
-const PATIENCE: Duration = Duration::from_millis(2);
+const SPIN: Duration = Duration::from_millis(2);
 const IOCB_CMD_PWRITE: u16 = 1;
 
 /// The kernel's `io_event`.
@@ -57,7 +57,7 @@ impl Aio {
 
         let began = Instant::now();
         loop {
-            match self.take_result(began.elapsed() >= PATIENCE) {
+            match self.take_result(began.elapsed() >= SPIN) {
                 Some(written @ 0..) => return Ok(written.cast_unsigned() as usize),
                 Some(errno) => return Err(io::Error::from_raw_os_error(-errno as i32)),
                 // The kernel's worker may need this very processor for the second step.

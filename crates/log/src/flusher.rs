@@ -58,9 +58,9 @@ impl Flusher {
         let (sender, queue) = mpsc::sync_channel::<Job>(1);
         let report = shared.clone();
         let thread = thread::Builder::new().name("flusher".into()).spawn(move || {
-            let mut patience = Duration::ZERO;
-            while let Some((flush, manner)) = jobs(&queue, patience, thread::yield_now).next() {
-                patience = if manner.polls { SPIN } else { Duration::ZERO };
+            let mut spin = Duration::ZERO;
+            while let Some((flush, manner)) = jobs(&queue, spin, thread::yield_now).next() {
+                spin = if manner.polls { SPIN } else { Duration::ZERO };
                 thread::sleep(manner.delay);
                 let errno = |error: io::Error| error.raw_os_error().unwrap_or(libc::EIO);
                 report.outcome.store(disk(&flush, manner).map_or_else(errno, |()| 0), SeqCst);

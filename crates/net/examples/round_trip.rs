@@ -36,7 +36,7 @@ impl Node {
     fn new(node: u32, authority: Option<&Authority>, wait: Wait) -> Self {
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC).unwrap());
         let settings = Settings {
-            pumps: false,
+            send_workers: false,
             cluster: "bench".into(),
             node: NodeId(node),
             listen: "127.0.0.1:0".parse().unwrap(),

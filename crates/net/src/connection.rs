@@ -12,7 +12,7 @@ use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use crate::Lane;
 use crate::frame::{BadFrame, Decoder, Outbox};
 use crate::hello::Refusal;
-use crate::pump::{BULK, Pump};
+use crate::send_worker::{BULK, SendWorker};
 use crate::tls::Session;
 
 /// TCP doubles its wait with every lost retransmission, so a link that was cut for seconds would
@@ -87,12 +87,12 @@ pub struct Stream {
     pub socket: TcpStream,
     pub tls: Option<Session>,
     /// Started by the first bulk.
-    pump: Option<Pump>,
+    worker: Option<SendWorker>,
 }
 
 impl Stream {
     pub const fn new(socket: TcpStream) -> Self {
-        Self { socket, tls: None, pump: None }
+        Self { socket, tls: None, worker: None }
     }
 
     /// Readies a connected socket.
@@ -134,12 +134,12 @@ impl Stream {
     }
 
     /// Sends some or all of an outbox. Returns whether more must be written when there is room.
-    pub fn send(&mut self, outbox: &mut Outbox, may_pump: bool) -> io::Result<bool> {
-        if may_pump && outbox.len() >= BULK && self.pump.is_none() {
-            self.pump = Pump::start(&self.socket, self.tls.clone()).ok();
+    pub fn send(&mut self, outbox: &mut Outbox, may_offload: bool) -> io::Result<bool> {
+        if may_offload && outbox.len() >= BULK && self.worker.is_none() {
+            self.worker = SendWorker::start(&self.socket, self.tls.clone()).ok();
         }
-        if let Some(pump) = self.pump.as_mut().filter(|pump| pump.wants(outbox.len())) {
-            pump.take(outbox)?;
+        if let Some(worker) = self.worker.as_mut().filter(|worker| worker.wants(outbox.len())) {
+            worker.take(outbox)?;
             return Ok(!outbox.is_empty());
         }
         let taken = self.write(outbox.pending())?;

@@ -12,7 +12,7 @@ use postcard::ser_flavors::Size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::pump::BULK;
+use crate::send_worker::BULK;
 
 /// The most bytes in one encoded message.
 pub const FRAME_MAX: usize = 8 << 20;

@@ -16,7 +16,7 @@ mod frame;
 mod hello;
 mod link;
 mod net;
-mod pump;
+mod send_worker;
 mod tls;
 
 pub use authority::{Authority, Credentials};

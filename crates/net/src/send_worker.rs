@@ -2,8 +2,8 @@
 //!
 //! In a burst, most of what the caller's thread does for a byte is sending it to each replica, and
 //! every small call waits behind that. A single message is another matter: it would be on the wire
-//! before a sleeping thread had woken. So a connection uses its pump only for a large batch, and
-//! for whatever follows while the pump is still busy, which keeps the bytes in order.
+//! before a sleeping thread had woken. So a connection uses its send worker only for a large batch, and
+//! for whatever follows while the send worker is still busy, which keeps the bytes in order.
 
 use std::io::{self, ErrorKind, Write};
 use std::net::{Shutdown, TcpStream};
@@ -19,20 +19,20 @@ use rustix::event::{PollFd, PollFlags, poll};
 use crate::frame::Outbox;
 use crate::tls::Session;
 
-/// A batch of this size takes longer to send than a pump takes to wake.
+/// A batch of this size takes longer to send than a send worker takes to wake.
 pub const BULK: usize = 32 << 10;
-/// While bulk keeps the pump awake, so does a batch of more than one message of mail.
+/// While bulk keeps the send worker awake, so does a batch of more than one message of mail.
 pub const BULK_CONTINUED: usize = 9 << 10;
-/// With this much in hand a pump takes no more, and the rest waits in the outbox.
+/// With this much in hand a send worker takes no more, and the rest waits in the outbox.
 const LOAD_MAX: usize = 4 << 20;
 /// How much is encrypted at a time. The caller's thread needs the session too, to read.
 const PIECE: usize = 64 << 10;
-/// How long a pump polls for another batch before it sleeps.
-const PATIENCE: Duration = Duration::from_micros(500);
+/// How long a send worker polls for another batch before it sleeps.
+const SPIN: Duration = Duration::from_micros(500);
 /// How many emptied outboxes are kept for use again.
 const SPARES: usize = 4;
 
-pub struct Pump {
+pub struct SendWorker {
     socket: Arc<TcpStream>,
     batches: Sender<Outbox>,
     spares: Receiver<Outbox>,
@@ -41,21 +41,21 @@ pub struct Pump {
     last_batch: Instant,
 }
 
-impl Pump {
+impl SendWorker {
     pub fn start(socket: &TcpStream, tls: Option<Session>) -> io::Result<Self> {
         let (batches, queue) = channel();
         let (emptied, spares) = sync_channel(SPARES);
         let (socket, load) = (Arc::new(socket.try_clone()?), Arc::<AtomicUsize>::default());
-        let worker = Worker { socket: socket.clone(), tls, sealed: Vec::new(), load: load.clone() };
-        thread::Builder::new().name("pump".into()).spawn(move || worker.run(&queue, &emptied))?;
+        let worker = Thread { socket: socket.clone(), tls, sealed: Vec::new(), load: load.clone() };
+        thread::Builder::new().name("send".into()).spawn(move || worker.run(&queue, &emptied))?;
         Ok(Self { socket, batches, spares, load, last_batch: Instant::now() })
     }
 
-    /// Whether a batch of this size is for the pump. While it is busy, the socket is its to write.
+    /// Whether a batch of this size is for the send worker. While it is busy, the socket is its to write.
     pub fn wants(&self, len: usize) -> bool {
         self.load.load(Acquire) > 0
             || len >= BULK
-            || (len >= BULK_CONTINUED && self.last_batch.elapsed() < PATIENCE)
+            || (len >= BULK_CONTINUED && self.last_batch.elapsed() < SPIN)
     }
 
     /// Takes all that is in the outbox, unless it has too much already.
@@ -70,23 +70,23 @@ impl Pump {
     }
 }
 
-impl Drop for Pump {
+impl Drop for SendWorker {
     /// The thread has its own descriptor, and may be waiting for room on it.
     fn drop(&mut self) {
         _ = self.socket.shutdown(Shutdown::Both);
     }
 }
 
-struct Worker {
+struct Thread {
     socket: Arc<TcpStream>,
     tls: Option<Session>,
     sealed: Vec<u8>,
     load: Arc<AtomicUsize>,
 }
 
-impl Worker {
+impl Thread {
     fn run(mut self, queue: &Receiver<Outbox>, emptied: &SyncSender<Outbox>) {
-        for mut batch in emberfs_patience::jobs(queue, PATIENCE, hint::spin_loop) {
+        for mut batch in emberfs_patience::jobs(queue, SPIN, hint::spin_loop) {
             if batch.pending().chunks(PIECE).try_for_each(|piece| self.send(piece)).is_err() {
                 // The connection's owner hears of it as a hangup.
                 _ = self.socket.shutdown(Shutdown::Both);

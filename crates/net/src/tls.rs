@@ -109,7 +109,7 @@ fn server_name(cluster: &str, node: NodeId) -> Result<ServerName<'static>, rustl
     name.try_into().map_err(|_| rustls::Error::UnsupportedNameType)
 }
 
-/// One connection's TLS state, which its reader shares with its pump.
+/// One connection's TLS state, which its reader shares with its send worker.
 #[derive(Clone)]
 pub struct Session(Arc<Mutex<rustls::Connection>>);
 

@@ -32,8 +32,14 @@ impl End {
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC).unwrap());
         let peers = (1..=3).map(|peer| (NodeId(peer), format!("mail{peer}:7400"))).collect();
         let tls = keys.map(|credentials| Tls::new(credentials).unwrap());
-        let settings =
-            Settings { cluster: cluster.into(), node, listen, peers, tls, pumps: node == ONE };
+        let settings = Settings {
+            cluster: cluster.into(),
+            node,
+            listen,
+            peers,
+            tls,
+            send_workers: node == ONE,
+        };
         Self { net: Net::new(settings, epoll.clone(), 100).unwrap(), epoll, inbox: Vec::new() }
     }
 
@@ -132,7 +138,7 @@ fn order_is_kept_as_bulk_and_small_messages_take_turns() {
         let mut unsent = messages.iter();
         run(&mut one, &mut two, |one, two| {
             unsent.next().inspect(|&message| one.net.send(TWO, Lane::Data, message.clone()));
-            two.send(ONE, "read while the pump writes");
+            two.send(ONE, "read while the worker writes");
             two.inbox.len() == messages.len()
         });
         assert!(two.inbox.iter().map(|(_, message)| message).eq(&messages));
@@ -228,7 +234,7 @@ fn bad_bytes_close_that_connection_and_nothing_else() {
 }
 
 #[test]
-fn silent_strangers_neither_stay_nor_keep_a_peer_out() {
+fn silent_unauthenticated_neither_stay_nor_keep_a_peer_out() {
     let (mut one, mut two) = pair(true);
     let mut crowd: Vec<_> = (0..200).map(|_| TcpStream::connect(two.address()).unwrap()).collect();
     assert_reaches(&mut one, &mut two);

@@ -41,7 +41,7 @@ const CROSSING: Duration = Duration::from_millis(250);
 const WAITING_MAX: Duration = Duration::from_millis(500);
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 /// The most accepted connections that have yet to prove who they are. The oldest makes way.
-const STRANGERS_MAX: usize = 128;
+const UNAUTHENTICATED_MAX: usize = 128;
 const ACCEPTS_PER_TURN: usize = 8;
 
 impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
@@ -108,7 +108,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
                     return;
                 }
             };
-            self.make_room_for_stranger(now);
+            self.make_room_to_accept(now);
             let Ok(token) = self.register(socket, address, None, now) else { continue };
             let tls = self.tls.as_ref().map(tls::Tls::accept).transpose().map_err(Closed::from);
             if let Err(why) = tls.and_then(|tls| Ok(self.connection(token).stream.begin(tls)?)) {
@@ -172,12 +172,12 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
     /// Ends the connections that have taken too long to open.
     pub(super) fn sweep(&mut self, now: Instant) {
         self.watch_listener(EventFlags::IN);
-        let patience = |connection: &Connection| match connection.phase {
+        let timeout = |connection: &Connection| match connection.phase {
             Phase::Greeting(_) if connection.dialed => GREETING_MAX,
             _ => OPENING_MAX,
         };
         let opening = self.connections.iter().filter(|(_, c)| !matches!(c.phase, Phase::Open(_)));
-        let opening: Vec<_> = opening.map(|(&token, c)| (token, c.since + patience(c))).collect();
+        let opening: Vec<_> = opening.map(|(&token, c)| (token, c.since + timeout(c))).collect();
         self.next_sweep = if opening.is_empty() { Instant::NEVER } else { now + SWEEP_EVERY };
         for (token, deadline) in opening {
             if now > deadline {
@@ -270,11 +270,11 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         self.say_hello(token, peer, lane)
     }
 
-    fn make_room_for_stranger(&mut self, now: Instant) {
-        let strangers = self.connections.iter().filter(|(_, c)| c.link.is_none());
-        let strangers = strangers.map(|(&token, _)| token);
-        if strangers.clone().count() >= STRANGERS_MAX {
-            let oldest = strangers.min().expect("there are many");
+    fn make_room_to_accept(&mut self, now: Instant) {
+        let unauthenticated = self.connections.iter().filter(|(_, c)| c.link.is_none());
+        let unauthenticated = unauthenticated.map(|(&token, _)| token);
+        if unauthenticated.clone().count() >= UNAUTHENTICATED_MAX {
+            let oldest = unauthenticated.min().expect("there are many");
             self.close(oldest, &Closed::Superseded, now);
         }
     }

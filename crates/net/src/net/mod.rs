@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use crate::connection::{Closed, Connection, Phase};
 use crate::hello::Identity;
 use crate::link::{Address, Peer};
-use crate::pump::{BULK, BULK_CONTINUED};
+use crate::send_worker::{BULK, BULK_CONTINUED};
 use crate::{Lane, Tls, Traffic};
 
 /// The most that is read from one connection at a time, so that none starves the others.
@@ -42,7 +42,7 @@ pub struct Settings {
     /// `None` for plain TCP.
     pub tls: Option<Tls>,
     /// Whether there are cores to spare for threads that send bulk.
-    pub pumps: bool,
+    pub send_workers: bool,
 }
 
 /// A node's links with its peers, carrying messages of type `M`.
@@ -52,7 +52,7 @@ pub struct Settings {
 pub struct Net<M> {
     identity: Identity,
     tls: Option<Tls>,
-    pumps: bool,
+    send_workers: bool,
     directory: BTreeMap<NodeId, String>,
     epoll: Arc<OwnedFd>,
     listener: TcpListener,
@@ -81,7 +81,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         Ok(Self {
             identity: Identity { cluster: settings.cluster, node: settings.node },
             tls: settings.tls,
-            pumps: settings.pumps,
+            send_workers: settings.send_workers,
             directory: settings.peers,
             epoll,
             listener,
@@ -169,7 +169,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         }
     }
 
-    /// Whether a peer has lately sent bulk. Its pump then has the data connection, and it would
+    /// Whether a peer has lately sent bulk. Its send worker then has the data connection, and it would
     /// have to wait for that to read a reply. Otherwise a reply is cheapest on that connection,
     /// where it carries TCP's own acknowledgement.
     pub fn is_receiving_bulk(&self, from: NodeId, now: Instant) -> bool {
@@ -267,7 +267,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             (&connection.phase, connection.link)
         {
             let outbox = &mut self.peers.get_mut(&peer).expect("it has a link").link(lane).outbox;
-            connection.stream.send(outbox, self.pumps)?
+            connection.stream.send(outbox, self.send_workers)?
         } else {
             connection.stream.write(&[])?;
             connection.stream.is_behind()
