@@ -1,5 +1,9 @@
 //! Names for open files.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use emberfs_types::Handle;
 
 use crate::guards::now;
@@ -7,16 +11,17 @@ use crate::guards::now;
 /// Gives out the handles of one machine, for both ways in.
 ///
 /// A handle is the time of the open, in nanoseconds since boot. Open files outlive the daemon but
-/// not the machine, so a new daemon can go on without knowing what the last one gave out.
-#[derive(Debug, Default)]
+/// not the machine, so a new daemon can go on without knowing what the last one gave out. Clones
+/// share one sequence.
+#[derive(Clone, Debug, Default)]
 pub struct Handles {
-    last: u64,
+    last: Arc<AtomicU64>,
 }
 
 impl Handles {
     /// A handle greater than all before it.
     pub fn allocate(&mut self) -> Handle {
-        self.last = now().0.max(self.last + 1);
-        Handle(self.last)
+        self.last.fetch_max(now().0, Relaxed);
+        Handle(self.last.fetch_add(1, Relaxed))
     }
 }

@@ -21,7 +21,7 @@ use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use signal_hook::low_level::exit;
 use tracing::{error, info, warn};
 
-use crate::core::{Bell, Core, Parts};
+use crate::core::{Core, Mailboxes, Parts};
 use crate::moves::Moves;
 use crate::process::{StopSignals, again, start_logging};
 use crate::{Config, ConfigError, Error, dirs, http};
@@ -103,7 +103,7 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     )
     .inspect_err(|error| warn!("the library's opens will be slower: {error}"))
     .ok();
-    let bell = Bell::new()?;
+    let (mailboxes, inboxes) = Mailboxes::new()?;
 
     let options =
         emberfs_log::Options { size: config.journal_bytes() as u64, faults: config.faults };
@@ -118,7 +118,8 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     let charters = recovery.copies.values().filter_map(|copy| copy.charter.as_ref());
     let held = charters.map(|charter| charter.placement.clone());
     let memory = emberfs_map::Memory::open(held, config.data_dir.join("nodes.json"));
-    let map = emberfs_map::Service::start(config.map.open()?, config.node, memory, bell.ringer())?;
+    let wake = mailboxes.map_waker();
+    let map = emberfs_map::Service::start(config.map.open()?, config.node, memory, wake)?;
     let ledger =
         MappedLedger::open(&config.runtime_dir()).map_err(|error| Error::Log("ledger", error))?;
 
@@ -129,7 +130,7 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
             log_bytes: config.journal_bytes(),
             ..emberfs_rocks::Config::default()
         };
-        emberfs_rocks::Service::start(&config.store_dir(), settings, bell.ringer())
+        emberfs_rocks::Service::start(&config.store_dir(), settings, mailboxes.store_waker())
     };
     let (area, store, stored) = match start_store() {
         Err(error) if error.is_damage() => {
@@ -152,9 +153,21 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     let engine = Engine::new(settings, journal, area, ledger, recovered, now());
     let session = Session::resume(io::stdin().as_fd().try_clone_to_owned()?)?
         .with_fail_stop(config.fail_stop());
-    let (moves, herald) = Moves::start(config, map.curiosity())?;
+    let (moves, move_feed) = Moves::start(config, map.curiosity())?;
     http::start(config, moves)?;
-    let parts = Parts { engine, session, opener, store, map, herald, tls, bell, signals, started };
+    let parts = Parts {
+        engine,
+        session,
+        opener,
+        store,
+        map,
+        move_feed,
+        tls,
+        mailboxes,
+        inboxes,
+        signals,
+        started,
+    };
     let core = Core::new(config, fs::canonicalize(path)?, parts)?;
     info!(listen = %config.listen, took = ?(now() - started), "running");
     Ok(core)

@@ -4,12 +4,13 @@
 //! supervisor ── holds /dev/fuse; starts the daemon, and fails calls while it stays down
 //!   ├─ warden ── makes the kernel forget, and ends the mount when the supervisor is gone
 //!   └─ daemon
-//!        core thread ── the engine, the mount, the peers, the journal: the whole commit path
-//!        other threads ── whatever waits: flushes, the shared area, the map, DNS, admin, logging;
-//!                         and couriers, which wake the callers when those queue up
+//!        engine thread ── the engine, the mount, the peers, the journal: the whole commit path
+//!        coordinator ── the map, operators' requests, moves and repairs
+//!        other threads ── whatever waits: flushes, the shared area, DNS, sockets, logging;
+//!                         and completion threads, which wake callers when many are answered
 //! ```
 //!
-//! The core thread never waits for another thread, and no decision is made here that the simulator
+//! The engine thread never waits for another thread, and no decision is made here that the simulator
 //! would need to see.
 
 #![forbid(unsafe_code)]

@@ -72,8 +72,8 @@ pub struct Counters {
 pub struct Service {
     shared: Arc<Shared>,
     queues: Option<Queues>,
-    events: Receiver<StoreEvent>,
-    findings: Receiver<(u64, Finding)>,
+    events: Mutex<Receiver<StoreEvent>>,
+    findings: Mutex<Receiver<(u64, Finding)>>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -136,8 +136,8 @@ impl Service {
         if space.low {
             shared.report(StoreEvent::Space { low: true });
         }
-        let mut service =
-            Self { shared, queues: None, events: received, findings, threads: Vec::new() };
+        let (events, findings) = (Mutex::new(received), Mutex::new(findings));
+        let mut service = Self { shared, queues: None, events, findings, threads: Vec::new() };
         service.spawn_all(config, reader.clone())?;
         Ok((reader, service, stored))
     }
@@ -205,13 +205,13 @@ impl Service {
 
     /// The next news of a survey, with its id.
     pub fn try_recv_finding(&self) -> Option<(u64, Finding)> {
-        self.findings.try_recv().ok()
+        lock(&self.findings).try_recv().ok()
     }
 
     /// The next event, if there is one. Panics if one of the threads has.
     pub fn try_recv(&self) -> Option<StoreEvent> {
         assert!(!self.shared.panicked.load(Relaxed), "a thread of the shared area has panicked");
-        self.events.try_recv().ok()
+        lock(&self.events).try_recv().ok()
     }
 
     /// How full the disk was a moment ago.

@@ -75,6 +75,48 @@ impl VolumeId {
     pub const BLANKS: Self = Self((1 << (u64::BITS - InodeId::BITS)) - 1);
 }
 
+/// One of the parts into which every node divides the volumes, so that it can use several cores.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ShardId(u8);
+
+impl ShardId {
+    /// How many shards there are. The number is the same on every node, however many threads run
+    /// them, so peers and processes work out a volume's shard without asking.
+    pub const COUNT: usize = 1;
+    /// The shard of the root volume.
+    pub const FIRST: Self = Self(0);
+
+    /// The shard that owns a volume. Fibonacci hashing spreads consecutive volumes evenly, and also
+    /// every n-th volume, which is what one node of a fleet tends to lead.
+    pub const fn of(volume: VolumeId) -> Self {
+        let fraction = volume.0.wrapping_mul(0x9e37_79b9) as u64;
+        Self(((fraction * Self::COUNT as u64) >> 32) as u8)
+    }
+
+    /// The shard with this number, if there is one.
+    pub const fn new(index: usize) -> Option<Self> {
+        if index < Self::COUNT { Some(Self(index as u8)) } else { None }
+    }
+
+    /// Every shard, in order.
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..Self::COUNT as u8).map(Self)
+    }
+
+    /// The shard's number, which is less than [`Self::COUNT`].
+    pub const fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl fmt::Display for ShardId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
 impl InodeId {
     /// The top directory of every volume.
     pub const ROOT: Self = Self(1);

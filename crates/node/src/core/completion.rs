@@ -1,11 +1,11 @@
-//! Wakes the processes that have been answered.
+//! Completion threads, which wake the processes whose calls have been answered.
 //!
-//! Waking a thread on another core takes longer than most calls do. Now and then the core thread
-//! does that itself, since waking a courier would cost as much. But a crowd is worth waking them for,
-//! and a steady stream keeps them awake, so that handing over costs next to nothing.
+//! Waking a thread on another core takes longer than most calls do. A shard wakes an occasional
+//! caller itself, since waking a completion thread would cost as much. It hands over a large batch,
+//! and also a steady stream, which keeps the threads awake so that handing over is cheap.
 //!
-//! They share one queue. A woken process often takes the processor of whoever woke it, and what was
-//! queued for that courier alone would wait until the process slept again.
+//! The threads share one queue. A woken process often takes the processor of the thread that woke
+//! it, and anything queued for that thread alone would wait until the process slept again.
 
 use std::io;
 use std::thread::{self, JoinHandle};
@@ -14,71 +14,52 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, Sender, bounded};
 use emberfs_types::Instant;
 
-/// More deliveries than this at once are a crowd.
+/// A batch of more replies than this is handed over.
 const FEW: usize = 4;
-/// So many in a period are a stream.
+/// So many replies in a period are a steady stream.
 const STREAM: usize = 150;
 const PERIOD: Duration = Duration::from_millis(10);
-/// With this many queued the couriers are behind, and the core helps out.
+/// With this many queued the threads are behind, and the shard delivers replies itself.
 const QUEUE_MAX: usize = 512;
-/// How long a courier looks out for another delivery before it sleeps.
-const LINGER: Duration = Duration::from_millis(2);
+/// How long a thread polls for another reply before it sleeps.
+const SPIN: Duration = Duration::from_millis(2);
 
-/// An answer whose last step is a wake-up.
-pub enum Delivery {
+/// An answer whose last step is to wake the caller.
+pub enum Reply {
     Mount(emberfs_fuse::Parcel),
     Library(emberfs_channel::Wakeup),
 }
 
-impl Delivery {
-    fn make(self) {
+impl Reply {
+    fn deliver(self) {
         match self {
-            Self::Mount(parcel) => parcel.deliver(),
+            Self::Mount(reply) => reply.deliver(),
             Self::Library(wakeup) => wakeup.deliver(),
         }
     }
 }
 
-pub struct Couriers {
-    /// `None` if there are no couriers.
-    queue: Option<Sender<Delivery>>,
+/// A node's completion threads.
+pub struct Completions {
+    /// `None` if there are no threads.
+    queue: Option<Sender<Reply>>,
     threads: Vec<JoinHandle<()>>,
-    /// The deliveries of this period, and of the one before.
-    counts: [usize; 2],
-    period_ends: Instant,
 }
 
-impl Couriers {
+impl Completions {
     pub fn start(count: usize) -> io::Result<Self> {
-        let (queue, deliveries) = bounded(QUEUE_MAX);
+        let (queue, replies) = bounded(QUEUE_MAX);
         let start = |_| {
-            let deliveries = deliveries.clone();
-            thread::Builder::new().name("courier".into()).spawn(move || run(&deliveries))
+            let replies = replies.clone();
+            thread::Builder::new().name("completion".into()).spawn(move || run(&replies))
         };
         let threads = (0..count).map(start).collect::<io::Result<_>>()?;
-        let queue = (count > 0).then_some(queue);
-        Ok(Self { queue, threads, counts: [0; 2], period_ends: Instant::default() })
-    }
-
-    /// Empties `deliveries`.
-    pub fn deliver(&mut self, deliveries: &mut Vec<Delivery>, now: Instant) {
-        if now >= self.period_ends {
-            self.counts = [0, if now < self.period_ends + PERIOD { self.counts[0] } else { 0 }];
-            self.period_ends = now + PERIOD;
-        }
-        self.counts[0] += deliveries.len();
-        let is_worth_it = deliveries.len() > FEW || self.counts[1] >= STREAM;
-        for delivery in deliveries.drain(..) {
-            match self.queue.as_ref().filter(|_| is_worth_it) {
-                Some(queue) => queue.try_send(delivery).unwrap_or_else(|it| it.into_inner().make()),
-                None => delivery.make(),
-            }
-        }
+        Ok(Self { queue: (count > 0).then_some(queue), threads })
     }
 }
 
-impl Drop for Couriers {
-    /// A reply that was never delivered would be taken for a call in doubt by the next daemon.
+impl Drop for Completions {
+    /// The next daemon would take a reply that was never delivered for a call in doubt.
     fn drop(&mut self) {
         self.queue = None;
         for thread in self.threads.drain(..) {
@@ -87,9 +68,39 @@ impl Drop for Couriers {
     }
 }
 
-fn run(deliveries: &Receiver<Delivery>) {
-    let poll = || emberfs_patience::poll(LINGER, thread::yield_now, || deliveries.try_recv().ok());
-    while let Some(delivery) = poll().or_else(|| deliveries.recv().ok()) {
-        delivery.make();
+fn run(replies: &Receiver<Reply>) {
+    let poll = || emberfs_patience::poll(SPIN, thread::yield_now, || replies.try_recv().ok());
+    while let Some(reply) = poll().or_else(|| replies.recv().ok()) {
+        reply.deliver();
+    }
+}
+
+/// One shard's replies that have yet to be delivered.
+#[derive(Default)]
+pub struct Replies {
+    pending: Vec<Reply>,
+    /// How many there have been in this period, and in the one before.
+    counts: [usize; 2],
+    period_ends: Instant,
+}
+
+impl Replies {
+    pub fn extend(&mut self, replies: impl Iterator<Item = Reply>) {
+        self.pending.extend(replies);
+    }
+
+    pub fn deliver(&mut self, completions: &Completions, now: Instant) {
+        if now >= self.period_ends {
+            self.counts = [0, if now < self.period_ends + PERIOD { self.counts[0] } else { 0 }];
+            self.period_ends = now + PERIOD;
+        }
+        self.counts[0] += self.pending.len();
+        let is_worth_it = self.pending.len() > FEW || self.counts[1] >= STREAM;
+        for reply in self.pending.drain(..) {
+            match completions.queue.as_ref().filter(|_| is_worth_it) {
+                Some(queue) => queue.try_send(reply).unwrap_or_else(|it| it.into_inner().deliver()),
+                None => reply.deliver(),
+            }
+        }
     }
 }

@@ -1,12 +1,12 @@
-//! Whether the core polls or sleeps.
+//! Whether an engine thread polls or sleeps.
 //!
 //! Waking a sleeping thread costs more than the rest of a replicated fsync, so a node with mail to
 //! carry polls through the gaps between calls. It sleeps when traffic is too thin to be worth a
 //! core, and when others want the core: a mail server's cores are there for its mail processes.
 //!
-//! Processes that take turns at a file, for its lock or behind the kernel's, run a *relay*: all wait
-//! for the one that has just been woken. The scheduler often puts that one behind the poller that
-//! woke it, for milliseconds. So during a relay the core yields whenever it has nothing to do.
+//! Processes that take turns at a file, for its lock or behind the kernel's, form a *convoy*: all
+//! wait for the one that has just been woken. The scheduler often puts that one behind the poller that
+//! woke it, for milliseconds. So during a convoy the thread yields whenever it has nothing to do.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -20,26 +20,26 @@ use crate::Polling;
 
 /// At 1,667 calls a second the mean gap is 0.6 ms, and about one in 600,000 is longer than this.
 const WINDOW: Duration = Duration::from_millis(8);
-/// The same in a relay, where a node may have to sit out many turns of the others.
-const RELAY_WINDOW: Duration = Duration::from_millis(50);
+/// The same in a convoy, where a node may have to sit out many turns of the others.
+const CONVOY_WINDOW: Duration = Duration::from_millis(50);
 /// Traffic and contention are judged over periods of this length.
 const PERIOD: Duration = Duration::from_millis(100);
 /// With fewer turns of traffic in a period, the node counts as idle.
 const DENSE: u32 = 12;
 /// The scheduler can leave two busy threads on one core while others are idle. So after waiting for
 /// its core for more than one part in so many of a period, the thread moves to another.
-const JOSTLED: u32 = 100;
+const PREEMPTED: u32 = 100;
 /// Waiting for more than one part in so many, before and after a move, shows that none is spare.
 const CONTENDED: u32 = 10;
 /// A thread that yields also waits for others that only poll. It gives up only when it has had its
 /// core for less than one part in so many.
 const STARVED: u32 = 4;
 /// How long the core then sleeps between calls, before it tries polling again.
-const RETREAT: Duration = Duration::from_secs(2);
+const BACKOFF: Duration = Duration::from_secs(2);
 /// With fewer cores than this, one cannot be spared.
 const CORES_FOR_CORE: usize = 6;
 const CORES_FOR_HELPERS: usize = 16;
-const COURIERS: usize = 3;
+const COMPLETION_THREADS: usize = 3;
 
 /// Whether the journal's flusher, and other threads that help the core, may poll as well.
 pub fn helpers_may_poll(polling: Polling) -> bool {
@@ -59,8 +59,8 @@ pub const fn tight(is_volatile: bool) -> Duration {
 }
 
 /// How many threads may help the core to wake processes.
-pub fn couriers(polling: Polling) -> usize {
-    if helpers_may_poll(polling) { COURIERS } else { 0 }
+pub fn completion_threads(polling: Polling) -> usize {
+    if helpers_may_poll(polling) { COMPLETION_THREADS } else { 0 }
 }
 
 fn cores() -> usize {
@@ -70,50 +70,57 @@ fn cores() -> usize {
 pub struct Poller {
     mode: Polling,
     pub helpers_too: bool,
-    judge: Judge,
+    is_polling: bool,
+    policy: Policy,
     /// The scheduler's account of this thread, if the kernel keeps one.
     schedstat: Option<File>,
 }
 
 impl Poller {
-    /// Must be called on the core thread.
+    /// Must be called on the engine thread.
     pub fn new(mode: Polling) -> Self {
         let is_cramped = mode == Polling::Auto && cores() < CORES_FOR_CORE;
         Self {
             mode: if is_cramped { Polling::Never } else { mode },
             helpers_too: helpers_may_poll(mode),
-            judge: Judge::default(),
+            is_polling: false,
+            policy: Policy::default(),
             schedstat: File::open("/proc/thread-self/schedstat").ok(),
         }
     }
 
     /// Notes a turn that had a call or a message other than a heartbeat.
     pub fn note_traffic(&mut self, now: Instant) {
-        self.judge.note_traffic(now);
+        self.policy.note_traffic(now);
     }
 
     /// Notes that a file has passed from one process to the next, and that more wait their turn.
-    pub fn note_relay(&mut self, now: Instant) {
-        self.judge.relay_ends = now + RELAY_WINDOW;
+    pub fn note_handoff(&mut self, now: Instant) {
+        self.policy.convoy_ends = now + CONVOY_WINDOW;
     }
 
     /// Ends a pass of the loop that found nothing to do.
     pub fn idle(&self, now: Instant) {
-        if now < self.judge.relay_ends {
+        if now < self.policy.convoy_ends {
             yield_now();
         }
     }
 
+    /// What [`Self::polls`] last said.
+    pub const fn is_polling(&self) -> bool {
+        self.is_polling
+    }
+
     pub fn polls(&mut self, now: Instant) -> bool {
-        let polls = match self.mode {
+        self.is_polling = match self.mode {
             Polling::Always => true,
             Polling::Never => false,
-            Polling::Auto => self.judge.polls(now, || time_queued(self.schedstat.as_ref()?)),
+            Polling::Auto => self.policy.polls(now, || time_queued(self.schedstat.as_ref()?)),
         };
-        if std::mem::take(&mut self.judge.should_move) {
+        if std::mem::take(&mut self.policy.should_move) {
             move_on();
         }
-        polls
+        self.is_polling
     }
 }
 
@@ -136,7 +143,7 @@ fn time_queued(schedstat: &File) -> Option<Duration> {
 }
 
 #[derive(Default)]
-struct Judge {
+struct Policy {
     last_traffic: Instant,
     period_began: Instant,
     turns: u32,
@@ -144,11 +151,11 @@ struct Judge {
     was_contended: bool,
     should_move: bool,
     queued: Duration,
-    retreat_ends: Instant,
-    relay_ends: Instant,
+    backoff_ends: Instant,
+    convoy_ends: Instant,
 }
 
-impl Judge {
+impl Policy {
     const fn note_traffic(&mut self, now: Instant) {
         self.last_traffic = now;
         self.turns = self.turns.saturating_add(1);
@@ -158,7 +165,7 @@ impl Judge {
         let period = now - self.period_began;
         if period >= PERIOD {
             self.was_dense = self.turns >= DENSE && period < 2 * PERIOD;
-            let has_yielded = self.period_began < self.relay_ends;
+            let has_yielded = self.period_began < self.convoy_ends;
             (self.period_began, self.turns) = (now, 0);
             let queued = time_queued().unwrap_or_default();
             let waited = queued.saturating_sub(self.queued);
@@ -169,15 +176,15 @@ impl Judge {
             };
             let is_contended = waited > bearable;
             if std::mem::replace(&mut self.was_contended, is_contended) && is_contended {
-                self.retreat_ends = now + RETREAT;
+                self.backoff_ends = now + BACKOFF;
             } else {
-                self.should_move = waited > period / JOSTLED;
+                self.should_move = waited > period / PREEMPTED;
             }
             self.queued = queued;
         }
         (self.was_dense || self.turns >= DENSE)
-            && (now - self.last_traffic < WINDOW || now < self.relay_ends)
-            && now >= self.retreat_ends
+            && (now - self.last_traffic < WINDOW || now < self.convoy_ends)
+            && now >= self.backoff_ends
     }
 }
 
@@ -187,30 +194,30 @@ mod tests {
 
     /// The percentage of ten seconds spent polling, with a call every `gap` ms.
     fn share_polling(gap: u64, percent_queued: u32) -> usize {
-        share_polling_after(percent_queued, |judge, ms, now| {
+        share_polling_after(percent_queued, |policy, ms, now| {
             if ms % gap == 0 {
-                judge.note_traffic(now);
+                policy.note_traffic(now);
             }
         })
     }
 
-    /// The same in a relay that comes by every 20 ms, for a few calls.
-    fn share_polling_in_relay(percent_queued: u32) -> usize {
-        share_polling_after(percent_queued, |judge, ms, now| {
+    /// The same in a convoy that comes by every 20 ms, for a few calls.
+    fn share_polling_in_convoy(percent_queued: u32) -> usize {
+        share_polling_after(percent_queued, |policy, ms, now| {
             if ms % 20 < 4 {
-                judge.note_traffic(now);
-                judge.relay_ends = now + RELAY_WINDOW;
+                policy.note_traffic(now);
+                policy.convoy_ends = now + CONVOY_WINDOW;
             }
         })
     }
 
-    fn share_polling_after(percent_queued: u32, step: impl Fn(&mut Judge, u64, Instant)) -> usize {
-        let mut judge = Judge::default();
+    fn share_polling_after(percent_queued: u32, step: impl Fn(&mut Policy, u64, Instant)) -> usize {
+        let mut policy = Policy::default();
         let polls = |&ms: &u64| {
             let elapsed = Duration::from_millis(ms);
             let now = Instant::default() + elapsed;
-            step(&mut judge, ms, now);
-            judge.polls(now, || Some(elapsed * percent_queued / 100))
+            step(&mut policy, ms, now);
+            policy.polls(now, || Some(elapsed * percent_queued / 100))
         };
         (0..10_000).filter(polls).count() / 100
     }
@@ -231,19 +238,19 @@ mod tests {
     }
 
     #[test]
-    fn a_relay_is_polled_for_between_turns_unless_the_core_is_starved() {
-        assert_eq!(share_polling_in_relay(50), 99);
-        assert_eq!(share_polling_in_relay(90), 1);
+    fn a_convoy_is_polled_for_between_turns_unless_the_core_is_starved() {
+        assert_eq!(share_polling_in_convoy(50), 99);
+        assert_eq!(share_polling_in_convoy(90), 1);
     }
 
     #[test]
     fn a_core_that_is_shared_now_and_then_is_left_for_another() {
-        let mut judge = Judge::default();
+        let mut policy = Policy::default();
         for (period, queued_ms, moves) in [(1, 0, false), (2, 5, true), (3, 5, false)] {
-            judge.polls(Instant::default() + period * PERIOD, || {
+            policy.polls(Instant::default() + period * PERIOD, || {
                 Some(Duration::from_millis(queued_ms))
             });
-            assert_eq!(judge.should_move, moves);
+            assert_eq!(policy.should_move, moves);
         }
     }
 }

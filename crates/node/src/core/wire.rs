@@ -2,21 +2,33 @@
 
 use emberfs_engine::Message;
 use emberfs_fleet::Step;
+use emberfs_rocks::{Finding, SurveyOrder};
 use emberfs_types::{NodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 pub enum Wire {
     Engine(Message),
+    Control(Control),
+}
+
+/// A message between the coordinators of two nodes.
+#[derive(Serialize, Deserialize)]
+pub enum Control {
     /// An operator's request, passed on to the volume's primary.
     Step(VolumeId, Step),
     /// An operator's request, passed on to a node that it concerns.
     GiveUp(NodeId),
-    Survey(super::surveys::Word),
     /// Asks whether the receiver hears this node, which may be about to be given up.
     Missing(NodeId),
-    /// It does.
+    /// Answers that the sender does hear this node.
     Heard(NodeId),
+    /// Asks a volume's primary to choose the position of a survey.
+    BeginSurvey(SurveyOrder),
+    /// Has a copy take a survey, and report to this node.
+    TakeSurvey(SurveyOrder, NodeId),
+    /// What a copy has found in the survey with this id.
+    Found(u64, Finding),
 }
 
 #[cfg(test)]

@@ -1,95 +1,102 @@
-//! What the core does about an operator's request. Who may ask has been checked already.
+//! What the node does about an operator's request. Who may ask has been checked already.
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use emberfs_net::Lane;
-use emberfs_types::{Event, Instant, Journal, MapEvent, MapRequest, Name, Placement, VolumeId};
+use emberfs_channel::now;
+use emberfs_rocks::SurveyOrder;
+use emberfs_types::{
+    Index, Instant, Journal, MapEvent, MapRequest, Name, Placement, ShardId, VolumeId,
+};
 use tracing::warn;
 
-use super::{Core, Wire, now};
+use super::Coordinator;
+use crate::Error;
 use crate::admin::{FAULTS_FILE, Fault, Outcome, PeerStatus, Request, Response, Status};
-use crate::{Config, Error};
+use crate::core::Mailboxes;
+use crate::core::shard::Shard;
+use crate::core::wire::Control;
 
-/// How long a question of where a volume is waits for the map, before the cache answers it.
-const MAP_PATIENCE: Duration = Duration::from_millis(500);
+/// How long the question of where a volume is waits for the map, before the cache answers it.
+const MAP_TIMEOUT: Duration = Duration::from_millis(400);
 
-/// A question about a volume of which this node holds no copy, and so hears no claims.
-pub struct Inquiry {
+/// Questions about volumes of which this node holds no copy, and so hears of no takeover.
+#[derive(Default)]
+pub struct Lookups(Vec<Lookup>);
+
+struct Lookup {
     volume: VolumeId,
     until: Instant,
     reply: SyncSender<Outcome>,
 }
 
-/// What the daemon was started with, and when.
-pub struct About {
-    pub config: Config,
-    pub file: PathBuf,
-    pub started: Instant,
+impl Lookups {
+    pub fn handle_map(&mut self, event: &MapEvent) {
+        if let MapEvent::Read(read) = event {
+            for lookup in self.0.iter_mut().filter(|it| it.volume == read.volume) {
+                lookup.until = Instant::default();
+            }
+        }
+    }
+
+    pub fn answer_due(&mut self, now: Instant, mailboxes: &Mailboxes) {
+        for Lookup { volume, reply, .. } in self.0.extract_if(.., |it| it.until <= now) {
+            mailboxes.tell(ShardId::of(volume), move |shard| {
+                let placement = shard.engine().placement(volume).expect("no entry is ever deleted");
+                _ = reply.send(Ok(Response::Located(placement)));
+            });
+        }
+    }
 }
 
-impl Core {
-    pub(super) fn attend(&mut self, request: Request, reply: SyncSender<Outcome>, now: Instant) {
+impl Coordinator {
+    pub(super) fn administer(&mut self, request: Request, reply: SyncSender<Outcome>) {
+        let (me, mailboxes) = (self.about.config.node, &self.common.mailboxes);
         let outcome = match request {
-            Request::RollCall(node) => return self.begin_roll_call(node, false, reply, now),
-            Request::GiveUp(node) => return self.begin_roll_call(node, true, reply, now),
-            Request::Keep(file, op) => return self.begin_keeping(file, op, reply),
-            request => self.administer(request),
-        };
-        match outcome {
-            Ok(Response::Located(Placement { volume, copies, .. }))
-                if !copies.contains(&self.about.config.node) && !self.map.is_down() =>
-            {
-                self.map.submit(MapRequest::Read(volume));
-                self.inquiries.push(Inquiry { volume, until: now + MAP_PATIENCE, reply });
+            Request::RollCall(node) => return self.begin_probe(node, false, reply),
+            Request::GiveUp(node) => return self.begin_probe(node, true, reply),
+            Request::Locate(path) => return self.locate(&path, reply),
+            Request::Keep(file, op) => {
+                let call = move |shard: &mut Shard| shard.administer_volume(file, op, reply);
+                return mailboxes.tell(ShardId::of(file.volume), call);
             }
-            outcome => _ = reply.send(outcome),
-        }
-    }
-
-    pub(super) fn hear_map(&mut self, event: MapEvent) {
-        if let MapEvent::Read(read) = &event {
-            for inquiry in self.inquiries.iter_mut().filter(|it| it.volume == read.volume) {
-                inquiry.until = Instant::default();
+            Request::Status => Ok(Response::Status(self.status().into())),
+            Request::Activity => {
+                let busiest = mailboxes.ask(ShardId::FIRST, |shard| shard.activity().look());
+                Ok(Response::Activity(busiest))
             }
-        }
-        self.engine.handle_event(Event::Map(event));
-    }
-
-    pub(super) fn expire_inquiries(&mut self, now: Instant) {
-        for Inquiry { volume, reply, .. } in self.inquiries.extract_if(.., |it| it.until <= now) {
-            let placement = self.engine.placement(volume).expect("no entry is ever deleted");
-            _ = reply.send(Ok(Response::Located(placement)));
-        }
-    }
-
-    fn administer(&mut self, request: Request) -> Outcome {
-        match request {
-            Request::Status => return Ok(Response::Status(self.status().into())),
-            Request::Locate(path) => return self.locate(&path).map(Response::Located),
-            Request::Step { volume, primary, step } if primary == self.about.config.node => {
-                self.take_step(volume, step)?;
+            Request::Step { volume, primary, step } if primary == me => {
+                self.take_step(volume, step).map(|()| Response::Done)
             }
             Request::Step { volume, primary, step } => {
-                self.net.send(primary, Lane::Data, Wire::Step(volume, step));
+                self.send(primary, Control::Step(volume, step));
+                Ok(Response::Done)
             }
-            Request::Activity => return Ok(Response::Activity(self.activity.look())),
             Request::Survey { id, volume, primary, mb_per_second } => {
-                self.begin_survey(id, volume, primary, mb_per_second);
+                self.surveys.note_asked(id);
+                let order = SurveyOrder { id, volume, at: Index(0), mb_per_second };
+                self.send(primary, Control::BeginSurvey(order));
+                Ok(Response::Done)
             }
-            Request::Findings(id) => return Ok(Response::Findings(self.surveys.findings(id))),
-            Request::Fault(fault) if self.about.config.faults => self.inject(fault),
-            Request::Fault(_) => return Err("this node's configuration has `faults` off".into()),
-            Request::Start | Request::Keep(..) | Request::RollCall(_) | Request::GiveUp(_) => {}
-        }
-        Ok(Response::Done)
+            Request::Findings(id) => Ok(Response::Findings(self.surveys.findings(id))),
+            Request::Fault(fault) if self.about.config.faults => {
+                self.inject(fault);
+                // The asker counts on the fault being in force once it has the answer.
+                mailboxes.ask_all(|_| ());
+                Ok(Response::Done)
+            }
+            Request::Fault(_) => Err("this node's configuration has `faults` off".into()),
+            Request::Start => Ok(Response::Done),
+        };
+        _ = reply.send(outcome);
     }
 
-    /// Injects the faults that are to outlast a restart. Nothing has been sent or read yet.
-    pub(super) fn restore_faults(&mut self) -> Result<(), Error> {
+    /// Injects the faults that are to outlast a restart. The shards have not run yet, so the faults
+    /// are in force before anything is sent.
+    pub(super) fn restore_faults(&self) -> Result<(), Error> {
         let path = self.about.config.runtime_dir().join(FAULTS_FILE);
         if self.about.config.faults && path.exists() {
             let faults = fs::read(&path).and_then(|json| Ok(serde_json::from_slice(&json)?));
@@ -101,19 +108,10 @@ impl Core {
         Ok(())
     }
 
-    fn status(&mut self) -> Status {
-        let peers = self.net.traffic().into_iter().map(|(node, traffic)| PeerStatus {
-            node,
-            connected: traffic.connected,
-            cut: traffic.cut_to || traffic.cut_from,
-            sent_bytes: traffic.sent_bytes,
-            received_bytes: traffic.received_bytes,
-            dropped_messages: traffic.dropped_messages,
-        });
-        let engine = self.engine.status();
-        let held = engine.replication.volumes.iter().map(|copy| copy.volume);
-        let used = engine.routes.iter().map(|route| route.volume);
-        let volumes: BTreeSet<_> = held.chain(used).chain([VolumeId::ROOT]).collect();
+    fn status(&self) -> Status {
+        let report = self.common.mailboxes.ask(ShardId::FIRST, ShardReport::of);
+        let ShardReport { journal_fill, fsyncs, failed_fsyncs, peers, placements, library, engine } =
+            report;
         Status {
             cluster: self.about.config.cluster.clone(),
             node: self.about.config.node,
@@ -122,45 +120,94 @@ impl Core {
             version: env!("CARGO_PKG_VERSION").into(),
             pid: std::process::id(),
             uptime: now() - self.about.started,
-            journal_fill: self.engine.journal_mut().fill(),
             map_down: self.map.is_down(),
-            space: self.store.space(),
-            fsyncs: self.activity.fsyncs.clone(),
-            failed_fsyncs: self.activity.failed_fsyncs,
-            peers: peers.collect(),
-            placements: volumes.into_iter().filter_map(|it| self.engine.placement(it)).collect(),
-            store: self.store.counters(),
-            library: self.library.status(),
+            space: self.common.store.space(),
+            store: self.common.store.counters(),
+            journal_fill,
+            fsyncs,
+            failed_fsyncs,
+            peers,
+            placements,
+            library,
             engine,
         }
     }
 
-    fn locate(&self, path: &Path) -> Result<Placement, String> {
+    fn locate(&mut self, path: &Path, reply: SyncSender<Outcome>) {
         let names: Vec<_> =
             path.iter().flat_map(|name| Name::new(name.as_encoded_bytes())).collect();
-        let found = self.engine.locate(&names);
-        found.ok_or_else(|| "the node has not heard from the map yet".into())
+        let locate = move |shard: &mut Shard| shard.engine().locate(&names);
+        match self.common.mailboxes.ask(ShardId::FIRST, locate) {
+            None => _ = reply.send(Err("the node has not heard from the map yet".into())),
+            Some(Placement { volume, copies, .. })
+                if !copies.contains(&self.about.config.node) && !self.map.is_down() =>
+            {
+                self.map.submit(MapRequest::Read(volume));
+                self.lookups.0.push(Lookup { volume, until: now() + MAP_TIMEOUT, reply });
+            }
+            Some(placement) => _ = reply.send(Ok(Response::Located(placement))),
+        }
     }
 
-    fn inject(&mut self, fault: Fault) {
+    fn inject(&self, fault: Fault) {
         warn!(?fault, "injecting a fault");
+        let mailboxes = &self.common.mailboxes;
         match fault {
-            Fault::Cut { to, from } => {
+            Fault::Cut { to, from } => mailboxes.tell_all(move |shard| {
                 for peer in to {
-                    self.net.cut_to(peer, true);
+                    shard.net().cut_to(peer, true);
                 }
                 for peer in from {
-                    self.net.cut_from(peer, true);
+                    shard.net().cut_from(peer, true);
                 }
-            }
-            Fault::Heal(peers) => {
+            }),
+            Fault::Heal(peers) => mailboxes.tell_all(move |shard| {
                 for peer in peers {
-                    self.net.cut_to(peer, false);
-                    self.net.cut_from(peer, false);
+                    shard.net().cut_to(peer, false);
+                    shard.net().cut_from(peer, false);
                 }
-            }
-            Fault::SlowDisk(delay) => self.engine.journal_mut().set_flush_delay(delay),
-            Fault::HoldDigestion(rate) => self.store.limit_digestion(rate),
+            }),
+            Fault::SlowDisk(delay) => mailboxes.tell(ShardId::FIRST, move |shard| {
+                shard.engine().journal_mut().set_flush_delay(delay);
+            }),
+            Fault::HoldDigestion(rate) => self.common.store.limit_digestion(rate),
+        }
+    }
+}
+
+/// One shard's part of the node's [`Status`].
+struct ShardReport {
+    journal_fill: f64,
+    fsyncs: crate::activity::Histogram,
+    failed_fsyncs: u64,
+    peers: Vec<PeerStatus>,
+    placements: Vec<Placement>,
+    library: emberfs_server::Status,
+    engine: emberfs_engine::Status,
+}
+
+impl ShardReport {
+    fn of(shard: &mut Shard) -> Self {
+        let peers = shard.net().traffic().into_iter().map(|(node, traffic)| PeerStatus {
+            node,
+            connected: traffic.connected,
+            cut: traffic.cut_to || traffic.cut_from,
+            sent_bytes: traffic.sent_bytes,
+            received_bytes: traffic.received_bytes,
+            dropped_messages: traffic.dropped_messages,
+        });
+        let engine = shard.engine().status();
+        let held = engine.replication.volumes.iter().map(|copy| copy.volume);
+        let used = engine.routes.iter().map(|route| route.volume);
+        let volumes: BTreeSet<_> = held.chain(used).chain([VolumeId::ROOT]).collect();
+        Self {
+            journal_fill: shard.engine().journal_mut().fill(),
+            fsyncs: shard.activity().fsyncs.clone(),
+            failed_fsyncs: shard.activity().failed_fsyncs,
+            peers: peers.collect(),
+            placements: volumes.into_iter().filter_map(|it| shard.engine().placement(it)).collect(),
+            library: shard.library().status(),
+            engine,
         }
     }
 }

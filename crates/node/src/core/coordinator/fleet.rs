@@ -3,68 +3,58 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use emberfs_channel::now;
 use emberfs_engine::Refusal;
 use emberfs_fleet::{Fleet, Order, Planner, Step, successor};
-use emberfs_types::{Instant, Member, MemberState, NodeId, VolumeId};
+use emberfs_replication::VolumeStatus;
+use emberfs_types::{Instant, Member, MemberState, NodeId, ShardId, VolumeId};
 use tracing::{debug, info};
 
-use super::Core;
-use super::roll_call::RollCall;
+use super::Coordinator;
 use crate::Config;
 
-/// Heartbeats give the core a turn more often than this.
-const PLAN_EVERY: Duration = Duration::from_millis(200);
-
-/// What the core knows of the other nodes, and intends.
-pub struct Peers {
-    members: BTreeMap<NodeId, Member>,
+/// What the node knows of the other nodes, and what it intends.
+pub struct Members {
+    by_node: BTreeMap<NodeId, Member>,
     fleet: Fleet,
     planner: Planner,
-    plan_at: Instant,
-    pub roll_calls: Vec<RollCall>,
 }
 
-impl Peers {
+impl Members {
     pub fn new(config: &Config) -> Self {
-        Self {
-            members: BTreeMap::new(),
-            fleet: Fleet::default(),
-            planner: Planner::new(config.node, Duration::from_secs(config.repair_after_s)),
-            plan_at: Instant::default(),
-            roll_calls: Vec::new(),
-        }
+        let planner = Planner::new(config.node, Duration::from_secs(config.repair_after_s));
+        Self { by_node: BTreeMap::new(), fleet: Fleet::default(), planner }
     }
 
     /// A node and the peers among whom its copies are placed.
     pub fn group_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
         let group = self.fleet.group(node);
-        self.members.keys().copied().filter(move |&peer| self.fleet.group(peer) == group)
+        self.by_node.keys().copied().filter(move |&peer| self.fleet.group(peer) == group)
     }
 }
 
-impl Core {
-    pub(super) fn learn_members(&mut self, members: Vec<Member>, now: Instant) {
-        for member in members {
-            if !self.about.config.peers.contains_key(&member.node) {
-                self.net.introduce(member.node, &member.address);
+impl Coordinator {
+    pub(super) fn learn_members(&mut self, members: Vec<Member>) {
+        let configured = self.about.config.peers.clone();
+        self.members.by_node.extend(members.iter().map(|member| (member.node, member.clone())));
+        self.members.fleet = Fleet::new(self.members.by_node.values());
+        self.common.mailboxes.tell_all(move |shard| {
+            for member in members {
+                if !configured.contains_key(&member.node) {
+                    shard.net().introduce(member.node, &member.address);
+                }
+                // Its certificate cannot be taken back, and its disk may be in anybody's hands.
+                shard.net().bar(member.node, member.state == MemberState::Forgotten, now());
             }
-            // Its certificate cannot be taken back, and its disk may be in anybody's hands.
-            self.net.bar(member.node, member.state == MemberState::Forgotten, now);
-            self.peers.members.insert(member.node, member);
-        }
-        self.peers.fleet = Fleet::new(self.peers.members.values());
+        });
     }
 
-    /// Looks over this node's copies, if it is time to.
+    /// Looks over this node's copies, and begins the moves and repairs that they need.
     pub(super) fn plan(&mut self, now: Instant) {
-        if now < self.peers.plan_at || self.stopping.is_some() {
-            return;
-        }
-        self.peers.plan_at = now + PLAN_EVERY;
-        self.continue_roll_calls(now);
-        for order in self.peers.planner.decide(now, &self.peers.fleet, &self.engine.copies()) {
+        let copies = self.copies();
+        for order in self.members.planner.decide(now, &self.members.fleet, &copies) {
             match order {
-                Order::GiveUp(node) => self.engine.give_up_on(node),
+                Order::GiveUp(node) => self.give_up_on(node),
                 // Whatever is refused is ordered again.
                 Order::Step(volume, step) => _ = self.take_step(volume, step),
             }
@@ -72,17 +62,17 @@ impl Core {
     }
 
     /// Begins a step with a volume that this node leads.
-    pub(super) fn take_step(&mut self, volume: VolumeId, step: Step) -> Result<(), String> {
-        let begun = match step {
-            Step::HandOver(to) => self.engine.move_volume(volume, to),
+    pub(super) fn take_step(&self, volume: VolumeId, step: Step) -> Result<(), String> {
+        let begun = self.common.mailboxes.ask(ShardId::of(volume), move |shard| match step {
+            Step::HandOver(to) => shard.engine().move_volume(volume, to),
             Step::Replace { leaving, joining } => {
-                self.engine.replace_copy(volume, leaving, joining)
+                shard.engine().replace_copy(volume, leaving, joining)
             }
-        };
+        });
         // A node cannot return in the epoch in which it left, and a handover starts another.
         if let Err(Refusal::JustLeft(_)) = begun
-            && let Some(copy) = self.engine.copies().iter().find(|copy| copy.volume == volume)
-            && let Some(successor) = successor(copy, |node| self.peers.fleet.is_active(node))
+            && let Some(copy) = self.copies().iter().find(|copy| copy.volume == volume)
+            && let Some(successor) = successor(copy, |node| self.members.fleet.is_active(node))
         {
             return self.take_step(volume, Step::HandOver(successor));
         }
@@ -91,5 +81,13 @@ impl Core {
             Err(refusal) => debug!(%volume, ?step, "cannot move: {refusal}"),
         }
         begun.map_err(|refusal| refusal.to_string())
+    }
+
+    /// The copies of all shards, in order of volume.
+    fn copies(&self) -> Vec<VolumeStatus> {
+        let by_shard = self.common.mailboxes.ask_all(|shard| shard.engine().copies());
+        let mut copies: Vec<_> = by_shard.into_iter().flatten().collect();
+        copies.sort_unstable_by_key(|copy| copy.volume);
+        copies
     }
 }

@@ -1,19 +1,19 @@
 //! A clean stop, which costs nobody a call or a wait for a lease to run out.
 //!
-//! The node takes no more calls, finishes those that it has, and hands over what it leads. Nothing
-//! rests on this: whatever is unfinished when patience runs out is left as a crash would leave it.
+//! The node takes no more calls, finishes those that it has, and hands over the volumes that it leads.
+//! No promise rests on this: whatever is unfinished at the timeout is left as a crash would leave it.
 
 use std::time::Duration;
 
-use emberfs_types::{Instant, Placement, VolumeId};
-use rustix::event::epoll;
+use emberfs_channel::now;
+use emberfs_types::{Instant, NodeId, ShardId, VolumeId};
 
-use super::{Core, now};
-use crate::Error;
+use crate::core::Common;
 
+pub const CHECK_EVERY: Duration = Duration::from_millis(5);
 /// How long a node stays after it has finished, for peers that need its vote or acknowledgement.
-pub const LINGER: Duration = Duration::from_millis(100);
-const PATIENCE: Duration = Duration::from_secs(2);
+const GRACE_PERIOD: Duration = Duration::from_millis(100);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Stopping {
     began: Instant,
@@ -22,27 +22,29 @@ pub struct Stopping {
     leaving: Vec<VolumeId>,
 }
 
-impl Core {
-    pub(super) fn begin_stopping(&mut self) -> Result<(), Error> {
-        if self.stopping.is_none() {
-            tracing::info!("stopping");
-            // Further calls wait in the kernel for the next daemon, or for the unmount.
-            epoll::delete(&self.epoll, &self.session)?;
-            self.library.stop();
-            let leaving = self.engine.hand_over_all();
-            self.stopping = Some(Stopping { began: now(), last_busy: now(), leaving });
-        }
-        Ok(())
+impl Stopping {
+    pub(in crate::core) fn begin(common: &Common) -> Self {
+        tracing::info!("stopping");
+        common.mount.stop_reading();
+        let leaving = common.mailboxes.ask_all(|shard| {
+            shard.library().stop();
+            shard.engine().hand_over_all()
+        });
+        Self { began: now(), last_busy: now(), leaving: leaving.concat() }
     }
 
-    pub(super) fn has_stopped(&mut self, now: Instant) -> bool {
-        let Some(stopping) = &mut self.stopping else { return false };
-        let is_ours = |found: Placement| found.primary == self.about.config.node;
-        stopping.leaving.retain(|&volume| self.engine.placement(volume).is_some_and(is_ours));
-        let is_settled = self.engine.is_settled() && self.library.is_settled();
-        if !is_settled || self.session.owes_answers() || !stopping.leaving.is_empty() {
-            stopping.last_busy = now;
+    pub(in crate::core) fn has_finished(&mut self, me: NodeId, common: &Common) -> bool {
+        let Common { mailboxes, mount, .. } = common;
+        self.leaving.retain(|&volume| {
+            let placement =
+                mailboxes.ask(ShardId::of(volume), move |it| it.engine().placement(volume));
+            placement.is_some_and(|placement| placement.primary == me)
+        });
+        let settled = mailboxes.ask_all(|it| it.engine().is_settled() && it.library().is_settled());
+        let now = now();
+        if settled.contains(&false) || mount.session().owes_answers() || !self.leaving.is_empty() {
+            self.last_busy = now;
         }
-        now - stopping.last_busy >= LINGER || now - stopping.began >= PATIENCE
+        now - self.last_busy >= GRACE_PERIOD || now - self.began >= TIMEOUT
     }
 }

@@ -1,31 +1,40 @@
-//! Carries calls from the two ways in to the engine, and their answers back.
+//! Carries calls from the mount and the library to a shard's engine, and their answers back.
 
 use emberfs_channel::now;
 use emberfs_engine::Admitted;
 use emberfs_fuse::Watches;
 use emberfs_server::Server;
-use emberfs_types::{Answer, Call, CallId, FileId, Instant, Role, VolumeId};
+use emberfs_types::{Answer, Call, CallId, FileId, Instant, Outdated, Role, VolumeId};
 
-use super::couriers::Delivery;
-use super::keeping::Keeper;
-use super::{Core, Engine};
+use super::Shard;
+use super::volume_admin::VolumeAdmin;
+use crate::core::completion::Reply;
+use crate::core::polling::Poller;
+use crate::core::{Engine, mount};
 
-impl Core {
-    /// The library's knocks are answered here, and never reach the engine.
+impl Shard {
+    /// The library's auth probes are answered here, and never reach the engine.
     pub(super) fn hand_in_from_mount(&mut self, id: CallId, call: Call) {
-        let Some(mut call) = self.session.vet(id, call, &Watching(&self.engine)) else { return };
+        let vetted = self.common.mount.session().vet(id, call, &Watching(&self.engine));
+        let Some(mut call) = vetted else { return };
         let Some(answer) = self.library.intercept(id, &mut call) else {
             return self.admit(id, call);
         };
-        assert!(self.session.answer(id, answer).is_none(), "a knock is a single call");
+        let further = self.common.mount.session().answer(id, answer);
+        assert!(further.is_none(), "an auth probe is a single call");
     }
 
-    fn answer_mount(&mut self, id: CallId, answer: Answer) -> Option<Call> {
-        self.library.observe(id, &answer);
-        self.session.answer(id, answer)
+    /// Returns whether the library had any calls.
+    pub(super) fn admit_library_calls(&mut self) -> bool {
+        let mut had_any = false;
+        while let Some((id, call)) = self.library.next_call() {
+            self.admit(id, call);
+            had_any = true;
+        }
+        had_any
     }
 
-    pub(super) fn admit(&mut self, id: CallId, call: Call) {
+    fn admit(&mut self, id: CallId, call: Call) {
         self.activity.begin(id, &call);
         self.admission.push(id, call, self.now);
         self.hand_in_admitted();
@@ -43,70 +52,73 @@ impl Core {
         }
     }
 
-    fn role(&mut self, id: CallId, call: &Call) -> Role {
-        match if Server::owns(id) { Role::None } else { self.session.role(id, call) } {
+    fn role(&self, id: CallId, call: &Call) -> Role {
+        if Server::owns(id) {
+            return Role::None;
+        }
+        let mut session = self.common.mount.session();
+        match session.role(id, call) {
             // Each of the library's writes would have to be told to the kernel.
             Role::Remember if self.library.serves(call.caller.process) => {
-                let by_ticket = call.handle.is_some_and(|handle| self.library.has_bound(handle));
-                self.session.spare_watch(id, by_ticket)
+                let by_token = call.handle.is_some_and(|handle| self.library.has_bound(handle));
+                session.spare_watch(id, by_token)
             }
             role => role,
         }
     }
 
-    /// Hands in the library's calls and gives out all answers, for as long as one leads to another.
-    /// Returns whether the engine was handed anything.
-    pub(super) fn exchange_calls(&mut self) -> bool {
-        let mut called = false;
-        loop {
-            called |= self.refresh_kernel();
-            while let Some((id, answer)) = self.engine.pop_answer() {
-                self.activity.end(id, answer.is_err(), now);
-                if Server::owns(id) {
-                    self.library.handle_answer(id, answer, |file| self.engine.may_be_read(file));
-                } else if Keeper::owns(id) {
-                    self.end_keeping(id, answer);
-                } else if let Some(call) = self.answer_mount(id, answer) {
-                    self.hand_in_from_mount(id, call);
-                    called = true;
-                }
-            }
-            let Some((id, call)) = self.library.next_call() else { break };
-            self.admit(id, call);
-            called = true;
+    /// Gives an answer to whoever made the call. Returns whether the engine was handed anything
+    /// as a result.
+    pub(super) fn answer(&mut self, id: CallId, answer: Answer) -> bool {
+        self.activity.end(id, answer.is_err(), now);
+        if Server::owns(id) {
+            self.library.handle_answer(id, answer, |file| self.engine.may_be_read(file));
+            false
+        } else if VolumeAdmin::owns(id) {
+            self.engine.handle_exit(self.volume_admin.finish(id, answer));
+            true
+        } else {
+            self.library.observe(id, &answer);
+            let further = self.common.mount.session().answer(id, answer);
+            further.map(|call| self.hand_in_from_mount(id, call)).is_some()
         }
-        while let Some((id, inode, size)) = self.library.next_raise() {
-            self.session.raise(id, inode, size, self.poller.polls(self.now));
-        }
-        while let Some(id) = self.session.pop_raised() {
-            self.library.handle_raised(id);
-        }
-        self.deliveries.extend(self.session.parcels().map(Delivery::Mount));
-        self.deliveries.extend(self.library.wakeups().map(Delivery::Library));
-        self.couriers.deliver(&mut self.deliveries, self.now);
-        called
     }
 
-    /// Tells the kernel what others have changed, and the engine what the kernel has taken in.
-    /// Returns whether there was any of the latter.
-    fn refresh_kernel(&mut self) -> bool {
-        let mut refreshed = false;
-        while let Some(outdated) = self.engine.pop_outdated() {
-            if outdated.foreign {
-                self.poller.note_relay(self.now);
-            }
-            self.session.refresh(outdated, self.poller.polls(self.now));
+    /// Begins to tell the kernel of a change. The engine hears when that has been done.
+    pub(super) fn invalidate(&self, outdated: Outdated, poller: &mut Poller) {
+        if outdated.foreign {
+            poller.note_handoff(self.now);
         }
-        while let Some(outdated) = self.session.pop_refreshed() {
-            self.engine.handle_refreshed(&outdated);
-            refreshed = true;
+        let mut session = self.common.mount.session();
+        session.refresh(outdated, poller.is_polling());
+        mount::report_invalidations(&mut session, &self.common.mailboxes);
+    }
+
+    /// Wakes the callers that have been answered.
+    pub(super) fn deliver_replies(&mut self, poller: &Poller) {
+        let mut session = self.common.mount.session();
+        while let Some((id, inode, size)) = self.library.next_raise() {
+            session.raise(id, inode, size, poller.is_polling());
         }
-        refreshed
+        mount::report_invalidations(&mut session, &self.common.mailboxes);
+        self.replies.extend(session.parcels().map(Reply::Mount));
+        drop(session);
+        self.replies.extend(self.library.wakeups().map(Reply::Library));
+        self.replies.deliver(&self.common.completions, self.now);
+    }
+
+    /// Keeps the kernel's page cache under guard, and returns when to do that again.
+    pub(super) fn tend_mount(&mut self) -> Instant {
+        let (next, again) = self.common.mount.session().tend(self.now, &Watching(&self.engine));
+        for (id, call) in again {
+            self.hand_in_from_mount(id, call);
+        }
+        next
     }
 }
 
 /// The engine, as the mount sees it.
-pub struct Watching<'a>(pub &'a Engine);
+struct Watching<'a>(&'a Engine);
 
 impl Watches for Watching<'_> {
     fn covers(&self, file: FileId) -> bool {

@@ -1,0 +1,100 @@
+//! Reads the sources that a node has only once, and posts what they bring to the shards concerned.
+//!
+//! Only the dispatcher reads the mount, so each shard gets its requests in the kernel's order, and
+//! gets a process's exit after that process's requests.
+
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+
+use emberfs_fuse::{Handles, Request, Space};
+use emberfs_types::{Call, CallId, Event};
+use rustix::event::{Timespec, epoll};
+
+use super::Common;
+use super::coordinator::Notice;
+use super::mount::{self, token};
+use super::shard::Input;
+use crate::Error;
+
+const STORE_EVENTS: u64 = token::OTHER;
+const REQUESTS_PER_TURN: usize = 16;
+
+/// As a descriptor, it is readable while [`Dispatcher::dispatch`] has something to do.
+pub struct Dispatcher {
+    common: Arc<Common>,
+    handles: Handles,
+}
+
+impl Dispatcher {
+    pub fn new(common: &Arc<Common>) -> Result<Self, Error> {
+        mount::watch(&common.mount, common.mailboxes.store_events().as_fd(), STORE_EVENTS)?;
+        Ok(Self { common: common.clone(), handles: common.mount.handles() })
+    }
+
+    /// Takes a bounded amount from each source that is ready.
+    pub fn dispatch(&mut self) -> Result<(), Error> {
+        let mut ready = [MaybeUninit::uninit(); 8];
+        let (ready, _) = epoll::wait(&self.common.mount, &mut ready, Some(&Timespec::default()))?;
+        for event in ready {
+            match event.data.u64() {
+                token::REQUESTS => self.read_requests()?,
+                token::INVALIDATOR => self.hear_invalidator(),
+                token::EXITS => {
+                    for process in self.common.mount.processes().exited() {
+                        self.common.mailboxes.broadcast(|| Input::Exit(process));
+                    }
+                }
+                _ => self.take_store_events(),
+            }
+        }
+        Ok(())
+    }
+
+    fn read_requests(&mut self) -> Result<(), Error> {
+        let Common { mount, mailboxes, store, .. } = &*self.common;
+        for _ in 0..REQUESTS_PER_TURN {
+            let request = mount.session().receive(&mut mount.processes(), &mut self.handles)?;
+            match request {
+                None => break,
+                Some(Request::Call(id, call)) => self.post_call(id, call),
+                Some(Request::Interrupt(id)) => mailboxes.broadcast(|| Input::Interrupt(id)),
+                Some(Request::StatFs(id)) => {
+                    let emberfs_rocks::Space { total, available, .. } = store.space();
+                    mount.session().answer_statfs(id, Space { total, available });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn hear_invalidator(&self) {
+        let mut session = self.common.mount.session();
+        while let Some((id, call)) = session.hear_warden() {
+            self.post_call(id, call);
+        }
+        mount::report_invalidations(&mut session, &self.common.mailboxes);
+        self.common.mailboxes.broadcast(|| Input::Turn);
+    }
+
+    fn post_call(&self, id: CallId, call: Call) {
+        self.common.mailboxes.owner_of(call.file.volume).post(Input::MountCall(id, call));
+    }
+
+    fn take_store_events(&self) {
+        let Common { mailboxes, store, .. } = &*self.common;
+        mailboxes.store_events().reset();
+        while let Some(event) = store.try_recv() {
+            mailboxes.broadcast(|| Input::Event(Event::Store(event.clone())));
+        }
+        while let Some((id, finding)) = store.try_recv_finding() {
+            mailboxes.coordinator().post(Notice::Finding(id, finding));
+        }
+    }
+}
+
+impl AsFd for Dispatcher {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.common.mount.as_fd()
+    }
+}

@@ -1,0 +1,95 @@
+//! The node's one FUSE mount, and the processes that use it, shared by the dispatcher and the shards.
+//!
+//! The dispatcher reads requests, and the shard that owns a request's volume answers it. Each holds
+//! the session's lock only to decode or encode: the reply, which wakes the caller and costs most,
+//! is written after the lock has been released.
+
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::Path;
+use std::sync::{Mutex, MutexGuard};
+
+use emberfs_fuse::{Handles, Notifier, Processes, Session};
+use emberfs_types::ShardId;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use tracing::warn;
+
+use super::Mailboxes;
+use super::shard::Input;
+use crate::Error;
+
+/// What the mount's epoll set reports.
+pub mod token {
+    pub const REQUESTS: u64 = 0;
+    pub const EXITS: u64 = 1;
+    pub const INVALIDATOR: u64 = 2;
+    /// The first that is free for others.
+    pub const OTHER: u64 = 3;
+}
+
+/// As a descriptor, it is an epoll set with the [`token`]s above.
+pub struct Mount {
+    epoll: OwnedFd,
+    /// Whoever needs both locks takes this one first.
+    session: Mutex<Session>,
+    processes: Mutex<Processes>,
+    handles: Handles,
+}
+
+impl Mount {
+    pub fn new(mut session: Session, runtime_dir: &Path) -> Result<Self, Error> {
+        let (epoll, processes) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, Processes::new()?);
+        watch(&epoll, session.as_fd(), token::REQUESTS)?;
+        watch(&epoll, processes.as_fd(), token::EXITS)?;
+        match session.call_warden(runtime_dir) {
+            Ok(invalidator) => watch(&epoll, invalidator, token::INVALIDATOR)?,
+            Err(error) => warn!("pages may go stale until the supervisor is restarted: {error}"),
+        }
+        let (session, processes) = (Mutex::new(session), Mutex::new(processes));
+        Ok(Self { epoll, session, processes, handles: Handles::default() })
+    }
+
+    pub fn notifier(&self) -> Result<Notifier, Error> {
+        let session = self.session();
+        let (notifier, backlog) = session.notifier()?;
+        watch(&self.epoll, backlog, token::REQUESTS)?;
+        Ok(notifier)
+    }
+
+    pub fn session(&self) -> MutexGuard<'_, Session> {
+        self.session.lock().expect("a panic ends the daemon")
+    }
+
+    pub fn processes(&self) -> MutexGuard<'_, Processes> {
+        self.processes.lock().expect("a panic ends the daemon")
+    }
+
+    pub fn handles(&self) -> Handles {
+        self.handles.clone()
+    }
+
+    /// Leaves further requests in the kernel, for the next daemon or for the unmount.
+    pub fn stop_reading(&self) {
+        epoll::delete(&self.epoll, &*self.session()).expect("the device is in the set");
+    }
+}
+
+impl AsFd for Mount {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.epoll.as_fd()
+    }
+}
+
+/// Tells the shards which invalidations the kernel has taken in. Call it after beginning one, and
+/// after hearing from the invalidator.
+pub fn report_invalidations(session: &mut Session, mailboxes: &Mailboxes) {
+    while let Some(outdated) = session.pop_refreshed() {
+        mailboxes.owner_of(outdated.file.volume).post(Input::Refreshed(outdated));
+    }
+    while let Some(id) = session.pop_raised() {
+        mailboxes.shard(ShardId::FIRST).post(Input::Raised(id));
+    }
+}
+
+pub fn watch(epoll: impl AsFd, source: BorrowedFd, token: u64) -> rustix::io::Result<()> {
+    epoll::add(epoll, source, EventData::new_u64(token), EventFlags::IN)
+}
