@@ -4,13 +4,16 @@
 //! only the answers to earlier questions would seldom be hit. The reply to a change therefore brings
 //! the new names and attributes, and the reply to an open brings a small file's contents.
 
-use emberfs_types::{Answer, Caller, Cookie, Create, FileId, Inode, Kind, Name, Op, Reply};
+use emberfs_types::{Answer, Caller, Create, FileId, Inode, Kind, Name, Op, Reply};
 
 use crate::entry::{Entry, Key, Value};
-use crate::{Identity, Loggers, Sequence, Target, Validity};
+use crate::{Identity, Loggers, Sequence, StatAhead, Target, Validity};
 
 /// A file of up to this size is sent whole when it is opened for reading. Most messages are.
-pub const SMALL_FILE: u64 = 16 << 10;
+const SMALL_FILE: u64 = 16 << 10;
+
+/// Enough for the entries of most replies.
+const USUAL_BYTES: usize = 1000;
 
 const R_OK: u8 = libc::R_OK as u8;
 const W_OK: u8 = libc::W_OK as u8;
@@ -40,25 +43,43 @@ pub trait Source {
 
 /// Collects the entries for one reply. Whatever cannot be cached, or does not fit, is left out.
 pub struct Batch<'a> {
-    /// The engine.
-    pub source: &'a mut dyn Source,
-    /// Who may log writes.
-    pub loggers: &'a Loggers,
-    /// Whom the reply is for.
-    pub caller: &'a Caller,
-    /// The caller's credentials, if they were checked for this call. Without them no name is added.
-    pub identity: Option<Identity>,
-    /// The encoded entries, for [`Cache::insert`](crate::Cache::insert).
-    pub entries: &'a mut Vec<u8>,
-    /// How many bytes they may take.
-    pub limit: usize,
+    source: &'a mut dyn Source,
+    loggers: &'a Loggers,
+    caller: &'a Caller,
+    identity: Option<Identity>,
+    encoded: Vec<u8>,
+    limit: usize,
+    /// The last attributes that were added. The steps of one call often reach the same file.
+    last: Option<(FileId, Inode)>,
 }
 
-impl Batch<'_> {
+impl<'a> Batch<'a> {
+    /// Starts a batch of at most `limit` bytes. It can hold names only if the caller's credentials
+    /// were checked for this call, and gave `identity`.
+    pub fn new(
+        source: &'a mut dyn Source,
+        loggers: &'a Loggers,
+        caller: &'a Caller,
+        identity: Option<Identity>,
+        limit: usize,
+    ) -> Self {
+        let encoded = postcard::to_extend(&identity, Vec::with_capacity(USUAL_BYTES));
+        let encoded = encoded.expect("a vector grows");
+        Self { source, loggers, caller, identity, encoded, limit, last: None }
+    }
+
+    /// The encoded batch, for [`Cache::insert`](crate::Cache::insert).
+    pub fn finish(mut self) -> Vec<u8> {
+        if self.encoded.len() > self.limit {
+            self.encoded.clear();
+        }
+        self.encoded
+    }
+
     /// Adds what a process is likely to ask next, after a call that was handed in at `since`.
     pub fn add_after(&mut self, file: FileId, op: &Op, answer: &Answer, since: Sequence) {
         match (op, answer) {
-            (Op::Lookup(name), _) => self.add_name_and_attributes(file, name),
+            (Op::Lookup(name), _) => _ = self.add_name_and_attributes(file, name),
             (_, Err(_)) | (Op::Release | Op::List { .. } | Op::Keep(_), _) => {}
             (&Op::Read { offset, len }, Ok(reply @ Reply::Data(data))) if !data.is_empty() => {
                 if let Some(validity) = self.source.confirm(self.caller, file, (op, reply), since) {
@@ -97,7 +118,10 @@ impl Batch<'_> {
     }
 
     /// Adds a file's attributes, and returns them. The caller must have reached the file.
-    pub fn add_attributes(&mut self, file: FileId) -> Option<Inode> {
+    fn add_attributes(&mut self, file: FileId) -> Option<Inode> {
+        if let Some((_, inode)) = self.last.filter(|&(last, _)| last == file) {
+            return Some(inode);
+        }
         self.loggers.allow_caching(file, self.caller.process).then_some(())?;
         let (Reply::Found(_, inode), validity) =
             self.source.peek(self.caller, file, &Op::GetAttr)?
@@ -110,6 +134,7 @@ impl Batch<'_> {
         });
         let (key, value) = (Key::Attributes(file), Value::Attributes(inode, access));
         self.push(Entry { key, value, validity }, &[]);
+        self.last = Some((file, inode));
         Some(inode)
     }
 
@@ -129,23 +154,28 @@ impl Batch<'_> {
         }
     }
 
-    /// Adds the names that follow `after` in a directory's listing, with their attributes. This is
-    /// stat-ahead, for programs such as `ls -l` and `tar`. The caller must be allowed to list the
-    /// directory.
-    pub fn add_following(&mut self, dir: FileId, after: Cookie, limit: u32) {
-        if let Some((Reply::Listing { entries, .. }, _)) =
-            self.source.peek(self.caller, dir, &Op::List { after, limit })
+    /// Adds the names that follow one in its directory's listing, with their attributes, if the
+    /// process is working through that listing.
+    pub fn add_following(&mut self, stat_ahead: &mut StatAhead, dir: FileId, name: &Name) {
+        let after = name.cookie();
+        if let Some(run) = stat_ahead.take_run(dir, after)
+            // The process may have lost the right with which it listed the directory.
+            && let Some(inode) = self.add_attributes(dir)
+            && self.source.permits(self.caller, &inode, R_OK)
+            && let Some((Reply::Listing { entries, .. }, _)) =
+                self.source.peek(self.caller, dir, &Op::List { after, limit: run + 1 })
         {
-            for (name, _) in &entries {
-                self.add_name_and_attributes(dir, name);
+            for (sent, (name, _)) in (0..).zip(&entries) {
+                if sent == run || self.add_name_and_attributes(dir, name).is_none() {
+                    return stat_ahead.expect(dir, name.cookie(), sent);
+                }
             }
         }
     }
 
-    fn add_name_and_attributes(&mut self, dir: FileId, name: &Name) {
-        if let Some(file) = self.add_name(dir, name) {
-            self.add_attributes(file);
-        }
+    fn add_name_and_attributes(&mut self, dir: FileId, name: &Name) -> Option<Inode> {
+        let file = self.add_name(dir, name)?;
+        self.add_attributes(file)
     }
 
     fn add_contents(&mut self, file: FileId) {
@@ -166,7 +196,7 @@ impl Batch<'_> {
     }
 
     fn push(&mut self, entry: Entry<'_>, data: &[u8]) {
-        entry.append_to(self.entries, data, self.limit);
+        entry.append_to(&mut self.encoded, data, self.limit);
     }
 }
 

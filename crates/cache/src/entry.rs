@@ -1,4 +1,5 @@
-//! Cache entries. A process stores them in the encoding in which they travel.
+//! Cache entries. A process stores them in the encoding in which they travel. A batch is an
+//! optional [`Identity`], followed by entries:
 //!
 //! ```text
 //! ┌──────────┬──────────────────┬─────────────────────────────────────┐

@@ -30,10 +30,12 @@ mod entry;
 mod generations;
 mod logged;
 mod process;
+mod stat_ahead;
 mod table;
 
-pub use batch::{Batch, SMALL_FILE, Source};
+pub use batch::{Batch, Source};
 pub use entry::{Identity, Target};
 pub use generations::{COUNTERS, Generations, Sequence, Topic, Validity};
 pub use logged::{Loggers, OwnWrites, WriteCount};
 pub use process::{Cache, Credentials, Validator};
+pub use stat_ahead::StatAhead;

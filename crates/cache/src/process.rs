@@ -67,8 +67,14 @@ impl Cache {
         Self::mut_from_bytes(memory).expect("the memory is of the right size")
     }
 
-    /// Stores the entries of a reply. `writes` was read before the request was published.
-    pub fn insert(&mut self, mut batch: &[u8], writes: WriteCount) {
+    /// Stores a reply's [`Batch`](crate::Batch). The other arguments describe the process before it
+    /// published the request.
+    pub fn insert(&mut self, batch: &[u8], credentials: Credentials, writes: WriteCount) {
+        let Ok((identity, mut batch)) = postcard::take_from_bytes(batch) else { return };
+        if let Some(Identity { number, is_real, until }) = identity {
+            self.last_check =
+                LastCheck { credentials, number, is_real: is_real.into(), until: until.0 };
+        }
         while let Some(encoded) = entry::split_first(&mut batch)
             && let Ok((key, _)) = postcard::take_from_bytes::<Key>(encoded)
         {
@@ -82,14 +88,6 @@ impl Cache {
                 }
             }
         }
-    }
-
-    /// Notes whom the node took the process for. `credentials` were read before the request was
-    /// published.
-    pub fn set_identity(&mut self, credentials: Credentials, identity: Identity) {
-        let Identity { number, is_real, until } = identity;
-        self.last_check =
-            LastCheck { credentials, number, is_real: is_real.into(), until: until.0 };
     }
 
     /// Who the process is, if the node has checked that recently and nothing has changed since.

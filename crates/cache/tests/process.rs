@@ -68,19 +68,12 @@ impl Rig {
 
     /// The entries of a reply.
     fn batch(&mut self, calls: &[(FileId, Op, Reply)], since: Sequence) -> Vec<u8> {
-        let mut entries = Vec::new();
-        let mut batch = Batch {
-            source: &mut self.tree,
-            loggers: &self.loggers,
-            caller: &Caller::default(),
-            identity: Some(OWNER),
-            entries: &mut entries,
-            limit: 1024,
-        };
+        let caller = Caller::default();
+        let mut batch = Batch::new(&mut self.tree, &self.loggers, &caller, Some(OWNER), 1024);
         for (file, op, reply) in calls {
             batch.add_after(*file, op, &Ok(reply.clone()), since);
         }
-        entries
+        batch.finish()
     }
 
     fn open_file(&mut self) {
@@ -88,7 +81,7 @@ impl Rig {
         let open = (FILE, Op::Open { access: 4 }, Reply::Done);
         let calls = [lookup(FileId::ROOT, "dir"), lookup(DIR, "file"), lookup(DIR, "gone"), open];
         let entries = self.batch(&calls, self.tree.0.latest());
-        self.cache.insert(&entries, self.own_writes.count());
+        self.cache.insert(&entries, Credentials::default(), self.own_writes.count());
     }
 
     fn validator(&self) -> Validator<'_> {
@@ -178,7 +171,7 @@ fn a_read_is_short_only_at_the_end_of_the_file() {
     let mut rig = Rig::new();
     let read = (FILE, Op::Read { offset: 2, len: 3 }, Reply::Data(b"234"[..].into()));
     let entries = rig.batch(&[read], rig.tree.0.latest());
-    rig.cache.insert(&entries, rig.own_writes.count());
+    rig.cache.insert(&entries, Credentials::default(), rig.own_writes.count());
     assert_eq!([rig.read(2, 2), rig.read(2, 4), rig.read(0, 3)], [Some(&b"23"[..]), None, None]);
 }
 
@@ -194,7 +187,7 @@ fn a_reply_that_a_write_has_overtaken_is_not_used() {
             rig.tree.0.revoke(Topic::File(FILE));
         }
         let entries = rig.batch(&read, since);
-        rig.cache.insert(&entries, writes);
+        rig.cache.insert(&entries, Credentials::default(), writes);
         assert_eq!(rig.read(0, 1), None);
     }
 }
@@ -216,15 +209,14 @@ fn a_file_is_not_cached_while_another_process_may_log_writes_to_it() {
 
 #[test]
 fn names_and_permissions_belong_to_one_identity() {
-    let mut rig = opened();
+    let rig = opened();
     let other = Identity { number: 8, ..OWNER };
     assert_eq!(rig.cache.walk(rig.validator(), other, FileId::ROOT, b"dir/file"), None);
     let grants = |identity, mask| rig.cache.grants(rig.validator(), identity, FILE, mask);
     assert_eq!([grants(OWNER, 4), grants(OWNER, 6), grants(other, 4)], [true, false, false]);
 
     let checked = Credentials::default();
-    assert_eq!(rig.cache.identity(checked, Instant(0)), None);
-    rig.cache.set_identity(checked, OWNER);
+    assert_eq!(Cache::boxed().identity(checked, Instant(0)), None);
     assert_eq!(rig.cache.identity(checked, Instant(9)), Some(OWNER));
     assert_eq!(rig.cache.identity(checked, OWNER.until), None);
     for changed in [

@@ -6,7 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use emberfs_cache::{Batch, Cache, Generations, Identity, Loggers, OwnWrites, Sequence, Validator};
+use emberfs_cache::{
+    Batch, Cache, Credentials, Generations, Identity, Loggers, OwnWrites, Sequence, StatAhead,
+    Validator,
+};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Errno, FileId, Handle, NodeId, Op, ProcessId, Reply,
 };
@@ -17,9 +20,6 @@ use crate::world::World;
 
 /// The room for entries in one reply.
 const BATCH_BYTES: usize = 32 << 10;
-
-/// How many names the reply to a lookup brings ahead.
-const STAT_AHEAD: u32 = 2;
 
 /// A daemon's side.
 pub struct NodeCaching {
@@ -76,25 +76,23 @@ impl NodeCaching {
         {
             self.loggers.add(file, caller.process, &self.generations);
         }
-        let mut encoded = Vec::new();
-        let mut batch = Batch {
-            source: engine,
-            loggers: &self.loggers,
-            caller: &caller,
-            identity: Some(Identity::default()),
-            entries: &mut encoded,
-            limit: BATCH_BYTES,
-        };
+        let identity = Some(Identity::default());
+        let mut batch = Batch::new(engine, &self.loggers, &caller, identity, BATCH_BYTES);
         batch.add_after(file, &op, answer, since);
         match (&op, answer) {
-            (Op::Lookup(name), _) => batch.add_following(file, name.cookie(), STAT_AHEAD),
+            (Op::Lookup(name), _) => {
+                // The workload never looks up names in the order of a listing, so this is made up.
+                let mut stat_ahead = StatAhead::default();
+                stat_ahead.note_listing(file, name.cookie());
+                batch.add_following(&mut stat_ahead, file, name);
+            }
             (Op::List { .. }, Ok(reply)) => {
                 let page = postcard::to_stdvec(reply).expect("a vector grows");
                 batch.add_listing(file, (&op, reply), since, &page);
             }
             _ => {}
         }
-        let generations = self.generations.clone();
+        let (generations, encoded) = (self.generations.clone(), batch.finish());
         Some(Entries { process: caller.process, generations, encoded, may_log })
     }
 }
@@ -120,7 +118,7 @@ impl World {
             logging: BTreeSet::new(),
         });
         // The process has one thread, so it has logged nothing since it made the call.
-        cache.cache.insert(&encoded, cache.own_writes.count());
+        cache.cache.insert(&encoded, Credentials::default(), cache.own_writes.count());
         cache.logging.extend(may_log);
     }
 

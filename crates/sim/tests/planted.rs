@@ -23,11 +23,12 @@ const fn exposure(bug: Bug) -> (&'static [Trouble], Option<Rule>) {
         Bug::ShowUncommitted => (&[Trouble::Cut(Cut::All)], Some(Rule::Fresh)),
         Bug::SkipFence => (&[Trouble::Cut(Cut::All)], Some(Rule::Told)),
         Bug::MoveLeaseEarly => (&[Trouble::Noise], Some(Rule::Fresh)),
-        Bug::SkipRecall => (&[Trouble::Exit], Some(Rule::Fresh)),
+        Bug::SkipRecall | Bug::SkipRevocation | Bug::SkipRevocationOnReturn => {
+            (&[Trouble::Exit], Some(Rule::Fresh))
+        }
         Bug::ApplyResendTwice => (&[Trouble::Noise], Some(Rule::Once)),
         Bug::KeepRefusedHeir => (&[Trouble::Cut(Cut::All), Trouble::Handover], None),
         Bug::SkipCacheDeadline => (&[Trouble::Pause], Some(Rule::Fresh)),
-        Bug::SkipRevocation | Bug::SkipRevocationOnReturn => (&[Trouble::Exit], Some(Rule::Fresh)),
         Bug::CacheDespiteLoggers => (&[Trouble::Pause], None),
     }
 }
