@@ -196,3 +196,15 @@ Someone who wrote none of them judged these, and the two tightenings that the la
 | The recorder's limit on reading back (a6a1866) | See above. | It works. Three recorders ran and were verified. A reader that we let run for only a millisecond every few seconds was given up on after 60 s where the limit was 30, and after 120 s where it was 66: the limit is looked at once a minute. So it is looser than the first form's minute for all but short runs. No promise is about that time. |
 | The simulator's `is_whole` | It wants five sixths of the lease left, where any would do. | The old one was wrong. In seed 66814 it said that all was well as a cut of 3 s ended, 1.9 s after the last promise. A claim won 75 ms later, and the reading back fell into the takeover. As strict otherwise: the 20 s to recover and the limit on each call are the same, and eight planted bugs are each caught by as many of 200 seeds as before (three more by none, either way). |
 | `reading_ahead_on_a_blank…`, `an_open_corrects_the_size…` | Their bodies or set-ups are now shared with new tests. | As strict. |
+
+# The changes for R17 and R18
+
+Recovery after two copies have lost data now waits for the operator, and damage is repaired by the block.
+
+| test | change | why |
+| --- | --- | --- |
+| Replication scenarios that lay journals down by hand (`jammed`, `journals_too_full…`, `an_old_disk…`, `a_primary_that_forgot…`) | Their journals also get the mark that a running copy would have written. | Without it they describe three lost disks. Limits and assertions are the same. |
+| `a_replica_that_is_given_up_between…`, `a_node_that_was_given_up_and_returns…`, `a_fork_that_two_lost_disks…`, `a_snapshot_from_before_a_volumes_first_start…` | They also require that the volume waits for `accept-loss`, and then give that command. | Each has two copies without data. They used to go on without being told to. |
+| Replication's random faults | The operator accepts a loss, but only for a volume that lost a disk while another copy had never caught up. No record may be lost even then. | Such a copy cannot be told from a second lost disk. 3 of 300 seeds need it. |
+| `a_copy_that_cannot_be_read_passes_on…` | It waits until the fake disk's hang is over, where it waited 16 s. | The test was wrong: the fake disk delays a report by up to 24 s, and the old seed drew less. |
+| `damage_to_confirmed_entries_shortens_the_log…` | Renamed. It expects the entries after the damaged one to survive. | Stricter. |

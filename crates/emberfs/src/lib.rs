@@ -5,6 +5,7 @@
 //!
 //! The public items are those that `emberfs-lab` needs to set up its development cluster.
 
+mod accept_loss;
 pub mod blueprint;
 mod cluster;
 mod doctor;
@@ -87,8 +88,8 @@ enum Command {
     /// Says that a node's copies will never return, so that recovery stops waiting for them
     ///
     /// When no two copies of a volume have stayed up, as after a power cut, recovery hears all
-    /// three. This lets it go on with two. Nothing that was confirmed is lost, unless one of those
-    /// two has lost its disk as well. It is refused while any node that can be reached hears it.
+    /// three. This lets it go on with two. Nothing that was confirmed is lost: if one of those
+    /// two has lost its disk as well, the volume also waits for `accept-loss`. It is refused while any node that can be reached hears it.
     GiveUp {
         /// The node that is gone
         #[arg(value_parser = node_id)]
@@ -96,6 +97,11 @@ enum Command {
         /// The mount of a node that is waiting for it
         mount: PathBuf,
     },
+    /// Restarts a volume from what is left, after two or more of its copies have lost data
+    ///
+    /// Such a volume stays unavailable, because it may lack confirmed writes. Without --yes this
+    /// only says what would be lost. Run it on a node that holds one of the copies.
+    AcceptLoss(accept_loss::Arguments),
     /// Lets the volumes start that have been waiting since the map was restored from a backup
     ///
     /// A restored map may name copies that have since been replaced. Copies that stayed up put it
@@ -144,6 +150,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Enroll(arguments) => setup::enroll(arguments)?,
         Command::Node(node) => node.run()?,
         Command::Rebalance(rebalance) => rebalance.run()?,
+        Command::AcceptLoss(arguments) => accept_loss::run(&arguments)?,
         Command::ConfirmMap(confirm) => confirm.run()?,
         Command::GiveUp { node, mount } => {
             admin::ask(&mount, &Request::GiveUp(node))?;

@@ -422,6 +422,11 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         self.settle();
     }
 
+    /// See [`Replicator::accept_loss`].
+    pub fn accept_loss(&mut self, volume: VolumeId, best: emberfs_types::Position) -> bool {
+        self.replicator.accept_loss(self.shared.now, volume, best)
+    }
+
     /// Whether a node that shares a volume with this one has lately been heard.
     pub fn hears(&self, node: NodeId) -> bool {
         self.replicator.hears(self.shared.now, node)

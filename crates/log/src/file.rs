@@ -75,10 +75,14 @@ impl FileJournal {
             }
             Err(error) => return Err(error.into()),
             Ok(file) => match file.metadata()?.len() {
-                len if len == size => Log::open(Mapping::of(file)?, rand::random())?,
                 len if len >= Options::SIZE_MIN && len % PAGE == 0 => {
-                    let (_, recovery) = Log::open(Mapping::of(file)?, rand::random())?;
-                    rewrite(dir, size, recovery)?
+                    match Log::open(Mapping::of(file)?, rand::random()) {
+                        Ok(opened) if len == size => opened,
+                        Ok((_, recovery)) | Err(OpenError::Damaged(recovery)) => {
+                            rewrite(dir, size, recovery)?
+                        }
+                        Err(error) => return Err(error),
+                    }
                 }
                 _ => {
                     let lost = Recovery { damage: Some(Damaged::Whole), ..Recovery::default() };
@@ -226,18 +230,7 @@ fn fill_draft(file: File, size: u64, recovery: &Recovery) -> Result<Log<Mapping>
     let mut medium = Mapping::of(file)?;
     // Every block is written once now, so that no flush has to change the file's metadata.
     medium.flush(0..size)?;
-    let (mut log, _) = Log::open(medium, rand::random())?;
-    for (&volume, copy) in &recovery.copies {
-        let records = copy.records.iter().cloned().map(JournalEntry::Record);
-        let charter = copy.charter.clone().map(JournalEntry::Charter);
-        for entry in records.chain([JournalEntry::Seal(copy.sealed)]).chain(charter) {
-            log.append(volume, &entry).map_err(|JournalFull| OpenError::TooSmall(size))?;
-        }
-    }
-    if let Some(flush) = log.begin_flush() {
-        log.complete(&flush)?;
-    }
-    Ok(log)
+    Log::create(medium, rand::random(), recovery)
 }
 
 /// Does to a dead daemon's journal what a loss of power might have: ruins some of the sectors that
@@ -250,7 +243,9 @@ pub fn lose_unflushed(dir: &Path, seed: u64) -> Result<usize, OpenError> {
     let Start::Anchored { salt, anchor } = recover::find_start(&medium)? else { return Ok(0) };
     let ring = Ring::new(medium, salt);
     let start = u64::from_le(format::read(&note, 0)).max(anchor.resumed.get());
-    let end = recover::chain(&ring, anchor).last().map_or(0, |(header, _)| header.end().address);
+    let end = recover::chain(&ring, anchor, anchor.tail())
+        .last()
+        .map_or(0, |(header, _)| header.end().address);
 
     let mut dice = SmallRng::seed_from_u64(seed);
     let harm = [0.02, 0.2, 1.0][dice.random_range(0..3)];

@@ -21,7 +21,8 @@
 use std::ops::Range;
 
 use crc_fast::{CrcAlgorithm, Digest};
-use zerocopy::little_endian::{U32, U64};
+use emberfs_types::{Epoch, Index, Position};
+use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::Medium;
@@ -30,7 +31,7 @@ use crate::Medium;
 pub const PAGE: u64 = 4096;
 
 pub(crate) const MAGIC: [u8; 16] = *b"emberfs journal\n";
-pub(crate) const VERSION: u32 = 2;
+pub(crate) const VERSION: u32 = 3;
 pub(crate) const RING_START: u64 = 3 * PAGE;
 pub(crate) const HEADER: u64 = size_of::<Header>() as u64;
 
@@ -89,6 +90,11 @@ impl Anchor {
         Cursor { address: self.tail.get(), previous: self.tail_previous.get() }
     }
 
+    /// False for an entry that an earlier run left behind where the latest has taken over.
+    pub fn admits(&self, header: &Header) -> bool {
+        header.address < self.resumed || header.run == self.run
+    }
+
     /// Writes this as the next anchor, and returns the page to flush.
     pub fn write_next(&mut self, ring: &mut Ring<impl Medium>) -> Range<u64> {
         self.sequence += 1;
@@ -102,12 +108,12 @@ impl Anchor {
 /// The values of [`Header::kind`].
 pub(crate) mod kind {
     /// A volume's next record. It replaces any from its index on.
-    pub const RECORD: u32 = 1;
+    pub const RECORD: u16 = 1;
     /// A record that has been copied forward. It replaces only itself.
-    pub const COPY: u32 = 2;
-    pub const TRUNCATE: u32 = 3;
-    pub const SEAL: u32 = 4;
-    pub const CHARTER: u32 = 5;
+    pub const COPY: u16 = 2;
+    pub const TRUNCATE: u16 = 3;
+    pub const SEAL: u16 = 4;
+    pub const CHARTER: u16 = 5;
 }
 
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
@@ -120,7 +126,9 @@ pub(crate) struct Header {
     /// All before this address had been flushed. A gap there is damage, not a crash.
     pub confirmed: U64,
     pub run: U32,
-    pub kind: U32,
+    pub kind: U16,
+    /// Covers the header alone, so that recovery can tell which entry a damaged body belongs to.
+    pub own_checksum: U16,
     pub volume: U32,
     pub body_len: U32,
     pub epoch: U64,
@@ -132,9 +140,19 @@ impl Header {
         checksum(salt, &[&self.as_bytes()[8..], body])
     }
 
+    /// What [`Self::own_checksum`] should be.
+    pub fn header_sum(&self, salt: u64) -> u16 {
+        let covered = Self { own_checksum: 0.into(), ..*self };
+        covered.sum(salt, &[]) as u16
+    }
+
     /// The bytes of the ring that the entry takes.
     pub fn size(&self) -> u64 {
         entry_size(self.body_len.get().into())
+    }
+
+    pub fn position(&self) -> Position {
+        Position { epoch: Epoch(self.epoch.get()), index: Index(self.index.get()) }
     }
 
     pub fn start(&self) -> Cursor {

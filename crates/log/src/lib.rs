@@ -17,6 +17,7 @@ mod log;
 mod mapping;
 mod medium;
 mod recover;
+mod salvage;
 
 pub use file::{FileJournal, Options, lose_unflushed};
 pub use format::PAGE;
@@ -24,3 +25,4 @@ pub use ledger::{MappedLedger, MemoryLedger};
 pub use log::{Flush, Log};
 pub use medium::{Medium, SimMedium};
 pub use recover::{Damaged, OpenError, Recovery};
+pub use salvage::{RecordPlace, record_places};

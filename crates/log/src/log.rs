@@ -101,6 +101,10 @@ pub struct Log<M> {
 
 impl<M: Medium> Log<M> {
     /// Recovers the journal on `medium`, or makes one there. `seed` is a fresh random number.
+    ///
+    /// A journal with damaged entries is left untouched, and gives [`OpenError::Damaged`]. The
+    /// caller then replaces it atomically with one made by [`Self::create`], so that a crash cannot
+    /// erase the evidence of the damage.
     pub fn open(mut medium: M, seed: u64) -> Result<(Self, Recovery), OpenError> {
         let size = medium.size();
         if size < SIZE_MIN {
@@ -121,7 +125,7 @@ impl<M: Medium> Log<M> {
         let geometry = Geometry::new(size, ring.capacity);
         let mut live = Live::new(geometry.segment, anchor.tail());
         let (end, mut recovery) = match blank {
-            None => recover::replay(&ring, anchor, &mut live),
+            None => recover::replay(&ring, anchor, &mut live)?,
             Some(_) => (anchor.tail(), Recovery::default()),
         };
 
@@ -163,6 +167,27 @@ impl<M: Medium> Log<M> {
             flushed: JournalMark(0),
         };
         Ok((log, recovery))
+    }
+
+    /// Makes a journal on a blank medium that durably holds all of `recovery`.
+    pub fn create(medium: M, seed: u64, recovery: &Recovery) -> Result<Self, OpenError> {
+        let size = medium.size();
+        let (mut log, _) = Self::open(medium, seed)?;
+        // The entries may have come from a journal that had used its reserve.
+        let geometry = log.geometry;
+        log.geometry.reserve = geometry.copy_reserve;
+        for (&volume, copy) in &recovery.copies {
+            let records = copy.records.iter().cloned().map(JournalEntry::Record);
+            let charter = copy.charter.clone().map(JournalEntry::Charter);
+            for entry in records.chain([JournalEntry::Seal(copy.sealed)]).chain(charter) {
+                log.append(volume, &entry).map_err(|JournalFull| OpenError::TooSmall(size))?;
+            }
+        }
+        log.geometry = geometry;
+        if let Some(flush) = log.begin_flush() {
+            log.complete(&flush)?;
+        }
+        Ok(log)
     }
 
     /// The medium, as it is at this moment.
@@ -241,6 +266,7 @@ impl<M: Medium> Log<M> {
         header.run = self.anchor.run;
         header.body_len = (body.len() as u32).into();
         assert!(header.size() <= self.free(), "the head does not overrun the tail");
+        header.own_checksum = header.header_sum(self.ring.salt).into();
         header.checksum = header.sum(self.ring.salt, body).into();
         self.ring.write(&header, body);
         self.live.apply(&header);

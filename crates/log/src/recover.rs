@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use emberfs_types::{Charter, Epoch, Index, JournalCopy, Position, RECORD_MAX, Record, VolumeId};
+use emberfs_types::{Charter, JournalCopy, RECORD_MAX, Record, VolumeId};
 use zerocopy::IntoBytes;
 
 use crate::format::{self, Anchor, Cursor, HEADER, Header, Label, MAGIC, Ring, VERSION};
 use crate::live::Live;
+use crate::salvage::salvage;
 use crate::{Medium, PAGE};
 
 /// What a journal held when it was opened. All of it is durable, and none of it is released.
@@ -26,8 +27,8 @@ pub enum Damaged {
     /// Nothing could be read, and the journal has been made anew.
     #[error("the journal's label or anchors are damaged, so all of it is lost")]
     Whole,
-    /// The entries from one on are lost.
-    #[error("an entry of the journal is damaged, so at least {0} confirmed bytes are lost")]
+    /// Entries in this many places are lost.
+    #[error("entries of the journal are damaged in {0} places")]
     Entries(u64),
 }
 
@@ -40,6 +41,9 @@ pub enum OpenError {
     /// The size asked for is too small, at all or for what the journal holds now.
     #[error("a journal of {0} bytes is too small")]
     TooSmall(u64),
+    /// Confirmed entries are damaged. This is all that can still be read.
+    #[error("some of its entries are damaged")]
+    Damaged(Recovery),
     /// Another process has it open.
     #[error("another daemon is using it")]
     InUse,
@@ -89,19 +93,48 @@ pub(crate) fn successor(ring: &Ring<impl Medium>, cursor: Cursor) -> Option<Head
         .find(|header| header.previous == cursor.previous)
 }
 
-/// The good entries, in order, with their bodies.
+/// The good entries from `cursor` on, in order, with their bodies.
 pub(crate) fn chain(
     ring: &Ring<impl Medium>,
     anchor: Anchor,
+    mut cursor: Cursor,
 ) -> impl Iterator<Item = (Header, Vec<u8>)> {
-    let mut cursor = anchor.tail();
     std::iter::from_fn(move || {
-        let header = successor(ring, cursor)
-            .filter(|header| header.address < anchor.resumed || header.run == anchor.run)?;
+        let header = successor(ring, cursor).filter(|header| anchor.admits(header))?;
         let body = ring.body(&header)?;
         cursor = header.end();
         Some((header, body))
     })
+}
+
+/// The entries that have been read back.
+pub(crate) struct Replay<'a> {
+    pub live: &'a mut Live,
+    /// By address. A record stands in for a charter too.
+    pub bodies: BTreeMap<u64, Record>,
+    pub end: Cursor,
+}
+
+impl Replay<'_> {
+    /// Takes the next entry. It has no body if that is damaged.
+    pub fn apply(&mut self, header: &Header, body: Option<Vec<u8>>) {
+        self.live.apply(header);
+        self.end = header.end();
+        let record = |body: Vec<u8>| Record { position: header.position(), body: body.into() };
+        self.bodies.extend(body.map(|body| (header.address.get(), record(body))));
+    }
+
+    /// The live entries of each volume, but for the damaged ones.
+    pub fn into_copies(self) -> BTreeMap<VolumeId, JournalCopy> {
+        let Self { live, mut bodies, .. } = self;
+        let copies = live.volumes().map(|(volume, sealed, addresses)| {
+            let charter = live.charter(volume).and_then(|address| bodies.remove(&address));
+            let charter = charter.map(|it| Charter::decode(&it.body).expect("it is checksummed"));
+            let records = addresses.filter_map(|address| bodies.remove(&address)).collect();
+            (volume, JournalCopy { sealed, charter: charter.map(Box::new), records })
+        });
+        copies.collect()
+    }
 }
 
 /// Replays the chain into `live`, and returns where it ends.
@@ -109,31 +142,16 @@ pub(crate) fn replay(
     ring: &Ring<impl Medium>,
     anchor: Anchor,
     live: &mut Live,
-) -> (Cursor, Recovery) {
-    let mut end = anchor.tail();
-    let mut entries = Vec::new();
-    for (header, body) in chain(ring, anchor) {
-        live.apply(&header);
-        end = header.end();
-        let position =
-            Position { epoch: Epoch(header.epoch.get()), index: Index(header.index.get()) };
-        entries.push((header.address.get(), Record { position, body: body.into() }));
+) -> Result<(Cursor, Recovery), OpenError> {
+    let mut replay = Replay { live, bodies: BTreeMap::new(), end: anchor.tail() };
+    for (header, body) in chain(ring, anchor, anchor.tail()) {
+        replay.apply(&header, Some(body));
     }
-    let mut take = |address| {
-        let at = entries.binary_search_by_key(&address, |(address, _)| *address);
-        let Record { position, body } = &mut entries[at.expect("a live entry was replayed")].1;
-        Record { position: *position, body: std::mem::take(body) }
-    };
-    let copies = live.volumes().map(|(volume, sealed, addresses)| {
-        let charter = live.charter(volume).map(|address| Charter::decode(&take(address).body));
-        let charter = charter.map(|it| Box::new(it.expect("a checksummed charter decodes")));
-        (volume, JournalCopy { sealed, charter, records: addresses.map(&mut take).collect() })
-    });
-    let lost = confirmed(ring, anchor, end.address).saturating_sub(end.address);
-    (
-        end,
-        Recovery { copies: copies.collect(), damage: (lost > 0).then_some(Damaged::Entries(lost)) },
-    )
+    let confirmed = confirmed(ring, anchor, replay.end.address);
+    if confirmed > replay.end.address {
+        return Err(OpenError::Damaged(salvage(ring, anchor, replay, confirmed)));
+    }
+    Ok((replay.end, Recovery { copies: replay.into_copies(), damage: None }))
 }
 
 /// How far the journal had been flushed, going by the anchor and by good entries beyond `end`.

@@ -9,10 +9,10 @@ use std::io;
 use std::ops::Range;
 use std::rc::Rc;
 
-use emberfs_log::{Damaged, Flush, Log, Medium, OpenError, PAGE, SimMedium};
+use emberfs_log::{Damaged, Flush, Log, Medium, OpenError, PAGE, Recovery, SimMedium};
 use emberfs_types::{
-    Charter, Epoch, Index, Journal, JournalCopy, JournalEntry, JournalMark, Placement, Position,
-    Record, Roster, VolumeId,
+    Charter, Epoch, Index, Integrity, Journal, JournalCopy, JournalEntry, JournalMark, Placement,
+    Position, Record, Roster, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -131,7 +131,8 @@ impl Model {
                 let path = "/".repeat(rng.random_range(0..300));
                 let placement = Placement { volume, path, ..Placement::default() };
                 let roster = Roster::from(&placement);
-                JournalEntry::Charter(Charter { placement, roster, breaches: Vec::new() }.into())
+                let (breaches, integrity) = Default::default();
+                JournalEntry::Charter(Charter { placement, roster, breaches, integrity }.into())
             }
             8..18 if volume.0 > 0 || rng.random_bool(0.1) => {
                 // Beyond the last record, it stands for an import.
@@ -220,8 +221,17 @@ fn removing_any_kind_of_flush_is_caught() {
     }
 }
 
+fn open_or_salvage(disk: SimMedium, seed: u64) -> (Log<SimMedium>, Recovery) {
+    match Log::open(disk, seed) {
+        Err(OpenError::Damaged(recovery)) => {
+            (Log::create(SimMedium::new(SIZE), seed, &recovery).unwrap(), recovery)
+        }
+        opened => opened.unwrap(),
+    }
+}
+
 fn open(disk: SimMedium, seed: u64) -> (Log<SimMedium>, Vec<u64>, Option<Damaged>) {
-    let (log, recovery) = Log::open(disk, seed).unwrap();
+    let (log, recovery) = open_or_salvage(disk, seed);
     let records = recovery.copies.get(&VolumeId::ROOT).into_iter().flat_map(|copy| &copy.records);
     (log, records.map(|record| record.position.index.0).collect(), recovery.damage)
 }
@@ -320,7 +330,7 @@ fn a_full_journal_still_seals_and_empties_once_released() {
 }
 
 #[test]
-fn damage_to_confirmed_entries_shortens_the_log_and_is_reported_once() {
+fn damage_to_a_confirmed_entry_costs_only_that_entry_and_is_reported_once() {
     let (mut log, ..) = open(SimMedium::new(SIZE), 1);
     for index in 1..=5 {
         assert!(append(&mut log, 0, index, 4032));
@@ -329,16 +339,46 @@ fn damage_to_confirmed_entries_shortens_the_log_and_is_reported_once() {
     let mut disk = log.medium().clone();
     disk.damage(RING_START + 2 * PAGE + 500);
     let (log, found, damage) = open(disk, 2);
-    assert_eq!((found, damage), (vec![1, 2], Some(Damaged::Entries(2 * PAGE))));
+    assert_eq!((found, damage), (vec![1, 2, 4, 5], Some(Damaged::Entries(1))));
     let (log, found, damage) = open(log.medium().clone(), 3);
-    assert_eq!((found, damage), (vec![1, 2], None));
+    assert_eq!((found, damage), (vec![1, 2, 4, 5], None));
 
     let mut disk = log.medium().clone();
     disk.damage(PAGE + 9);
-    assert_eq!(open(disk.clone(), 4).1, [1, 2], "one anchor is enough");
+    assert_eq!(open(disk.clone(), 4).1, [1, 2, 4, 5], "one anchor is enough");
     disk.damage(2 * PAGE + 9);
     let (_, found, damage) = open(disk, 5);
     assert_eq!((found, damage), (vec![], Some(Damaged::Whole)));
+}
+
+#[test]
+fn a_copy_keeps_knowing_what_damage_may_have_cost_it() {
+    let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+    for volume in [0, 1].map(VolumeId) {
+        let placement = Placement { volume, ..Placement::default() };
+        let integrity = Integrity { is_complete: true, ..Integrity::default() };
+        let (roster, breaches) = (Roster::from(&placement), Vec::new());
+        let charter = Charter { placement, roster, breaches, integrity };
+        log.append(volume, &JournalEntry::Charter(charter.into())).unwrap();
+    }
+    for (volume, index) in [(1, 1), (1, 2), (0, 1), (0, 2)] {
+        settle(&mut log);
+        assert!(append(&mut log, volume, index, 4032));
+    }
+    settle(&mut log);
+    // Volume 1's last record is damaged in its body, and then in its header.
+    for (offset, is_end_known) in [(500, true), (60, false)] {
+        let mut disk = log.medium().clone();
+        disk.damage(RING_START + 2 * PAGE + offset);
+        let (log, _) = open_or_salvage(disk, 2);
+        let copies = Log::open(log.medium().crashed(1), 3).unwrap().1.copies;
+        let [other, damaged] = [0, 1].map(|volume| &copies[&VolumeId(volume)]);
+        assert_eq!((other.records.len(), damaged.records.len()), (2, 1));
+        assert!(other.charter.as_ref().unwrap().integrity.is_complete);
+        let integrity = damaged.charter.as_ref().unwrap().integrity;
+        let known_end = integrity.damaged_through.filter(|_| integrity.is_complete);
+        assert_eq!(known_end, is_end_known.then_some(record(1, 2, 0).position));
+    }
 }
 
 #[test]
@@ -360,5 +400,5 @@ fn the_format_does_not_change_without_its_version() {
     }
     let mut bytes = vec![0; 4 * PAGE as usize];
     log.medium().read(0, &mut bytes);
-    assert_eq!(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &bytes), 951_979_844);
+    assert_eq!(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &bytes), 3_029_793_018);
 }

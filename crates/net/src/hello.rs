@@ -17,7 +17,7 @@ use crate::Lane;
 
 const MAGIC: [u8; 8] = *b"emberfs\0";
 /// Covers the framing and the encoding of every message.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const CLUSTER_MAX: usize = 63;
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]

@@ -130,6 +130,12 @@ impl Status {
                  can, and then run: emberfs confirm-map {}",
                 self.mount.display()
             ),
+            WaitingFor::Loss(loss) => format!(
+                "The copies on nodes {} are empty, damaged or given up, so confirmed writes may be \
+                 missing. Bring their disks back and restart them. To see what going on without \
+                 them would lose, run: emberfs accept-loss PATH",
+                list(loss.nodes.iter().copied())
+            ),
             WaitingFor::Promise(_) => "No primary until the old lease runs out, in seconds.".into(),
             WaitingFor::Quorum if !copy.replicas.is_empty() => format!(
                 "No second copy answers. Bring back one of nodes {}, or the network to it.",

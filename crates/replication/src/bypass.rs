@@ -15,7 +15,7 @@
 //! since any quorum has this copy in it, or a majority's other member, which has flushed the records.
 //! The primary may never hear of it, so a change of copies treats all that it has flushed as committed.
 
-use emberfs_types::Index;
+use emberfs_types::{Index, Integrity};
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
@@ -26,6 +26,9 @@ impl VolumeCopy {
         // A checkpoint may be reported ahead of the import that it covers.
         let durable = self.area.durable.min(self.area.digested);
         self.committed = self.committed.max(durable);
+        if durable > Index(0) && self.integrity.is_complete {
+            self.set_integrity(Integrity { has_checkpoint: true, ..self.integrity });
+        }
         self.log.release(cx, durable);
     }
 

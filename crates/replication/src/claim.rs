@@ -97,8 +97,10 @@ impl VolumeCopy {
             && self.log.is_seal_flushed()
             && self.is_quorum(own.last, &votes.chain([(cx.config.node, &own)]))
         {
-            let given_up = claim.votes.values().chain([&own]).flat_map(|it| it.given_up.clone());
-            self.begin_leading(cx, self.succession(claim.began), given_up.collect());
+            let votes = || claim.votes.values().chain([&own]);
+            let given_up = votes().flat_map(|it| it.given_up.clone()).collect();
+            let is_loss_accepted = votes().any(|it| it.accepted_loss.is_some());
+            self.begin_leading(cx, self.succession(claim.began), given_up, is_loss_accepted);
             return Instant::NEVER;
         }
         if self.is_hopeless(cx, claim, &own) {
@@ -108,7 +110,7 @@ impl VolumeCopy {
         }
         // Those that have voted are asked too, so that they know the claim is alive.
         for node in self.others(cx.config.node).filter(|_| should_ask) {
-            cx.send(node, self.volume, Topic::Claim(own.clone()));
+            cx.send(node, self.volume, Topic::Claim(own.clone().into()));
         }
         if claim.is_sealed { claim.ask_at } else { claim.ask_at.min(self.promise.until) }
     }
@@ -179,7 +181,7 @@ impl VolumeCopy {
             grant.is_owed = false;
             let (node, incarnation) = grant.petition.claimant;
             if cx.links.get(&node).is_some_and(|link| link.incarnation == incarnation) {
-                cx.send(node, self.volume, Topic::Vote(self.standing(cx)));
+                cx.send(node, self.volume, Topic::Vote(self.standing(cx).into()));
             }
         }
         self.takeover.petition.map_or(Instant::NEVER, |_| self.promise.until)

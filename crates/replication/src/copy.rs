@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Epoch, Index, Instant, JournalCopy, JournalFull, LEASE_TERM, NodeId, Placement, Position,
-    Roster, StoreJob, StoredCopy, VolumeId,
+    Epoch, Index, Instant, Integrity, JournalCopy, JournalFull, LEASE_TERM, NodeId, Placement,
+    Position, Roster, StoreJob, StoredCopy, VolumeId,
 };
 
 use crate::claim::Claim;
@@ -27,7 +27,7 @@ use crate::log::Log;
 use crate::map::MapReads;
 use crate::message::{Condition, Excuse, Topic, Trust};
 use crate::takeover::Takeover;
-use crate::{Notice, Output};
+use crate::{Notice, Output, integrity};
 
 /// How often to try a full journal. Room may be made by any volume, or by the journal itself.
 const JOURNAL_RETRY: Duration = Duration::from_millis(2);
@@ -51,6 +51,7 @@ pub(crate) struct VolumeCopy {
     pub roster: Roster,
     /// As in [`Charter`](emberfs_types::Charter).
     pub breaches: Vec<Position>,
+    pub integrity: Integrity,
     /// The greatest epoch known to have been claimed.
     pub epoch: Epoch,
     /// The latest primary known to have won, and its epoch.
@@ -85,6 +86,7 @@ impl VolumeCopy {
         started: Instant,
         now: Instant,
     ) -> Self {
+        let integrity = journal.charter.as_ref().map(|it| it.integrity).unwrap_or_default();
         let (kept, roster, breaches) = match journal.charter.take() {
             Some(charter) => (charter.placement, charter.roster, charter.breaches),
             None => (placement.clone(), Roster::from(&placement), Vec::new()),
@@ -92,12 +94,13 @@ impl VolumeCopy {
         let log = Log::recover(placement.volume, journal, stored.digested, now);
         let epoch =
             placement.epoch.max(log.sealed()).max(log.last().epoch).max(roster.edition.epoch);
-        Self {
+        let mut copy = Self {
             volume: placement.volume,
             kept,
             is_kept_news: false,
             roster,
             breaches,
+            integrity,
             placement,
             epoch,
             reign: None,
@@ -116,7 +119,9 @@ impl VolumeCopy {
             erasure: Erasure::None,
             is_stirred: false,
             deadline: now,
-        }
+        };
+        copy.set_integrity(integrity::recover(integrity, &copy.log, stored));
+        copy
     }
 
     /// The other nodes that hold a copy.
@@ -208,9 +213,10 @@ impl VolumeCopy {
             Topic::Ack(ack) => self.handle_ack(cx, from, &ack),
             Topic::Mismatch(mismatch) => self.handle_mismatch(cx, from, mismatch),
             Topic::Outdated(epoch) => self.learn_epoch(cx, epoch),
-            Topic::Seeking(standing, echo) => self.handle_seeking(cx, from, standing, echo),
+            Topic::Seeking(standing, echo) => self.handle_seeking(cx, from, *standing, echo),
             Topic::Claim(standing) => self.handle_claim(cx, from, &standing),
-            Topic::Vote(standing) => self.handle_vote(cx, from, standing),
+            Topic::Vote(standing) => self.handle_vote(cx, from, *standing),
+            Topic::LostRecords(after, records) => self.handle_lost_records(cx, after, records),
             Topic::Roster(roster) => self.learn_roster(cx, &roster),
             Topic::Fetch(fetch) => self.handle_fetch(cx, from, *fetch),
             Topic::Piece(piece) if self.is_abandoned(piece.chunk.snapshot) => {

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Index, InodeId, Instant, NodeId, Position, StoreJob, StoredCopy};
+use emberfs_types::{Index, InodeId, Instant, Integrity, NodeId, Position, StoreJob, StoredCopy};
 
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
@@ -105,6 +105,7 @@ impl VolumeCopy {
 
     fn begin_erasing(&mut self, cx: &mut Cx<'_>, holds: Index) -> Erasure {
         self.log.clear();
+        self.set_integrity(Integrity::default());
         self.forget_history(cx, Index(0), 0);
         self.area = Area::new(StoredCopy { incomplete: Some(holds), ..StoredCopy::default() });
         (self.committed, self.everywhere) = (Index(0), Index(0));

@@ -160,13 +160,20 @@ impl VolumeCopy {
             || (!self.area.is_readable() && cx.journal.fill() >= FILL_EASY);
         let flushed =
             if is_withheld { Index(0) } else { following.matched.min(self.log.flushed()) };
+        let has_caught_up = following.goal.is_some_and(|goal| flushed >= goal);
+        if has_caught_up && self.trust != Trust::Proven {
+            self.mark_complete();
+            // The flush of this mark prompts the next acknowledgement. A full journal is retried.
+            let _ = self.write(cx);
+        }
+        let Role::Following(following) = &mut self.role else { return };
         let is_noted = following.is_briefed && self.log.is_charter_flushed();
         let noted = is_noted.then_some(self.roster.edition);
         if following.reported == Some((flushed, condition, noted)) {
             return;
         }
         following.reported = Some((flushed, condition, noted));
-        if is_noted && following.goal.is_some_and(|goal| flushed >= goal) {
+        if is_noted && has_caught_up {
             self.trust = Trust::Proven;
         }
         let ack = Ack {

@@ -142,6 +142,7 @@ impl VolumeCopy {
         cx: &mut Cx<'_>,
         succession: Succession,
         given_up: Vec<NodeId>,
+        is_loss_accepted: bool,
     ) {
         let last = self.log.last().index;
         let peers: Vec<_> =
@@ -150,7 +151,8 @@ impl VolumeCopy {
             cx.links.entry(peer.node).or_default().is_urgent = true;
         }
         let opening = Position { epoch: self.epoch, index: last.next() };
-        self.renew_roster(opening, !given_up.is_empty());
+        self.mark_complete();
+        self.renew_roster(opening, is_loss_accepted || !given_up.is_empty());
         self.log.push(Record::opening(opening), cx.now);
         self.trust = Trust::Proven;
         self.reign = Some((self.epoch, cx.config.node));

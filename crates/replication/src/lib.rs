@@ -11,6 +11,7 @@
 //! | `lead`, `ship`, `follow` | commit | R1, R12 |
 //! | `heartbeat` | the volume lease | R7 |
 //! | `takeover`, `claim` | choosing a primary, also after a restart | R12, R13 |
+//! | `integrity` | recovery when copies have lost data | R17, R18 |
 //! | `handover` | giving the lease up on purpose | R8 |
 //! | `membership` | replacing one copy with another | R8 |
 //! | `roster`, `vouch` | staying right when the map is restored from a backup | R12, R13 |
@@ -22,7 +23,7 @@
 //!
 //! What it assumes: messages may be lost, repeated and reordered, but not forged; clocks run
 //! within 1% of each other (for leases only, never for writes); and no more than one copy of a
-//! record is lost before it has been restored.
+//! record is lost *unnoticed*, as on an old disk, before it has been restored.
 
 #![forbid(unsafe_code)]
 
@@ -37,6 +38,7 @@ mod follow;
 mod handover;
 mod heartbeat;
 mod import;
+mod integrity;
 mod lead;
 mod linger;
 mod log;
@@ -56,6 +58,7 @@ use emberfs_types::{
 };
 
 pub use handover::Refusal;
+pub use integrity::Loss;
 pub use message::Message;
 pub use replicator::Replicator;
 pub use status::{ReplicaStatus, RoleName, Status, VolumeStatus, WaitingFor};

@@ -56,6 +56,10 @@ pub(crate) struct Log {
     sealed_flushed: Epoch,
     /// A truncation that the journal has yet to be told of.
     owed_truncation: Option<Index>,
+    /// Records that the journal held beyond a gap. They are kept to repair this log and others'.
+    detached: Vec<Record>,
+    /// The truncation that removes them from the journal. It waits until the log next grows.
+    deferred_truncation: Option<Index>,
     /// Counts truncations, so that the flush of a record that is gone is not taken for that of
     /// the record now in its place.
     truncations: u64,
@@ -68,13 +72,10 @@ pub(crate) struct Log {
 
 impl Log {
     /// Joins what the journal held to a shared area that ends at `digested`. Either may be older
-    /// than the other, or empty; records that do not connect to `digested` are dropped.
+    /// than the other, or empty; records that do not connect to `digested` are detached.
     pub fn recover(volume: VolumeId, found: JournalCopy, digested: Position, now: Instant) -> Self {
         let JournalCopy { sealed, mut records, .. } = found;
         let found_last = records.last().map(|record| record.position);
-        let follows = |before: Position, after: Position| {
-            after.index == before.index.next() && after.epoch >= before.epoch
-        };
         let split = records.partition_point(|record| record.position.index <= digested.index);
         let run_before = records[..split]
             .chunk_by(|a, b| follows(a.position, b.position))
@@ -101,24 +102,57 @@ impl Log {
             sealed_written: sealed,
             sealed_flushed: sealed,
             owed_truncation: None,
+            detached: Vec::new(),
+            deferred_truncation: None,
             truncations: 0,
             truncations_flushed: 0,
             owed_charter: None,
             charters: 0,
             charters_flushed: 0,
         };
-        for record in records.drain(first..) {
-            if !follows(log.last(), record.position) {
-                break;
-            }
+        let mut rest = records.drain(first..).peekable();
+        while let Some(record) = rest.next_if(|record| follows(log.last(), record.position)) {
             log.push(record, now);
         }
         let last = log.last().index;
         (log.written, log.flushed) = (last, last);
-        if found_last.is_some_and(|found| found != log.last()) {
-            log.owe_truncation(if log.records.is_empty() { Index(0) } else { last });
+        let kept = if log.records.is_empty() { Index(0) } else { last };
+        if rest.peek().is_some_and(|record| record.position.index > last.next()) {
+            (log.detached, log.deferred_truncation) = (rest.collect(), Some(kept));
+        } else if found_last.is_some_and(|found| found != log.last()) {
+            log.owe_truncation(kept);
         }
         log
+    }
+
+    /// Whether recovery found records beyond a gap, which no crash explains.
+    pub fn has_detached(&self) -> bool {
+        !self.detached.is_empty()
+    }
+
+    pub fn drop_detached(&mut self) {
+        self.detached = Vec::new();
+    }
+
+    /// Records, detached or not, that continue a log which ends at `after`. They weigh about `limit`
+    /// at most.
+    pub fn continuation(&self, after: Position, limit: u64) -> Vec<Record> {
+        if self.holds(after) && after != self.last() {
+            return self.batch(after.index, self.last().index, limit).collect();
+        }
+        let (before, rest) = self
+            .detached
+            .split_at(self.detached.partition_point(|it| it.position.index <= after.index));
+        // One primary makes one record for each index, so neighbours of one epoch belong together.
+        let connects = before.last().is_some_and(|record| record.position == after)
+            || rest.first().is_some_and(|record| record.position.epoch == after.epoch);
+        let (mut last, mut weight) = (after, 0);
+        let continues = |record: &&Record| {
+            let is_next = connects && weight < limit && follows(last, record.position);
+            (last, weight) = (record.position, weight + weigh(record));
+            is_next
+        };
+        rest.iter().take_while(continues).cloned().collect()
     }
 
     pub fn base(&self) -> Position {
@@ -218,6 +252,9 @@ impl Log {
 
     pub fn push(&mut self, record: Record, now: Instant) {
         assert_eq!(record.position.index, self.last().index.next(), "a log has no gaps");
+        if let Some(index) = self.deferred_truncation {
+            self.owe_truncation(index);
+        }
         let total = self.records.back().map_or(self.base_total, |held| held.total) + weigh(&record);
         self.records.push_back(Held { record, total, arrived: now });
     }
@@ -251,6 +288,7 @@ impl Log {
     }
 
     fn owe_truncation(&mut self, index: Index) {
+        let index = self.deferred_truncation.take().map_or(index, |deferred| deferred.min(index));
         self.owed_truncation = Some(self.owed_truncation.map_or(index, |owed| owed.min(index)));
         self.truncations += 1;
     }
@@ -338,6 +376,10 @@ impl Log {
             self.released = durable;
         }
     }
+}
+
+fn follows(before: Position, after: Position) -> bool {
+    after.index == before.index.next() && after.epoch >= before.epoch
 }
 
 fn weigh(record: &Record) -> u64 {

@@ -127,6 +127,7 @@ impl VolumeCopy {
         self.promise.epoch = self.epoch;
         if self.epoch == Epoch(0) {
             self.trust = Trust::Founder;
+            self.mark_complete();
             self.promise.until = Instant(0);
             if self.placement.primary != cx.config.node {
                 self.takeover.defer(cx.now + LEASE_TERM);

@@ -45,11 +45,13 @@ pub(crate) enum Topic {
     Outdated(Epoch),
     /// The sender's promise is at an end, or nearly, and it looks for a new primary. The echo, as in a
     /// [`Heartbeat`], shows how lately that was so.
-    Seeking(Standing, Option<Instant>),
+    Seeking(Box<Standing>, Option<Instant>),
     /// The sender has claimed `Standing::epoch` in the map, and asks the receiver to seal it.
-    Claim(Standing),
+    Claim(Box<Standing>),
     /// The sender has durably sealed `Standing::epoch` for the receiver.
-    Vote(Standing),
+    Vote(Box<Standing>),
+    /// Records that follow this position, for a copy whose journal was damaged.
+    LostRecords(Position, Vec<Record>),
     /// The receiver spoke under a roster before this one.
     Roster(Roster),
     Fetch(Box<Fetch>),
@@ -190,6 +192,11 @@ pub(crate) struct Standing {
     pub epoch: Epoch,
     pub roster: Box<Roster>,
     pub last: Position,
+    /// The last position that it may ever have acknowledged. `None` if it has lost data and cannot
+    /// tell how much (R17).
+    pub high_water_mark: Option<Position>,
+    /// The operator has told it that every write after this position may be given up.
+    pub accepted_loss: Option<Position>,
     pub committed: Position,
     pub trust: Trust,
     pub condition: Condition,
@@ -198,6 +205,13 @@ pub(crate) struct Standing {
     pub withdrawn: Option<Epoch>,
     /// The copies that an operator has told it will never return.
     pub given_up: SmallVec<[NodeId; 2]>,
+}
+
+impl Standing {
+    /// Whether this copy knows that it has lost nothing beyond a log that ends at `last`.
+    pub fn has_lost_nothing(&self, last: Position) -> bool {
+        self.high_water_mark.is_some_and(|mark| mark <= last)
+    }
 }
 
 /// A primary's word that it has given up its lease, which frees every promise made to it.

@@ -478,6 +478,18 @@ impl<J: Journal> Replicator<J> {
         }
     }
 
+    /// The operator lets a volume go on without any write after `best` (R17). Returns false, and
+    /// does nothing, unless that is the [`Loss`](crate::Loss) which the volume now waits for.
+    pub fn accept_loss(&mut self, now: Instant, volume: VolumeId, best: Position) -> bool {
+        self.cx.set_time(now);
+        let Some(copy) = self.copies.stir(volume) else { return false };
+        let is_expected = copy.loss(&self.cx).is_some_and(|loss| loss.best == best);
+        if is_expected {
+            copy.takeover.accepted_loss = Some(best);
+        }
+        is_expected
+    }
+
     /// Whether that node's heartbeats, or its answers to ours, have lately arrived.
     pub fn hears(&self, now: Instant, node: NodeId) -> bool {
         self.cx.links.get(&node).is_some_and(|link| link.is_heard(now))

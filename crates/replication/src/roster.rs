@@ -5,7 +5,8 @@
 //! A change of copies is on a majority of the old ones before it takes effect (`membership`). So
 //! whoever gathers a quorum of former copies learns from one of them that they are former.
 //!
-//! A *breach* is an epoch that began without a node that the operator had given up. If that node
+//! A *breach* is an epoch that began without a node that the operator had given up, or with a
+//! loss that the operator had accepted. If such a node or disk
 //! returns with committed records that the epoch went without, its copy is *stranded*: it takes no
 //! part in anything and is never erased, since it is the only place where those records are.
 
@@ -99,7 +100,7 @@ impl VolumeCopy {
         entry
     }
 
-    fn keep_charter(&mut self) {
+    pub fn keep_charter(&mut self) {
         let entry = Placement { epoch: self.epoch, is_restored: true, ..self.entry() };
         // During an exchange, what was kept before it may be later than what the map last said.
         self.kept = entry.mended(&self.kept).unwrap_or(entry);
@@ -108,6 +109,7 @@ impl VolumeCopy {
             placement: self.kept.clone(),
             roster: self.roster.clone(),
             breaches: self.breaches.clone(),
+            integrity: self.integrity,
         });
     }
 }

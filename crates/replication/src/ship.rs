@@ -22,7 +22,7 @@ use crate::pacing::FILL_EASY;
 pub(crate) const WINDOW: u64 = 4 << 20;
 
 /// A message ends with the record that takes it past this weight.
-const BATCH: u64 = 512 << 10;
+pub(crate) const BATCH: u64 = 512 << 10;
 
 /// The first probe comes this long after the last message. Each one unanswered doubles the wait.
 const PROBE_MIN: Duration = Duration::from_millis(10);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use emberfs_types::{Epoch, Index, Instant, NodeId, Position, VolumeId};
 use serde::{Deserialize, Serialize};
 
+use crate::Loss;
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 use crate::message::Trust;
@@ -127,6 +128,8 @@ pub enum WaitingFor {
     Promise(Duration),
     /// Too few copies can be trusted without hearing from these.
     Copies(Vec<NodeId>),
+    /// Lost disks must return, or the operator must accept the loss (R17).
+    Loss(Loss),
     /// A quorum must seal a claim, or flush the opening of the new epoch.
     Quorum,
 }
@@ -137,6 +140,7 @@ impl fmt::Display for WaitingFor {
             Self::Map => write!(f, "the map"),
             Self::Confirmation => write!(f, "`emberfs confirm-map MOUNT`, after a restore"),
             Self::Promise(left) => write!(f, "the old lease to run out, in {left:.1?}"),
+            Self::Loss(_) => write!(f, "lost disks to return, or `emberfs accept-loss PATH`"),
             Self::Quorum => write!(f, "a second copy to answer"),
             Self::Copies(nodes) => {
                 let nodes: Vec<_> = nodes.iter().map(|node| format!("node {node}")).collect();
@@ -198,6 +202,9 @@ impl VolumeCopy {
     }
 
     fn waiting_for(&self, cx: &Cx<'_>) -> Option<WaitingFor> {
+        if let Some(loss) = self.loss(cx) {
+            return Some(WaitingFor::Loss(loss));
+        }
         let left = self.promise.until - cx.now;
         match &self.role {
             _ if !self.has_read_map && self.placement.is_restored => Some(WaitingFor::Confirmation),

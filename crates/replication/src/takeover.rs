@@ -12,6 +12,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{Epoch, Instant, LEASE_TERM, MapRequest, NodeId, Placement, Position};
 
 use crate::claim::{Grant, Petition};
@@ -70,6 +71,8 @@ pub(crate) struct Takeover {
     pub ousted: Option<NodeId>,
     /// Claims that have come to nothing since there was last a primary.
     pub failures: u32,
+    /// As in [`Standing`].
+    pub accepted_loss: Option<Position>,
     pub petition: Option<Petition>,
     pub grant: Option<Grant>,
     /// For the status: when the last promise ran out, and when this copy was last promoted.
@@ -135,6 +138,8 @@ impl VolumeCopy {
             epoch: self.epoch,
             roster: self.roster.clone().into(),
             last: self.log.last(),
+            high_water_mark: self.high_water_mark(),
+            accepted_loss: self.takeover.accepted_loss,
             committed: self.committed_position(),
             trust: self.trust,
             condition: self.condition(),
@@ -146,7 +151,8 @@ impl VolumeCopy {
 
     /// Whether a log that ends at `last` is sure to hold every committed record, given these
     /// copies' standings. It is if it is as advanced as a majority that can have lost nothing; or
-    /// as all the copies, of which at most one has lost anything (R13).
+    /// as all the copies, of which at most one has lost anything (R13). If more are known to have, only
+    /// the operator can let it pass (R17).
     pub fn is_quorum<'a>(
         &self,
         last: Position,
@@ -165,8 +171,14 @@ impl VolumeCopy {
             let is_accounted_for = |copy: NodeId| {
                 covered.clone().any(|(node, seen)| node == copy || seen.given_up.contains(&copy))
             };
-            covered.clone().filter(|(_, standing)| is_trusted(standing)).count() >= majority
-                || (covered.clone().count() >= majority && set.clone().all(is_accounted_for))
+            let count = |test: &dyn Fn(&Standing) -> bool| {
+                covered.clone().filter(|(_, standing)| test(standing)).count()
+            };
+            let is_loss_allowed = count(&|it| it.has_lost_nothing(last)) >= majority
+                || copies.clone().any(|(_, it)| it.accepted_loss.is_some_and(|it| it <= last))
+                || is_planted(Bug::RecoverFromLostCopies);
+            let are_all_heard = count(&|_| true) >= majority && set.clone().all(is_accounted_for);
+            count(&is_trusted) >= majority || (are_all_heard && is_loss_allowed)
         })
     }
 
@@ -235,6 +247,7 @@ impl VolumeCopy {
         echo: Option<Instant>,
     ) {
         self.learn_standing(cx, from, &standing);
+        self.offer_records(cx, from, &standing);
         // A claim on the strength of a complaint that has been settled would depose a healthy primary.
         let is_current = self.reign.is_none_or(|(epoch, _)| epoch <= standing.epoch)
             && echo.is_some_and(|echo| cx.now - echo < COMPLAINT_AGE_MAX);
@@ -264,6 +277,10 @@ impl VolumeCopy {
             self.retire(cx, free_at);
             return Instant::NEVER;
         }
+        // Once the map shows a claim, a copy without this mark is taken for one that was lost.
+        if self.trust == Trust::Founder && !self.log.is_charter_flushed() {
+            return Instant::NEVER;
+        }
         takeover.heard.retain(|_, (_, heard)| now - *heard < STANDING_LIFE);
         takeover.lapsed = Some(self.promise.until);
         takeover.agreed_until = now + AGREEMENT;
@@ -275,7 +292,7 @@ impl VolumeCopy {
             self.takeover.announce_at = now + ((now - since) / 4).clamp(ANNOUNCE_MIN, ANNOUNCE_MAX);
             for node in self.others(cx.config.node) {
                 let echo = cx.links.get(&node).and_then(|link| link.echo);
-                cx.send(node, self.volume, Topic::Seeking(standing.clone(), echo));
+                cx.send(node, self.volume, Topic::Seeking(standing.clone().into(), echo));
             }
         }
         self.consider_claiming(cx, &standing).min(self.takeover.announce_at)

@@ -36,6 +36,8 @@ paths! {
     RestoredCopies: "entries of the map put back to former copies",
     Restarts: "daemons restarted",
     CopiesLost: "disks lost, put back old, or damaged",
+    DisksMissing: "restarts with most disks missing",
+    RecordsDamaged: "records damaged in several journals at once",
     NodesLost: "nodes destroyed for good",
     Imports: "snapshots imported",
     LossesAmidImports: "losses of power while two other nodes were importing",

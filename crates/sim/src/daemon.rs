@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use emberfs_engine::{Admission, Admitted, Config, Message, Output, Recovered};
-use emberfs_log::{Flush, Log, SimMedium};
+use emberfs_log::{Flush, Log, OpenError, SimMedium};
 use emberfs_store::{Memory, Worker};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Event as News, Fetch, Incarnation, NodeId, Op, Role, StoreEvent,
@@ -123,8 +123,13 @@ impl World {
         let (setup, now, seed) = (self.setup, self.now(), self.rng.random());
         let life = Life { node, incarnation: Incarnation(self.rng.random()) };
         let machine = self.machine_mut(node);
-        let (log, recovery) =
-            Log::open(machine.disks.journal.clone(), seed).expect("the disk works");
+        let (log, recovery) = match Log::open(machine.disks.journal.clone(), seed) {
+            Err(OpenError::Damaged(recovery)) => {
+                let blank = SimMedium::new(setup.journal_bytes as u64);
+                (Log::create(blank, seed, &recovery).expect("the entries fit"), recovery)
+            }
+            opened => opened.expect("the disk works"),
+        };
         let mut worker = Worker::open(machine.disks.store.clone()).unwrap_or_else(|_| {
             machine.disks.store = Memory::new();
             Worker::open(machine.disks.store.clone()).expect("an empty store opens")

@@ -28,6 +28,7 @@ mod caching;
 mod copies;
 mod coverage;
 mod daemon;
+mod damage;
 mod kernel;
 mod machine;
 mod map;

@@ -86,6 +86,8 @@ impl World {
                 self.machine(node).disks.store.damage_store();
             }
             Trouble::DamagedStore => {}
+            Trouble::MissingDisks => self.hide_disks(until),
+            Trouble::DamagedJournals => self.damage_journals(),
             Trouble::Misreads => {
                 self.note_fault(node, FaultKind::Disk, until);
                 self.misread(node, placement.volume, until);
@@ -206,7 +208,7 @@ impl World {
         self.agenda.after(OUTAGE, Event::Outage(node));
     }
 
-    fn lose_power(&mut self, node: NodeId, until: Time) {
+    pub fn lose_power(&mut self, node: NodeId, until: Time) {
         self.stop(node, until);
         self.kill_processes(node);
         let seed = self.rng.random();
@@ -289,7 +291,8 @@ impl World {
 
     /// Whether the fault model lets this node lose data now. If so, notes that it has.
     fn may_lose(&mut self, node: NodeId) -> bool {
-        if !self.nodes().all(|other| other == node || self.is_repaired(other))
+        if !self.missing_disks.is_empty()
+            || !self.nodes().all(|other| other == node || self.is_repaired(other))
             || !self.map.admit_loss(node)
         {
             return false;

@@ -153,6 +153,10 @@ pub enum Trouble {
     DamagedBlock,
     /// The whole shared area is.
     DamagedStore,
+    /// Every machine restarts, and nearly all without their disks, until they restart again.
+    MissingDisks,
+    /// Every machine restarts with records damaged in its journal, of which another has a sound copy.
+    DamagedJournals,
     /// Reads of sound files keep failing. So they are repaired, and yet no copy has been lost.
     Misreads,
     /// The victim or everyone loses power, if a moment comes at which two others are importing.
@@ -220,7 +224,20 @@ impl Scenario {
         }
         let loses_a_node = !is_calm && rng.random_bool(0.2);
         let scenario = Self { loses_a_node, ..Self::of(seed, &troubles) };
-        if !is_calm && rng.random_bool(0.25) { scenario.amid_imports() } else { scenario }
+        let scenario =
+            if !is_calm && rng.random_bool(0.25) { scenario.amid_imports() } else { scenario };
+        // Nothing can tell a lost volume from a new one if the map forgets it too.
+        let may_damage = !is_calm && !troubles.contains(&Trouble::MapRestore);
+        if may_damage && rng.random_bool(0.3) { scenario.with_damage() } else { scenario }
+    }
+
+    /// Adds damage to several copies at once.
+    #[must_use]
+    pub fn with_damage(mut self) -> Self {
+        let troubles = [Trouble::MissingDisks, Trouble::DamagedJournals];
+        let seed = self.setup.plan.seed.rotate_left(7) ^ 0xda;
+        self.mishaps.extend(Self::of(seed, &troubles).mishaps.into_iter().step_by(2));
+        self
     }
 
     /// Adds spells in which one replica catches up slowly, the other repairs, and the primary's

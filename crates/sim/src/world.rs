@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::agenda::{Agenda, Time};
 use crate::daemon::{Input, Life};
-use crate::machine::Machine;
+use crate::machine::{Disks, Machine};
 use crate::map::Map;
 use crate::network::Network;
 use crate::process::Process;
@@ -44,6 +44,8 @@ pub enum Event {
     Mishap(Mishap),
     /// A mishap that was waiting for a busy turn has waited long enough.
     Strike(NodeId),
+    /// The disks that were missing come back.
+    DisksReturn,
     /// Reads of a volume fail on a node, and go on failing until this time.
     Misread(NodeId, VolumeId, Time),
 }
@@ -67,6 +69,8 @@ pub struct World {
     pub last_victim: NodeId,
     /// The node that loses its disk if two others are seen importing before this time.
     pub stalked: Option<(NodeId, Disk, Time)>,
+    /// The real disks of the nodes that have started without them.
+    pub missing_disks: Vec<(NodeId, Disks)>,
     /// When the last mishap so far will be over.
     pub calm_at: Time,
     /// Whether anything worse has happened than disks that are slow, and yet work.
@@ -96,6 +100,7 @@ impl World {
             folders: BTreeMap::new(),
             last_victim: NodeId(1),
             stalked: None,
+            missing_disks: Vec::new(),
             calm_at: Time::ZERO,
             is_harmed: false,
             served: Vec::new(),
@@ -164,6 +169,7 @@ impl World {
             Event::Step(writer) => self.begin_step(writer),
             Event::Interrupt(node, call) => self.interrupt(node, call),
             Event::Mishap(mishap) => self.befall(mishap),
+            Event::DisksReturn => self.return_disks(),
             Event::Strike(node) => self.strike(node),
             Event::Misread(node, volume, until) => self.misread(node, volume, until),
         }

@@ -38,11 +38,13 @@ pub enum Bug {
     SkipRevocationOnReturn,
     /// A process caches a file that another process may log writes to (R9).
     CacheDespiteLoggers,
+    /// Copies that have lost their data recover a volume without the operator (R17).
+    RecoverFromLostCopies,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::ConfirmBeforeReplicating,
         Self::SkipFlush,
         Self::SkipEpochCheck,
@@ -59,6 +61,7 @@ impl Bug {
         Self::SkipRevocation,
         Self::SkipRevocationOnReturn,
         Self::CacheDespiteLoggers,
+        Self::RecoverFromLostCopies,
     ];
 }
 

@@ -80,6 +80,21 @@ pub struct Charter {
     pub roster: Roster,
     /// The openings of the last few epochs that began without a node that had been given up.
     pub breaches: Vec<Position>,
+    /// What the copy knows that it has lost.
+    pub integrity: Integrity,
+}
+
+/// What a copy knows that it has lost (R17). The default describes an empty disk, which may have
+/// lost anything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Integrity {
+    /// The copy has caught up with the volume, and has since lost no more than `damaged_through`
+    /// says.
+    pub is_complete: bool,
+    /// The shared area has made some of the copy durable, so an empty one means that data was lost.
+    pub has_checkpoint: bool,
+    /// Records in the journal were damaged, and the log ended at this position before that.
+    pub damaged_through: Option<Position>,
 }
 
 impl Charter {

@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use emberfs_harness::{Cluster, Signal, wait_for};
+use emberfs_node::health::Health;
 
 use crate::{assert_everywhere, config, deliver, mail, small_cluster, status, wait_for_log};
 
@@ -109,4 +110,78 @@ fn a_ruined_index_is_set_aside_and_the_copy_rebuilt() {
     cluster.wait_until_healthy().unwrap();
     cluster.move_volume(&cluster.mount(1), 2).unwrap();
     assert_everywhere(&cluster, "inbox", &message);
+}
+
+fn wait_for_loss(cluster: &Cluster) {
+    let is_said = || status(cluster, 1).problems().iter().any(|it| it.what.contains("accept-loss"));
+    wait_for("status to name the loss", || is_said().then_some(())).unwrap();
+    assert_eq!(status(cluster, 1).health(), Health::Unavailable);
+    let error = fs::read(cluster.mount(1).join("inbox")).unwrap_err();
+    assert_eq!(error.raw_os_error(), Some(libc::EIO));
+}
+
+#[test]
+fn a_volume_waits_for_data_directories_that_are_missing_at_boot() {
+    let cluster = small_cluster().start().unwrap();
+    let message = mail(1, 3000);
+    deliver(&cluster.mount(1).join("inbox"), &message).unwrap();
+    cluster.kill_together(&[1, 2, 3]).unwrap();
+    let saved: Vec<_> = cluster.nodes().map(|node| cluster.save_disk(node).unwrap()).collect();
+    cluster.nodes().for_each(|node| cluster.wipe_disk(node).unwrap());
+    // The second time, the directories are no longer empty.
+    for _ in 0..2 {
+        cluster.nodes().for_each(|node| cluster.start(node).unwrap());
+        wait_for_loss(&cluster);
+        cluster.kill_together(&[1, 2, 3]).unwrap();
+    }
+    for (node, saved) in cluster.nodes().zip(&saved) {
+        cluster.restore_disk(node, saved).unwrap();
+        cluster.start(node).unwrap();
+    }
+    assert_everywhere(&cluster, "inbox", &message);
+}
+
+#[test]
+fn only_the_operator_restarts_a_volume_from_a_copy_that_was_away() {
+    let cluster = small_cluster().start().unwrap();
+    let (mount, messages) = (cluster.mount(1), [1, 2].map(|seed| mail(seed, 3000)));
+    deliver(&mount.join("inbox"), &messages[0]).unwrap();
+    wait_until_stored(&config(&cluster, 3).journal_dir(), &messages[0]);
+    cluster.wait_until_healthy().unwrap();
+    cluster.kill(3).unwrap();
+    deliver(&mount.join("inbox"), &messages[1]).unwrap();
+    cluster.kill_together(&[1, 2]).unwrap();
+    (1..=2).for_each(|node| cluster.wipe_disk(node).unwrap());
+    cluster.nodes().for_each(|node| cluster.start(node).unwrap());
+    wait_for_loss(&cluster);
+
+    let preview = cluster.command().arg("accept-loss").arg(&mount).output().unwrap();
+    let said = String::from_utf8_lossy(&preview.stdout);
+    assert!(!preview.status.success() && said.contains("from node 3's copy"), "{said}");
+    wait_for_loss(&cluster);
+    cluster.emberfs(&[&"accept-loss", &mount, &"--yes"]).unwrap();
+    assert_everywhere(&cluster, "inbox", &messages[0]);
+    cluster.wait_until_healthy().unwrap();
+}
+
+#[test]
+fn three_journals_with_different_damage_repair_each_other() {
+    let cluster = small_cluster().start().unwrap();
+    cluster.wait_until_healthy().unwrap();
+    // Nothing may reach the shared areas, where it would be safe.
+    cluster.nodes().for_each(|node| cluster.slow_digestion(node, 0).unwrap());
+    let messages = [1, 2, 3, 4].map(|seed| mail(seed, 3000));
+    let journal = |node| config(&cluster, node).journal_dir();
+    for message in &messages {
+        deliver(&cluster.mount(1).join("inbox"), message).unwrap();
+        cluster.nodes().for_each(|node| drop(wait_until_stored(&journal(node), message)));
+    }
+    cluster.kill_together(&[1, 2, 3]).unwrap();
+    for (node, message) in cluster.nodes().zip(&messages) {
+        spoil(&journal(node), message);
+        cluster.start(node).unwrap();
+        cluster.heal(node).unwrap();
+    }
+    assert_everywhere(&cluster, "inbox", &messages.concat());
+    cluster.wait_until_healthy().unwrap();
 }

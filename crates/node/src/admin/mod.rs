@@ -72,6 +72,8 @@ pub enum Request {
     /// Says that a node will never return (R13). If a roll call does not find it, this is passed
     /// on to those who shared its volumes.
     GiveUp(NodeId),
+    /// Lets a volume whose copies have lost data go on without the writes after this position (R17).
+    AcceptLoss(VolumeId, emberfs_types::Position),
     /// Starts the daemon if it is down. The supervisor answers once the new pid is on file.
     Start,
     /// Injects a fault, if the configuration allows it. It lasts until the daemon ends.

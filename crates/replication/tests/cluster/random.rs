@@ -33,6 +33,9 @@ struct Storm {
     /// The greatest epochs that the map has forgotten in an instant, as no real restore can. Until
     /// it is past them again, nobody can tell a node with a lost disk what that has forgotten.
     forgotten: BTreeMap<VolumeId, Epoch>,
+    /// The volumes that lost a disk while another of their copies had yet to catch up for the first
+    /// time. Only those may need the operator, and even then they must lose nothing (R17).
+    short_of_copies: BTreeSet<VolumeId>,
     damaged: Vec<InodeId>,
     /// Whether copies are replaced in this run.
     has_moves: bool,
@@ -67,6 +70,7 @@ impl Storm {
             misled: BTreeSet::new(),
             bereft: None,
             forgotten: BTreeMap::new(),
+            short_of_copies: BTreeSet::new(),
             damaged: Vec::new(),
             has_moves: seed.is_multiple_of(2),
             has_full_disks: seed % 5 < 2,
@@ -164,6 +168,14 @@ impl Storm {
         if !self.has_snapshots && map.values().any(|entry| self.looks_new(entry, node)) {
             return;
         }
+        for volume in self.volumes.clone() {
+            let mut others = self.world.holders(volume).into_iter().filter(|&it| it != node);
+            let is_new = |other| {
+                let copy = self.world.image(other).journal.durable.remove(&volume);
+                copy.and_then(|it| it.charter).is_none_or(|it| !it.integrity.is_complete)
+            };
+            self.short_of_copies.extend(others.any(is_new).then_some(volume));
+        }
         self.lost_since_backup.insert(node);
         self.lost_since_restored.insert(node);
         let mut disk = self.backups.get(&node).cloned().unwrap_or(self.world.empty_disk());
@@ -260,7 +272,13 @@ impl Storm {
     fn demand_progress(&mut self) {
         let committed = |world: &World| world.oracles.values().map(|o| o.stream.len()).collect();
         // Long enough for the last straggler, and for a takeover that it provokes.
-        self.world.run(ms(16_000));
+        self.world.run(ms(8000));
+        for &volume in &self.short_of_copies {
+            for node in NODES {
+                self.world.accept_loss(node, volume);
+            }
+        }
+        self.world.run(ms(8000));
         let before: Vec<_> = committed(&self.world);
         self.world.run(ms(1000));
         let report = |world: &World| {

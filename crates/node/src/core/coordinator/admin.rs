@@ -64,6 +64,15 @@ impl Coordinator {
                 return mailboxes.tell(ShardId::of(file.volume), call);
             }
             Request::Status => Ok(Response::Status(self.status().into())),
+            Request::AcceptLoss(volume, best) => {
+                let accept = move |shard: &mut Shard| shard.engine().accept_loss(volume, best);
+                if mailboxes.ask(ShardId::of(volume), accept) {
+                    warn!(%volume, %best, "the operator accepts the loss of every later write");
+                    Ok(Response::Done)
+                } else {
+                    Err("the volume's copies have changed meanwhile; look again".into())
+                }
+            }
             Request::Activity => {
                 let busiest = mailboxes.ask(ShardId::FIRST, |shard| shard.activity().look());
                 Ok(Response::Activity(busiest))

@@ -86,12 +86,16 @@ fn a_copy_that_cannot_be_read_passes_on_the_records_that_only_it_has() {
     world.crash(A);
     world.cuts.clear();
     assert!(status(&world, B).last > status(&world, C).last);
+    // The report of a job that has begun can take three times as long as the job.
+    let hang_ends = world.now + 3 * world.node(B).job_time;
 
     expect_primary(&mut world, &[C], LEASE_TERM + ms(2000));
     assert!(status(&world, B).incomplete);
     world.node(B).job_time = ms(2);
     world.start(A);
-    world.run_until(ms(16_000), |world| !status(world, B).incomplete).unwrap();
+    world
+        .run_until(hang_ends.saturating_sub(world.now), |world| !status(world, B).incomplete)
+        .unwrap();
     world.run(ms(3000));
     expect_identical_copies(&mut world);
 }

@@ -16,7 +16,7 @@ const VOLUMES: u32 = 32;
 /// and not a byte of room.
 fn jammed(setup: Setup, holders: &[NodeId]) -> World {
     let mut world = World::unstarted(1, setup);
-    world.map.values_mut().for_each(|entry| entry.epoch = Epoch(1));
+    world.backdate(Epoch(1));
     for (first, &node) in holders.iter().enumerate() {
         let volumes = (0..setup.volumes).skip(first).step_by(holders.len()).map(VolumeId);
         let journal = &mut world.node(node).disk.journal;
@@ -197,7 +197,8 @@ fn a_replica_that_is_given_up_between_its_digest_and_its_checkpoint_is_kept_apar
     world.start(A);
     world.run(LEASE_TERM);
     world.act(C, |core, now| core.give_up_on(now, B));
-    expect_primary(&mut world, &[C], ms(1000));
+    world.run_until(ms(500), |world| world.accept_loss(C, V)).unwrap();
+    expect_primary(&mut world, &[C], ms(500));
     world.write_interval = Some(ms(5));
     world.run(ms(200));
     world.cuts.clear();

@@ -105,7 +105,7 @@ fn lay_down(world: &mut World, node: NodeId, records: impl IntoIterator<Item = R
 #[test]
 fn journals_too_full_for_an_opening_recover_from_a_power_cut() {
     let mut world = World::unstarted(1, Setup::default());
-    world.map.get_mut(&V).unwrap().epoch = Epoch(1);
+    world.backdate(Epoch(1));
     for node in FOUNDERS {
         lay_down(&mut world, node, (1..=64).map(|index| record(1, index, 960)));
         world.start(node);
@@ -118,7 +118,7 @@ fn journals_too_full_for_an_opening_recover_from_a_power_cut() {
 fn two_journals_too_full_for_an_opening_recover_once_the_third_is_given_up() {
     for told in [B, C] {
         let mut world = World::unstarted(1, Setup::default());
-        world.map.get_mut(&V).unwrap().epoch = Epoch(1);
+        world.backdate(Epoch(1));
         for node in [B, C] {
             lay_down(&mut world, node, (1..=64).map(|index| record(1, index, 960)));
             world.start(node);
@@ -131,7 +131,7 @@ fn two_journals_too_full_for_an_opening_recover_once_the_third_is_given_up() {
 #[test]
 fn an_old_disk_cannot_bring_back_a_rival_to_a_committed_record() {
     let mut world = World::unstarted(1, Setup::default());
-    world.map.get_mut(&V).unwrap().epoch = Epoch(3);
+    world.backdate(Epoch(3));
     let stream: Vec<_> = (1..=5).map(|index| record(1, index, 8)).collect();
     for record in &stream {
         world.oracles.get_mut(&V).unwrap().witness(print(record));
@@ -149,7 +149,7 @@ fn an_old_disk_cannot_bring_back_a_rival_to_a_committed_record() {
 #[test]
 fn a_primary_that_forgot_the_snapshot_it_was_exporting_makes_it_again() {
     let mut world = World::unstarted(1, Setup::default());
-    world.map.get_mut(&V).unwrap().epoch = Epoch(1);
+    world.backdate(Epoch(1));
     let stream: Vec<_> = (1..=20).map(|index| record(1, index, 8)).collect();
     for record in &stream {
         world.oracles.get_mut(&V).unwrap().witness(print(record));
@@ -190,4 +190,33 @@ fn two_empty_copies_do_not_found_a_volume_that_one_of_them_knows_has_begun() {
     world.start(A);
     expect_primary(&mut world, &[A], LEASE_TERM + ms(500));
     expect_identical_copies(&mut world);
+}
+
+#[test]
+fn a_volume_whose_copies_have_lost_data_waits_for_the_operator() {
+    for (victims, keeps_journal) in [(&[A, B][..], false), (&FOUNDERS, false), (&FOUNDERS, true)] {
+        let mut world = running();
+        world.run(ms(5000));
+        world.each(World::crash);
+        for &node in victims {
+            let mut disk = world.empty_disk();
+            if keeps_journal {
+                disk.journal = world.image(node).journal;
+            }
+            world.replace_disk(node, disk);
+        }
+        // A restart does not make them forget.
+        for _ in 0..2 {
+            world.each(World::crash);
+            world.each(World::start);
+            world.run(ms(10_000));
+            assert_eq!(world.primary(V), None);
+            let Some(WaitingFor::Loss(loss)) = status(&world, C).waiting_for else { panic!() };
+            assert_eq!(loss.nodes, victims);
+        }
+        let kept = status(&world, C).last.index.0 as usize;
+        world.oracles.get_mut(&V).unwrap().stream.truncate(kept);
+        assert!(world.accept_loss(C, V));
+        expect_primary(&mut world, &FOUNDERS, ms(1000));
+    }
 }

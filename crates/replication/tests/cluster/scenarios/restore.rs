@@ -144,7 +144,16 @@ fn a_snapshot_from_before_a_volumes_first_start_does_not_start_it_again() {
     world.restore_snapshot(&backup);
     world.start(B);
     world.start(C);
-    expect_to_wait_for_the_operator(&mut world, C);
+    expect_no_primary(&mut world);
+    assert_eq!(status(&world, C).waiting_for, Some(WaitingFor::Confirmation));
+    world.each(World::start);
+    world.confirm_map();
+    // `C` never had the volume, and cannot tell that from having lost it as `B` has.
+    expect_no_primary(&mut world);
+    assert!(world.accept_loss(C, V));
+    expect_primary(&mut world, &[A], ms(1000));
+    world.run(ms(1000));
+    expect_identical_copies(&mut world);
 }
 
 #[test]
@@ -180,7 +189,9 @@ fn a_fork_that_two_lost_disks_allow_does_not_dismiss_the_true_copies() {
     for node in FOUNDERS {
         world.start(node);
     }
-    world.run(ms(25_000));
+    world.run(ms(5000));
+    assert!(world.accept_loss(C, V));
+    world.run(ms(20_000));
     let held = world.node(D).disk.store.now[&V].prints.len();
     assert!(fork < held && held < world.oracles[&V].stream.len());
 
@@ -352,6 +363,7 @@ fn a_node_that_was_given_up_and_returns_with_records_of_its_own_is_kept_apart() 
     assert!(abandoned.len() > kept as usize);
     world.oracles.get_mut(&V).unwrap().stream.truncate(kept as usize);
     world.act(C, |core, now| core.give_up_on(now, A));
+    assert!(world.accept_loss(C, V));
     expect_primary(&mut world, &[C], ms(1000));
     world.run(ms(20));
 

@@ -5,10 +5,10 @@ mod shell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use emberfs_replication::{Config, Message, Notice, Replicator, VolumeStatus};
+use emberfs_replication::{Config, Message, Notice, Replicator, VolumeStatus, WaitingFor};
 use emberfs_types::{
-    Damage, Epoch, Event, Incarnation, Index, InodeId, Instant, JournalMark, MapEvent, MapRequest,
-    NodeId, Placement, StoreEvent, StoreJob, VolumeId,
+    Charter, Damage, Epoch, Event, Incarnation, Index, InodeId, Instant, Integrity, JournalMark,
+    MapEvent, MapRequest, NodeId, Placement, Roster, StoreEvent, StoreJob, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -365,6 +365,27 @@ impl World {
             state.entry(volume).or_default().damaged.insert(file);
         }
         self.scrub(id);
+    }
+
+    /// Makes a cluster that has never run look as if its founders had, up to this epoch.
+    pub fn backdate(&mut self, epoch: Epoch) {
+        self.map.values_mut().for_each(|entry| entry.epoch = epoch);
+        let integrity = Integrity { is_complete: true, ..Integrity::default() };
+        for placement in self.map.clone().into_values() {
+            let (volume, roster) = (placement.volume, Roster::from(&placement));
+            let charter = Charter { placement, roster, breaches: Vec::new(), integrity };
+            for node in FOUNDERS {
+                let copy = self.node(node).disk.journal.durable.entry(volume).or_default();
+                copy.charter = Some(Box::new(charter.clone()));
+            }
+        }
+    }
+
+    /// Does what `emberfs accept-loss` does, and says whether the volume was waiting for it.
+    pub fn accept_loss(&mut self, id: NodeId, volume: VolumeId) -> bool {
+        let waiting_for = self.status(id, volume).and_then(|copy| copy.waiting_for);
+        let Some(WaitingFor::Loss(loss)) = waiting_for else { return false };
+        self.act(id, |core, now| core.accept_loss(now, volume, loss.best)) == Some(true)
     }
 
     pub fn set_jammed(&mut self, id: NodeId, is_jammed: bool) {

@@ -1,0 +1,99 @@
+//! Keeps a volume from restarting empty or older than it was (R17), and repairs damaged logs (R18).
+//!
+//! Recovery takes the most advanced of all copies, which is right only if at most one of them has
+//! lost data. So each copy keeps an [`Integrity`] in its journal. An empty disk has none, and a copy
+//! gets one only by catching up. Recovery needs a majority that has lost nothing which the winner
+//! lacks. Without one, the volume waits for the disks to return or the operator to accept the loss.
+//!
+//! A copy with damaged records in its journal usually knows where its log ended. While there is no
+//! primary, the others send it the records that it lacks, so three damaged logs can yield a whole one.
+
+use emberfs_types::{Index, Integrity, NodeId, Position, Record, StoredCopy};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Cx;
+use crate::copy::{Role, VolumeCopy};
+use crate::log::Log;
+use crate::message::{Standing, Topic};
+use crate::ship::BATCH;
+
+/// Too many copies have lost data for recovery to know that it has every confirmed write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The nodes whose copies are empty, damaged or given up.
+    pub nodes: Vec<NodeId>,
+    /// The node that has the most left.
+    pub best_node: NodeId,
+    /// Where that node's copy ends. Accepting the loss gives up every later write.
+    pub best: Position,
+}
+
+/// Corrects what the journal says by what the node has found on its disks.
+pub(crate) fn recover(mut integrity: Integrity, log: &Log, stored: StoredCopy) -> Integrity {
+    let has_lost_store = integrity.has_checkpoint && stored.digested.index == Index(0);
+    let has_old_store = log.has_detached() && integrity.damaged_through.is_none();
+    integrity.is_complete &= !has_lost_store && !has_old_store;
+    integrity
+}
+
+impl VolumeCopy {
+    pub fn set_integrity(&mut self, integrity: Integrity) {
+        if std::mem::replace(&mut self.integrity, integrity) != integrity {
+            self.keep_charter();
+        }
+    }
+
+    /// This copy has all that it has ever acknowledged, or all of it that was committed.
+    pub fn mark_complete(&mut self) {
+        self.log.drop_detached();
+        let has_checkpoint = self.area.durable > Index(0);
+        self.set_integrity(Integrity { is_complete: true, has_checkpoint, damaged_through: None });
+    }
+
+    /// The last position that this copy may ever have acknowledged, if it can tell.
+    pub fn high_water_mark(&self) -> Option<Position> {
+        let Integrity { is_complete, damaged_through, .. } = self.integrity;
+        is_complete.then(|| self.log.last().max(damaged_through.unwrap_or_default()))
+    }
+
+    /// The loss that the operator would have to accept, if nothing else keeps the volume waiting.
+    pub fn loss(&self, cx: &Cx<'_>) -> Option<Loss> {
+        self.takeover.seekers().next()?;
+        let own = self.standing(cx);
+        let accepting = Standing { accepted_loss: Some(Position::default()), ..own.clone() };
+        if self.is_agreed(cx, &own) || !self.is_agreed(cx, &accepting) {
+            return None;
+        }
+        let all = self.takeover.seekers().chain([(cx.config.node, &own)]);
+        let (best, best_node) = all.clone().map(|(node, it)| (it.last, node)).max()?;
+        let is_whole = |copy: &NodeId| {
+            all.clone().any(|(node, standing)| node == *copy && standing.has_lost_nothing(best))
+        };
+        let nodes = self.roster.copies.iter().copied().filter(|copy| !is_whole(copy)).collect();
+        Some(Loss { nodes, best_node, best })
+    }
+
+    /// Sends a copy that is seeking a primary the next records that it may have lost.
+    pub fn offer_records(&self, cx: &mut Cx<'_>, node: NodeId, standing: &Standing) {
+        if standing.high_water_mark > Some(standing.last) {
+            let records = self.log.continuation(standing.last, BATCH);
+            if !records.is_empty() {
+                cx.send(node, self.volume, Topic::LostRecords(standing.last, records));
+            }
+        }
+    }
+
+    pub fn handle_lost_records(&mut self, cx: &Cx<'_>, after: Position, mut records: Vec<Record>) {
+        let Some(end) = self.integrity.damaged_through else { return };
+        if !matches!(self.role, Role::Waiting) || after != self.log.last() {
+            return;
+        }
+        while self.log.last() < end && !records.is_empty() {
+            for record in records.into_iter().take_while(|record| record.position <= end) {
+                self.log.push(record, cx.now);
+            }
+            records = self.log.continuation(self.log.last(), u64::MAX);
+            records.retain(|record| record.position <= end);
+        }
+    }
+}
