@@ -40,6 +40,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Full journals: no deadlock, and no node left waiting](full-journals.md)
 - [The primary's view of a volume](volume-tail.md)
 - [The shared area: where the contents of files live](shared-area.md)
+- [Cleaning segments](cleaning.md)
 - [Figures for takeover, rejoin and a hot file](takeover-figures.md)
 
 ## The fleet

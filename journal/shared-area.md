@@ -109,7 +109,6 @@ disk, and 24 runs of 24 passed.
 
 ## Limits
 
-- Blobs do not name their owners, so emptying segments walks every extent row of the node. That is
-  put off until it frees a sixteenth of the store, or space is low. It was not measured beyond a few GB.
+- Emptying a segment used to walk every extent row of the node. See [cleaning.md](cleaning.md).
 - The scrub reads through the page cache, and starts from the beginning when the node does.
 - Removing a huge file takes bounded memory, but digestion waits while its rows are scanned.

@@ -12,7 +12,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use emberfs_store::{Address, Batch, Fault, GROUP_PREFIX, Glance, MEDIUM_KEYS, Medium, Rows, View};
+use emberfs_store::{
+    Address, Batch, Fault, GROUP_PREFIX, Glance, MEDIUM_KEYS, Medium, Owner, Rows, View,
+};
 use emberfs_types::Damage;
 use rocksdb::perf::{PerfContext, PerfMetric};
 use rocksdb::properties::{self, PropName};
@@ -21,7 +23,7 @@ use rocksdb::{DB, DBRawIterator, ErrorKind, ReadOptions, WriteBatch, WriteOption
 use crate::config::{Config, Sizes, index_options};
 use crate::glance::InMemory;
 use crate::segments::{Pin, Segments, Usage};
-use crate::{OpenError, lock, sys};
+use crate::{OpenError, lock, summary, sys};
 
 /// So many tombstones cost a scan some hundreds of microseconds.
 const CLUTTER: u64 = 1024;
@@ -91,7 +93,17 @@ impl Disk {
 
     /// Gives back what a crash left behind. Only for a store whose format is known.
     pub(crate) fn tidy(&self) -> io::Result<()> {
-        self.0.segments.trim(&self.0.segments.list()?, &lock(&self.0.table).usage)
+        let (found, table) = (self.0.segments.list()?, lock(&self.0.table));
+        let unused: Vec<_> =
+            found.iter().copied().filter(|it| !table.usage.contains_key(it)).collect();
+        // This must not stop a start on a full disk. A summary that stays behind only wastes room.
+        _ = summary::deletion(&self.0.index, &unused).map(|rows| self.0.write(rows));
+        self.0.segments.trim(&found, &table.usage)
+    }
+
+    /// The owners of every blob that was written to a segment.
+    pub(crate) fn owners(&self, segment: u64) -> Result<Vec<Owner>, Damage> {
+        summary::read(&self.0.index, segment)
     }
 
     pub(crate) fn segments(&self) -> &Segments {
@@ -153,19 +165,20 @@ impl Medium for Disk {
 
     fn batch(&self) -> impl Batch {
         let start = lock(&self.0.table).tail;
-        let (rows, blobs, freed) = Default::default();
-        Draft { open: &self.0, rows, blobs, freed, start, end: start }
+        let (rows, blobs, owners, freed) = Default::default();
+        Draft { open: &self.0, rows, blobs, owners, freed, start, end: start }
     }
 
     fn make_durable(&self) -> Result<(), Fault> {
-        let mut empty = self.closed_segments();
-        empty.retain(|(_, usage)| usage.used == 0);
+        let closed = self.closed_segments().into_iter();
+        let empty: Vec<_> = closed.filter(|(_, usage)| usage.used == 0).map(|(id, _)| id).collect();
         // After a full disk has stopped RocksDB, it spends a second on refusing each flush that was
-        // asked of it, and resumes only when there are none. An empty write is refused at no cost.
-        self.0.write(WriteBatch::default())?;
+        // asked of it, and resumes only when there are none. A write is refused at no cost, so this
+        // one comes first, even if it is empty.
+        self.0.write(summary::deletion(&self.0.index, &empty)?)?;
         self.0.index.flush().map_err(|error| fault(&error))?;
         let mut table = lock(&self.0.table);
-        let empty = empty.into_iter().filter_map(|(id, _)| table.usage.remove(&id).map(|_| id));
+        let empty = empty.into_iter().filter_map(|id| table.usage.remove(&id).map(|_| id));
         self.0.segments.retire(empty.collect());
         Ok(())
     }
@@ -294,6 +307,7 @@ struct Draft<'a> {
     open: &'a Open,
     rows: WriteBatch,
     blobs: Vec<Bytes>,
+    owners: Vec<Owner>,
     /// By segment.
     freed: BTreeMap<u64, u64>,
     start: Address,
@@ -317,10 +331,11 @@ impl Batch for Draft<'_> {
         self.rows.delete_range(keys.start, keys.end);
     }
 
-    fn store(&mut self, blob: Bytes) -> Address {
+    fn store(&mut self, blob: Bytes, owner: Owner) -> Address {
         let address = self.end;
         self.end.offset += blob.len() as u64;
         self.blobs.push(blob);
+        self.owners.push(owner);
         address
     }
 
@@ -334,6 +349,7 @@ impl Batch for Draft<'_> {
             _ => panic!("cannot write a segment of the shared area: {error}"),
         })?;
 
+        summary::add(&mut self.rows, self.start, &self.owners);
         let changed = self.changed_usage()?;
         for (&segment, usage) in &changed {
             if usage.used == 0 {

@@ -9,6 +9,7 @@
 //! This is the only crate that knows of RocksDB. The core thread only ever peeks through a [`Reader`]
 //! and uses the queues of a [`Service`], and so never waits for the disk.
 
+mod cleaner;
 mod config;
 mod disk;
 mod glance;
@@ -17,6 +18,7 @@ mod lanes;
 mod segments;
 mod service;
 mod space;
+mod summary;
 mod surveys;
 mod sys;
 mod writeback;

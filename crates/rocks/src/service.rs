@@ -54,6 +54,8 @@ pub struct Counters {
     pub scrubbed_bytes: u64,
     /// Moved out of segments so that those could be deleted.
     pub relocated_bytes: u64,
+    /// Read in order to do that, including the rows that were searched.
+    pub cleaner_read_bytes: u64,
     /// Times that damage was met.
     pub damage_found: u64,
     /// Times that a job had to wait for room on the disk.

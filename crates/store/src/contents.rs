@@ -101,8 +101,12 @@ impl Contents {
         for (&offset, Piece { stamp, bytes }) in &self.pieces {
             for start in (0..bytes.len()).step_by(EXTENT_MAX) {
                 let end = bytes.len().min(start + EXTENT_MAX);
-                let key = key::extent(volume, inode, offset + end as u64);
-                Extent::put(batch, &key, *stamp, &bytes.slice(start..end));
+                Extent::put(
+                    batch,
+                    (volume, inode, offset + start as u64),
+                    *stamp,
+                    &bytes.slice(start..end),
+                );
             }
         }
         Ok(())

@@ -11,7 +11,7 @@ use emberfs_types::{Damage, Index, InodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::key::{self, Key};
-use crate::{Address, Batch, View};
+use crate::{Address, Batch, Owner, View};
 
 /// The largest blob, and so the most that is read to check one byte.
 pub const EXTENT_MAX: usize = 64 << 10;
@@ -39,19 +39,33 @@ enum Blob<'a> {
 }
 
 impl<'a> Extent<'a> {
-    /// Adds an extent that holds `bytes` under `key`.
-    pub fn put(batch: &mut impl Batch, key: &[u8], stamp: Index, bytes: &'a Bytes) {
-        let extent = Self::store(batch, stamp, bytes);
-        batch.put(key, &key::encode(&extent));
+    /// Adds an extent that holds `bytes`, at an offset of a file.
+    pub fn put(
+        batch: &mut impl Batch,
+        at: (VolumeId, InodeId, u64),
+        stamp: Index,
+        bytes: &'a Bytes,
+    ) {
+        let extent = Self::store(batch, at, stamp, bytes);
+        let (volume, inode, offset) = at;
+        batch.put(&key::extent(volume, inode, offset + bytes.len() as u64), &key::encode(&extent));
     }
 
-    /// Stores `bytes`. The batch must also get a row that holds the extent.
-    pub fn store(batch: &mut impl Batch, stamp: Index, bytes: &'a Bytes) -> Self {
+    /// Stores `bytes` for an offset of a file. The batch must also get a row that holds the extent.
+    pub fn store(
+        batch: &mut impl Batch,
+        (volume, inode, offset): (VolumeId, InodeId, u64),
+        stamp: Index,
+        bytes: &'a Bytes,
+    ) -> Self {
         let len = bytes.len() as u32;
         let blob = if bytes.len() <= INLINE_MAX {
             Blob::Inline(bytes)
         } else {
-            Blob::Stored { address: batch.store(bytes.clone()), len }
+            Blob::Stored {
+                address: batch.store(bytes.clone(), Owner { volume, inode, offset, len }),
+                len,
+            }
         };
         Self { stamp, skip: 0, len, checksum: crc_fast::crc32_iscsi(bytes), blob }
     }

@@ -28,6 +28,8 @@ pub const GROUP_PREFIX: usize = 14;
 
 /// Keys that start with this byte are left to the medium.
 pub const MEDIUM_KEYS: u8 = b'm';
+/// So are these, which it may use to remember the owners of blobs.
+pub const SUMMARY_KEYS: u8 = b'o';
 
 pub const FORMAT: &[u8] = b"f";
 pub const COPIES: Range<&[u8]> = b"c"..b"d";

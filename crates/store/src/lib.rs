@@ -6,7 +6,8 @@
 //! - A [`Reader`] answers queries: the core's from memory, and others from the disk.
 //! - The [`Writer`] digests and imports. There is one, and only it changes the medium.
 //! - [`Exports`] describe snapshots to copies that are behind.
-//! - A [`Sweep`] walks everything a step at a time, to scrub it or to empty a segment.
+//! - A [`Sweep`] walks everything a step at a time, to scrub it. A [`Step`] can also find what to
+//!   move out of a segment.
 //! - A [`Survey`] sums up a copy, to compare it with another.
 //!
 //! A [`Worker`] runs them one job after another; a node gives them threads of their own.
@@ -31,8 +32,8 @@ mod writer;
 
 pub use export::Exports;
 pub use extent::INLINE_MAX;
-pub use key::{GROUP_PREFIX, MEDIUM_KEYS};
-pub use medium::{Address, Batch, Fault, Glance, Medium, Rows, View};
+pub use key::{GROUP_PREFIX, MEDIUM_KEYS, SUMMARY_KEYS};
+pub use medium::{Address, Batch, Fault, Glance, Medium, Owner, Rows, View};
 pub use memory::Memory;
 pub use reader::Reader;
 pub use survey::{Difference, Survey};

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use emberfs_types::Damage;
+use emberfs_types::{Damage, InodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 /// Where a medium put a blob.
@@ -16,6 +16,16 @@ pub struct Address {
     pub segment: u64,
     /// The blob's first byte there.
     pub offset: u64,
+}
+
+/// The bytes of a file that a blob was stored for. Every extent that ever points into the blob lies
+/// within them, because bytes never move to another offset or another file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Owner {
+    pub(crate) volume: VolumeId,
+    pub(crate) inode: InodeId,
+    pub(crate) offset: u64,
+    pub(crate) len: u32,
 }
 
 /// Why a change was not made.
@@ -91,8 +101,8 @@ pub trait Batch {
     /// Removes many rows. Cheap to write, but a burden on later reads: use it rarely.
     fn delete_range(&mut self, keys: Range<&[u8]>);
 
-    /// Adds a blob, all of whose bytes are in use.
-    fn store(&mut self, blob: Bytes) -> Address;
+    /// Adds a blob, all of whose bytes are in use. A medium that moves blobs remembers their owners.
+    fn store(&mut self, blob: Bytes, owner: Owner) -> Address;
 
     /// Says that this many more of a blob's bytes are out of use. When all are, it may go.
     fn free(&mut self, address: Address, bytes: u32);

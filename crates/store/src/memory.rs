@@ -11,7 +11,7 @@ use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 
 use crate::extent::Extent;
 use crate::key::{self, Key};
-use crate::{Address, Batch, Fault, Glance, Medium, Rows, View};
+use crate::{Address, Batch, Fault, Glance, Medium, Owner, Rows, View};
 
 /// A disk in memory. Its clones are the same disk; see [`Self::fork`].
 #[derive(Clone, Default)]
@@ -29,8 +29,8 @@ pub struct State {
     rows: Map<Key, Bytes>,
     /// The rows that have been replaced, and so may not be retracted.
     replaced: Set<Key>,
-    /// Each blob is a segment of its own. Beside it is how many of its bytes are in use.
-    blobs: Map<u64, (Bytes, u32)>,
+    /// Each blob is a segment of its own. Beside it are how many of its bytes are in use, and its owner.
+    blobs: Map<u64, (Bytes, u32, Owner)>,
     blobs_made: u64,
     damaged: bool,
 }
@@ -76,7 +76,12 @@ impl Memory {
     /// How many rows there are, and how many bytes of blobs are in use.
     pub fn usage(&self) -> (usize, u64) {
         let now = self.snapshot();
-        (now.rows.size(), now.blobs.values().map(|&(_, used)| u64::from(used)).sum())
+        (now.rows.size(), now.blobs.values().map(|&(_, used, _)| u64::from(used)).sum())
+    }
+
+    /// The owners of the blobs that are in use.
+    pub fn owners(&self) -> Vec<Owner> {
+        self.snapshot().blobs.values().map(|&(.., owner)| owner).collect()
     }
 
     fn disk(&self) -> MutexGuard<'_, Disk> {
@@ -144,7 +149,7 @@ impl View for State {
     }
 
     fn load(&self, address: Address, into: &mut [u8]) -> bool {
-        self.blobs.get(&address.segment).map(|(blob, _)| into.copy_from_slice(blob)).is_some()
+        self.blobs.get(&address.segment).map(|(blob, ..)| into.copy_from_slice(blob)).is_some()
     }
 }
 
@@ -200,15 +205,15 @@ impl Batch for Draft<'_> {
         }
     }
 
-    fn store(&mut self, blob: Bytes) -> Address {
+    fn store(&mut self, blob: Bytes, owner: Owner) -> Address {
         let (segment, used) = (self.state.blobs_made, blob.len() as u32);
         self.state.blobs_made += 1;
-        self.state.blobs.insert_mut(segment, (blob, used));
+        self.state.blobs.insert_mut(segment, (blob, used, owner));
         Address { segment, offset: 0 }
     }
 
     fn free(&mut self, address: Address, bytes: u32) {
-        let (_, used) = self.state.blobs.get_mut(&address.segment).expect("the blob is in use");
+        let (_, used, _) = self.state.blobs.get_mut(&address.segment).expect("the blob is in use");
         *used = used.checked_sub(bytes).expect("a byte is freed once");
         if *used == 0 {
             self.state.blobs.remove_mut(&address.segment);

@@ -37,7 +37,7 @@ pub struct Stored {
 impl Parcel {
     /// Adds a chunk to `batch`, as parcels numbered from `first` on. Returns the next number.
     pub fn pack(batch: &mut impl Batch, body: Body, first: u64) -> u64 {
-        let mut items = body.items.into_iter().map(|item| store(batch, item));
+        let mut items = body.items.into_iter().map(|item| store(batch, body.volume, item));
         let next_few = || Some(items.by_ref().take(ITEMS_PER_BATCH).collect::<Vec<_>>());
         let lots = std::iter::from_fn(next_few).take_while(|items| !items.is_empty());
         let parcels: Vec<_> = lots.map(Self::Items).chain(body.notes.map(Self::Notes)).collect();
@@ -87,13 +87,13 @@ impl Parcel {
     }
 }
 
-fn store(batch: &mut impl Batch, item: Item<Run>) -> Item<Stored> {
+fn store(batch: &mut impl Batch, volume: VolumeId, item: Item<Run>) -> Item<Stored> {
     match item {
         Item::Absent(inodes) => Item::Absent(inodes),
         Item::Directory { id, row, listing } => Item::Directory { id, row, listing },
         Item::File { id, row, holes, extents } => {
             let store = |run: &Run| {
-                let extent = Extent::store(batch, run.stamp, &run.bytes);
+                let extent = Extent::store(batch, (volume, id, run.offset), run.stamp, &run.bytes);
                 let row = key::encode(&if run.is_damaged { extent.spoiled() } else { extent });
                 Stored { span: run.offset..run.offset + run.bytes.len() as u64, row: row.into() }
             };

@@ -1,19 +1,19 @@
-//! A walk over every volume in bounded steps, holding nothing in between but a key.
+//! Reading the store in bounded steps, holding no view in between.
 //!
-//! It serves the scrub, which reads everything to find damage before a client does, and the
-//! cleaning of segments. Blobs do not say whose they are, so the way to empty a segment is to look
-//! for the extents that point into it. One walk serves any number of segments, and finds their
-//! extents in file order, so that what is moved also ends up together.
+//! The scrub walks every volume, to find damage before a client does. The segment cleaner visits only
+//! the files that wrote to one segment, to find the extents that still point into it.
 
 use bytes::Bytes;
 use emberfs_types::Damage;
 
 use crate::extent::Extent;
-use crate::key::{self, Key, Table};
-use crate::{Address, Rows, View};
+use crate::key::{self, Key};
+use crate::{Address, Owner, Rows, View};
 
 /// The least that a row counts for, so that a step that loads nothing is bounded too.
 const ROW_COST: usize = 64;
+/// What finding the first row of a range counts for.
+const SEEK_COST: usize = 1024;
 
 /// How far a walk has got.
 #[derive(Clone, Debug, Default)]
@@ -51,51 +51,17 @@ impl Move {
 impl Sweep {
     /// Checks about `budget` bytes more.
     pub fn scrub(&mut self, view: &impl View, budget: usize) -> Step {
-        self.step(view, budget, |step, key, value| {
-            if key::is_extent(key) {
-                step.load(view, key, &Extent::parse(key, value)?.1)?;
-            }
-            Ok(None)
-        })
-    }
-
-    /// Looks through about `budget` bytes more for extents whose blobs are `leaving`.
-    pub fn gather(
-        &mut self,
-        view: &impl View,
-        budget: usize,
-        leaving: impl Fn(Address) -> bool,
-    ) -> Step {
-        self.step(view, budget, |step, key, value| {
-            if !key::is_extent(key) {
-                return Ok(Some(key::table(key::volume_of(key)?, Table::Extents)));
-            }
-            let (_, extent) = Extent::parse(key, value)?;
-            if extent.address().is_some_and(&leaving)
-                && let Some(bytes) = step.load(view, key, &extent)?
-            {
-                step.moves.push(Move { key: key.into(), value: value.to_vec(), bytes });
-            }
-            Ok(None)
-        })
-    }
-
-    /// Shows rows to `visit`, which may end the step by naming a later key to go on from.
-    fn step(
-        &mut self,
-        view: &impl View,
-        budget: usize,
-        mut visit: impl FnMut(&mut Step, &[u8], &[u8]) -> Result<Option<Key>, Damage>,
-    ) -> Step {
         let start = self.next.take().unwrap_or_else(|| key::VOLUMES.start.into());
         let mut rows = view.scan(&start[..]..key::VOLUMES.end);
         let mut step = Step::default();
         let mut walk = || {
             while let Some((key, value)) = rows.next()? {
                 step.bytes += ROW_COST.max(value.len());
-                let skip = visit(&mut step, key, value)?;
-                if skip.is_some() || step.bytes >= budget {
-                    return Ok(Some(skip.unwrap_or_default().max(key::following(key))));
+                if key::is_extent(key) {
+                    step.load(view, key, &Extent::parse(key, value)?.1)?;
+                }
+                if step.bytes >= budget {
+                    return Ok(Some(key::following(key)));
                 }
             }
             Ok(None)
@@ -111,6 +77,50 @@ impl Sweep {
 }
 
 impl Step {
+    /// Takes owners until about `budget` bytes have been read, and finds those of their extents
+    /// whose blobs are `leaving`.
+    pub fn gather(
+        view: &impl View,
+        owners: &mut impl Iterator<Item = Owner>,
+        budget: usize,
+        leaving: impl Fn(Address) -> bool,
+    ) -> Self {
+        let mut step = Self::default();
+        while step.bytes < budget && !step.ended {
+            match owners.next().map(|owner| step.gather_one(view, owner, &leaving)) {
+                Some(searched) => step.damage.extend(searched.err()),
+                None => step.ended = true,
+            }
+        }
+        step.damage.dedup();
+        // Bytes that were written twice have two owners, and must be moved only once.
+        step.moves.sort_by(|a, b| a.key.cmp(&b.key));
+        step.moves.dedup_by(|a, b| a.key == b.key);
+        step
+    }
+
+    fn gather_one(
+        &mut self,
+        view: &impl View,
+        Owner { volume, inode, offset, len }: Owner,
+        leaving: impl Fn(Address) -> bool,
+    ) -> Result<(), Damage> {
+        let after = |end| key::following(&key::extent(volume, inode, end));
+        let keys = after(offset)..after(offset + u64::from(len));
+        let mut rows = view.scan(key::borrow(&keys));
+        self.bytes += SEEK_COST;
+        while let Some((key, value)) = rows.next()? {
+            self.bytes += ROW_COST;
+            let (_, extent) = Extent::parse(key, value)?;
+            if extent.address().is_some_and(&leaving)
+                && let Some(bytes) = self.load(view, key, &extent)?
+            {
+                self.moves.push(Move { key: key.into(), value: value.to_vec(), bytes });
+            }
+        }
+        Ok(())
+    }
+
     fn load(
         &mut self,
         view: &impl View,

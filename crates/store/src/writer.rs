@@ -19,7 +19,7 @@ use crate::stage::{ITEMS_PER_BATCH, Parcel};
 use crate::{Batch, Fault, Medium, Move, Reader, Rows, View, import, key};
 
 /// The version of the layout of rows, and of chunks.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 
 /// A step of unstaging costs about as much as a digest, so that other volumes get their turns.
 const PARCELS_PER_STEP: usize = 4;
@@ -213,9 +213,10 @@ impl<M: Medium> Writer<M> {
             let (view, mut batch) = (this.medium.view(), this.medium.batch());
             for Move { key, value, bytes } in moves {
                 if view.get(key, |now| now == value)? == Some(true) {
-                    let (_, extent) = Extent::parse(key, value)?;
+                    let (span, extent) = Extent::parse(key, value)?;
+                    let at = (key::volume_of(key)?, key::inode_of(key)?, span.start);
                     extent.free(&mut batch, bytes.len() as u64);
-                    Extent::put(&mut batch, key, extent.stamp, bytes);
+                    Extent::put(&mut batch, at, extent.stamp, bytes);
                 }
             }
             batch.commit()

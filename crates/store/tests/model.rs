@@ -3,7 +3,7 @@
 mod support;
 
 use emberfs_store::Medium;
-use emberfs_store::{Memory, Sweep, Worker, Writer};
+use emberfs_store::{Memory, Move, Step, Worker, Writer};
 use emberfs_types::{Index, Staged, StoreEvent, StoreJob, StoredCopy, Wanted};
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
@@ -156,12 +156,16 @@ proptest! {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let mut history = History::random(rng, 120);
         let disk = Memory::new();
-        let (mut writer, mut sweep) = (Writer::open(disk.clone()).unwrap(), Sweep::default());
+        let mut writer = Writer::open(disk.clone()).unwrap();
         for records in history.records.chunks(4) {
-            let step = sweep.gather(&disk.snapshot(), 100_000, |address| address.segment % 3 > 0);
+            let (view, owners) = (disk.snapshot(), &mut disk.owners().into_iter());
+            let step = Step::gather(&view, owners, usize::MAX, |address| address.segment % 3 > 0);
             writer.digest(VOLUME, records).unwrap();
             writer.relocate(&step.moves).unwrap();
         }
+        // However its blob has been cut up, every stored byte is found from the blob's owner.
+        let all = Step::gather(&disk.snapshot(), &mut disk.owners().into_iter(), usize::MAX, |_| true);
+        assert_eq!(all.moves.iter().map(Move::bytes).sum::<u64>(), disk.usage().1);
         let copy = Copy { worker: Worker::open(disk.clone()).unwrap(), disk };
         copy.check(&history);
         copy.check_nothing_leaks(&mut history, rng);

@@ -1,0 +1,103 @@
+//! The segment cleaner: it moves the live bytes out of a segment, so that the segment can be deleted.
+//!
+//! Cleaning starts when garbage exceeds 3/8 of the live data, and always takes the emptiest segment.
+//! That keeps the segments at about 1.4 times the live data. If files are removed uniformly at
+//! random, which is the worst case, the cleaner then writes about one byte for each that it frees.
+//!
+//! The segment's [summary](crate::summary) names the files to look at, so the work depends on the
+//! size of a segment and not on the size of the store.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use emberfs_store::{Address, Medium, Move, Owner, Step};
+use emberfs_types::StoreEvent;
+
+use crate::janitor::{STEP, TICK, keep_house, report, succeeded};
+use crate::lock;
+use crate::segments::Usage;
+use crate::service::Shared;
+
+/// A segment is worth cleaning if one part in so many of it is garbage: usually, and while space is
+/// tight.
+const GARBAGE_SHARE: u64 = 4;
+const TIGHT_GARBAGE_SHARE: u64 = 16;
+
+/// How long a segment is passed over after it could not be emptied, as when it holds a damaged file
+/// or what an import has staged.
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Cleaner {
+    /// The segments that are being passed over, and until when.
+    postponed: BTreeMap<u64, Instant>,
+}
+
+impl Cleaner {
+    /// Cleans the emptiest segment if that is due, and says whether it was.
+    pub fn clean_one(&mut self, shared: &Shared, is_tight: bool) -> bool {
+        let (segment_bytes, room) = {
+            let gauge = lock(&shared.gauge);
+            (gauge.sizes.segment, gauge.free() / 2)
+        };
+        self.postponed.retain(|_, until| *until > Instant::now());
+        let is_possible =
+            |(id, usage): &(u64, Usage)| usage.used <= room && !self.postponed.contains_key(id);
+        let candidates = candidates(shared.disk.closed_segments(), segment_bytes, is_tight);
+        let Some((victim, _)) = candidates.into_iter().find(is_possible) else { return false };
+
+        match shared.disk.owners(victim) {
+            Err(damage) => shared.report(StoreEvent::Damaged(damage)),
+            Ok(owners) => relocate(shared, victim, owners, is_tight),
+        }
+        // If it is now empty, it is no longer a candidate anyway.
+        self.postponed.insert(victim, Instant::now() + RETRY_AFTER);
+        true
+    }
+}
+
+/// The segments that are worth cleaning now, emptiest first.
+fn candidates(
+    mut closed: Vec<(u64, Usage)>,
+    segment_bytes: u64,
+    is_tight: bool,
+) -> Vec<(u64, Usage)> {
+    closed.retain(|(_, usage)| usage.used > 0);
+    let live: u64 = closed.iter().map(|(_, usage)| usage.used).sum();
+    let garbage: u64 = closed.iter().map(|(_, usage)| usage.garbage()).sum();
+    if !is_tight && garbage <= segment_bytes.max(live / 8 * 3) {
+        return Vec::new();
+    }
+    let share = if is_tight { TIGHT_GARBAGE_SHARE } else { GARBAGE_SHARE };
+    closed.retain(|(_, usage)| usage.garbage() >= usage.len / share);
+    closed.sort_by_key(|(_, usage)| usage.used * 1024 / usage.len);
+    closed
+}
+
+/// Moves the owners' extents out of a segment, a step at a time, unless a step fails.
+fn relocate(shared: &Shared, segment: u64, owners: Vec<Owner>, mut is_tight: bool) {
+    let (mut owners, mut kept_house) = (owners.into_iter(), Instant::now());
+    let leaving = |address: Address| address.segment == segment;
+    loop {
+        let started = Instant::now();
+        let step = Step::gather(&shared.disk.snapshot(), &mut owners, STEP, leaving);
+        report(shared, &step);
+        if !step.moves.is_empty() {
+            let moved = lock(&shared.writer).relocate(&step.moves);
+            if !succeeded(shared, moved) {
+                return;
+            }
+        }
+        let mut counters = lock(&shared.counters);
+        counters.relocated_bytes += step.moves.iter().map(Move::bytes).sum::<u64>();
+        counters.cleaner_read_bytes += step.bytes as u64;
+        drop(counters);
+        if kept_house.elapsed() >= TICK {
+            (is_tight, kept_house) = (keep_house(shared), Instant::now());
+        }
+        // Half of the time is left to others, unless they are waiting for the space.
+        if step.ended || !shared.rest(if is_tight { Duration::ZERO } else { started.elapsed() }) {
+            return;
+        }
+    }
+}
