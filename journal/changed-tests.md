@@ -208,3 +208,11 @@ Recovery after two copies have lost data now waits for the operator, and damage 
 | Replication's random faults | The operator accepts a loss, but only for a volume that lost a disk while another copy had never caught up. No record may be lost even then. | Such a copy cannot be told from a second lost disk. 3 of 300 seeds need it. |
 | `a_copy_that_cannot_be_read_passes_on…` | It waits until the fake disk's hang is over, where it waited 16 s. | The test was wrong: the fake disk delays a report by up to 24 s, and the old seed drew less. |
 | `damage_to_confirmed_entries_shortens_the_log…` | Renamed. It expects the entries after the damaged one to survive. | Stricter. |
+# Writable shared mappings are no longer offered
+
+| test | change | why |
+| --- | --- | --- |
+| `fsx_passes_with_mapped_reads_and_writes` | It makes mapped reads only. Three new tests beside it race a write with a page fault and with a store. | Mapped writes are refused. |
+| `a_shared_mapping_writes_in_place…` | It now expects `EIO` from `msync`, and an unchanged file. | The same. |
+| `a_shared_mapping_follows_other_machines…` | Its first byte is changed by a write from another machine, not by a store. The rest is unchanged. | The same. |
+| `a_write_that_rests_on_what_the_kernel_has_missed…` | Its writeback case is gone. | No writeback reaches the engine. |

@@ -93,7 +93,7 @@ pub struct Tuning {
     /// Makes a change of names durable when its call returns, as Postfix needs
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", action = ArgAction::Set)]
     dirsync: Option<bool>,
-    /// Allows shared mappings of files, which cannot be fenced
+    /// Allows read-only shared mappings of files, as Cyrus needs
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", action = ArgAction::Set)]
     shared_mappings: Option<bool>,
     /// Also kills the programs whose paths begin so in place of giving them EIO, as for Dovecot's

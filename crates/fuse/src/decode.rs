@@ -60,11 +60,15 @@ pub fn role(opcode: u32, mut args: Arguments) -> (Role, u64) {
     };
     let role = match opcode {
         opcode::READ if io.io_flags & abi::READ_LOCKOWNER == 0 => Role::Remember,
-        opcode::WRITE if io.io_flags & abi::WRITE_CACHE != 0 => Role::WriteBack,
         opcode::WRITE if io.flags & libc::O_APPEND == 0 => Role::MayAppend,
         _ => Role::Plain,
     };
     (role, io.offset)
+}
+
+/// Whether a write carries a page that was modified through a shared mapping.
+pub fn is_writeback(mut args: Arguments) -> bool {
+    args.take().is_ok_and(|write: abi::IoIn| write.io_flags & abi::WRITE_CACHE != 0)
 }
 
 /// Decodes a request about `file`. What emberfs does not offer gives `ENOSYS`, upon which the
@@ -234,8 +238,7 @@ fn rename(dir: FileId, to_dir: u64, flags: u32, mut args: Arguments) -> Result<O
 fn write(request: &abi::IoIn, data: &[u8]) -> Result<Write, Errno> {
     let data = data.get(..request.size as usize).ok_or(Errno::EINVAL)?;
     // The kernel offers its own idea of the file's end, which another machine may have outdated.
-    // A page of a shared mapping goes where it belongs, whatever the flags of the file.
-    let append = request.flags & libc::O_APPEND != 0 && request.io_flags & abi::WRITE_CACHE == 0;
+    let append = request.flags & libc::O_APPEND != 0;
     Ok(Write {
         offset: (!append).then_some(request.offset),
         data: Bytes::copy_from_slice(data),

@@ -34,7 +34,7 @@ const FEATURES: u64 = feature::POSIX_LOCKS
 pub struct Options {
     /// What `/proc/self/mountinfo` shows as the mount's source.
     pub source: String,
-    /// Allows shared mappings, although they cannot be fenced (R10).
+    /// Allows read-only shared mappings, although they cannot be fenced (R10).
     pub shared_mappings: bool,
 }
 

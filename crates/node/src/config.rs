@@ -60,7 +60,7 @@ pub struct Config {
     /// Whether a change of names is durable when its call returns.
     #[serde(default)]
     pub dirsync: bool,
-    /// Allows shared mappings of files, although they cannot be fenced (R10).
+    /// Allows read-only shared mappings of files, although they cannot be fenced (R10).
     #[serde(default)]
     pub shared_mappings: bool,
     /// Programs that are killed in place of being given `EIO`, by how their paths begin.

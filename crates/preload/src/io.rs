@@ -130,6 +130,11 @@ unsafe extern "C" fn mmap(
     offset: off_t,
 ) -> *mut c_void {
     let is_ours = flags & libc::MAP_ANONYMOUS == 0 && refresh(fd);
+    // The node refuses writeback, so fail now instead of at `msync`.
+    if is_ours && flags & libc::MAP_SHARED != 0 && access & libc::PROT_WRITE != 0 {
+        unsafe { *libc::__errno_location() = libc::ENODEV };
+        return libc::MAP_FAILED;
+    }
     let [access, flags, number] = [access, flags, fd].map(i64::from);
     let mapped = unsafe { libc::syscall(libc::SYS_mmap, at, len, access, flags, number, offset) };
     // The kernel keeps a shared mapping in step only with writes that pass through it.

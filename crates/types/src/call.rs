@@ -47,8 +47,6 @@ pub enum Role {
     /// A write whose offset may only be where the kernel believes the file to end. If it may be
     /// wrong about that, nothing is written and the answer is `EAGAIN`.
     MayAppend,
-    /// A page of a shared mapping. If another writer has changed it meanwhile, the answer is `EIO`.
-    WriteBack,
 }
 
 /// News that a file has been changed under this machine's kernel.

@@ -482,8 +482,8 @@ fn a_shared_mapping_follows_other_machines_and_never_writes_back_over_them() {
     let contents = || fs::read_to_string(cluster.mount(3).join("inbox")).unwrap();
     // SAFETY: nothing changes the file while the mapping is being used.
     let mut mapping = unsafe { MmapOptions::new().map_mut(&file) }.unwrap();
-    mapping[0] = b'S';
-    mapping.flush().unwrap();
+    assert_eq!(&*mapping, b"saved mail");
+    overwrite(&other, 0, "S");
     overwrite(&other, 6, "Mail");
     assert_eq!(&*mapping, b"Saved Mail");
 

@@ -270,11 +270,11 @@ impl Primary {
             return Ok(None);
         }
         self.reaper.spare(ask.inode);
-        if matches!(ask.role, Role::MayAppend | Role::WriteBack)
+        if ask.role == Role::MayAppend
             && let Some(file) = self.fs.inode(env.area, ask.inode)?
-            && let Some(errno) = self.misled(job, file.size)
+            && self.may_have_stale_size(job, file.size)
         {
-            return Ok(Some(Outcome::plain(Err(errno), Index(0))));
+            return Ok(Some(Outcome::plain(Err(Errno::EAGAIN), Index(0))));
         }
         if let (Role::Remember, Ok(reply)) = (ask.role, &answer) {
             let inode = if let Reply::Found(file, _) = reply { file.inode } else { ask.inode };

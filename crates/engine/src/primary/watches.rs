@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 
 use emberfs_types::{
-    Errno, FileId, Index, InodeId, Journal, Kind, LockMode, NodeId, Op, Outdated, Role, SharedArea,
+    FileId, Index, InodeId, Journal, Kind, LockMode, NodeId, Op, Outdated, Role, SharedArea,
 };
 
 use super::{Env, Job, Primary};
@@ -172,18 +172,11 @@ impl Primary {
         self.release_waiting(inode, shared);
     }
 
-    /// Why a write must not be made, if it rests on something that its kernel remembers wrongly.
-    pub(super) fn misled(&self, job: &Job, size: u64) -> Option<Errno> {
-        let Op::Write(write) = &job.ask.op else { return None };
-        let watch = self.watches.get(&job.ask.inode)?.by.get(&job.node)?;
-        let start = write.offset?;
-        let end = start.saturating_add(write.data.len() as u64);
-        let overlaps = |Owed { all, .. }: &Owed| all.foreign && start < all.end && all.start < end;
-        match job.ask.role {
-            Role::MayAppend if watch.disturbed && start != size => Some(Errno::EAGAIN),
-            Role::WriteBack if watch.owed.as_ref().is_some_and(overlaps) => Some(Errno::EIO),
-            _ => None,
-        }
+    /// Whether a write may be an append that its kernel placed by an out-of-date file size.
+    pub(super) fn may_have_stale_size(&self, job: &Job, size: u64) -> bool {
+        let watch = self.watches.get(&job.ask.inode).and_then(|it| it.by.get(&job.node));
+        matches!(&job.ask.op, Op::Write(write) if write.offset.is_some_and(|at| at != size))
+            && watch.is_some_and(|watch| watch.disturbed)
     }
 
     pub(super) fn is_refreshing(&self, inode: InodeId) -> bool {
@@ -254,8 +247,8 @@ impl Primary {
         };
         let told = |only| Some(Awaited { upto: self.told, only }).filter(lags);
         match &job.ask.op {
-            // Others' calls may be queued behind the first, and dropping pages waits for the second.
-            _ if job.ask.told || job.ask.role == Role::WriteBack => None,
+            // Never delay a write that is already acknowledged: later calls queue behind it.
+            _ if job.ask.told => None,
             op if self.outdates_a_kernel(job) || (has_strangers && op.changes_contents()) => {
                 Some(Awaited { upto: self.last.next(), only: None })
             }

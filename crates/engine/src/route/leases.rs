@@ -73,9 +73,7 @@ impl Route {
         let end = write.offset.unwrap_or(size).checked_add(write.data.len() as u64)?;
         let has_room =
             self.leased.len() < LEASED_WRITES_MAX && self.leased_bytes < LEASED_BYTES_MAX;
-        // Only the primary knows whether the kernel has caught up with other writers.
-        let is_doubtful = role == Role::WriteBack;
-        if write.sync || is_doubtful || write.data.is_empty() || end > Lock::END || !has_room {
+        if write.sync || write.data.is_empty() || end > Lock::END || !has_room {
             return None;
         }
         let slot = writers.reserve()?;

@@ -116,9 +116,7 @@ fn a_write_that_rests_on_what_the_kernel_has_missed_is_refused() {
     rig.lose(|_, _, message| message.contains("Outdated"));
     rig.begin(writer, write("new"));
     rig.run(A_WHILE);
-    for (role, errno) in [(Role::MayAppend, Errno::EAGAIN), (Role::WriteBack, Errno::EIO)] {
-        assert_eq!(rig.call_as(role, watcher, write("old")), Err(errno));
-    }
+    assert_eq!(rig.call_as(Role::MayAppend, watcher, write("old")), Err(Errno::EAGAIN));
 }
 
 #[test]

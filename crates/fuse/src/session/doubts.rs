@@ -83,7 +83,7 @@ impl Session {
 
     /// If an answer cannot be given yet, until when it may wait.
     pub(super) fn must_wait(&mut self, id: CallId, answer: &Answer) -> Option<Instant> {
-        let Unanswered { unique, file, role, ref awaits, .. } = self.unanswered[&id];
+        let Unanswered { unique, file, ref awaits, .. } = self.unanswered[&id];
         let (file, waits) = match (awaits, answer.as_ref().ok()?) {
             // The kernel goes on to use its size: for the offset, or to tell data from padding.
             (Awaits::Seek | Awaits::Pages(_), _) if self.memory.is_guarded(file) => {
@@ -94,8 +94,8 @@ impl Session {
                 };
                 (file, waits)
             }
-            // An open cannot be taken back, and dropping pages waits for a write-back.
-            _ if matches!(awaits, Awaits::Step(..)) || role == Role::WriteBack => return None,
+            // An open cannot be taken back.
+            (Awaits::Step(..), _) => return None,
             // Whoever has had an answer about an open file must be able to append to it.
             (Awaits::Write { .. } | Awaits::Refresh(_) | Awaits::Reply(Shape::Data), _) => {
                 (file, self.memory.may_be_blind(file))

@@ -21,7 +21,7 @@ use zerocopy::IntoBytes;
 
 use crate::abi::{self, opcode};
 use crate::blinding::looked_for;
-use crate::decode::{Arguments, Decoded, decode, role};
+use crate::decode::{Arguments, Decoded, decode, is_writeback, role};
 use crate::device::{Device, DeviceError, Parcel};
 use crate::encode::{Shape, encode};
 use crate::memory::Memory;
@@ -407,6 +407,12 @@ fn admit(
             unanswered.insert(id, Unanswered { unique, tid, file, role, awaits: Awaits::Space });
             return Ok(Some(Request::StatFs(id)));
         }
+        // Writeback sends whole pages, so it would undo any write since the page was read. The
+        // kernel does not ask before it maps a file, so this is the first chance to refuse.
+        opcode::WRITE if is_writeback(Arguments(args.0)) => {
+            memory.correct(file, 0, false);
+            return Err(Errno::EIO);
+        }
         opcode => decode(opcode, file, args, handles)?,
     };
 
@@ -424,10 +430,6 @@ fn admit(
                 Op::Read { .. } if role == Role::Remember && file.volume != VolumeId::BLANKS => {
                     memory.guard(file, true);
                     awaits = Awaits::Pages(call.clone());
-                }
-                // Only a daemon that has since died can have given the kernel this page.
-                Op::Write(_) if role == Role::WriteBack && !memory.has_pages(file) => {
-                    return Err(Errno::EIO);
                 }
                 Op::Write(write) => {
                     let end = offset.saturating_add(write.data.len() as u64);

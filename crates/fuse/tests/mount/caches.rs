@@ -104,7 +104,7 @@ fn a_new_private_mapping_is_fresh_and_a_shared_one_is_refused() {
 }
 
 #[test]
-fn a_shared_mapping_writes_in_place_where_the_mount_allows_it() {
+fn a_store_through_a_shared_mapping_is_refused_at_writeback() {
     let machine = match Machine::try_with(&Options { source: "test".into(), shared_mappings: true })
     {
         Err(emberfs_fuse::MountError::OldKernel { what: "shared_mappings", .. }) => return,
@@ -115,8 +115,8 @@ fn a_shared_mapping_writes_in_place_where_the_mount_allows_it() {
     // SAFETY: nothing else changes the file.
     let mut mapping = unsafe { MmapOptions::new().map_mut(&file) }.unwrap();
     mapping.copy_from_slice(b"new");
-    mapping.flush().unwrap();
-    assert_eq!(fs::read(machine.neighbour().path("file")).unwrap(), b"new");
+    assert_eq!(errno(mapping.flush()), libc::EIO);
+    assert_eq!(fs::read(machine.neighbour().path("file")).unwrap(), b"old");
 }
 
 #[test]
