@@ -104,6 +104,7 @@ impl<A: SharedArea> Draft<'_, A> {
         len: u64,
         zero: bool,
         grow: bool,
+        drop_setid: bool,
     ) -> Outcome<Reply> {
         require_regular(file)?;
         require(len > 0, Errno::EINVAL)?;
@@ -116,7 +117,7 @@ impl<A: SharedArea> Draft<'_, A> {
         if zero {
             self.punch(file, offset..end.min(file.inode.size));
         }
-        self.drop_setid(file, false);
+        self.drop_setid(file, drop_setid);
         Ok(Reply::Done)
     }
 

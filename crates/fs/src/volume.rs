@@ -284,8 +284,8 @@ fn execute(draft: &mut Draft<'_, impl SharedArea>, inode: InodeId, op: &Op) -> O
         Op::SetAttr(set) => draft.set_attributes(file, set),
         Op::Read { offset, len } => draft.read(file, *offset, *len),
         Op::Write(write) => draft.write(file, write),
-        Op::Allocate { offset, len, zero, grow } => {
-            draft.allocate(file, *offset, *len, *zero, *grow)
+        Op::Allocate { offset, len, zero, grow, drop_setid } => {
+            draft.allocate(file, *offset, *len, *zero, *grow, *drop_setid)
         }
         Op::List { after, limit } => draft.list(file, *after, *limit as usize),
         Op::Lookup(name) => draft.lookup(file, name),

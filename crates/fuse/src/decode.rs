@@ -255,7 +255,7 @@ fn allocate(request: &abi::FallocateIn) -> Result<Op, Errno> {
         _ => return Err(Errno::EOPNOTSUPP),
     };
     let grow = request.mode & libc::FALLOC_FL_KEEP_SIZE == 0;
-    Ok(Op::Allocate { offset: request.offset, len: request.len, zero, grow })
+    Ok(Op::Allocate { offset: request.offset, len: request.len, zero, grow, drop_setid: true })
 }
 
 fn lock(request: &abi::LockIn) -> Result<Lock, Errno> {

@@ -6,6 +6,9 @@
 
 use std::fs;
 
+use rustix::process::Pid;
+use rustix::thread::{CapabilitySet, capabilities};
+
 /// The groups of a thread that waits for an answer, unless it has power over other users' files.
 pub fn groups_if_powerless(tid: u32) -> Option<Vec<u32>> {
     let status = fs::read(format!("/proc/{tid}/status")).ok()?;
@@ -17,6 +20,14 @@ pub fn groups_if_powerless(tid: u32) -> Option<Vec<u32>> {
         return None;
     }
     field("Groups:")?.split_whitespace().map(|group| group.parse().ok()).collect()
+}
+
+/// Whether a waiting thread has `CAP_FSETID` in this process's user namespace.
+pub fn may_keep_setid(tid: u32) -> bool {
+    let namespace = |thread: &str| fs::read_link(format!("/proc/{thread}/ns/user")).ok();
+    let sets = Pid::from_raw(tid.cast_signed()).and_then(|tid| capabilities(Some(tid)).ok());
+    sets.is_some_and(|sets| sets.effective.contains(CapabilitySet::FSETID))
+        && namespace(&tid.to_string()) == namespace("self")
 }
 
 /// Anyone can have every capability, in a user namespace that holds nobody else.

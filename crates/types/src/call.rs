@@ -121,7 +121,8 @@ pub enum Op {
     /// Gives [`Reply::Found`].
     SetAttr(SetAttr),
     /// `fallocate`: optionally makes the range read as zeros, optionally grows the file over it.
-    Allocate { offset: u64, len: u64, zero: bool, grow: bool },
+    /// `drop_setid` is as [`Write::drop_setid`].
+    Allocate { offset: u64, len: u64, zero: bool, grow: bool, drop_setid: bool },
     /// Makes a file of any kind, and opens it if the call has a handle. Gives [`Reply::Found`].
     Create(Create),
     /// Gives `target` another name in this directory. Gives [`Reply::Found`].

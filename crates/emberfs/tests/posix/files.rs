@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::read_to_string;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::process::Command;
 
@@ -134,4 +135,25 @@ pub fn shared_mappings_are_refused(mounts: &Mounts) {
     // SAFETY: it is never read.
     let mapping = unsafe { MmapOptions::new().map(&File::open(path).unwrap()) };
     assert_eq!(errno(mapping), libc::ENODEV);
+}
+
+pub fn fallocate_clears_set_id_bits_unless_the_caller_may_keep_them(mounts: &Mounts) {
+    let path = mounts[0].join("file");
+    let nobody = "setpriv --reuid 65534 --regid 65534 --clear-groups";
+    for (caller, mode) in [
+        ("", 0o6777),
+        (nobody, 0o777),
+        ("setpriv --bounding-set -fsetid --inh-caps -fsetid", 0o777),
+    ] {
+        for options in ["-l 8192", "-p -l 4", "-z -l 4"] {
+            fs::write(&path, "contents").unwrap();
+            fs::set_permissions(&path, PermissionsExt::from_mode(0o6777)).unwrap();
+            let script = format!("{caller} fallocate {options} \"$0\"");
+            assert!(
+                Command::new("sh").args(["-c", &script]).arg(&path).status().unwrap().success()
+            );
+            let found = fs::metadata(mounts[1].join("file")).unwrap().permissions().mode();
+            assert_eq!(found & 0o7777, mode, "{script}");
+        }
+    }
 }

@@ -163,7 +163,7 @@ impl Model {
                 }
                 Ok(self.stat(id))
             }
-            &Op::Allocate { offset, len, zero, grow } => {
+            &Op::Allocate { offset, len, zero, grow, .. } => {
                 let data = self.data(id)?;
                 fail_if(len == 0, Errno::EINVAL)?;
                 if grow {

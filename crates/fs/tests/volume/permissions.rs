@@ -137,7 +137,7 @@ fn a_writer_may_touch_and_truncate_but_not_choose_a_time() {
 
 #[test]
 fn set_id_bits_do_not_survive_a_change_of_owner_or_contents() {
-    let punch = Op::Allocate { offset: 0, len: 1, zero: true, grow: false };
+    let punch = Op::Allocate { offset: 0, len: 1, zero: true, grow: false, drop_setid: false };
     let vouched = Caller { groups: None, ..user(MEMBER) };
     let kill = Op::SetAttr(SetAttr { size: Some(0), drop_setid: true, ..SetAttr::default() });
     let cases = [

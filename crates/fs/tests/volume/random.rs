@@ -81,7 +81,16 @@ impl Run {
                 (file, write(rng.random_ratio(3, 4).then_some(offset), data))
             }
             18 => (file, truncate(offset)),
-            19 => (file, Op::Allocate { offset, len, zero: rng.random(), grow: rng.random() }),
+            19 => (
+                file,
+                Op::Allocate {
+                    offset,
+                    len,
+                    zero: rng.random(),
+                    grow: rng.random(),
+                    drop_setid: false,
+                },
+            ),
             20 => (if rng.random() { file } else { dir }, chmod(rng.random_range(0..0o1000))),
             21 => (if rng.random() { file } else { dir }, Op::GetAttr),
             _ => (file, read(offset, len as u32)),

@@ -16,7 +16,11 @@ fn each_call_sets_the_times_that_posix_says() {
         (file, write(None, ""), ["", ""]),
         (file, read(0, 1), ["", ""]),
         (file, truncate(1), ["", "mc"]),
-        (file, Op::Allocate { offset: 0, len: 9, zero: false, grow: true }, ["", "mc"]),
+        (
+            file,
+            Op::Allocate { offset: 0, len: 9, zero: false, grow: true, drop_setid: false },
+            ["", "mc"],
+        ),
         (file, chmod(0o600), ["", "c"]),
         (file, chown(None, None), ["", "c"]),
         (file, Op::SetAttr(touch), ["", "ac"]),
@@ -66,7 +70,8 @@ fn a_file_can_reach_the_greatest_size_and_no_further() {
     let mut primary = Primary::new();
     let file = primary.make(ROOT, "file", Kind::File);
     primary.run(file, &write(Some(FILE_MAX - 1), "x")).unwrap();
-    let allocate = Op::Allocate { offset: u64::MAX, len: 2, zero: false, grow: true };
+    let allocate =
+        Op::Allocate { offset: u64::MAX, len: 2, zero: false, grow: true, drop_setid: false };
     for op in [write(None, "x"), write(Some(u64::MAX), "x"), truncate(FILE_MAX + 1), allocate] {
         assert_eq!(primary.run(file, &op), Err(Errno::EFBIG), "{op:?}");
     }
@@ -100,7 +105,7 @@ fn a_full_disk_refuses_growth_and_allows_deleting() {
     let file = primary.make(ROOT, "file", Kind::File);
     primary.run(file, &write(None, "contents")).unwrap();
     primary.space_low = true;
-    let allocate = |zero, grow| Op::Allocate { offset: 4, len: 100, zero, grow };
+    let allocate = |zero, grow| Op::Allocate { offset: 4, len: 100, zero, grow, drop_setid: false };
     let cases = [
         (ROOT, create("new", Kind::File, 0o600), Err(Errno::ENOSPC)),
         (ROOT, create("file", Kind::File, 0o600), Err(Errno::EEXIST)),

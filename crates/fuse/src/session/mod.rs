@@ -426,7 +426,7 @@ fn admit(
         Decoded::Single(op, handle, shape) => {
             let mut call = Call { caller, file, handle, op, arrival: arrival(unique) };
             let mut awaits = Awaits::Reply(shape);
-            match &call.op {
+            match &mut call.op {
                 Op::Read { .. } if role == Role::Remember && file.volume != VolumeId::BLANKS => {
                     memory.guard(file, true);
                     awaits = Awaits::Pages(call.clone());
@@ -442,6 +442,8 @@ fn admit(
                 Op::SetAttr(_) if header.uid != 0 => {
                     call.caller.groups = powers::groups_if_powerless(tid);
                 }
+                // Unlike a write, this request does not say whether the caller has `CAP_FSETID`.
+                Op::Allocate { drop_setid, .. } => *drop_setid = !powers::may_keep_setid(tid),
                 Op::GetAttr if memory.is_warden(process.pid) => role = Role::None,
                 Op::GetAttr if handle.is_some() => awaits = Awaits::Seek,
                 Op::GetAttr | Op::Sync => awaits = Awaits::Refresh(shape),
