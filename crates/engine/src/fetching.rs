@@ -43,7 +43,8 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         self.shared.shape += 1;
         self.shared.revoke_all();
         let (node, now) = (self.shared.config.node, self.shared.now);
-        let route = self.routes.entry(volume).or_insert_with(|| Route::new(volume, now));
+        let route =
+            self.routes.entry(volume).or_insert_with(|| Route::new(volume, now, self.first_ticket));
         route.follow_winner(node, epoch, &mut self.shared);
         route.handle_promoted(&mut self.shared);
     }

@@ -46,7 +46,7 @@ pub use status::{Counters, Status, VolumeUse};
 pub use writers::end_mount;
 
 use fetching::Promotion;
-use message::{Body, Mail, Request, Response};
+use message::{Body, Mail, Request, Response, Ticket};
 use namespace::Namespace;
 use primary::Primary;
 use primary::room::Shortage;
@@ -194,7 +194,10 @@ pub struct Engine<J, S, L> {
     shared: Shared,
     namespace: Namespace,
     writers: Writers<L>,
+    /// The volumes that are led here, or have been used lately.
     routes: BTreeMap<VolumeId, Route>,
+    /// Where a new route starts counting, so that a late reply to a removed route matches nothing.
+    first_ticket: Ticket,
     primaries: BTreeMap<VolumeId, Primary>,
     /// The volumes that this node will lead as soon as it has their notes.
     promotions: BTreeMap<VolumeId, Promotion>,
@@ -222,7 +225,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         let replication = replication::Config { node, incarnation, log_bytes };
         let writers = Writers::recover(ledger);
         let mut routes: BTreeMap<_, _> =
-            writers.volumes().map(|volume| (volume, Route::new(volume, now))).collect();
+            writers.volumes().map(|volume| (volume, Route::new(volume, now, 1))).collect();
         for route in routes.values_mut() {
             route.watch_open_files(&writers);
         }
@@ -246,6 +249,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             },
             namespace: Namespace::default(),
             routes,
+            first_ticket: 1,
             writers,
             primaries: BTreeMap::new(),
             promotions: BTreeMap::new(),
@@ -287,7 +291,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         }
         let volume = call.file.volume;
         let route = self.routes.entry(volume).or_insert_with(|| {
-            let mut route = Route::new(volume, self.shared.now);
+            let mut route = Route::new(volume, self.shared.now, self.first_ticket);
             if let Some(row) = self.namespace.row(volume) {
                 route.follow(row.primary, row.epoch, &mut self.shared);
             }
@@ -328,12 +332,14 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
 
     /// Forgets a process that has exited.
     pub fn handle_exit(&mut self, process: ProcessId) {
-        for route in self.routes.values_mut() {
+        for route in self.routes.values_mut().filter(|route| route.has_calls()) {
             route.refuse_fenced_writes(process, &mut self.writers, &mut self.shared);
+            route.handle_exit(process);
         }
         self.writers.forget(process);
-        for route in self.routes.values_mut() {
-            route.handle_exit(process, &mut self.writers, &mut self.shared);
+        for file in self.writers.take_lock_files(process) {
+            let route = self.routes.get_mut(&file.volume).expect("a lock file keeps its route");
+            route.disown_lock_file(process, file, &mut self.writers, &mut self.shared);
         }
         self.deliver_loopback();
     }
@@ -442,6 +448,9 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             for route in self.routes.values_mut() {
                 route.tick(&mut self.writers, &mut self.shared);
                 route.search(&self.namespace, &mut self.shared);
+            }
+            for (_, idle) in self.routes.extract_if(.., |_, route| route.is_idle(self.shared.now)) {
+                self.first_ticket = self.first_ticket.max(idle.next_ticket());
             }
             self.deliver_loopback();
             let Self { shared, replicator, area, .. } = self;

@@ -333,10 +333,9 @@ impl<L: Ledger> Writers<L> {
         self.free(held.map(|(.., slot)| slot));
     }
 
-    /// Takes the lock files that a process has left on a volume.
-    pub fn take_lock_files(&mut self, process: ProcessId, volume: VolumeId) -> Vec<FileId> {
-        let left = (self.lock_files)
-            .extract_if(.., |(dir, _), (holder, ..)| (*holder, dir.volume) == (process, volume));
+    /// Takes the lock files that a process has left.
+    pub fn take_lock_files(&mut self, process: ProcessId) -> Vec<FileId> {
+        let left = self.lock_files.extract_if(.., |_, (holder, ..)| *holder == process);
         let (files, slots): (_, Vec<_>) = left.map(|(_, (_, file, slot))| (file, slot)).unzip();
         self.free(slots);
         files

@@ -83,20 +83,23 @@ impl Route {
         writers.closed(handle);
     }
 
-    /// Gives up the lock files of a process that has exited, and any that it is still making.
-    pub fn handle_exit<L: Ledger>(
-        &mut self,
-        process: ProcessId,
-        writers: &mut Writers<L>,
-        shared: &mut Shared,
-    ) {
+    /// Marks the unanswered writes of a process that has exited, and any lock file that it is making.
+    pub fn handle_exit(&mut self, process: ProcessId) {
         for pending in self.pending_mut().filter(|it| it.call.caller.process == process) {
             let op = &pending.call.op;
             pending.crossed |= makes_lock_file(op) || op.changes_contents();
         }
-        for file in writers.take_lock_files(process, self.volume) {
-            self.submit(None, disowning(process, file), Role::None, writers, shared);
-        }
+    }
+
+    /// Gives up a lock file whose holder has exited.
+    pub fn disown_lock_file<L: Ledger>(
+        &mut self,
+        holder: ProcessId,
+        file: FileId,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        self.submit(None, disowning(holder, file), Role::None, writers, shared);
     }
 
     /// Gives back the queued calls that should never have come here. They keep their deadlines.

@@ -137,7 +137,7 @@ pub(crate) struct Route {
 }
 
 impl Route {
-    pub fn new(volume: VolumeId, now: Instant) -> Self {
+    pub fn new(volume: VolumeId, now: Instant, first_ticket: Ticket) -> Self {
         Self {
             volume,
             primary: None,
@@ -156,7 +156,7 @@ impl Route {
             accepts_logged: None,
             queued: VecDeque::new(),
             sent: BTreeMap::new(),
-            next_ticket: 1,
+            next_ticket: first_ticket,
             slots: Slots::default(),
             barriers: Barriers::default(),
             paused: BTreeMap::new(),
@@ -187,6 +187,24 @@ impl Route {
             waiting: self.queued.len() + self.sent.len(),
             leases: self.cache.len(),
         }
+    }
+
+    /// Whether any call is queued or has been sent.
+    pub fn has_calls(&self) -> bool {
+        !self.queued.is_empty() || !self.sent.is_empty()
+    }
+
+    /// Whether the session was closed for lack of use, and nothing else depends on this route.
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.renew_at == Instant::NEVER
+            && !self.has_calls()
+            && self.paused.is_empty()
+            && self.watched.is_empty()
+            && self.accepts_logged.is_none_or(|(_, until)| until < now)
+    }
+
+    pub const fn next_ticket(&self) -> Ticket {
+        self.next_ticket
     }
 
     fn is_leading(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Schedules that were found by reading the code or by the model, and that need one particular
 //! message to be lost at one particular moment. The simulator tries the others at random.
 
+mod cleanup;
 mod crowds;
 mod deadlines;
 mod fetches;

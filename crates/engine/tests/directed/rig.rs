@@ -288,6 +288,10 @@ impl Rig {
         self.nodes[&node].engine.copies().remove(0)
     }
 
+    pub fn status(&self, node: NodeId) -> emberfs_engine::Status {
+        self.nodes[&node].engine.status()
+    }
+
     /// The nodes that have seen a contended lock change hands, since this was last asked.
     pub fn saw_lock_pass(&mut self) -> Vec<NodeId> {
         let nodes = self.nodes.iter_mut();
