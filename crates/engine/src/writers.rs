@@ -116,6 +116,8 @@ pub(crate) struct Writers<L> {
     /// By directory and name.
     lock_files: BTreeMap<(FileId, Name), (ProcessId, FileId, Slot)>,
     fences: BTreeMap<Scope, (Fence, Option<Slot>)>,
+    /// The fenced files that nobody has open, oldest fence first.
+    closed_fenced: BTreeSet<(Handle, FileId)>,
 }
 
 impl<L: Ledger> Writers<L> {
@@ -134,6 +136,7 @@ impl<L: Ledger> Writers<L> {
             locks: BTreeMap::new(),
             lock_files: BTreeMap::new(),
             fences: BTreeMap::new(),
+            closed_fenced: BTreeSet::new(),
         };
         let (mut writes, mut locks, mut fences) = (Vec::new(), Vec::new(), Vec::new());
         for slot in (0..this.ledger.slots()).rev() {
@@ -159,8 +162,7 @@ impl<L: Ledger> Writers<L> {
         // A crash while a fence was being replaced leaves two. The stricter comes last, and stays.
         fences.sort_by_key(|(_, fence, _)| (fence.upto, !fence.told));
         for (scope, fence, slot) in fences {
-            let older = this.fences.insert(scope, (fence, Some(slot)));
-            this.free(older.and_then(|(_, slot)| slot));
+            this.track_fence(scope, fence, Some(slot));
         }
         for (change, slot) in writes {
             this.lose(change);
@@ -224,6 +226,9 @@ impl<L: Ledger> Writers<L> {
         self.handles.insert(handle, (file, slot));
         *self.open.entry(file).or_default() += 1;
         self.readers.insert((file, handle));
+        if let Some((fence, _)) = self.fences.get(&Scope::File(file)) {
+            self.closed_fenced.remove(&(fence.upto, file));
+        }
     }
 
     pub fn only_writes(&mut self, handle: Handle, file: FileId) {
@@ -239,9 +244,7 @@ impl<L: Ledger> Writers<L> {
         *count -= 1;
         if *count == 0 {
             self.open.remove(&file);
-            if self.fences.get(&Scope::File(file)).is_some_and(|(fence, _)| fence.told) {
-                self.lift(Scope::File(file));
-            }
+            self.retire_file_fence(file);
         }
     }
 
@@ -417,13 +420,42 @@ impl<L: Ledger> Writers<L> {
         if let Some(slot) = &slot {
             self.put(slot, &Fact::Fence(scope, fence));
         }
-        let older = self.fences.insert(scope, (fence, slot));
-        self.free(older.and_then(|(_, slot)| slot));
+        self.track_fence(scope, fence, slot);
+    }
+
+    fn track_fence(&mut self, scope: Scope, fence: Fence, slot: Option<Slot>) {
+        self.lift(scope);
+        self.fences.insert(scope, (fence, slot));
+        if let Scope::File(file) = scope
+            && !self.is_open(file)
+        {
+            self.retire_file_fence(file);
+        }
+    }
+
+    /// Lifts the fence of a file that nobody has open, if its error has been reported. Otherwise the
+    /// fence waits for the next fsync, which may never come. So such fences may fill only a quarter
+    /// of the ledger, and beyond that the oldest is forgotten, as Linux forgets a writeback error
+    /// when it evicts an inode.
+    fn retire_file_fence(&mut self, file: FileId) {
+        match self.fences.get(&Scope::File(file)) {
+            Some((Fence { told: true, .. }, _)) => self.lift(Scope::File(file)),
+            Some((fence, _)) => _ = self.closed_fenced.insert((fence.upto, file)),
+            None => {}
+        }
+        if self.closed_fenced.len() > self.ledger.slots() as usize / 4
+            && let Some((_, oldest)) = self.closed_fenced.pop_first()
+        {
+            self.lift(Scope::File(oldest));
+        }
     }
 
     fn lift(&mut self, scope: Scope) {
-        let fence = self.fences.remove(&scope);
-        self.free(fence.and_then(|(_, slot)| slot));
+        let Some((fence, slot)) = self.fences.remove(&scope) else { return };
+        if let Scope::File(file) = scope {
+            self.closed_fenced.remove(&(fence.upto, file));
+        }
+        self.free(slot);
     }
 
     /// Fails a call that a fence stands in the way of.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::Op;
+use emberfs_types::{Errno, Lock, LockMode, LockOwner, Op};
 
 use crate::rig::{A, B, D, Rig, write};
 
@@ -20,4 +20,25 @@ fn an_unused_route_is_removed_and_the_next_call_finds_the_volume_again() {
     let open = rig.open(D, open.file);
     rig.call(open, write("mail")).unwrap();
     rig.call(open, Op::Sync).unwrap();
+}
+
+#[test]
+fn lost_writes_that_nobody_fsyncs_do_not_fill_the_ledger() {
+    let mut rig = Rig::new();
+    // More files than the ledger has slots.
+    let mut files = Vec::new();
+    for _ in 0..80 {
+        let writer = rig.create(D);
+        rig.log_without_permit(writer, write("lost"));
+        rig.call(writer, Op::Release).unwrap();
+        rig.exit(writer);
+        files.push(writer.file);
+    }
+
+    let open = rig.create(D);
+    let (owner, mode) = (LockOwner::Range(1), LockMode::Exclusive);
+    let lock = Lock { owner, mode, start: 0, end: Lock::END, pid: open.pid };
+    rig.call(open, Op::Lock { lock, wait: false }).unwrap();
+    let newest = rig.open(D, *files.last().unwrap());
+    assert_eq!(rig.call(newest, Op::Sync), Err(Errno::EIO));
 }

@@ -255,6 +255,11 @@ impl Rig {
         );
     }
 
+    /// Makes a write that has returned to its process, and that the node must refuse.
+    pub fn log_without_permit(&mut self, open: Open, op: Op) {
+        self.hand_in(open, op, Arrival::Logged(Epoch(0)), Role::None);
+    }
+
     fn hand_in(&mut self, open: Open, op: Op, arrival: Arrival, role: Role) -> CallId {
         self.serial += 1;
         let Open { node, pid, file, handle } = open;
