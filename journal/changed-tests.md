@@ -216,3 +216,9 @@ Recovery after two copies have lost data now waits for the operator, and damage 
 | `a_shared_mapping_writes_in_place…` | It now expects `EIO` from `msync`, and an unchanged file. | The same. |
 | `a_shared_mapping_follows_other_machines…` | Its first byte is changed by a write from another machine, not by a store. The rest is unchanged. | The same. |
 | `a_write_that_rests_on_what_the_kernel_has_missed…` | Its writeback case is gone. | No writeback reaches the engine. |
+
+# A node that cannot start blocks its mount point
+
+| test | change | why |
+| --- | --- | --- |
+| `assert_refused` in `node/bad_input.rs` | It demanded that no mount was left. It now demands exactly one, on which a read and a write give `ENOTCONN`. | A bare mount point gives `ENOENT` for fsynced mail. |

@@ -261,6 +261,17 @@ impl Config {
         Ok(config)
     }
 
+    /// The mount point that a file names, even if its other lines are wrong.
+    pub(crate) fn mount_named_in(path: &Path) -> Option<PathBuf> {
+        #[derive(Deserialize)]
+        struct Line {
+            mount: PathBuf,
+        }
+        let (text, file) = (fs::read_to_string(path).ok()?, fs::canonicalize(path).ok()?);
+        let Line { mount } = text.lines().find_map(|line| toml::from_str(line).ok())?;
+        Some(resolve(file.parent()?, &mount))
+    }
+
     /// The text of a file that [`Self::load`] would turn into this.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a configuration with UTF-8 paths is valid TOML")

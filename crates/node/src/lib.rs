@@ -25,6 +25,7 @@ mod error;
 pub mod health;
 mod http;
 mod metrics;
+mod mount_point;
 pub mod mounts;
 pub mod moves;
 mod process;
@@ -51,6 +52,6 @@ pub fn run(config: &Path) -> Result<(), Error> {
         None if std::env::var_os(supervisor::WARDEN_VARIABLE).is_some() => {
             supervisor::warden(&Config::load(config)?)
         }
-        None => supervisor::main(&Config::load(config)?),
+        None => supervisor::main(config),
     }
 }

@@ -21,7 +21,7 @@ use tracing::{error, info, warn};
 use crate::admin::{self, Outcome, Request, Response, Server};
 use crate::daemon::{self, Exit};
 use crate::process::{StopSignals, again, start_logging};
-use crate::{Config, Error, dirs, mounts};
+use crate::{Config, Error, dirs, mount_point, mounts};
 
 /// Is set in the environment of a supervisor's warden.
 pub const WARDEN_VARIABLE: &str = "EMBERFS_WARDEN";
@@ -35,7 +35,22 @@ const BACKOFF: [Duration; 3] = [Duration::ZERO, Duration::from_millis(500), Dura
 /// A daemon that has run for this long does not count as one that keeps dying.
 const STEADY: Duration = Duration::from_secs(10);
 
-pub fn main(config: &Config) -> Result<(), Error> {
+/// Runs a node. If that fails, its mount point is left giving errors.
+pub fn main(path: &Path) -> Result<(), Error> {
+    let config = Config::load(path).inspect_err(|_| {
+        // The setting may itself be the mistake, so nothing that has contents is hidden.
+        if let Some(point) = Config::mount_named_in(path) {
+            mount_point::block_if_empty(&point);
+        }
+    })?;
+    claim_and_supervise(&config).inspect_err(|error| {
+        if !matches!(error, Error::Device(DeviceError::Unmounted)) {
+            mount_point::block(&config.mount, &config.runtime_dir());
+        }
+    })
+}
+
+fn claim_and_supervise(config: &Config) -> Result<(), Error> {
     let _log = start_logging(config.log_format);
     let _span = tracing::info_span!("supervisor", node = config.node.0).entered();
     let signals = StopSignals::catch()?;
@@ -85,6 +100,7 @@ fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Err
     if let Some(old) = mounts::all()?.iter().find(|it| it.runtime_dir == config.runtime_dir()) {
         _ = emberfs_fuse::unmount(&old.point);
     }
+    mount_point::deny_access(&config.mount);
     let device = emberfs_fuse::mount(&config.mount, &options)?;
     let mut warden = again(&program);
     warden.arg0("emberfs-warden").env(WARDEN_VARIABLE, "");
@@ -98,7 +114,7 @@ fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Err
     let outcome = supervisor.run(signals, &mut server);
     let stopped = supervisor.stop();
     // After a fault the dead mount stays, or the bare directory would pass for an empty file system.
-    if !matches!(outcome, Err(Error::Device(DeviceError::Unmounted) | Error::Warden(_)))
+    if outcome.is_ok()
         && let Err(error) = emberfs_fuse::unmount(&config.mount)
     {
         warn!("cannot unmount {}: {error}", config.mount.display());

@@ -1,9 +1,9 @@
 //! What is wrong is refused in plain words, and harms nothing else.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -14,7 +14,7 @@ use emberfs_types::NodeId;
 
 use crate::{assert_everywhere, config, deliver, mail, small_cluster, wait_for_log};
 
-/// Runs a node that must refuse to start, in these words, and leave no mount behind.
+/// Runs a node that must refuse to start, in these words, and leave its mount point giving errors.
 #[track_caller]
 fn assert_refused(cluster: &Cluster, config: &Config, words: &[&str]) {
     let file = cluster.dir().join("wrong.toml");
@@ -25,7 +25,12 @@ fn assert_refused(cluster: &Cluster, config: &Config, words: &[&str]) {
     let complaint = String::from_utf8_lossy(&output.stderr);
     assert_eq!(output.status.code(), Some(1), "{complaint}");
     assert!(words.iter().all(|word| complaint.contains(word)), "{words:?} in: {complaint}");
+    let inbox = config.mount.join("inbox");
+    let errors = [fs::read(&inbox).err(), fs::write(&inbox, "lost").err()];
+    emberfs_fuse::unmount(&config.mount).unwrap();
+    assert_eq!(errors.map(|error| Some(error?.kind())), [Some(ErrorKind::NotConnected); 2]);
     assert_eq!(mounts::containing(&config.mount).ok().flatten(), None);
+    assert_eq!(config.mount.metadata().unwrap().mode() & 0o777, 0, "the bare directory is closed");
 }
 
 #[test]
@@ -87,7 +92,7 @@ fn assert_closes(cluster: &Cluster, bytes: &[u8], reason: &str) {
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket.write_all(bytes).unwrap();
     if let Err(error) = socket.read_to_end(&mut Vec::new()) {
-        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+        assert_eq!(error.kind(), ErrorKind::ConnectionReset);
     }
     wait_for_log(cluster, 1, reason);
 }
