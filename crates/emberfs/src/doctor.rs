@@ -97,6 +97,7 @@ fn check_node(tally: &mut Tally, config: &Config) {
     tally.note("memory", memory(config));
     tally.note("data", data(config));
     tally.note("journal", journal(config));
+    tally.note("privacy", Ok(privacy(config)));
     match members(config) {
         Ok(members) => {
             tally.note(
@@ -215,6 +216,20 @@ fn journal(config: &Config) -> Result<Found> {
         format!("a flush takes {}, and {} at p99", show::duration(median), show::duration(p99));
     let advice = "no fsync can be faster. Put `log_dir` on an SSD with power-loss protection";
     Ok(fine_unless(p99 > FLUSH_SLOW, fact, advice))
+}
+
+/// Only a warning, since the node corrects the mode when it starts, and a reload runs this first.
+fn privacy(config: &Config) -> Found {
+    let user = rustix::process::geteuid().as_raw();
+    for dir in [Some(&config.data_dir), config.log_dir.as_ref()].into_iter().flatten() {
+        if dir.metadata().is_ok_and(|it| it.mode() & 0o077 != 0 || it.uid() != user) {
+            let dir = dir.display();
+            return Found::Warning(format!(
+                "other users can enter {dir}, which holds mail. Run: chown {user} {dir}; chmod 700 {dir}"
+            ));
+        }
+    }
+    Found::Fine("only this user can read the node's files".into())
 }
 
 fn members(config: &Config) -> Result<Vec<Member>> {

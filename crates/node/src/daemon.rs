@@ -141,6 +141,9 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
         }
         store => store?,
     };
+    // These keep the mail private even if somebody opens `data_dir` up while the node runs.
+    dirs::make_private(&config.journal_dir(), "data_dir")?;
+    dirs::make_private(&config.store_dir(), "data_dir")?;
 
     let settings = emberfs_engine::Config {
         node: config.node,

@@ -1,18 +1,24 @@
 //! Claims a node's directories, so that no two processes use one and no node uses another's.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use emberfs_types::NodeId;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde::{Deserialize, Serialize};
+use tracing::warn;
 
 use crate::{Config, ConfigError, Error};
 
 const IDENTITY: &str = "identity.toml";
 /// Covers the layout of the directories. The files in them have versions of their own.
 const VERSION: u32 = 1;
+const STICKY: u32 = 0o1000;
+/// An attempt fails only if the name is taken and given up again between two system calls.
+const TAKE_OVER_ATTEMPTS: usize = 1000;
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Identity {
@@ -31,23 +37,41 @@ struct Versioned {
 pub struct Claim(#[expect(dead_code, reason = "it holds the lock")] File);
 
 /// Claims the data directory, and checks that it and the journal's are this node's. Empty ones
-/// become so.
+/// become so. They hold everyone's mail, so both are closed to other users.
 pub fn claim_data(config: &Config) -> Result<Claim, Error> {
     make(&config.data_dir, 0o700)?;
     let claim = lock(&config.data_dir, &config.data_dir)?;
+    make_private(&config.data_dir, "data_dir")?;
     identify(&config.data_dir, config)?;
     if let Some(dir) = &config.log_dir {
         make(dir, 0o700)?;
+        make_private(dir, "log_dir")?;
         identify(dir, config)?;
     }
     Ok(claim)
 }
 
+/// Takes away the permissions of the group and of others. `field` is the setting that chose `dir`.
+pub fn make_private(dir: &Path, field: &'static str) -> Result<(), Error> {
+    let mode = fs::metadata(dir).map_err(Error::file(dir))?.mode();
+    if mode & STICKY != 0 {
+        let problem = format!("({}) is a directory that all users share", dir.display());
+        return Err(ConfigError::field(field, problem, "name a new directory inside it").into());
+    }
+    if mode & 0o077 != 0 {
+        fs::set_permissions(dir, PermissionsExt::from_mode(0o700)).map_err(Error::file(dir))?;
+    }
+    Ok(())
+}
+
 /// Claims the runtime directory, which every local user may enter.
 pub fn claim_runtime(config: &Config) -> Result<Claim, Error> {
     let dir = config.runtime_dir();
+    if config.runtime_dir.is_none() && rustix::process::geteuid().is_root() {
+        take_over(&dir).map_err(Error::file(&dir))?;
+    }
     make(&dir, 0o755)?;
-    // Anyone can make a directory in /dev/shm, and would then own the node's sockets.
+    // Whoever owns the directory controls the node's sockets.
     let found = fs::symlink_metadata(&dir).map_err(Error::file(&dir))?;
     if !found.is_dir() || found.uid() != rustix::process::geteuid().as_raw() {
         let problem = format!("({}) is not a directory of this user's", dir.display());
@@ -55,6 +79,31 @@ pub fn claim_runtime(config: &Config) -> Result<Claim, Error> {
     }
     fs::set_permissions(&dir, PermissionsExt::from_mode(0o755)).map_err(Error::file(&dir))?;
     lock(&dir, if config.runtime_dir.is_some() { &dir } else { &config.data_dir })
+}
+
+/// Makes a directory of root's in `/dev/shm`, where any user may have taken its name first.
+///
+/// The new directory is made under a random name and exchanged with whatever is in the way, so the
+/// name is never free to be taken again.
+fn take_over(dir: &Path) -> io::Result<()> {
+    let is_ours = || fs::symlink_metadata(dir).is_ok_and(|it| it.is_dir() && it.uid() == 0);
+    if is_ours() {
+        return Ok(());
+    }
+    let spare = dir.with_added_extension(format!("{:016x}", RandomState::new().hash_one(dir)));
+    DirBuilder::new().mode(0o755).create(&spare)?;
+    let rename = |flags| renameat_with(CWD, &spare, CWD, dir, flags).is_ok();
+    for _ in 0..TAKE_OVER_ATTEMPTS {
+        if rename(RenameFlags::NOREPLACE) || is_ours() {
+            break;
+        }
+        if rename(RenameFlags::EXCHANGE) {
+            warn!("another user had made {}, so it has been replaced", dir.display());
+            break;
+        }
+    }
+    _ = fs::remove_dir(&spare).or_else(|_| fs::remove_file(&spare));
+    Ok(())
 }
 
 /// Replaces a file so that a reader, or a crash, finds the old contents or the new.

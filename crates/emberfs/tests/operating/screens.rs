@@ -67,6 +67,7 @@ fn doctor_passes_a_working_node_and_says_what_to_do_about_each_mistake() {
 
     cluster.kill(3).unwrap();
     fs::set_permissions(dir.join("node.key"), PermissionsExt::from_mode(0o644)).unwrap();
-    let warnings = ["cannot reach node 3", "chmod 600", "can lose confirmed mail"];
+    fs::set_permissions(dir.join("data"), PermissionsExt::from_mode(0o755)).unwrap();
+    let warnings = ["cannot reach node 3", "chmod 600", "chmod 700", "can lose confirmed mail"];
     doctor("", "log_dir = \"/dev/shm/journal\"\n", 0, &warnings);
 }

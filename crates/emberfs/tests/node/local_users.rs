@@ -1,0 +1,57 @@
+//! A local user without privileges can neither read other users' mail nor stop the node.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+use emberfs_harness::{Signal, deliver, wait_for};
+
+use crate::{assert_everywhere, config, small_cluster};
+
+const NOBODY: u32 = 65534;
+
+/// Whether a shell script succeeds. `path` is its `$0`.
+fn run_as_nobody(script: &str, path: &Path) -> bool {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", script]).arg(path).uid(NOBODY).gid(NOBODY).current_dir("/");
+    shell.output().unwrap().status.success()
+}
+
+#[test]
+fn mail_cannot_be_read_from_directories_that_were_open_to_all() {
+    const SEARCH: &str = r#"grep -qras "Subject: secret" "$0""#;
+    let mut cluster = small_cluster().logs_under("/dev/shm").start().unwrap();
+    deliver(&cluster.mount(1).join("inbox"), b"Subject: secret").unwrap();
+    cluster.stop(Signal::TERM).unwrap();
+    assert!(
+        Command::new("chmod")
+            .args(["-R", "go+rX"])
+            .args(cluster.disk(1))
+            .status()
+            .unwrap()
+            .success()
+    );
+    let is_exposed =
+        |dirs: &[std::path::PathBuf]| dirs.iter().any(|dir| run_as_nobody(SEARCH, dir));
+    assert!(is_exposed(&cluster.disk(1)), "the search finds what it can reach");
+
+    cluster.run().unwrap();
+    assert!(!is_exposed(&cluster.disk(1)) && !is_exposed(&[config(&cluster, 1).runtime_dir()]));
+}
+
+#[test]
+fn a_node_starts_although_a_user_has_taken_the_name_of_its_runtime_directory() {
+    let cluster = small_cluster().start().unwrap();
+    deliver(&cluster.mount(1).join("inbox"), b"hello").unwrap();
+    let runtime_dir = config(&cluster, 3).runtime_dir();
+    for script in [r#"mkdir "$0""#, r#"ln -s /tmp "$0""#] {
+        emberfs_harness::send_signal(cluster.supervisor(3).unwrap(), Signal::TERM).unwrap();
+        wait_for("the name to be free", || run_as_nobody(script, &runtime_dir).then_some(()))
+            .unwrap();
+        wait_for("the node to start", || cluster.start(3).ok()).unwrap();
+        assert_everywhere(&cluster, "inbox", b"hello");
+        assert_eq!(runtime_dir.symlink_metadata().unwrap().uid(), 0);
+    }
+}
