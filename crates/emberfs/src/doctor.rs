@@ -275,6 +275,12 @@ fn node(config: &Config) -> Result<Found> {
     match admin::ask_at(&config.runtime_dir(), &Request::Status) {
         Ok(Response::Status(status)) if status.version == env!("CARGO_PKG_VERSION") => {
             let fact = format!("running, version {}", status.version);
+            let is_open = || status.mount.metadata().is_ok_and(|top| top.mode() & 0o002 != 0);
+            if !config.faults && status.problems().is_empty() && is_open() {
+                let advice = "any user can fill the disks through the top directory. Run: \
+                              emberfs volume set-top MOUNT --mode 755";
+                return Ok(fine_unless(true, fact, advice));
+            }
             return Ok(fine_unless(!status.problems().is_empty(), fact, "see `emberfs status`"));
         }
         // This must not fail, or the unit would refuse the very reload that puts it right.

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 use emberfs_types::{
     Answer, Call, Errno, FileId, Inode, InodeId, Kind, Name, Op, Placement, Reply, SetAttr,
-    VolumeId, Waypoint,
+    Timestamp, VolumeId, Waypoint,
 };
 
 pub(crate) use table::Row;
@@ -27,6 +27,8 @@ pub(crate) struct Namespace {
     /// The names that lead to fixed directories.
     names: BTreeMap<FileId, BTreeMap<Name, FileId>>,
     fixed: BTreeMap<FileId, Fixed>,
+    /// When an operator last set the top directory's owner or mode.
+    top_set_at: Option<Timestamp>,
 }
 
 struct Fixed {
@@ -37,6 +39,9 @@ struct Fixed {
 
 impl Namespace {
     pub fn learn(&mut self, placement: &Placement) {
+        if let (VolumeId::ROOT, [top]) = (placement.volume, &placement.way[..]) {
+            self.set_top(top);
+        }
         let known = self.row(placement.volume);
         if known.is_some_and(|known| known.epoch > placement.epoch || known.is_removed()) {
             return;
@@ -47,6 +52,16 @@ impl Namespace {
             _ => {}
         }
         self.volumes.store(placement);
+    }
+
+    /// Takes the operator's setting, unless a later one is known. The top stays fixed from then on.
+    fn set_top(&mut self, top: &Waypoint) {
+        if self.top_set_at < Some(top.time) {
+            let shown = shown(top, None);
+            let fixed = self.fixed.entry(FileId::ROOT).or_insert(Fixed { shown, volumes: 0 });
+            fixed.shown = shown;
+            fixed.volumes += usize::from(self.top_set_at.replace(top.time).is_none());
+        }
     }
 
     fn attach(&mut self, placement: &Placement) {

@@ -235,9 +235,7 @@ impl Volume {
     }
 
     fn cache_inode(&self, id: InodeId, stored: Option<Inode>) -> Option<Inode> {
-        // A new cluster is open to all, like a new tmpfs, so that it can be used without root.
-        let mode = if self.id == VolumeId::ROOT { 0o1777 } else { EMPTY_ROOT.mode };
-        let inode = stored.or((id == InodeId::ROOT).then_some(Inode { mode, ..EMPTY_ROOT }));
+        let inode = stored.or((id == InodeId::ROOT).then_some(EMPTY_ROOT));
         self.cache.put_inode(id, inode);
         inode
     }

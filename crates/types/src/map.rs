@@ -15,7 +15,8 @@ pub struct Placement {
     pub path: String,
     /// The directory and name at which it appears. The root volume has none.
     pub junction: Option<(FileId, Name)>,
-    /// The directories that `path` leads through, from `/` to the junction's.
+    /// The directories that `path` leads through, from `/` to the junction's. The root volume has
+    /// none, or `/` itself once an operator has set its owner or mode. That overrides the others.
     #[serde(default)]
     pub way: Vec<Waypoint>,
     /// The greatest epoch claimed so far.

@@ -3,6 +3,7 @@
 mod batch;
 mod create;
 mod remove;
+mod set_top;
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -59,6 +60,11 @@ pub enum Command {
     /// A volume is closed in the step that finds it empty, so no file can slip in. If the command
     /// is interrupted, give it again; `volume create` then makes a new one, if you want it back.
     Remove(remove::Remove),
+    /// Changes the owner or mode of the cluster's top directory
+    ///
+    /// Once there are other volumes, every node takes these from the map, so `chmod` and `chown`
+    /// cannot change them. A new cluster's top directory is root's, with mode 755.
+    SetTop(set_top::SetTop),
 }
 
 fn table(rows: &[Whereabouts]) -> String {
@@ -81,6 +87,7 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Create(create) => create.run()?,
         Command::Remove(remove) => remove.run()?,
+        Command::SetTop(set_top) => set_top.run()?,
         Command::List { mount, json } => {
             let placements = Cluster::behind(&mount)?.volumes()?;
             let rows: Vec<_> = placements.iter().map(Whereabouts::from).collect();

@@ -55,3 +55,26 @@ fn a_node_starts_although_a_user_has_taken_the_name_of_its_runtime_directory() {
         assert_eq!(runtime_dir.symlink_metadata().unwrap().uid(), 0);
     }
 }
+
+#[test]
+fn root_can_close_the_top_directory_even_when_there_are_volumes_below_it() {
+    let mut cluster = small_cluster().nodes(4).start().unwrap();
+    cluster.emberfs(&[&"volume", &"create", &cluster.mount(1).join("mail")]).unwrap();
+    assert!(run_as_nobody(r#"touch "$0""#, &cluster.mount(4).join("early")));
+
+    let assert_closed = |cluster: &emberfs_harness::Cluster, mode: u32| {
+        for node in cluster.nodes() {
+            let shown = || cluster.mount(node).metadata().ok().map(|top| top.mode() & 0o7777);
+            wait_for("the new mode", || (shown() == Some(mode)).then_some(())).unwrap();
+            assert!(!run_as_nobody(r#"touch "$0""#, &cluster.mount(node).join("late")));
+        }
+    };
+    for (text, mode) in [("755", 0o755), ("711", 0o711)] {
+        cluster.emberfs(&[&"volume", &"set-top", &cluster.mount(2), &"--mode", &text]).unwrap();
+        assert_closed(&cluster, mode);
+    }
+    cluster.move_volume(&cluster.mount(1), 2).unwrap();
+    cluster.stop(Signal::TERM).unwrap();
+    cluster.run().unwrap();
+    assert_closed(&cluster, 0o711);
+}

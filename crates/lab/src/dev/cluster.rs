@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Child;
 use std::sync::Arc;
@@ -12,12 +13,12 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use emberfs_fleet::Step;
 use emberfs_harness::wait_for;
-use emberfs_node::admin::{self, Request};
+use emberfs_node::admin::{self, Request, Response};
 use emberfs_node::{Config, mounts};
-use emberfs_types::{NodeId, Placement};
+use emberfs_types::{FileId, Keeping, NodeId, Placement};
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -251,6 +252,15 @@ fn wait_until_ready(layout: &Layout, nodes: &[NodeId]) -> Result<()> {
         }
         admin::ask(mount, &Request::Step { volume, primary, step: Step::HandOver(first) })?;
         bail!("node {primary} still leads it")
+    })?;
+    insist("its top directory to be opened to all users", first, &|mount| {
+        // Only a new cluster's has never been changed.
+        if fs::metadata(mount)?.ctime() == 0 {
+            let open_up = Keeping::Inherit { uid: 0, gid: 0, mode: 0o1777 };
+            let answer = admin::ask(mount, &Request::Keep(FileId::ROOT, open_up))?;
+            ensure!(matches!(answer, Response::Kept(Ok(_))), "the node answered {answer:?}");
+        }
+        Ok(())
     })?;
     for &node in nodes {
         insist("a write to work", node, &|mount| {

@@ -1,0 +1,69 @@
+//! `emberfs volume set-top`.
+//!
+//! The change goes to two places: the root volume, whose primary checks the library's calls, and the
+//! root volume's entry in the map, from which every node answers `stat`.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use emberfs_map::Swap;
+use emberfs_types::{FileId, Keeping, Placement, Timestamp, VolumeId, Waypoint};
+
+use crate::cluster::{Cluster, patiently, wait_for};
+use crate::print;
+
+#[derive(Args)]
+pub struct SetTop {
+    /// A mount, or any path inside one
+    mount: PathBuf,
+    /// The new mode, in octal
+    #[arg(long, value_parser = octal_mode, required_unless_present_any = ["uid", "gid"])]
+    mode: Option<u16>,
+    /// The number of the new owner
+    #[arg(long)]
+    uid: Option<u32>,
+    /// The number of the new group
+    #[arg(long)]
+    gid: Option<u32>,
+}
+
+fn octal_mode(text: &str) -> Result<u16, &'static str> {
+    u16::from_str_radix(text, 8).ok().filter(|&mode| mode <= 0o7777).ok_or("give one such as 755")
+}
+
+impl SetTop {
+    pub fn run(&self) -> Result<()> {
+        let cluster = Cluster::behind(&self.mount)?;
+        let attributes = || {
+            let top = fs::metadata(&cluster.config.mount)?;
+            anyhow::Ok((top.uid(), top.gid(), (top.mode() & 0o7777) as u16))
+        };
+        let (uid, gid, mode) = attributes()?;
+        let (uid, gid) = (self.uid.unwrap_or(uid), self.gid.unwrap_or(gid));
+        let mode = self.mode.unwrap_or(mode);
+        (cluster.keep(FileId::ROOT, Keeping::Inherit { uid, gid, mode })?)
+            .context("the root volume does not take the change; see `emberfs status`")?;
+
+        let now: i64 = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs().try_into()?;
+        let mut old = cluster.placement(VolumeId::ROOT)?;
+        loop {
+            // Nodes keep the latest setting, so its time must grow even if this clock is behind.
+            let seconds = old.way.first().map_or(now, |last| now.max(last.time.seconds + 1));
+            let time = Timestamp { seconds, nanos: 0 };
+            let way = vec![Waypoint { dir: FileId::ROOT, mode, uid, gid, time }];
+            let new = Placement { way, ..old.clone() };
+            match patiently(|| cluster.map.swap(&old, &new))? {
+                Swap::Won => break,
+                Swap::Lost(found) => old = found,
+            }
+        }
+        let is_shown = || attributes().ok().filter(|&shown| shown == (uid, gid, mode));
+        wait_for("this node to hear of the change from the map", is_shown)?;
+        print(&format!("The top directory has owner {uid}, group {gid} and mode {mode:o}."));
+        Ok(())
+    }
+}
