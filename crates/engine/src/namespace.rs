@@ -13,12 +13,15 @@ mod table;
 use std::collections::BTreeMap;
 
 use emberfs_types::{
-    Answer, Call, Errno, FileId, Inode, InodeId, Kind, Name, Op, Placement, Reply, SetAttr,
+    Answer, Call, Create, Errno, FileId, Inode, InodeId, Kind, Name, Op, Placement, Reply, SetAttr,
     Timestamp, VolumeId, Waypoint,
 };
 
 pub(crate) use table::Row;
 use table::Table;
+
+/// The node gives its own meaning to lookups of such names in the top directory, so no file may have one.
+const RESERVED_PREFIX: &[u8] = b".emberfs-";
 
 /// The map as this node has heard it.
 #[derive(Default)]
@@ -142,6 +145,9 @@ impl Namespace {
     /// Answers a call if the map can. A lookup of a junction becomes a call on the volume beyond it.
     pub fn answer(&self, call: &mut Call) -> Option<Answer> {
         let dir = call.file;
+        if takes_reserved_name(call) {
+            return Some(Err(Errno::EPERM));
+        }
         let is_fixed = |inode, name| self.target(FileId { inode, ..dir }, name).is_some();
         let refusal = match &call.op {
             Op::Lookup(name) => {
@@ -158,6 +164,15 @@ impl Namespace {
         };
         refusal.then_some(Err(Errno::EBUSY))
     }
+}
+
+fn takes_reserved_name(call: &Call) -> bool {
+    let (dir, name) = match &call.op {
+        Op::Create(Create { name, .. }) | Op::Link { name, .. } => (call.file, name),
+        Op::Rename { to_dir, to_name, .. } => (FileId { inode: *to_dir, ..call.file }, to_name),
+        _ => return false,
+    };
+    dir == FileId::ROOT && name.as_bytes().starts_with(RESERVED_PREFIX)
 }
 
 /// Each step from `/` to a volume's directory: the directory, the name in it, and where that leads.

@@ -78,3 +78,21 @@ fn root_can_close_the_top_directory_even_when_there_are_volumes_below_it() {
     cluster.run().unwrap();
     assert_closed(&cluster, 0o711);
 }
+
+#[test]
+fn no_file_can_be_given_a_reserved_name() {
+    let cluster = small_cluster().start().unwrap();
+    let (daemon, file) = (cluster.pid(1).unwrap(), cluster.mount(1).join("file"));
+    deliver(&file, b"hello").unwrap();
+    for name in [".emberfs-knock-0", ".emberfs-knock-0", ".emberfs-look-1-1"] {
+        let path = cluster.mount(1).join(name);
+        let attempts = [
+            fs::write(&path, ""),
+            fs::create_dir(&path),
+            fs::hard_link(&file, &path),
+            fs::rename(&file, &path),
+        ];
+        assert_eq!(attempts.map(|it| it.err()?.raw_os_error()), [Some(libc::EPERM); 4]);
+    }
+    assert_eq!(cluster.pid(1).unwrap(), daemon);
+}

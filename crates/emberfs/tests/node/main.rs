@@ -3,6 +3,7 @@
 mod bad_input;
 mod capacity;
 mod damage;
+mod fuzz;
 mod local_users;
 mod moves;
 mod restart;

@@ -265,7 +265,7 @@ fn wait_until_ready(layout: &Layout, nodes: &[NodeId]) -> Result<()> {
     for &node in nodes {
         insist("a write to work", node, &|mount| {
             emberfs::expect_healthy(mount)?;
-            let path = mount.join(format!(".emberfs-ready-{node}"));
+            let path = mount.join(format!(".ready-{node}"));
             let mut file = File::create(&path)?;
             file.write_all(b"ready\n")?;
             file.sync_all()?;

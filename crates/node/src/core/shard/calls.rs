@@ -21,7 +21,10 @@ impl Shard {
             return self.admit(id, call);
         };
         let further = self.common.mount.session().answer(id, answer);
-        assert!(further.is_none(), "an auth probe is a single call");
+        // An `open` with `O_CREAT` can take a bounded number of further steps.
+        if let Some(next) = further {
+            self.hand_in_from_mount(id, next);
+        }
     }
 
     /// Returns whether the library had any calls.
