@@ -222,3 +222,9 @@ Recovery after two copies have lost data now waits for the operator, and damage 
 | test | change | why |
 | --- | --- | --- |
 | `assert_refused` in `node/bad_input.rs` | It demanded that no mount was left. It now demands exactly one, on which a read and a write give `ENOTCONN`. | A bare mount point gives `ENOENT` for fsynced mail. |
+
+# HTTP is served by axum
+
+| test | change | why |
+| --- | --- | --- |
+| `a_move_is_told_by_http_by_events_and_by_command` | It speaks HTTP/1.0, and takes the first two volumes in either order. | It cannot decode the chunks of HTTP/1.1. Volumes are now listed in the order of their last change, which lets the node send them in bounded batches. |

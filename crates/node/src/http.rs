@@ -1,137 +1,205 @@
-//! The node's HTTP server. It only ever tells, so it asks nobody who they are.
+//! The node's HTTP server, and its socket for `emberfs events`. Both are read-only and open to all.
 //!
-//! A connection carries one `GET`, on a thread of its own. The node runs on without the server if
-//! the port is taken: mail matters more.
+//! One thread serves every connection, so an idle or slow client costs only a descriptor. When there
+//! are too many, the oldest is closed, so that a new request always gets in. The node runs on without
+//! HTTP if the port is taken: mail matters more.
 
+use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::ffi::OsStr;
-use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Component, Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io, thread};
 
+use axum::Router;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{StatusCode, Uri};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use futures_util::{StreamExt, future};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use percent_encoding::percent_decode_str;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
+use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tracing::warn;
 
-use crate::admin::{self, Request, Response};
-use crate::moves::{Moves, Whereabouts};
-use crate::{Config, metrics, visitors};
+use crate::admin::{self, Request, Response, Status};
+use crate::moves::{self, Moves, Whereabouts};
+use crate::{Config, Error, metrics};
 
-const REQUEST_MAX: usize = 16 << 10;
-const HEADERS_MAX: usize = 64;
-/// For a whole request to arrive, and for each part of a response to be taken.
-const PATIENCE: Duration = Duration::from_secs(5);
+/// For each listening socket.
+const CONNECTIONS_MAX: usize = 1024;
+const BUFFER_MAX: usize = 16 << 10;
+const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Accepting fails again at once while the process is out of descriptors.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// How many requests of each kind the core is asked at once. `/locate` can wait for the map, so it
+/// has a limit of its own and never delays the probes.
+const STATUS_REQUESTS_MAX: usize = 4;
+const LOCATE_REQUESTS_MAX: usize = 128;
 
-/// What the routes draw on.
-struct Site {
+/// An error response.
+type Refusal = (StatusCode, String);
+
+struct Node {
     runtime_dir: PathBuf,
     moves: Moves,
+    status_requests: Semaphore,
+    locate_requests: Semaphore,
 }
 
-pub fn start(config: &Config, moves: Moves) -> io::Result<()> {
-    match TcpListener::bind(config.http) {
-        Ok(listener) => {
-            let site = Site { runtime_dir: config.runtime_dir(), moves };
-            visitors::receive("http", move || listener.accept(), move |to| site.serve(&to))?;
-        }
+/// Starts the thread, which lasts as long as the daemon.
+pub fn start(config: &Config, moves: Moves) -> Result<(), Error> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let _context = runtime.enter();
+
+    let path = config.runtime_dir().join(moves::SOCKET);
+    _ = fs::remove_file(&path);
+    let events = UnixListener::bind(&path).map_err(Error::file(&path))?;
+    fs::set_permissions(&path, PermissionsExt::from_mode(0o666)).map_err(Error::file(&path))?;
+
+    match runtime.block_on(TcpListener::bind(config.http)) {
+        Ok(listener) => _ = runtime.spawn(serve_http(listener, router(config, moves.clone()))),
         Err(error) => warn!("no HTTP on {}: {error}; give `http` a free port", config.http),
     }
+    let serve = move || runtime.block_on(serve_events(events, moves));
+    thread::Builder::new().name("http".into()).spawn(serve)?;
     Ok(())
 }
 
-impl Site {
-    fn serve(&self, client: &TcpStream) -> io::Result<()> {
-        client.set_write_timeout(Some(PATIENCE))?;
-        let Some((method, target)) = read_request(client)? else {
-            return refuse(client, "400 Bad Request", "that is not an HTTP request");
-        };
-        if method != "GET" {
-            return refuse(client, "405 Method Not Allowed", "only GET is served");
-        }
-        match target.split_once('?').map_or(&*target, |(path, _)| path) {
-            path @ ("/metrics" | "/healthz" | "/readyz") => self.report(client, path),
-            "/events" => {
-                respond(client, "200 OK", "application/x-ndjson", None)?;
-                self.moves.stream(client)
-            }
-            path if path.starts_with("/locate/") => self.locate(client, &path["/locate".len()..]),
-            _ => refuse(
-                client,
-                "404 Not Found",
-                "try /metrics, /healthz, /readyz, /locate/PATH or /events",
-            ),
-        }
-    }
+fn router(config: &Config, moves: Moves) -> Router {
+    let node = Node {
+        runtime_dir: config.runtime_dir(),
+        moves,
+        status_requests: Semaphore::new(STATUS_REQUESTS_MAX),
+        locate_requests: Semaphore::new(LOCATE_REQUESTS_MAX),
+    };
+    let usage = "try /metrics, /healthz, /readyz, /locate/PATH or /events\n";
+    Router::new()
+        .route("/metrics", get(metrics))
+        .route("/healthz", get(healthz))
+        .route("/readyz", get(readyz))
+        .route("/events", get(events))
+        .route("/locate/", get(locate))
+        .route("/locate/{*path}", get(locate))
+        .fallback((StatusCode::NOT_FOUND, usage))
+        .with_state(Arc::new(node))
+}
 
-    /// Each of these asks the core, so a core that is stuck fails them all.
-    fn report(&self, client: &TcpStream, path: &str) -> io::Result<()> {
-        let Ok(Response::Status(status)) = admin::ask_at(&self.runtime_dir, &Request::Status)
-        else {
-            return refuse(
-                client,
-                "503 Service Unavailable",
-                "the node is starting or stuck: see its log",
-            );
-        };
-        match path {
-            "/metrics" => respond(
-                client,
-                "200 OK",
-                metrics::CONTENT_TYPE,
-                Some(metrics::render(&status).trim_end()),
-            ),
-            "/readyz" if !status.is_ready() => {
-                let problems: Vec<_> = status.problems().into_iter().map(|it| it.what).collect();
-                refuse(client, "503 Service Unavailable", &problems.join("\n"))
-            }
-            _ => respond(client, "200 OK", "text/plain", Some("ok")),
-        }
-    }
+/// The tasks that serve one listener's connections, oldest first.
+#[derive(Default)]
+struct Connections(VecDeque<JoinHandle<()>>);
 
-    fn locate(&self, client: &TcpStream, encoded: &str) -> io::Result<()> {
-        let path: Vec<u8> = percent_decode_str(encoded).collect();
-        let path = Path::new(OsStr::from_bytes(&path));
-        if path.components().any(|part| part == Component::ParentDir) {
-            return refuse(client, "400 Bad Request", "give a path with no `..` in it");
+impl Connections {
+    async fn add(&mut self, accepted: io::Result<impl Future<Output = ()> + Send + 'static>) {
+        let Ok(connection) = accepted else { return tokio::time::sleep(ACCEPT_RETRY).await };
+        self.0.retain(|task| !task.is_finished());
+        if self.0.len() == CONNECTIONS_MAX {
+            self.0.pop_front().inspect(JoinHandle::abort);
         }
-        let found = match admin::ask_at(&self.runtime_dir, &Request::Locate(path.into())) {
-            Ok(Response::Located(found)) => found,
-            Ok(_) => unreachable!("a node answers what it is asked"),
-            Err(error) => return refuse(client, "503 Service Unavailable", &error.to_string()),
-        };
-        let found = Whereabouts::from(&found);
-        respond(client, "200 OK", "application/json", Some(&serde_json::to_string(&found)?))
+        self.0.push_back(tokio::spawn(connection));
     }
 }
 
-/// The method and the target, unless the request is malformed, cut short or too long.
-fn read_request(mut client: &TcpStream) -> io::Result<Option<(String, String)>> {
-    let deadline = Instant::now() + PATIENCE;
-    let (mut bytes, mut len) = (vec![0; REQUEST_MAX], 0);
+async fn serve_http(listener: TcpListener, router: Router) {
+    let serve = async |stream: TcpStream, router| {
+        _ = stream.set_nodelay(true);
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
+        http.max_buf_size(BUFFER_MAX).keep_alive(false).title_case_headers(true);
+        _ = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await;
+    };
+    let mut connections = Connections::default();
     loop {
-        // A timeout of zero is an error, which ends the connection as it should.
-        client.set_read_timeout(Some(deadline.saturating_duration_since(Instant::now())))?;
-        let read = client.read(&mut bytes[len..])?;
-        len += read;
-        let mut headers = [httparse::EMPTY_HEADER; HEADERS_MAX];
-        let mut request = httparse::Request::new(&mut headers);
-        match request.parse(&bytes[..len]) {
-            Ok(httparse::Status::Complete(_)) => {
-                return Ok(request.method.map(String::from).zip(request.path.map(String::from)));
-            }
-            Ok(httparse::Status::Partial) if read > 0 => {}
-            _ => return Ok(None),
+        let accepted = listener.accept().await;
+        connections.add(accepted.map(|(stream, _)| serve(stream, router.clone()))).await;
+    }
+}
+
+async fn serve_events(listener: UnixListener, moves: Moves) {
+    let serve = async |mut stream: UnixStream, moves: Moves| {
+        let (mut reader, mut writer) = stream.split();
+        let send = async {
+            let mut feed = pin!(moves.feed());
+            while let Some(lines) = feed.next().await
+                && writer.write_all(&lines).await.is_ok()
+            {}
+        };
+        // A subscriber sends nothing, so a read ends when it hangs up.
+        future::select(pin!(send), pin!(reader.read_u8())).await;
+    };
+    let mut connections = Connections::default();
+    loop {
+        let accepted = listener.accept().await;
+        connections.add(accepted.map(|(stream, _)| serve(stream, moves.clone()))).await;
+    }
+}
+
+impl Node {
+    /// Asks the core, so a core that is stuck fails every request.
+    async fn ask(&self, limit: &Semaphore, request: Request) -> Result<Response, Refusal> {
+        let asked = async {
+            let _turn = limit.acquire().await;
+            admin::ask_async(&self.runtime_dir, &request).await
+        };
+        match tokio::time::timeout(admin::TIMEOUT, asked).await {
+            Ok(outcome) => outcome.map_err(|error| unavailable(&error.to_string())),
+            Err(_) => Err(unavailable("the node is starting or stuck: see its log")),
+        }
+    }
+
+    async fn status(&self) -> Result<Box<Status>, Refusal> {
+        match self.ask(&self.status_requests, Request::Status).await? {
+            Response::Status(status) => Ok(status),
+            _ => unreachable!("a node answers what it is asked"),
         }
     }
 }
 
-/// With no `body`, whatever is written next is the body, until the connection closes.
-fn respond(mut client: &TcpStream, status: &str, kind: &str, body: Option<&str>) -> io::Result<()> {
-    let head = format!("HTTP/1.1 {status}\r\nContent-Type: {kind}\r\nConnection: close\r\n");
-    let rest = body.map(|body| format!("Content-Length: {}\r\n\r\n{body}\n", body.len() + 1));
-    client.write_all((head + rest.as_deref().unwrap_or("\r\n")).as_bytes())
+fn unavailable(why: &str) -> Refusal {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n"))
 }
 
-fn refuse(client: &TcpStream, status: &str, why: &str) -> io::Result<()> {
-    respond(client, status, "text/plain", Some(why))
+async fn metrics(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Refusal> {
+    Ok(([(CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::render(&*node.status().await?)))
+}
+
+async fn healthz(State(node): State<Arc<Node>>) -> Result<&'static str, Refusal> {
+    node.status().await.map(|_| "ok\n")
+}
+
+async fn readyz(State(node): State<Arc<Node>>) -> Result<&'static str, Refusal> {
+    let status = node.status().await?;
+    let problems = || status.problems().into_iter().map(|it| it.what).collect::<Vec<_>>();
+    if status.is_ready() { Ok("ok\n") } else { Err(unavailable(&problems().join("\n"))) }
+}
+
+async fn events(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    let lines = node.moves.clone().feed().map(Ok::<_, Infallible>);
+    ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines))
+}
+
+async fn locate(State(node): State<Arc<Node>>, uri: Uri) -> Result<impl IntoResponse, Refusal> {
+    // A file's name need not be UTF-8, so the path is decoded here.
+    let path: Vec<u8> = percent_decode_str(&uri.path()["/locate".len()..]).collect();
+    let path = Path::new(OsStr::from_bytes(&path));
+    if path.components().any(|part| part == Component::ParentDir) {
+        return Err((StatusCode::BAD_REQUEST, "give a path with no `..` in it\n".into()));
+    }
+    let Response::Located(found) =
+        node.ask(&node.locate_requests, Request::Locate(path.into())).await?
+    else {
+        unreachable!("a node answers what it is asked")
+    };
+    Ok(([(CONTENT_TYPE, "application/json")], Whereabouts::from(&found).to_line()))
 }

@@ -30,7 +30,6 @@ pub mod mounts;
 pub mod moves;
 mod process;
 mod supervisor;
-mod visitors;
 
 use std::path::Path;
 

@@ -1,21 +1,25 @@
 //! What the mail tier is told of where its mailboxes are.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
+use std::os::unix::net::UnixStream;
 use std::process::Stdio;
+use std::time::Duration;
 
-use emberfs_harness::{Cluster, PATIENCE, Signal, wait_for};
+use emberfs_harness::{Cluster, EtcdCluster, PATIENCE, Signal, wait_for};
 use emberfs_node::Config;
-use emberfs_node::moves::Whereabouts;
+use emberfs_node::moves::{SOCKET, Whereabouts};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::small_cluster;
+use crate::{config, small_cluster};
 
 /// The status, and the body as it comes.
 fn request(cluster: &Cluster, node: u32, line: &str) -> (u32, BufReader<TcpStream>) {
     let mut stream = TcpStream::connect(cluster.http(node).unwrap()).unwrap();
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
-    stream.write_all(format!("{line} HTTP/1.1\r\n\r\n").as_bytes()).unwrap();
+    stream.write_all(format!("{line} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
     let mut reader = BufReader::new(stream);
     let lines = reader.by_ref().lines().map(Result::unwrap);
     let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
@@ -59,8 +63,9 @@ fn a_move_is_told_by_http_by_events_and_by_command() {
     let mut events = command.arg("events").arg(cluster.mount(3)).stdout(Stdio::piped()).spawn();
     let events = events.as_mut().unwrap();
     let mut by_command = BufReader::new(events.stdout.take().unwrap());
-    assert_eq!([next(&mut by_http).0, next(&mut by_http).0], ["/", "/a b"]);
-    assert_eq!([next(&mut by_command).0, next(&mut by_command).0], ["/", "/a b"]);
+    let all = BTreeSet::from(["/", "/a b"].map(String::from));
+    assert_eq!(BTreeSet::from([next(&mut by_http).0, next(&mut by_http).0]), all);
+    assert_eq!(BTreeSet::from([next(&mut by_command).0, next(&mut by_command).0]), all);
 
     let is_told = |what: &str| {
         let last = |text: String| text.lines().rfind(|line| line.contains("/a b")) == Some(what);
@@ -82,4 +87,40 @@ fn a_move_is_told_by_http_by_events_and_by_command() {
     assert_eq!(news, Some(("/a b".into(), 2)));
     drop(cluster);
     assert!(!events.wait().unwrap().success(), "it says that the mount has gone");
+}
+
+#[test]
+fn idle_subscribers_shut_nobody_out() {
+    let files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files }).unwrap();
+    let cluster = small_cluster().start().unwrap();
+    let socket = config(&cluster, 1).runtime_dir().join(SOCKET);
+    let subscribe = || BufReader::new(UnixStream::connect(&socket).unwrap());
+    // More than a node keeps.
+    let mut idle: Vec<_> =
+        (0..1100).map(|_| (request(&cluster, 1, "GET /events").1, subscribe())).collect();
+    for path in ["/metrics", "/healthz", "/readyz", "/locate/", "/events"] {
+        assert_eq!(request(&cluster, 1, &format!("GET {path}")).0, 200, "{path}");
+    }
+    assert_eq!(next(&mut subscribe()).0, "/");
+    idle[0].0.read_to_end(&mut Vec::new()).expect("the oldest has been closed");
+}
+
+#[test]
+fn requests_that_wait_for_the_map_hold_up_no_probe() {
+    let etcd = EtcdCluster::start(&[]).unwrap();
+    let cluster = small_cluster().nodes(4).options(["--etcd", &etcd.endpoints().join(",")]);
+    let cluster = cluster.start().unwrap();
+    // Node 4 has no copy of the root volume, so it asks the map, and waits half a second each time.
+    (0..3).for_each(|member| etcd.pause(member).unwrap());
+    let send = |_| {
+        let mut stream = TcpStream::connect(cluster.http(4).unwrap()).unwrap();
+        stream.write_all(b"GET /locate/ HTTP/1.0\r\n\r\n").map(|()| stream).unwrap()
+    };
+    let waiting: Vec<_> = (0..100).map(send).collect();
+    std::thread::sleep(Duration::from_millis(50));
+    assert_eq!(request(&cluster, 4, "GET /healthz").0, 200);
+    for stream in waiting {
+        assert!(std::io::read_to_string(stream).unwrap().contains(r#""path":"/""#));
+    }
 }

@@ -15,6 +15,7 @@ use std::time::Duration;
 use emberfs_fleet::Step;
 use emberfs_types::{Answer, FileId, Keeping, NodeId, Placement, VolumeId};
 use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::activity::{Busiest, Histogram};
 use crate::mounts;
@@ -29,7 +30,7 @@ pub(crate) const SUPERVISOR_SOCKET: &str = "supervisor.sock";
 /// these in force.
 pub const FAULTS_FILE: &str = "faults.json";
 /// How long an asker waits for the node.
-const PATIENCE: Duration = Duration::from_secs(5);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What can be asked of a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -222,10 +223,24 @@ pub fn locate(path: &Path) -> Result<Placement, Error> {
 pub fn ask_at(runtime_dir: &Path, request: &Request) -> Result<Response, Error> {
     let mut stream = send(runtime_dir, request)?;
     let mut response = Vec::new();
-    if stream.read_to_end(&mut response)? == 0 {
+    stream.read_to_end(&mut response)?;
+    parse(&response)
+}
+
+/// As [`ask_at`], for the daemon's own HTTP server. It has no timeout.
+pub(crate) async fn ask_async(runtime_dir: &Path, request: &Request) -> Result<Response, Error> {
+    let mut stream = tokio::net::UnixStream::connect(runtime_dir.join(DAEMON_SOCKET)).await?;
+    stream.write_all(&line(request)?).await?;
+    let mut response = Vec::new();
+    stream.read_to_end(&mut response).await?;
+    parse(&response)
+}
+
+fn parse(response: &[u8]) -> Result<Response, Error> {
+    if response.is_empty() {
         return Err(Error::Unreachable(io::ErrorKind::UnexpectedEof.into()));
     }
-    match serde_json::from_slice(&response)? {
+    match serde_json::from_slice(response)? {
         Verdict::Heard(outcome) => outcome.map_err(Error::Refused),
         Verdict::Forbidden => Err(Error::Forbidden),
     }
@@ -239,8 +254,8 @@ pub fn tell_at(runtime_dir: &Path, request: &Request) -> Result<(), Error> {
 fn send(runtime_dir: &Path, request: &Request) -> Result<UnixStream, Error> {
     let socket = if *request == Request::Start { SUPERVISOR_SOCKET } else { DAEMON_SOCKET };
     let mut stream = UnixStream::connect(runtime_dir.join(socket))?;
-    stream.set_read_timeout(Some(PATIENCE))?;
-    stream.set_write_timeout(Some(PATIENCE))?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    stream.set_write_timeout(Some(TIMEOUT))?;
     stream.write_all(&line(request)?)?;
     Ok(stream)
 }

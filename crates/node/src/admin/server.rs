@@ -2,7 +2,7 @@
 //!
 //! Requests are carried out in the order that their connections were made, even if the asker has
 //! gone: faults that were injected into a paused node take effect when it wakes. One that waits for
-//! a commit holds up none that follows.
+//! a commit or for the map holds up none that follows.
 
 use std::collections::VecDeque;
 use std::fs;
@@ -19,8 +19,8 @@ use rustix::net::sockopt::socket_peercred;
 use super::{Outcome, Request, Verdict, line};
 use crate::Error;
 
-/// Beyond this many unfinished clients, the oldest is dropped, if possible of those not being served.
-const CLIENTS_MAX: usize = 64;
+/// Beyond this many unfinished clients, the oldest is dropped, if possible one of an ordinary user.
+const CLIENTS_MAX: usize = 512;
 const REQUEST_MAX: u64 = 64 << 10;
 
 pub struct Server {
@@ -30,6 +30,8 @@ pub struct Server {
 
 struct Client {
     stream: UnixStream,
+    /// Whether it is root or the node's own user.
+    is_trusted: bool,
     request: Vec<u8>,
     stage: Stage,
 }
@@ -86,10 +88,13 @@ impl Server {
             && stream.set_nonblocking(true).is_ok()
         {
             if self.clients.len() == CLIENTS_MAX {
-                let idle = self.clients.iter().position(|client| !client.is_waiting());
-                self.clients.remove(idle.unwrap_or(0));
+                let ordinary = self.clients.iter().position(|client| !client.is_trusted);
+                self.clients.remove(ordinary.unwrap_or(0));
             }
-            self.clients.push_back(Client { stream, request: Vec::new(), stage: Stage::Asking });
+            let is_trusted = socket_peercred(&stream)
+                .is_ok_and(|peer| peer.uid.is_root() || peer.uid == rustix::process::geteuid());
+            let (request, stage) = (Vec::new(), Stage::Asking);
+            self.clients.push_back(Client { stream, is_trusted, request, stage });
         }
         self.clients.retain_mut(|client| {
             client
@@ -136,13 +141,11 @@ impl Client {
 
     /// Has the request handled, if the client may make it.
     fn judge(&self, handle: impl FnOnce(Request) -> Progress) -> Option<Progress> {
-        let is_trusted = socket_peercred(&self.stream)
-            .is_ok_and(|peer| peer.uid.is_root() || peer.uid == rustix::process::geteuid());
         match serde_json::from_slice(&self.request) {
             Ok(request @ (Request::Status | Request::Activity | Request::Locate(_))) => {
                 Some(handle(request))
             }
-            Ok(request) => is_trusted.then(|| handle(request)),
+            Ok(request) => self.is_trusted.then(|| handle(request)),
             Err(error) => Some(Err(format!("the node does not know this request: {error}")).into()),
         }
     }

@@ -64,6 +64,11 @@ fn channel<T>() -> io::Result<(Mailbox<T>, Inbox<T>)> {
 }
 
 impl<T> Mailbox<T> {
+    /// Whether the receiver has taken all that was posted.
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
     pub fn post(&self, item: T) {
         // The receiver is gone only while the daemon ends.
         _ = self.queue.send(item);

@@ -8,26 +8,22 @@
 mod command;
 
 use std::collections::BTreeMap;
-use std::io::{self, Write};
-use std::os::fd::AsFd;
-use std::os::unix::fs::PermissionsExt;
-use std::os::unix::net::UnixListener;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
-use std::time::Duration;
-use std::{fs, thread};
+use std::thread;
 
 use emberfs_map::Curiosity;
 use emberfs_types::{Epoch, MapEvent, NodeId, Placement, VolumeId};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use futures_util::{Stream, stream};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
-use crate::{Config, Error, visitors};
+use crate::{Config, Error};
 
 /// In the runtime directory. Whoever connects gets a line of JSON for each volume, and then one for
 /// each move.
 pub const SOCKET: &str = "events.sock";
-/// How soon a follower that has gone is noticed, if nothing moves.
-const HANGUP_CHECK: Duration = Duration::from_secs(1);
+/// How many changes a subscriber is given at once. This bounds the memory that a slow one holds.
+const BATCH: usize = 64;
 
 /// A placement as people and scripts see it. They rely on the names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +48,14 @@ impl From<&Placement> for Whereabouts {
     }
 }
 
+impl Whereabouts {
+    pub(crate) fn to_line(&self) -> Vec<u8> {
+        let mut line = serde_json::to_vec(self).expect("a location is plain data");
+        line.push(b'\n');
+        line
+    }
+}
+
 /// The core's end, which never waits. It holds no more than the map has just sent.
 pub(crate) struct Herald(mpsc::Sender<Placement>);
 
@@ -66,78 +70,89 @@ impl Herald {
 
 /// The end of those who ask.
 #[derive(Clone)]
-pub(crate) struct Moves(Arc<(Mutex<Known>, Condvar)>, Curiosity);
+pub(crate) struct Moves(Arc<Shared>);
+
+struct Shared {
+    known: Mutex<Known>,
+    /// These wake the thread that runs `on_move`, and the subscribers.
+    changed: Condvar,
+    changed_async: Notify,
+    curiosity: Curiosity,
+}
 
 #[derive(Default)]
 struct Known {
-    /// Counts changes.
-    version: u64,
-    /// Each with the version in which it last changed.
-    volumes: BTreeMap<VolumeId, (u64, Placement)>,
+    /// The version in which each volume last changed. Versions count the changes to all volumes.
+    versions: BTreeMap<VolumeId, u64>,
+    by_version: BTreeMap<u64, Placement>,
+}
+
+impl Known {
+    fn version(&self) -> u64 {
+        self.by_version.last_key_value().map_or(0, |(&version, _)| version)
+    }
+
+    /// The next batch of changes after `version`, which is moved past them.
+    fn changes_after(&self, version: &mut u64) -> Vec<Placement> {
+        let batch = self.by_version.range(*version + 1..).take(BATCH);
+        batch.inspect(|&(&changed, _)| *version = changed).map(|(_, it)| it.clone()).collect()
+    }
 }
 
 impl Moves {
     /// Starts the threads, which last as long as the daemon.
     pub fn start(config: &Config, curiosity: Curiosity) -> Result<(Self, Herald), Error> {
-        let moves = Self(Arc::default(), curiosity);
+        let (known, changed, changed_async) = Default::default();
+        let moves = Self(Arc::new(Shared { known, changed, changed_async, curiosity }));
         let (herald, news) = mpsc::channel();
         let (keeper, node) = (moves.clone(), config.node);
         let keep = move || news.into_iter().for_each(|placement| keeper.record(placement, node));
         thread::Builder::new().name("moves".into()).spawn(keep)?;
-
-        let path = config.runtime_dir().join(SOCKET);
-        _ = fs::remove_file(&path);
-        let listener = UnixListener::bind(&path).map_err(Error::file(&path))?;
-        fs::set_permissions(&path, PermissionsExt::from_mode(0o666)).map_err(Error::file(&path))?;
-        let source = moves.clone();
-        visitors::receive("events", move || listener.accept(), move |to| source.stream(to))?;
-
         command::start(config, moves.clone())?;
         Ok((moves, Herald(herald)))
     }
 
-    /// Writes a line for each volume, and then for each move, until the reader has gone.
-    pub fn stream(&self, mut reader: impl Write + AsFd) -> io::Result<()> {
-        self.1.arouse();
-        let mut version = 0;
-        while poll(&mut [PollFd::new(&reader, PollFlags::RDHUP)], Some(&Timespec::default()))? == 0
-        {
-            let mut lines = Vec::new();
-            for placement in self.changed_since(&mut version) {
-                serde_json::to_writer(&mut lines, &Whereabouts::from(&placement))?;
-                lines.push(b'\n');
-            }
-            reader.write_all(&lines)?;
-        }
-        Ok(())
+    /// A line of JSON for each volume, and then one for each move, without end.
+    pub fn feed(self) -> impl Stream<Item = Vec<u8>> {
+        self.0.curiosity.arouse();
+        stream::unfold((self, 0), async |(moves, mut version)| {
+            let batch = loop {
+                let changed = moves.0.changed_async.notified();
+                let batch = moves.known().changes_after(&mut version);
+                if !batch.is_empty() {
+                    break batch;
+                }
+                changed.await;
+            };
+            let lines = batch.iter().flat_map(|it| Whereabouts::from(it).to_line()).collect();
+            Some((lines, (moves, version)))
+        })
     }
 
     fn record(&self, placement: Placement, node: NodeId) {
         let mut known = self.known();
-        let old = known.volumes.get(&placement.volume).map(|(_, old)| old);
-        let is_news = match old {
+        let is_news = match known.versions.get(&placement.volume).map(|it| &known.by_version[it]) {
             Some(old) => old.epoch <= placement.epoch && *old != placement,
-            None => placement.copies.contains(&node) || self.1.is_aroused(),
+            None => placement.copies.contains(&node) || self.0.curiosity.is_aroused(),
         };
         if is_news {
-            known.version += 1;
-            let version = known.version;
-            known.volumes.insert(placement.volume, (version, placement));
-            self.0.1.notify_all();
+            let version = known.version() + 1;
+            if let Some(old) = known.versions.insert(placement.volume, version) {
+                known.by_version.remove(&old);
+            }
+            known.by_version.insert(version, placement);
+            self.0.changed.notify_all();
+            self.0.changed_async.notify_waiters();
         }
     }
 
-    /// Waits a little for changes after `version`, and brings that up to date.
+    /// Waits for changes after `version`, and moves that past them.
     fn changed_since(&self, version: &mut u64) -> Vec<Placement> {
-        let is_same = |known: &mut Known| known.version == *version;
-        let waited = self.0.1.wait_timeout_while(self.known(), HANGUP_CHECK, is_same);
-        let (known, _) = waited.expect("a panic ends the daemon");
-        let since = std::mem::replace(version, known.version);
-        let changed = known.volumes.values().filter(|(changed, _)| *changed > since);
-        changed.map(|(_, placement)| placement.clone()).collect()
+        let known = self.0.changed.wait_while(self.known(), |known| known.version() == *version);
+        known.expect("a panic ends the daemon").changes_after(version)
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
-        self.0.0.lock().expect("a panic ends the daemon")
+        self.0.known.lock().expect("a panic ends the daemon")
     }
 }

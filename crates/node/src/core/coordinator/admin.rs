@@ -151,7 +151,9 @@ impl Coordinator {
             Some(Placement { volume, copies, .. })
                 if !copies.contains(&self.about.config.node) && !self.map.is_down() =>
             {
-                self.map.submit(MapRequest::Read(volume));
+                if self.lookups.0.iter().all(|lookup| lookup.volume != volume) {
+                    self.map.submit(MapRequest::Read(volume));
+                }
                 self.lookups.0.push(Lookup { volume, until: now() + MAP_TIMEOUT, reply });
             }
             Some(placement) => _ = reply.send(Ok(Response::Located(placement))),

@@ -4,6 +4,7 @@
 use std::net::ToSocketAddrs;
 use std::path::Path;
 use std::sync::mpsc::{self, SyncSender};
+use std::time::Duration;
 use std::{io, thread};
 
 use emberfs_types::NodeId;
@@ -19,6 +20,9 @@ const LOOKUPS_MAX: usize = 64;
 
 /// How often the admin thread checks whether a request that it has begun has ended.
 const CHECK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
+
+/// How long the admin thread waits for a path to be located from memory.
+const LOCATE_WAIT: Duration = Duration::from_millis(1);
 
 /// Resolves the names of peers, and posts [`Notice::Resolved`].
 pub struct Resolver(SyncSender<(NodeId, String)>);
@@ -55,13 +59,15 @@ fn serve(mut server: Server, coordinator: &Mailbox<Notice>) {
         _ = poll(&mut server.poll_fds(), timeout);
         server.serve(|request| {
             let (reply, outcome) = mpsc::sync_channel(1);
-            // Other requests are served one at a time, so that no user can pile up work.
-            let waits_for_a_commit = matches!(request, Request::Keep(..));
+            // Requests are served one at a time, so that no user can pile up work. But one that needs
+            // a commit or the map is set aside, and holds up no other.
+            let limit = match request {
+                Request::Keep(..) => Duration::ZERO,
+                Request::Locate(_) if coordinator.is_empty() => LOCATE_WAIT,
+                _ => Duration::MAX,
+            };
             coordinator.post(Notice::Admin(request, reply));
-            if waits_for_a_commit {
-                return Progress::Begun(outcome);
-            }
-            outcome.recv().unwrap_or_else(|_| Err("the node is stopping".into())).into()
+            outcome.recv_timeout(limit).map_or_else(|_| Progress::Begun(outcome), Progress::Done)
         });
     }
 }
