@@ -208,6 +208,7 @@ Recovery after two copies have lost data now waits for the operator, and damage 
 | Replication's random faults | The operator accepts a loss, but only for a volume that lost a disk while another copy had never caught up. No record may be lost even then. | Such a copy cannot be told from a second lost disk. 3 of 300 seeds need it. |
 | `a_copy_that_cannot_be_read_passes_on…` | It waits until the fake disk's hang is over, where it waited 16 s. | The test was wrong: the fake disk delays a report by up to 24 s, and the old seed drew less. |
 | `damage_to_confirmed_entries_shortens_the_log…` | Renamed. It expects the entries after the damaged one to survive. | Stricter. |
+
 # Writable shared mappings are no longer offered
 
 | test | change | why |
