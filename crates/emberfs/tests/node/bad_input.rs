@@ -120,9 +120,9 @@ fn a_bad_frame_closes_that_connection_and_nothing_else() {
         [&bytes, frame].concat()
     };
     assert_closes(&cluster, &greeted(99, &[]), "version 99 of the wire protocol");
-    assert_closes(&cluster, &greeted(3, &[0xff; 8]), "over the limit");
-    assert_closes(&cluster, &greeted(3, &[1, 0, 0, 0, 9, 9, 9, 9, 0]), "fails its checksum");
-    assert_closes(&cluster, &greeted(3, &[0; 8]), "does not hold one message");
+    assert_closes(&cluster, &greeted(4, &[0xff; 8]), "over the limit");
+    assert_closes(&cluster, &greeted(4, &[1, 0, 0, 0, 9, 9, 9, 9, 0]), "fails its checksum");
+    assert_closes(&cluster, &greeted(4, &[0; 8]), "does not hold one message");
 
     // Only the link to node 2 can commit this.
     deliver(&cluster.mount(1).join("inbox"), b"hello").unwrap();
