@@ -15,8 +15,9 @@ use clap::Args;
 use emberfs_node::Config;
 use emberfs_node::admin::{self, Request, Response};
 use emberfs_types::{Member, MemberState, VolumeId};
+use procfs::{Current, Meminfo};
 
-use crate::{PACKAGED_CONFIG, exec, list, print, show};
+use crate::{PACKAGED_CONFIG, dovecot, exec, list, print, show};
 
 const FLUSHES: usize = 200;
 const FLUSHING_MAX: Duration = Duration::from_secs(2);
@@ -109,6 +110,15 @@ fn check_node(tally: &mut Tally, config: &Config) {
         Err(error) => tally.note("map", Err(error)),
     }
     tally.note("node", node(config));
+    let programs = dovecot::running_programs();
+    if !programs.is_empty() {
+        let missing = dovecot::missing_settings(config, &programs);
+        let advice = format!(
+            "a failure can damage its indexes or lock its mailboxes. Add {}",
+            missing.join(", ")
+        );
+        tally.note("dovecot", Ok(fine_unless(!missing.is_empty(), "running".into(), &advice)));
+    }
 }
 
 fn fine_unless(is_amiss: bool, fact: String, advice: &str) -> Found {
@@ -161,9 +171,7 @@ fn tls(config: &Config) -> Result<Found> {
 }
 
 fn memory(config: &Config) -> Result<Found> {
-    let text = fs::read_to_string("/proc/meminfo")?;
-    let total = text.split_whitespace().nth(1).context("/proc/meminfo is not understood")?;
-    let total = total.parse::<u64>()? << 10;
+    let total = Meminfo::current()?.mem_total;
     // The journal has an image in memory, and its undigested records are held there too.
     let needed = (config.cache_bytes() + 2 * config.journal_bytes()) as u64;
     let fact = format!("the node may use about {} of {}", show::size(needed), show::size(total));

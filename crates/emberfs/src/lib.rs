@@ -9,6 +9,7 @@ mod accept_loss;
 pub mod blueprint;
 mod cluster;
 mod doctor;
+mod dovecot;
 mod events;
 mod exec;
 pub mod files;
@@ -35,6 +36,7 @@ use emberfs_types::NodeId;
 pub use self::manual::write_pages as write_manual_pages;
 pub use self::setup::{Tuning, etcd_settings};
 pub use self::status::expect_healthy;
+pub use dovecot::DovecotSettings;
 
 /// Where the Debian package's unit looks for the node's configuration.
 const PACKAGED_CONFIG: &str = "/etc/emberfs/config.toml";

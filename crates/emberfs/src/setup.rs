@@ -96,9 +96,12 @@ pub struct Tuning {
     /// Allows read-only shared mappings of files, as Cyrus needs
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", action = ArgAction::Set)]
     shared_mappings: Option<bool>,
-    /// Also kills the programs whose paths begin so in place of giving them EIO, as for Dovecot's
+    /// Also kills the programs whose paths begin so instead of giving them EIO
     #[arg(long, value_name = "PATH")]
     fail_stop: Vec<String>,
+    /// Also treats files of this name as locks, which vanish when their holder exits or is fenced
+    #[arg(long, value_name = "NAME")]
+    lock_file: Vec<String>,
     /// Lets the nodes talk in plain text, and believe whoever connects
     #[arg(long)]
     no_tls: bool,
@@ -114,6 +117,8 @@ impl Tuning {
         config.shared_mappings = self.shared_mappings.unwrap_or(config.shared_mappings);
         config.fail_stop.retain(|path| !self.fail_stop.contains(path));
         config.fail_stop.extend_from_slice(&self.fail_stop);
+        config.lock_files.retain(|name| !self.lock_file.contains(name));
+        config.lock_files.extend_from_slice(&self.lock_file);
         config.plaintext = self.no_tls;
     }
 }

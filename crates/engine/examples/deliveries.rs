@@ -32,7 +32,8 @@ impl Node {
     fn new(node: NodeId, map: &Placement, now: Instant) -> Self {
         let incarnation = Incarnation(node.0.into());
         let (cache_bytes, log_bytes) = (256 << 20, 256 << 20);
-        let config = Config { node, incarnation, dirsync: false, cache_bytes, log_bytes };
+        let config =
+            Config { node, incarnation, dirsync: false, lock_files: &[], cache_bytes, log_bytes };
         let worker = Worker::open(Memory::new()).expect("an empty store opens");
         let (flushed, ledger) = (JournalMark(0), MemoryLedger::new(1024));
         let (journal, recovered) = (NullJournal(flushed), Recovered::default());

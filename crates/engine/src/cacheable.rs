@@ -43,7 +43,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     fn peek_leased(&mut self, caller: &Caller, file: FileId, op: Op) -> Option<(Answer, Validity)> {
         let call =
             Call { caller: caller.clone(), file, handle: None, op, arrival: Arrival::Waiting };
-        let (answer, until) = self.routes.get_mut(&file.volume)?.peek(&call, self.shared.now)?;
+        let (answer, until) = self.routes.get_mut(&file.volume)?.peek(&call, &self.shared)?;
         Some((answer, self.validity(&[Topic::File(file)], until)?))
     }
 }

@@ -72,6 +72,8 @@ pub struct Config {
     pub incarnation: Incarnation,
     /// Whether a change of names is committed before it returns.
     pub dirsync: bool,
+    /// The names of files that are locks. One `*` in a name stands for any bytes.
+    pub lock_files: &'static [&'static str],
     /// Memory for the inodes and names of volumes led here, and for files held under lease.
     pub cache_bytes: usize,
     /// The size of the journal.
@@ -334,7 +336,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     pub fn handle_exit(&mut self, process: ProcessId) {
         for route in self.routes.values_mut().filter(|route| route.has_calls()) {
             route.refuse_fenced_writes(process, &mut self.writers, &mut self.shared);
-            route.handle_exit(process);
+            route.handle_exit(process, &self.shared.config);
         }
         self.writers.forget(process);
         for file in self.writers.take_lock_files(process) {

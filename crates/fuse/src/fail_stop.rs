@@ -1,8 +1,7 @@
 //! Programs that are killed in place of being given `EIO`.
 //!
-//! A local disk that fails stays failed. Here an error passes, and so shows what a program does
-//! next. Dovecot is careful about crashes, but after an error it goes on without its lock, or with
-//! half a listing, or with an index that only it can see, and damages the mailbox.
+//! A local disk that fails stays failed, but here an error can pass. Some programs are careful about
+//! crashes, yet after an error go on without their lock or with half a listing, and damage their files.
 
 use std::sync::Arc;
 

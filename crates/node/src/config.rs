@@ -64,8 +64,12 @@ pub struct Config {
     #[serde(default)]
     pub shared_mappings: bool,
     /// Programs that are killed in place of being given `EIO`, by how their paths begin.
-    #[serde(default = "default_fail_stop")]
+    #[serde(default)]
     pub fail_stop: Vec<String>,
+    /// The names of files that are locks, and vanish when their holder exits or is fenced. One `*`
+    /// in a name stands for any bytes. Every node must have the same list.
+    #[serde(default)]
+    pub lock_files: Vec<String>,
     /// When the core thread polls instead of sleeping.
     #[serde(default)]
     pub polling: Polling,
@@ -195,10 +199,6 @@ const fn default_repair_after_s() -> u64 {
     600
 }
 
-fn default_fail_stop() -> Vec<String> {
-    ["/usr/lib/dovecot/", "/usr/libexec/dovecot/", "/usr/bin/doveadm"].map(String::from).into()
-}
-
 const fn yes() -> bool {
     true
 }
@@ -236,7 +236,8 @@ impl Config {
             repair_after_s: default_repair_after_s(),
             dirsync: false,
             shared_mappings: false,
-            fail_stop: default_fail_stop(),
+            fail_stop: Vec::new(),
+            lock_files: Vec::new(),
             polling: Polling::Auto,
             log_format: LogFormat::Text,
             restart: true,
@@ -348,6 +349,11 @@ impl Config {
                 return Err(ConfigError::field(field, format!("is {mb}"), fix));
             }
         }
+        let is_too_wide = |name: &&String| *name == "*" || name.matches('*').count() > 1;
+        if let Some(name) = self.lock_files.iter().find(|it| is_too_wide(it) || it.contains('/')) {
+            let fix = "give a name with no `/` and at most one `*`, that only lock files can match";
+            return Err(ConfigError::field("lock_files", format!("has {name:?}"), fix));
+        }
         for (peer, address) in &self.peers {
             let parts = address.rsplit_once(':');
             if !parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok()) {
@@ -432,6 +438,7 @@ mod tests {
             ("node = 1", "node = 1\njournal_mb = 1", "`journal_mb`", "from 16"),
             ("node = 1", "node = 1\npolling = \"yes\"", "polling", "`auto`"),
             ("node = 1", "node = 1\nlog_dir = \"mnt/log\"", "`log_dir`", "outside `mount`"),
+            ("node = 1", "node = 1\nlock_files = [\"*\"]", "`lock_files`", "only lock files"),
             ("\"mail\"", "\"Mail\"", "`cluster`", "lower-case"),
             ("mail2:7400", "mail2", "`peers`", "host:port"),
             (

@@ -149,6 +149,7 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
         node: config.node,
         incarnation: Incarnation(RandomState::new().hash_one(started)),
         dirsync: config.dirsync,
+        lock_files: Vec::leak(config.lock_files.iter().map(|it| &*it.clone().leak()).collect()),
         cache_bytes: engine_cache,
         log_bytes: config.journal_bytes(),
     };

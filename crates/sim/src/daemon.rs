@@ -139,6 +139,7 @@ impl World {
             node,
             incarnation: life.incarnation,
             dirsync: setup.dirsync,
+            lock_files: &[],
             cache_bytes: setup.cache_bytes,
             log_bytes: setup.history_bytes.unwrap_or(setup.journal_bytes),
         };

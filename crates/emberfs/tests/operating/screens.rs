@@ -56,6 +56,14 @@ fn doctor_passes_a_working_node_and_says_what_to_do_about_each_mistake() {
     doctor("node = 1", "node = 2", 1, &["FAIL  tls", "issue new files"]);
     doctor("", "runtime_dir = \"/run/none\"\n", 1, &["FAIL  node", "correct `listen`"]);
 
+    let worker = cluster.dir().join("dovecot/imap");
+    fs::create_dir(cluster.dir().join("dovecot")).unwrap();
+    assert!(Command::new("cp").arg("/bin/cat").arg(&worker).status().unwrap().success());
+    let mut dovecot = Command::new(&worker).stdin(std::process::Stdio::piped()).spawn().unwrap();
+    let advice = ["warn  dovecot", "dovecot/\" to `fail_stop`", "uidlist.lock\" to `lock_files`"];
+    doctor("dovecot-uidlist.lock", "other.lock", 0, &advice);
+    dovecot.wait().unwrap();
+
     // A daemon of another release, whose status has other fields, must not stand in an upgrade's way.
     let other = UnixListener::bind(cluster.dir().join("admin.sock")).unwrap();
     thread::spawn(move || {

@@ -25,7 +25,7 @@ impl Primary {
         let (context, until) = self.cacheable_context(caller, env)?;
         let Plan { answer, shows, .. } =
             self.fs.resolve(env.area, &context, dir.inode, name).ok()?;
-        let must_go = matches!(&answer, Ok(Reply::Found(_, file)) if self.is_abandoned(name, file));
+        let must_go = matches!(&answer, Ok(Reply::Found(_, file)) if self.is_abandoned(name, file, &env.shared.config));
         (shows <= self.committed && !must_go).then_some((answer, until))
     }
 

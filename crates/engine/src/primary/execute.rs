@@ -249,7 +249,7 @@ impl Primary {
         let Plan { answer, edit, mut shows, touches } =
             self.fs.plan(env.area, &context, ask.inode, &ask.op)?;
         if let (Op::Lookup(name), Ok(Reply::Found(_, file))) = (&ask.op, &answer)
-            && self.is_abandoned(name, file)
+            && self.is_abandoned(name, file, &env.shared.config)
         {
             let is_gone = self.break_lock_file(job, name, env)?;
             return if is_gone { self.plan(job, env) } else { Ok(None) };

@@ -1,32 +1,39 @@
 //! Lock files end with their holder or its session, as other locks do.
 //!
-//! Dovecot guards a Maildir with a file that it creates and removes, whatever `lock_method` says.
-//! One that a lost node leaves behind keeps everybody out for two minutes. To remove it from outside
-//! is unsafe, since the holder may only be paused. But its node fences the holder when the session
-//! ends (R6), so from then on the file guards nothing, and the next to look for it finds it gone.
-//! If the holder exits first, its node says so with [`DISOWNED`].
+//! Some programs lock by creating a file and removing it again. One that a failed node leaves behind
+//! keeps everybody out until it is old enough to be called stale. Removing it from outside is unsafe,
+//! since the holder may only be paused. But the holder's node fences it when the session ends (R6).
+//! From then on the file guards nothing, so the next lookup removes it. If the holder exits first,
+//! its node marks the file with [`DISOWNED`]. The operator says which names are locks.
 
 use emberfs_fs::{Context, Miss, Plan};
 use emberfs_lease::Access;
 use emberfs_types::{Caller, Inode, Journal, Kind, Name, Op, SharedArea, Timestamp};
 
 use super::{Env, Job, Primary};
+use crate::Config;
 
 /// The access time that a route gives to a lock file whose holder has exited. Removing the name
 /// instead could take away another's lock, if someone had just overridden this one.
 pub(crate) const DISOWNED: Timestamp = Timestamp { seconds: -1, nanos: 0 };
 
-/// Whether a file of this name is a lock. Only names that can mean nothing else belong here.
-pub(crate) fn is_lock_file(name: &Name) -> bool {
-    let bytes = name.as_bytes();
-    bytes == b"dovecot-uidlist.lock"
-        || (bytes.starts_with(b"dovecot") && bytes.ends_with(b".log.newlock"))
+impl Config {
+    /// Whether a name matches one of [`Self::lock_files`].
+    pub(crate) fn is_lock_file(&self, name: &Name) -> bool {
+        let name = name.as_bytes();
+        self.lock_files.iter().any(|pattern| match pattern.split_once('*') {
+            Some((start, end)) => name
+                .strip_prefix(start.as_bytes())
+                .is_some_and(|rest| rest.ends_with(end.as_bytes())),
+            None => name == pattern.as_bytes(),
+        })
+    }
 }
 
 impl Primary {
     /// Whether a file is a lock that was disowned, or last changed in a session that has ended.
-    pub(super) fn is_abandoned(&self, name: &Name, file: &Inode) -> bool {
-        is_lock_file(name)
+    pub(super) fn is_abandoned(&self, name: &Name, file: &Inode, config: &Config) -> bool {
+        config.is_lock_file(name)
             && file.kind == Kind::File
             && (file.atime == DISOWNED
                 || self.sessions.values().all(|session| session.id != file.writer))

@@ -8,11 +8,11 @@ use emberfs_types::{
 use super::barriers::{Barriers, count_down, is_unlock, lock_barrier};
 use super::session::RENEW;
 use super::{Pending, Route, Sent};
-use crate::Shared;
 use crate::message::{Answered, Ask, InSession, Once, Ticket};
-use crate::primary::lock_files::{DISOWNED, is_lock_file};
+use crate::primary::lock_files::DISOWNED;
 use crate::stalls::Wait;
 use crate::writers::{Unconfirmed, Writers};
+use crate::{Config, Shared};
 
 const W_OK: u8 = 2;
 
@@ -84,10 +84,10 @@ impl Route {
     }
 
     /// Marks the unanswered writes of a process that has exited, and any lock file that it is making.
-    pub fn handle_exit(&mut self, process: ProcessId) {
+    pub fn handle_exit(&mut self, process: ProcessId, config: &Config) {
         for pending in self.pending_mut().filter(|it| it.call.caller.process == process) {
             let op = &pending.call.op;
-            pending.crossed |= makes_lock_file(op) || op.changes_contents();
+            pending.crossed |= makes_lock_file(op, config) || op.changes_contents();
         }
     }
 
@@ -231,7 +231,9 @@ impl Route {
             return self.finish(pending, answer, writers, shared);
         }
         let mut lock = None;
-        if (matches!(call.op, Op::Lock { .. }) && !is_unlock(call)) || makes_lock_file(&call.op) {
+        if (matches!(call.op, Op::Lock { .. }) && !is_unlock(call))
+            || makes_lock_file(&call.op, &shared.config)
+        {
             lock = writers.reserve();
             if lock.is_none() {
                 return self.finish(pending, Err(Errno::ENOLCK), writers, shared);
@@ -367,7 +369,9 @@ impl Route {
                     writers.made_lock_file(slot, call, name, file);
                 }
             }
-            (Op::Remove { name, .. } | Op::Rename { name, .. }, Ok(_)) if is_lock_file(name) => {
+            (Op::Remove { name, .. } | Op::Rename { name, .. }, Ok(_))
+                if shared.config.is_lock_file(name) =>
+            {
                 writers.removed_lock_file(call.file, name);
             }
             _ => {}
@@ -453,8 +457,8 @@ impl Route {
     }
 }
 
-fn makes_lock_file(op: &Op) -> bool {
-    matches!(op, Op::Create(Create { name, .. }) | Op::Link { name, .. } if is_lock_file(name))
+fn makes_lock_file(op: &Op, config: &Config) -> bool {
+    matches!(op, Op::Create(Create { name, .. }) | Op::Link { name, .. } if config.is_lock_file(name))
 }
 
 /// The call that gives up a lock file. It is root's, as the holder's rights are no longer known.

@@ -10,7 +10,6 @@ use emberfs_types::{Answer, Call, FileId, InodeId, Instant, Ledger, Lock, Op, Re
 use super::Route;
 use crate::Shared;
 use crate::message::{Ask, Grant, InSession, Once, Ticket};
-use crate::primary::lock_files::is_lock_file;
 use crate::writers::{Unconfirmed, Writers};
 
 /// The most that may be written under leases and not yet be committed. Beyond it, writers wait.
@@ -43,7 +42,7 @@ impl Route {
             return self.write_under_lease(call, write, role, writers, shared).map(Ok);
         }
         // Only the primary knows whether it has been abandoned.
-        if matches!(&call.op, Op::Lookup(name) if is_lock_file(name)) {
+        if matches!(&call.op, Op::Lookup(name) if shared.config.is_lock_file(name)) {
             return None;
         }
         let answer = self.cache.answer(call, shared.now)?;
@@ -52,11 +51,12 @@ impl Route {
     }
 
     /// The answer that the node's leases give to a call that changes nothing, and when they run out.
-    pub fn peek(&mut self, call: &Call, now: Instant) -> Option<(Answer, Instant)> {
+    pub fn peek(&mut self, call: &Call, shared: &Shared) -> Option<(Answer, Instant)> {
+        let now = shared.now;
         let is_current =
             self.is_ready() && now < self.valid_until && !self.barriers.has_logged(call.file.inode);
         // Only the primary knows whether a lock file has been abandoned.
-        let is_lock = matches!(&call.op, Op::Lookup(name) if is_lock_file(name));
+        let is_lock = matches!(&call.op, Op::Lookup(name) if shared.config.is_lock_file(name));
         (is_current && !is_lock).then_some(())?;
         Some((self.cache.answer(call, now)?, self.valid_until))
     }

@@ -128,6 +128,7 @@ impl Rig {
                 node,
                 incarnation: Incarnation(node.0.into()),
                 dirsync: false,
+                lock_files: &["dovecot-uidlist.lock", "dovecot*.log.newlock"],
                 cache_bytes,
                 log_bytes: JOURNAL,
             };

@@ -106,7 +106,12 @@ fn configure(
         Config { listen: port.address(), map, ..kept }
     } else {
         let (cluster, mount) = (blueprint.cluster.clone(), format!("../../mnt/{node}").into());
+        // So that Dovecot can be tried on the cluster as it is.
+        let emberfs::DovecotSettings { fail_stop, lock_files } =
+            emberfs::DovecotSettings::example();
         Config {
+            fail_stop,
+            lock_files,
             log_dir,
             pid_file: Some("pid".into()),
             restart: false,
