@@ -171,7 +171,7 @@ fn unavailable(why: &str) -> Refusal {
 }
 
 async fn metrics(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Refusal> {
-    Ok(([(CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::render(&*node.status().await?)))
+    Ok(([(CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::render(*node.status().await?)))
 }
 
 async fn healthz(State(node): State<Arc<Node>>) -> Result<&'static str, Refusal> {

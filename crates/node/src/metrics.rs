@@ -3,9 +3,13 @@
 //! Every family is named even when it has no samples, so that a rule or a dashboard can be checked
 //! against any node. Labels are bounded by the node's copies and peers, never by files or processes.
 
-use std::fmt::{Display, Write};
+use std::fmt;
 
 use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
 
 use crate::activity::Histogram;
 use crate::admin::{PeerStatus, Status};
@@ -14,6 +18,8 @@ pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4";
 
 /// A family's name and help, and how to read its value from each `T`.
 type Family<T> = (&'static str, &'static str, fn(&T) -> f64);
+
+const INFO: &[Family<Status>] = &[("node_info", "Which node this is, and what it runs.", |_| 1.0)];
 
 #[rustfmt::skip]
 const NODE: &[Family<Status>] = &[
@@ -72,73 +78,74 @@ const PEER: &[Family<PeerStatus>] = &[
     ("peer_dropped_messages_total", "Messages dropped for want of a connection or of room.", |it| it.dropped_messages as f64),
 ];
 
-pub fn render(status: &Status) -> String {
-    let (cluster, node, version) = (&status.cluster, status.node, &status.version);
-    let mut page = Page::default();
-    page.open("node_info", "gauge", "Which node this is, and what it runs.");
-    page.sample(
-        "node_info",
-        &format!(r#"cluster="{cluster}",node="{node}",version="{version}""#),
-        1,
-    );
-    page.histogram(
-        "fsync_duration_seconds",
-        "How long the node held each local fsync.",
-        &status.fsyncs,
-    );
-    page.families(NODE, &[(String::new(), status)]);
+type Labels = Vec<(&'static str, String)>;
 
-    let (mut copies, mut replicas) = (Vec::new(), Vec::new());
-    for copy in &status.engine.replication.volumes {
-        let path = status.path_of(copy.volume);
-        let path = path.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
-        let labels = format!(r#"volume="{}",path="{path}""#, copy.volume);
-        replicas.extend(
-            copy.replicas.iter().map(|it| (format!(r#"{labels},replica="{}""#, it.node), it)),
-        );
-        copies.push((labels, copy));
-    }
-    page.families(COPY, &copies);
-    page.families(REPLICA, &replicas);
-    let peers: Vec<_> =
-        status.peers.iter().map(|it| (format!(r#"peer="{}""#, it.node), it)).collect();
-    page.families(PEER, &peers);
-    page.0
+pub fn render(status: Status) -> String {
+    let (mut registry, mut page) = (Registry::with_prefix("emberfs"), String::new());
+    registry.register_collector(Box::new(status));
+    prometheus_text::encode(&mut page, &registry).expect("a string takes any text");
+    page
 }
 
-#[derive(Default)]
-struct Page(String);
+impl Collector for Status {
+    fn encode(&self, mut page: DescriptorEncoder) -> fmt::Result {
+        let about = vec![
+            ("cluster", self.cluster.clone()),
+            ("node", self.node.to_string()),
+            ("version", self.version.clone()),
+        ];
+        encode(&mut page, INFO, &[(about, self)])?;
+        encode_fsyncs(&mut page, &self.fsyncs)?;
+        encode(&mut page, NODE, &[(Labels::new(), self)])?;
 
-impl Page {
-    fn open(&mut self, name: &str, kind: &str, help: &str) {
-        _ = writeln!(self.0, "# HELP emberfs_{name} {help}\n# TYPE emberfs_{name} {kind}");
+        let (mut copies, mut replicas) = (Vec::new(), Vec::new());
+        for copy in &self.engine.replication.volumes {
+            let path = self.path_of(copy.volume).to_owned();
+            let labels = vec![("volume", copy.volume.to_string()), ("path", path)];
+            for replica in &copy.replicas {
+                let name = vec![("replica", replica.node.to_string())];
+                replicas.push(([labels.clone(), name].concat(), replica));
+            }
+            copies.push((labels, copy));
+        }
+        encode(&mut page, COPY, &copies)?;
+        encode(&mut page, REPLICA, &replicas)?;
+        let peers = self.peers.iter().map(|it| (vec![("peer", it.node.to_string())], it));
+        encode(&mut page, PEER, &peers.collect::<Vec<_>>())
     }
+}
 
-    fn sample(&mut self, name: &str, labels: &str, value: impl Display) {
-        _ = match labels {
-            "" => writeln!(self.0, "emberfs_{name} {value}"),
-            _ => writeln!(self.0, "emberfs_{name}{{{labels}}} {value}"),
-        };
-    }
-
-    fn families<T>(&mut self, families: &[Family<T>], rows: &[(String, &T)]) {
-        for (name, help, read) in families {
-            self.open(name, if name.ends_with("_total") { "counter" } else { "gauge" }, help);
-            for (labels, row) in rows {
-                self.sample(name, labels, read(row));
+/// Encodes each family with one sample for each row. A name that ends in `_total` is a counter's.
+#[expect(clippy::cast_sign_loss, reason = "no value is negative")]
+fn encode<T>(
+    page: &mut DescriptorEncoder,
+    families: &[Family<T>],
+    rows: &[(Labels, &T)],
+) -> fmt::Result {
+    for (name, help, read) in families {
+        let counter = name.strip_suffix("_total");
+        let kind = if counter.is_some() { MetricType::Counter } else { MetricType::Gauge };
+        let mut family = page.encode_descriptor(counter.unwrap_or(name), help, None, kind)?;
+        for (labels, row) in rows {
+            let (mut sample, value) = (family.encode_family(labels)?, read(row));
+            match counter {
+                Some(_) => sample.encode_counter::<NoLabelSet, _, u64>(&(value as u64), None)?,
+                None if value.fract() == 0.0 => sample.encode_gauge(&(value as i64))?,
+                None => sample.encode_gauge(&value)?,
             }
         }
     }
+    Ok(())
+}
 
-    fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) {
-        self.open(name, "histogram", help);
-        let bounds = Histogram::BOUNDS.iter().map(|&micros| (f64::from(micros) / 1e6).to_string());
-        let mut seen = 0;
-        for (bound, count) in bounds.chain(["+Inf".into()]).zip(&histogram.counts) {
-            seen += count;
-            self.sample(&format!("{name}_bucket"), &format!(r#"le="{bound}""#), seen);
-        }
-        self.sample(&format!("{name}_sum"), "", histogram.sum.as_secs_f64());
-        self.sample(&format!("{name}_count"), "", seen);
-    }
+fn encode_fsyncs(page: &mut DescriptorEncoder, fsyncs: &Histogram) -> fmt::Result {
+    let bounds = Histogram::BOUNDS.iter().map(|&micros| f64::from(micros) / 1e6);
+    let buckets: Vec<_> = bounds.chain([f64::INFINITY]).zip(fsyncs.counts.clone()).collect();
+    let (name, help) = ("fsync_duration_seconds", "How long the node held each local fsync.");
+    page.encode_descriptor(name, help, None, MetricType::Histogram)?.encode_histogram::<NoLabelSet>(
+        fsyncs.sum.as_secs_f64(),
+        fsyncs.count(),
+        &buckets,
+        None,
+    )
 }
