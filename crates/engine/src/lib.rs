@@ -267,6 +267,11 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     /// that a lease is checked after the call began (R10).
     pub fn set_time(&mut self, now: Instant, wall: Timestamp) {
         if now - self.shared.wake > PAUSE {
+            let late = now - self.shared.wake;
+            tracing::warn!(
+                ?late,
+                "the daemon was not running; the library gives EIO after 5 s of that"
+            );
             self.routes.values_mut().for_each(|route| route.handle_pause(now));
             self.primaries.values_mut().for_each(|primary| primary.handle_pause(now));
             (self.shared.wake, self.shared.stalls) = (now, Stalls::default());

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Arrival, Call, Epoch, Errno, FileId, Handle, Index, InodeId, LEDGER_ENTRY_MAX, Ledger,
+    Arrival, Call, EioCause, Epoch, FileId, Handle, Index, InodeId, LEDGER_ENTRY_MAX, Ledger,
     LockOwner, Name, Op, Position, ProcessId, VolumeId,
 };
 use serde::{Deserialize, Serialize};
@@ -459,7 +459,7 @@ impl<L: Ledger> Writers<L> {
     }
 
     /// Fails a call that a fence stands in the way of.
-    pub fn admit(&mut self, call: &Call) -> Result<(), Errno> {
+    pub fn admit(&mut self, call: &Call) -> Result<(), EioCause> {
         if self.fences.is_empty() {
             return Ok(());
         }
@@ -482,7 +482,7 @@ impl<L: Ledger> Writers<L> {
             self.tell(process);
             self.tell(file);
         }
-        Err(Errno::EIO)
+        Err(EioCause::Fenced)
     }
 
     fn tell(&mut self, scope: Scope) {

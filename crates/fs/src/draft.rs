@@ -4,8 +4,8 @@
 //! changes behind each. So an answer, even an early error, cannot rest on one unnoticed (R5).
 
 use emberfs_types::{
-    Caller, Change, Edit, Errno, FileId, Index, Inode, InodeId, Kind, Name, Query, Reading, Reply,
-    SharedArea,
+    Caller, Change, Edit, EioCause, Errno, FileId, Index, Inode, InodeId, Kind, Name, Query,
+    Reading, Reply, SharedArea,
 };
 use smallvec::SmallVec;
 
@@ -52,12 +52,6 @@ impl File {
     pub fn is_directory(&self) -> bool {
         self.inode.kind == Kind::Directory
     }
-
-    /// Fails unless this is a directory whose names may be used.
-    pub fn require_open_directory(&self) -> Result<(), Errno> {
-        require(self.is_directory(), Errno::ENOTDIR)?;
-        require(self.inode.closed_for().is_none(), Errno::EIO)
-    }
 }
 
 pub(crate) struct Draft<'a, A> {
@@ -83,6 +77,16 @@ impl<'a, A: SharedArea> Draft<'a, A> {
 
     pub fn caller(&self) -> &'a Caller {
         self.context.caller
+    }
+
+    /// Fails unless this is a directory whose names may be used.
+    pub fn require_open_directory(&self, dir: &File) -> Result<(), Errno> {
+        require(dir.is_directory(), Errno::ENOTDIR)?;
+        if dir.inode.closed_for().is_some() {
+            let dir = FileId { volume: self.volume.id, inode: dir.id };
+            return Err(EioCause::VolumeClosed.report(dir, self.caller().process.pid));
+        }
+        Ok(())
     }
 
     /// Fails if the disk is too full for something new.

@@ -15,7 +15,7 @@ const BATCH_MIN: usize = 32;
 
 impl<A: SharedArea> Draft<'_, A> {
     pub fn list(&mut self, dir: &File, after: Cookie, limit: usize) -> Outcome<Reply> {
-        dir.require_open_directory()?;
+        self.require_open_directory(dir)?;
         self.reveal(dir);
         let limit = limit.min(PAGE_MAX);
         let batch_len = limit.max(BATCH_MIN);

@@ -186,7 +186,7 @@ impl<A: SharedArea> Draft<'_, A> {
 
     /// Looks for a name, as one step of a path walk does.
     pub fn search(&mut self, dir: &File, name: &Name) -> Outcome<Option<File>> {
-        dir.require_open_directory()?;
+        self.require_open_directory(dir)?;
         access::permit(self.caller(), &dir.inode, EXECUTE)?;
         self.child(dir, name)
     }

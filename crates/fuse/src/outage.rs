@@ -3,7 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 
-use emberfs_types::Errno;
+use emberfs_types::{EioCause, FileId};
 
 use crate::FailStop;
 use crate::abi::opcode;
@@ -40,8 +40,10 @@ impl Outage {
                 opcode::FORGET | opcode::BATCH_FORGET | opcode::INTERRUPT => {}
                 opcode::RELEASE | opcode::RELEASEDIR if self.keeps_releases => {}
                 _ => {
-                    self.fail_stop.before_error(header.pid, Errno::EIO);
-                    self.device.reply(header.unique, Err(Errno::EIO));
+                    let file = FileId::from_number(header.node);
+                    let errno = EioCause::DaemonDown.report(file, header.pid);
+                    self.fail_stop.before_error(header.pid, errno);
+                    self.device.reply(header.unique, Err(errno));
                 }
             }
         }

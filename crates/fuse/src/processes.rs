@@ -117,7 +117,7 @@ impl Processes {
         if self.by_pid.len() == self.capacity {
             return Err(Errno::ENFILE);
         }
-        let started = rustix::fs::fstat(&pidfd).map_err(|_| Errno::EIO)?.st_ino;
+        let started = rustix::fs::fstat(&pidfd).map_err(|_| Errno::ENFILE)?.st_ino;
         let key = epoll::EventData::new_u64(pid.into());
         epoll::add(&self.exits, &pidfd, key, epoll::EventFlags::IN).map_err(|_| Errno::ENFILE)?;
         let id = ProcessId { pid, started };

@@ -17,7 +17,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{fs, thread};
 
-use emberfs_types::{Errno, FileId, Instant, VolumeId};
+use emberfs_types::{EioCause, FileId, Instant, VolumeId};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::ioctl_fionread;
 use rustix::net::sockopt::socket_peercred;
@@ -77,7 +77,7 @@ pub enum Order {
 /// A request, and the descriptor of the daemon's through which alone it can be answered.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct InHand {
-    pub volume: VolumeId,
+    pub file: FileId,
     pub unique: u64,
     pub device: RawFd,
 }
@@ -137,7 +137,7 @@ impl Desk {
     /// Gets in before a daemon that froze with a reply in hand. The kernel ignores the rest.
     fn fail_replies(&mut self, volume: VolumeId) {
         let (due, others): (VecDeque<_>, _) =
-            self.replies.drain(..).partition(|it| it.volume == volume);
+            self.replies.drain(..).partition(|it| it.file.volume == volume);
         self.replies = others;
         // It is only borrowed, or it would keep alive what a dead daemon has read.
         let borrow = |(daemon, reply): (&Arc<UnixStream>, &InHand)| -> io::Result<_> {
@@ -146,7 +146,7 @@ impl Desk {
         };
         if let Some(Ok(device)) = self.daemon.as_ref().zip(due.front()).map(borrow) {
             for reply in due {
-                device.reply(reply.unique, Err(Errno::EIO));
+                device.reply(reply.unique, Err(EioCause::LeaseExpiring.report(reply.file, 0)));
             }
         }
     }

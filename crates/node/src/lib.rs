@@ -21,6 +21,7 @@ mod config;
 mod core;
 mod daemon;
 mod dirs;
+mod eio_log;
 mod error;
 pub mod health;
 mod http;

@@ -54,6 +54,9 @@ const NODE: &[Family<Status>] = &[
     ("damage_found_total", "Times that a checksum failed.", |it| it.store.damage_found as f64),
 ];
 
+const EIO: &[Family<u64>] =
+    &[("eio_total", "Calls that failed with EIO, by cause.", |it| *it as f64)];
+
 #[rustfmt::skip]
 const COPY: &[Family<VolumeStatus>] = &[
     ("volume_available", "Whether this copy knows of a working primary.", |it| it.waiting_for.is_none().into()),
@@ -97,6 +100,8 @@ impl Collector for Status {
         encode(&mut page, INFO, &[(about, self)])?;
         encode_fsyncs(&mut page, &self.fsyncs)?;
         encode(&mut page, NODE, &[(Labels::new(), self)])?;
+        let causes = self.eio.iter().map(|(it, count)| (vec![("cause", it.label().into())], count));
+        encode(&mut page, EIO, &causes.collect::<Vec<_>>())?;
 
         let (mut copies, mut replicas) = (Vec::new(), Vec::new());
         for copy in &self.engine.replication.volumes {

@@ -9,6 +9,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
+use emberfs_types::EioCause;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tracing::Level;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -16,6 +17,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::LogFormat;
+use crate::eio_log::EioLog;
 
 /// Chooses what is logged, as in `debug` or `info,emberfs_net=debug`.
 const LOG_VARIABLE: &str = "EMBERFS_LOG";
@@ -26,6 +28,8 @@ const LOG_BACKLOG: usize = 4096;
 pub fn start_logging(format: LogFormat) -> WorkerGuard {
     let chosen = std::env::var(LOG_VARIABLE).ok().and_then(|filter| filter.parse().ok());
     let filter = chosen.unwrap_or_else(|| Targets::new().with_default(Level::INFO));
+    // The metrics count these events, so they are never filtered out.
+    let filter = filter.with_target(EioCause::LOG_TARGET, Level::WARN);
     let (writer, guard) = NonBlockingBuilder::default()
         .buffered_lines_limit(LOG_BACKLOG)
         .thread_name("logger")
@@ -36,7 +40,7 @@ pub fn start_logging(format: LogFormat) -> WorkerGuard {
         LogFormat::Json => lines.json().flatten_event(true).with_span_list(false).boxed(),
     };
     // A program that has set up its own logging keeps it.
-    _ = tracing_subscriber::registry().with(filter).with(lines).try_init();
+    _ = tracing_subscriber::registry().with(filter).with(EioLog).with(lines).try_init();
     guard
 }
 

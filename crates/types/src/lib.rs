@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod call;
+mod eio;
 mod errno;
 mod id;
 mod inode;
@@ -17,6 +18,7 @@ mod storage;
 mod time;
 
 pub use call::*;
+pub use eio::EioCause;
 pub use errno::*;
 pub use id::*;
 pub use inode::*;

@@ -78,3 +78,33 @@ fn a_node_reports_what_the_rules_and_the_dashboard_ask_for_and_follows_a_fault()
     let noticed = || Some(ask(1, "/metrics").1).filter(|metrics| value(metrics, in_sync) == 0);
     assert_eq!(value(&wait_for("the primary to notice", noticed).unwrap(), "emberfs_health"), 1);
 }
+
+#[test]
+fn every_eio_is_counted_by_its_cause_and_a_flood_of_them_is_logged_once_a_second() {
+    const CALLS: u64 = 1000;
+    let cluster = healthy_cluster();
+    let count = |cause: &str| {
+        let (_, metrics) = get(&cluster.http(3).unwrap(), "/metrics").unwrap();
+        value(&metrics, &format!(r#"emberfs_eio_total{{cause="{cause}"}}"#))
+    };
+    let log = || fs::read_to_string(cluster.node_dir(3).join("log")).unwrap();
+    let file = File::create(cluster.mount(3).join("inbox")).unwrap();
+    file.lock().unwrap();
+    assert_eq!(count("no_primary"), 0);
+
+    cluster.cut(3, None, Direction::Both).unwrap();
+    let started = std::time::Instant::now();
+    (0..CALLS).for_each(|_| _ = file.sync_all().unwrap_err());
+    assert_eq!(count("no_primary"), CALLS);
+    let lines = log().matches(r#"cause="no_primary""#).count() as u64;
+    assert!((1..=started.elapsed().as_secs() + 1).contains(&lines), "{lines} lines");
+
+    cluster.heal(3).unwrap();
+    wait_for("the node to rejoin", || fs::metadata(cluster.mount(3).join("inbox")).ok()).unwrap();
+    file.sync_all().unwrap_err();
+    assert_eq!(count("fenced"), 1);
+
+    cluster.kill(3).unwrap();
+    fs::metadata(cluster.mount(3).join("inbox")).unwrap_err();
+    wait_for("the supervisor's line", || log().find(r#"cause="daemon_down""#)).unwrap();
+}

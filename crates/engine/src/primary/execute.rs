@@ -7,8 +7,8 @@ use emberfs_fs::{Author, Context, Miss, Plan};
 use emberfs_lease::{Access, Occasion};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, CALL_DEADLINE, Call, Change, Edit, Errno, FileId, Index, Inode, InodeId, Journal, Op,
-    Reply, Role, SessionId, SharedArea,
+    Answer, CALL_DEADLINE, Call, Change, Edit, EioCause, Errno, FileId, Index, Inode, InodeId,
+    Journal, Op, Reply, Role, SessionId, SharedArea,
 };
 
 use super::{Env, Job, Primary, Withdrawal, sessions};
@@ -96,7 +96,9 @@ impl Primary {
             let since = full_since.map_or(job.arrived, |since| since.min(job.arrived));
             let may_fail = !is_leased && !self.may_be_noted_as_heir(&job);
             if may_fail && env.shared.now - since >= PARKED_MAX {
-                self.conclude(&job, Outcome::plain(Err(Errno::EIO), Index(0)), env);
+                let file = FileId { volume: self.volume, inode: job.ask.inode };
+                let errno = EioCause::Blocked.report(file, job.ask.caller.process.pid);
+                self.conclude(&job, Outcome::plain(Err(errno), Index(0)), env);
             } else {
                 self.parked.push(job);
             }

@@ -1,8 +1,8 @@
 //! The life of a call: queued, sent, answered.
 
 use emberfs_types::{
-    Answer, Arrival, CALL_DEADLINE, Call, CallId, Caller, Create, Errno, FileId, Instant, Ledger,
-    Lock, LockMode, Op, ProcessId, Reply, Role, SessionId, SetAttr, SetTime,
+    Answer, Arrival, CALL_DEADLINE, Call, CallId, Caller, Create, EioCause, Errno, FileId, Instant,
+    Ledger, Lock, LockMode, Op, ProcessId, Reply, Role, SessionId, SetAttr, SetTime,
 };
 
 use super::barriers::{Barriers, count_down, is_unlock, lock_barrier};
@@ -202,16 +202,16 @@ impl Route {
         call: &Call,
         writers: &mut Writers<L>,
         now: Instant,
-    ) -> Answer {
+    ) -> Result<(), EioCause> {
         if let Arrival::Logged(epoch) = call.arrival
             && self.accepts_logged.is_none_or(|(accepted, until)| accepted != epoch || now > until)
         {
-            return Err(Errno::EIO);
+            return Err(EioCause::LostWrite);
         }
         if !is_unlock(call) {
             writers.admit(call)?;
         }
-        Ok(Reply::Done)
+        Ok(())
     }
 
     fn dispatch<L: Ledger>(
@@ -221,8 +221,8 @@ impl Route {
         shared: &mut Shared,
     ) {
         let call = &pending.call;
-        if let Err(errno) = self.admit(call, writers, shared.now) {
-            return self.finish(pending, Err(errno), writers, shared);
+        if let Err(cause) = self.admit(call, writers, shared.now) {
+            return self.fail(pending, cause, writers, shared);
         }
         if pending.role == Role::MayAppend && self.may_be_misled(call) {
             return self.finish(pending, Err(Errno::EAGAIN), writers, shared);
@@ -327,6 +327,9 @@ impl Route {
         // An answer that was long on its way shows only that the primary was there when it was asked.
         self.silent_since = self.silent_since.map(|since| since.min(sent.at));
         let call = &sent.pending.call;
+        if answer == Err(Errno::EIO) && self.primary != Some(shared.config.node) {
+            EioCause::Remote.report(call.file, call.caller.process.pid);
+        }
         // What was read may be older than a leased write made since.
         let is_current = grants.iter().all(|grant| grant.after == self.leased_count);
         let current = is_current.then_some((call, &answer));
@@ -398,6 +401,18 @@ impl Route {
         writers.free(sent.unconfirmed);
         writers.free(sent.lock);
         sent.pending
+    }
+
+    /// Answers a call with `EIO`.
+    pub(super) fn fail<L: Ledger>(
+        &mut self,
+        pending: Pending,
+        cause: EioCause,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let errno = cause.report(pending.call.file, pending.call.caller.process.pid);
+        self.finish(pending, Err(errno), writers, shared);
     }
 
     pub(super) fn finish<L: Ledger>(

@@ -5,7 +5,9 @@ use super::{Pending, Route, Sent};
 use crate::Shared;
 use crate::message::{Once, Ticket};
 use crate::writers::Writers;
-use emberfs_types::{Arrival, CALL_DEADLINE, Errno, Instant, Ledger, Op, ProcessId, Reply};
+use emberfs_types::{
+    Arrival, CALL_DEADLINE, EioCause, Errno, Instant, Ledger, Op, ProcessId, Reply,
+};
 
 impl Route {
     /// Fails a change that may or may not have been made.
@@ -19,7 +21,7 @@ impl Route {
             writers.doubt(pending.call.caller.process, self.volume);
             shared.note_fences(1);
         }
-        self.finish(pending, Err(Errno::EIO), writers, shared);
+        self.fail(pending, EioCause::UnknownOutcome, writers, shared);
     }
 
     /// Fails a call that has changed nothing.
@@ -30,10 +32,11 @@ impl Route {
         shared: &mut Shared,
     ) {
         shared.counters.timeouts += 1;
+        let cause = if self.unreachable { EioCause::NoPrimary } else { EioCause::Timeout };
         if is_unlock(&pending.call) {
             self.end_session(writers, shared);
         }
-        self.finish(pending, Err(Errno::EIO), writers, shared);
+        self.fail(pending, cause, writers, shared);
     }
 
     /// Takes back the calls of a session that has ended. Those that change nothing start again, as
@@ -75,7 +78,7 @@ impl Route {
         for ticket in stale {
             let sent = self.sent.remove(&ticket).expect("it was just found");
             let pending = self.retire(sent, writers);
-            self.finish(pending, Err(Errno::EIO), writers, shared);
+            self.fail(pending, EioCause::LostWrite, writers, shared);
         }
     }
 
@@ -92,7 +95,7 @@ impl Route {
             let is_left =
                 call.caller.process == process && matches!(call.arrival, Arrival::Logged(_));
             if is_left && writers.admit(call).is_err() {
-                self.finish(pending, Err(Errno::EIO), writers, shared);
+                self.fail(pending, EioCause::Fenced, writers, shared);
             } else {
                 self.queued.push_back(pending);
             }

@@ -4,7 +4,7 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use emberfs_types::{
-    Answer, CALL_DEADLINE, Call, CallId, Errno, Instant, LEASE_TERM, Op, Reply, Role,
+    Answer, CALL_DEADLINE, Call, CallId, EioCause, Errno, Instant, LEASE_TERM, Op, Reply, Role,
 };
 
 use super::{Awaits, Session, Unanswered};
@@ -31,16 +31,19 @@ impl Session {
             (Awaits::Write { end, .. }, Op::Write(write))
                 if *end == BLIND + write.data.len() as u64 =>
             {
-                self.reply(id, Err(Errno::EIO))
+                self.refuse_expiring(id)
             }
-            (_, Op::SetAttr(change)) if change.size == Some(BLIND) => {
-                self.reply(id, Err(Errno::EIO))
-            }
+            (_, Op::SetAttr(change)) if change.size == Some(BLIND) => self.refuse_expiring(id),
             (Awaits::Resize { is_suspect: true, .. }, _) => self.inspect(id),
             // Only of a watched file does the engine know whether the kernel may be wrong.
             _ if *role == Role::MayAppend && !watches.covers(call.file) => self.inspect(id),
             _ => Some(call),
         }
+    }
+
+    fn refuse_expiring(&mut self, id: CallId) -> Option<Call> {
+        let Unanswered { file, tid, .. } = self.unanswered[&id];
+        self.reply(id, Err(EioCause::LeaseExpiring.report(file, tid)))
     }
 
     /// Finds out what a write or a truncation means, and gives it if that could be done at once.
@@ -88,8 +91,8 @@ impl Session {
             // The kernel goes on to use its size: for the offset, or to tell data from padding.
             (Awaits::Seek | Awaits::Pages(_), _) if self.memory.is_guarded(file) => {
                 let waits = self.memory.may_be_blind(file) || {
-                    let (volume, device) = (file.volume, self.device.as_fd().as_raw_fd());
-                    self.memory.order(Order::Replying(InHand { volume, unique, device }));
+                    let device = self.device.as_fd().as_raw_fd();
+                    self.memory.order(Order::Replying(InHand { file, unique, device }));
                     self.memory.may_be_blind(file)
                 };
                 (file, waits)
@@ -129,7 +132,8 @@ impl Session {
                 continue;
             }
             let is_made = matches!(answer, Ok(Reply::Written { .. } | Reply::Done));
-            let further = self.reply(id, if waits && !is_made { Err(Errno::EIO) } else { answer });
+            let further =
+                if waits && !is_made { self.refuse_expiring(id) } else { self.reply(id, answer) };
             assert!(further.is_none(), "no step of an open is deferred");
             self.parcels().for_each(Parcel::deliver);
         }

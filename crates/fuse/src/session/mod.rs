@@ -13,8 +13,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Caller, Errno, FileId, Instant, Kind, Name, Op, Outdated, Reply,
-    Role, VolumeId,
+    Answer, Arrival, Call, CallId, Caller, EioCause, Errno, FileId, Instant, Kind, Name, Op,
+    Outdated, Reply, Role, VolumeId,
 };
 use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
@@ -411,7 +411,7 @@ fn admit(
         // kernel does not ask before it maps a file, so this is the first chance to refuse.
         opcode::WRITE if is_writeback(Arguments(args.0)) => {
             memory.correct(file, 0, false);
-            return Err(Errno::EIO);
+            return Err(EioCause::MappedWrite.report(file, tid));
         }
         opcode => decode(opcode, file, args, handles)?,
     };

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use emberfs_fleet::Step;
-use emberfs_types::{Answer, FileId, Keeping, NodeId, Placement, VolumeId};
+use emberfs_types::{Answer, EioCause, FileId, Keeping, NodeId, Placement, VolumeId};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -153,6 +153,8 @@ pub struct Status {
     pub fsyncs: Histogram,
     /// How many of them gave an error.
     pub failed_fsyncs: u64,
+    /// How many calls this node has failed with `EIO`, by cause.
+    pub eio: BTreeMap<EioCause, u64>,
     /// The peers that the node has had reason to talk to.
     pub peers: Vec<PeerStatus>,
     /// The node's view of the map, for the root and the volumes that it holds or uses.

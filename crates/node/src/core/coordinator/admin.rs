@@ -130,6 +130,7 @@ impl Coordinator {
             pid: std::process::id(),
             uptime: now() - self.about.started,
             map_down: self.map.is_down(),
+            eio: crate::eio_log::counts(),
             space: self.common.store.space(),
             store: self.common.store.counters(),
             journal_fill,
