@@ -164,6 +164,8 @@ impl VolumeCopy {
         }
         if petition.epoch > self.log.sealed() {
             self.log.seal(petition.epoch);
+            let (volume, candidate) = (self.volume.0, petition.claimant.0);
+            tracing::info!(volume, epoch = %self.epoch, %candidate, "election: voting");
             self.takeover.grant = Some(Grant { petition, is_owed: true });
         } else if let Some(grant) = &mut self.takeover.grant {
             grant.is_owed |= grant.petition == petition;

@@ -27,6 +27,7 @@ use crate::log::Log;
 use crate::map::MapReads;
 use crate::message::{Condition, Excuse, Topic, Trust};
 use crate::takeover::Takeover;
+use crate::transitions::Logged;
 use crate::{Notice, Output, integrity};
 
 /// How often to try a full journal. Room may be made by any volume, or by the journal itself.
@@ -69,6 +70,7 @@ pub(crate) struct VolumeCopy {
     pub everywhere: Index,
     pub area: Area,
     pub takeover: Takeover,
+    pub logged: Logged,
     pub imports: Imports,
     pub exports: Exports,
     pub erasure: Erasure,
@@ -114,6 +116,7 @@ impl VolumeCopy {
             everywhere: Index(0),
             area: Area::new(stored),
             takeover: Takeover::default(),
+            logged: Logged::default(),
             imports: Imports::default(),
             exports: Exports::default(),
             erasure: Erasure::None,
@@ -190,6 +193,7 @@ impl VolumeCopy {
         deadline = deadline.min(self.map.advance(cx, self.volume));
         self.deadline = deadline.min(self.import(cx)).min(self.export(cx)).min(self.digest(cx));
         self.unstage(cx);
+        self.log_transitions();
         if std::mem::take(&mut self.is_kept_news) {
             cx.outputs.push_back(Output::Remember(self.kept.clone().into()));
         }

@@ -51,6 +51,7 @@ mod roster;
 mod ship;
 mod status;
 mod takeover;
+mod transitions;
 mod vouch;
 
 use emberfs_types::{

@@ -132,6 +132,7 @@ impl VolumeCopy {
             heard: cx.now,
         });
         cx.links.entry(incoming).or_default().is_urgent = true;
+        tracing::info!(volume = self.volume.0, %outgoing, %incoming, "membership: replacing a copy");
         Ok(())
     }
 
@@ -158,6 +159,8 @@ impl VolumeCopy {
         let mut roster = None;
         change.phase = match change.phase {
             Phase::Learning if cx.now - change.heard > NEWCOMER_TIMEOUT => {
+                let (volume, incoming) = (self.volume.0, change.incoming);
+                tracing::warn!(volume, %incoming, "membership: unchanged, as the new node is silent");
                 leading.peers.retain(|peer| peer.node != change.incoming);
                 return cx.now;
             }

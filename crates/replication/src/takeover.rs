@@ -114,6 +114,10 @@ impl Takeover {
         self.announce_at = Instant(0);
     }
 
+    pub const fn is_in_pre_vote(&self) -> bool {
+        self.seeking_since.is_some()
+    }
+
     pub fn is_released(&self, epoch: Epoch) -> bool {
         self.release.is_some_and(|release| release.epoch >= epoch)
     }

@@ -108,3 +108,26 @@ fn every_eio_is_counted_by_its_cause_and_a_flood_of_them_is_logged_once_a_second
     fs::metadata(cluster.mount(3).join("inbox")).unwrap_err();
     wait_for("the supervisor's line", || log().find(r#"cause="daemon_down""#)).unwrap();
 }
+
+#[test]
+fn elections_and_changes_of_membership_are_logged() {
+    let cluster = emberfs_harness::Cluster::builder(crate::EMBERFS).options(crate::SMALL);
+    let cluster = cluster.nodes(4).start().unwrap();
+    let log = |node| fs::read_to_string(cluster.node_dir(node).join("log")).unwrap();
+    let wait_for_lines = |lines: &[&str]| {
+        for line in lines {
+            wait_for(line, || cluster.nodes().find(|&node| log(node).contains(line))).unwrap();
+        }
+    };
+    cluster.kill(1).unwrap();
+    let epoch = cluster.wait_for_takeover(2, 1).unwrap().epoch;
+    wait_for_lines(&["election: no primary is heard volume=0 epoch=1 last_primary=1"]);
+    for step in ["election: asking for votes", "election: voting", "election: won", "the primary"] {
+        wait_for_lines(&[&format!("{step} volume=0 epoch={epoch}")]);
+    }
+    cluster.emberfs(&[&"node", &"drain", &"1", &cluster.mount(2)]).unwrap();
+    wait_for_lines(&[
+        "replacing a copy volume=0 outgoing=1 incoming=4",
+        "to=[4, 2, 3] joint=false",
+    ]);
+}

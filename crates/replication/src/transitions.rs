@@ -1,0 +1,72 @@
+//! Logs a copy's elections and changes of membership.
+//!
+//! A copy changes its role in many places. Comparing its state after each step finds every change,
+//! and keeps logging out of the protocol.
+
+use emberfs_types::{Edition, Epoch, NodeId};
+use tracing::info;
+
+use crate::copy::{Role, VolumeCopy};
+
+/// What was last logged of a copy.
+#[derive(Default)]
+pub(crate) struct Logged {
+    phase: Phase,
+    epoch: Epoch,
+    membership_version: Option<Edition>,
+    members: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Waiting,
+    PreVote,
+    Candidate,
+    Replica,
+    Primary,
+}
+
+impl VolumeCopy {
+    pub fn log_transitions(&mut self) {
+        let (volume, epoch) = (self.volume.0, self.epoch);
+        let phase = match self.role {
+            Role::Leading(_) => Phase::Primary,
+            Role::Claiming(_) => Phase::Candidate,
+            _ if self.takeover.is_in_pre_vote() => Phase::PreVote,
+            Role::Following(_) => Phase::Replica,
+            Role::Waiting => Phase::Waiting,
+        };
+        let logged = &mut self.logged;
+        if (phase, epoch) != (logged.phase, logged.epoch) {
+            let primary = self.reign.map(|(_, primary)| primary.0);
+            match (logged.phase, phase) {
+                (_, Phase::Primary) => info!(volume, %epoch, "election: won"),
+                (_, Phase::Candidate) => info!(volume, %epoch, "election: asking for votes"),
+                (_, Phase::Replica) => info!(volume, %epoch, primary, "following the primary"),
+                (Phase::Candidate, _) => info!(volume, epoch = %logged.epoch, "election: not won"),
+                (Phase::PreVote, _) | (_, Phase::Waiting) => {}
+                (_, Phase::PreVote) => {
+                    info!(volume, %epoch, last_primary = primary, "election: no primary is heard");
+                }
+            }
+            (logged.phase, logged.epoch) = (phase, epoch);
+        }
+
+        let version = Some(self.roster.edition);
+        if std::mem::replace(&mut logged.membership_version, version) != version {
+            let old = std::mem::replace(&mut logged.members, self.roster.copies.clone());
+            if !old.is_empty() && old != logged.members {
+                let [from, to] = [&old, &logged.members]
+                    .map(|nodes| nodes.iter().map(|node| node.0).collect::<Vec<_>>());
+                info!(
+                    volume,
+                    ?from,
+                    ?to,
+                    joint = self.roster.exchange.is_some(),
+                    "membership: changed"
+                );
+            }
+        }
+    }
+}
