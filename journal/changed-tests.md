@@ -229,3 +229,12 @@ Recovery after two copies have lost data now waits for the operator, and damage 
 | test | change | why |
 | --- | --- | --- |
 | `a_move_is_told_by_http_by_events_and_by_command` | It speaks HTTP/1.0, and takes the first two volumes in either order. | It cannot decode the chunks of HTTP/1.1. Volumes are now listed in the order of their last change, which lets the node send them in bounded batches. |
+# Changes for full and slow disks (R19)
+
+| test | change | why |
+| --- | --- | --- |
+| The simulator's random scenarios | One seed in ten gets full or slow disks on top of its faults. One in twenty gets those instead. | Every seed that has only sick disks is also checked for progress. |
+| `a_primary_whose_disk_crawls_starves_no_node` | Unchanged, but such a primary now usually hands over. | A new test beside it slows a replica too, so that the queue for room is still exercised. |
+| `emberfs check` | Three more kinds of fault, so a seed deals other rounds than before. `ENOSPC` is accepted if a disk is full and another node has a fault. | It used to have no full disk. With only one sick disk, a timeout or `ENOSPC` now fails the check. |
+| `other_primaries_leave_a_slow_node_room…` | The map is down. | Otherwise the slow node hands over after 2 s, as R19 requires, and has no volume to keep room for. The assertion and its 3 s are the same. |
+| `rocks/tests/full.rs` | It waits for the level `Low` or `Full`, where it waited for `low: true`. | The event has three levels now. The same readings are meant. |

@@ -22,7 +22,7 @@ groups:
         expr: emberfs_disk_full == 1
         labels: {severity: critical}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is full, so writes to its volumes fail."
+          summary: "The disk of {{ $labels.instance }} is full, so its volumes have no copy to spare."
           action: "Runbook: A full disk."
       - alert: EmberfsNoCopyToSpare
         # By then the copy should have been rebuilt on another node.
@@ -62,10 +62,10 @@ groups:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day."
           action: "Runbook: A full disk."
       - alert: EmberfsDiskFailing
-        expr: increase(emberfs_damage_found_total[1h]) > 0 or max_over_time(emberfs_disk_stalled[1h]) == 1
+        expr: increase(emberfs_damage_found_total[1h]) > 0 or max_over_time(emberfs_disk_stalled[1h]) == 1 or min_over_time(emberfs_disk_slow[1m]) == 1
         labels: {severity: warning}
         annotations:
-          summary: "The disk of {{ $labels.instance }} has hung, or has given back damaged data."
+          summary: "The disk of {{ $labels.instance }} has hung, is very slow, or has given back damaged data."
           action: "Damage is repaired from a peer. Check the disk, and drain the node if it is failing."
       - alert: EmberfsJournalFull
         expr: emberfs_journal_fill_ratio > 0.8

@@ -55,7 +55,7 @@ pub struct Verify {
     /// The most by which any two machines' clocks differed, drift during the run included
     #[arg(long, value_name = "MS", default_value_t = 0.0)]
     clock_error: f64,
-    /// A fault that was done: stopped, cut or disk; its node; and its span in Unix seconds
+    /// A fault that was done: stopped, cut, disk or full; its node; and its span in Unix seconds
     ///
     /// Only a node that was stopped (killed or frozen) may keep its own callers for over 5 s, and no
     /// call may fail before the first fault. Nothing else is excused by one.
@@ -113,7 +113,8 @@ fn fault(text: &str) -> Result<Fault> {
         "stopped" => FaultKind::Stopped,
         "cut" => FaultKind::Cut,
         "disk" => FaultKind::Disk,
-        _ => bail!("the kinds are stopped, cut and disk"),
+        "full" => FaultKind::FullDisk,
+        _ => bail!("the kinds are stopped, cut, disk and full"),
     };
     Ok(Fault { node: node.parse()?, kind, start: seconds(start)?, end: seconds(end)? })
 }

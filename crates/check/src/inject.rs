@@ -25,6 +25,10 @@ const DYING_DISK: Duration = Duration::from_millis(40);
 /// Longer than a lease.
 const HUNG_DISK: Duration = Duration::from_secs(6);
 
+/// What each flush of a crawling disk takes, and how many MiB it digests in a second.
+const CRAWLING_FLUSH: Duration = Duration::from_millis(450);
+const CRAWLING_DIGESTION: u64 = 1;
+
 pub struct Injector<'a> {
     cluster: &'a Cluster,
     machines: &'a [Machine],
@@ -141,6 +145,22 @@ impl<'a> Injector<'a> {
                 ail(&[node], FaultKind::Disk, &|| cluster.slow_digestion(node, 2))?;
                 ballast.join().map(drop)
             }
+            Kind::FullDisk | Kind::CrawlingDisk => {
+                let mut ballast = self.machines[other as usize - 1].start(Role::Ballast)?;
+                let sicken = || self.sicken(node, kind == Kind::FullDisk, lasts);
+                self.during(&[node], FaultKind::OnlySickDisk, sicken)?;
+                ballast.join().map(drop)
+            }
+            Kind::SickDisks => thread::scope(|scope| {
+                let count = rng.random_range(1..=all.len());
+                let nodes: Vec<u32> = all.choose_multiple(&mut rng, count).copied().collect();
+                let sicken = |node| {
+                    let is_full = rng.random();
+                    scope.spawn(move || self.sicken(node, is_full, lasts))
+                };
+                let faults: Vec<_> = nodes.into_iter().map(sicken).collect();
+                faults.into_iter().try_for_each(|fault| fault.join().expect("it does not panic"))
+            }),
             Kind::Moves => {
                 // Other spells may refuse a move, and that breaks no promise.
                 let start = Instant::now();
@@ -150,6 +170,21 @@ impl<'a> Injector<'a> {
                 Ok(())
             }
         }
+    }
+
+    /// Makes a node's disk full, or else very slow, for a while.
+    fn sicken(&self, node: u32, is_full: bool, lasts: Duration) -> Result<()> {
+        let cluster = self.cluster;
+        self.during(&[node], if is_full { FaultKind::FullDisk } else { FaultKind::Disk }, || {
+            if is_full {
+                self.alone(|| cluster.fill_disk(node))?;
+            } else {
+                self.alone(|| cluster.slow_disk(node, CRAWLING_FLUSH))?;
+                self.alone(|| cluster.slow_digestion(node, CRAWLING_DIGESTION))?;
+            }
+            thread::sleep(lasts);
+            self.alone(|| cluster.heal(node))
+        })
     }
 
     /// Hands some volume to one of its replicas.

@@ -154,7 +154,8 @@ fn torment(
     for round in rounds {
         // Some rounds strike while the last is being recovered from, but never at a second disk.
         let loses_disk = round.iter().any(|spell| spell.kind.loses_disk());
-        if rng.random_bool(0.6) || (loses_disk && may_lack_a_copy) {
+        let is_solitary = round[0].kind.is_solitary();
+        if rng.random_bool(0.6) || is_solitary || (loses_disk && may_lack_a_copy) {
             cluster.wait_until_healthy()?;
             may_lack_a_copy = false;
         }

@@ -43,6 +43,12 @@ pub enum Kind {
     HungDisk,
     /// A burst of writes meets digestion that is held back
     LaggingDigestion,
+    /// One disk of a healthy cluster is full, and no call may fail
+    FullDisk,
+    /// One disk of a healthy cluster is very slow during a burst of writes, and no call may fail
+    CrawlingDisk,
+    /// Any number of disks are each full or very slow
+    SickDisks,
     /// Volumes are handed from node to node
     Moves,
 }
@@ -50,6 +56,11 @@ pub enum Kind {
 impl Kind {
     pub const fn loses_disk(self) -> bool {
         matches!(self, Self::OldDisk | Self::EmptyDisk | Self::BlackoutEmptyDisk)
+    }
+
+    /// Whether it has a round to itself, which begins with a healthy cluster.
+    pub const fn is_solitary(self) -> bool {
+        matches!(self, Self::FullDisk | Self::CrawlingDisk)
     }
 
     /// How many of `nodes` daemons it stops. No two spells of a round stop the same.
@@ -96,6 +107,8 @@ pub fn deal(seed: u64, kinds: &[Kind], repeats: usize, at_once: usize, nodes: us
             let after = if round.is_empty() { 0.0 } else { rng.random_range(0.0..3.0) };
             let lasts = match rng.random_range(0..10) {
                 _ if kind.stops(nodes) == nodes => rng.random_range(0.0..1.0),
+                // Long enough for a journal to fill, and then for a call to meet its deadline.
+                _ if kind.is_solitary() => 8.0,
                 0 | 1 => rng.random_range(0.0..2.0),
                 // The lease runs out just as the fault is undone.
                 2 | 3 => LEASE_TERM.as_secs_f64() + rng.random_range(-0.3..0.3),
@@ -111,6 +124,7 @@ pub fn deal(seed: u64, kinds: &[Kind], repeats: usize, at_once: usize, nodes: us
 
 fn fits(round: &Round, kind: Kind, nodes: usize) -> bool {
     let kinds = || round.iter().map(|spell| spell.kind).chain([kind]);
-    kinds().filter(|kind| kind.loses_disk()).count() <= 1
+    (round.is_empty() || !kinds().any(Kind::is_solitary))
+        && kinds().filter(|kind| kind.loses_disk()).count() <= 1
         && kinds().map(|kind| kind.stops(nodes)).sum::<usize>() <= nodes
 }

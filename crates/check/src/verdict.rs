@@ -3,12 +3,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_history::{Action, Fault, FaultKind, History, Operation, Outcome, Step, check};
+use emberfs_history::{Action, Fault, FaultKind, History, Nanos, Operation, Outcome, Step, check};
 
 use crate::tape::Recording;
 
 /// How many operations with a wrong error are shown.
 const SHOWN: usize = 3;
+
+/// For this long after a fault has been undone, a primary may not yet have heard.
+const AFTERMATH: Nanos = 5_000_000_000;
+
+/// A call that fails after this long has timed out. One that fails sooner may be reporting a loss in
+/// an earlier fault (R6).
+const TIMED_OUT: Nanos = 250_000_000;
 
 /// Prints the verdict, and returns whether every promise held.
 pub fn pronounce(recording: &Recording) -> bool {
@@ -24,15 +31,33 @@ pub fn pronounce(recording: &Recording) -> bool {
         println!("\nBROKEN  a fault gives no error but EIO ({} times)", wrong.len());
         wrong.iter().take(SHOWN).for_each(|op| println!("    {op}"));
     }
+    let stopped: Vec<_> =
+        history.operations.iter().filter(|op| is_stopped_by_one_disk(history, op)).collect();
+    if !stopped.is_empty() {
+        println!("\nBROKEN  one sick disk fails no call ({} times)", stopped.len());
+        stopped.iter().take(SHOWN).for_each(|op| println!("    {op}"));
+    }
     match audits {
         0 => println!("\nUNPROVEN  nobody read everything back, so a loss may have gone unseen"),
         _ => println!("everything was read back {audits} times"),
     }
-    report.is_clean() && wrong.is_empty() && audits > 0
+    report.is_clean() && wrong.is_empty() && stopped.is_empty() && audits > 0
 }
 
-/// A fault gives `EIO`. The one exception is a file that has lost its last name, and that only a
-/// node which fell silent still had open.
+/// Whether a call timed out, or found no room, while nothing was wrong but one disk (R19).
+fn is_stopped_by_one_disk(history: &History, op: &Operation) -> bool {
+    let has_failed = match op.outcome {
+        Outcome::Failed(errno) => errno == libc::ENOSPC || op.end - op.start >= TIMED_OUT,
+        _ => false,
+    };
+    let is_the_only_fault = |fault: &Fault| {
+        fault.kind == FaultKind::OnlySickDisk && fault.start <= op.start && op.end <= fault.end
+    };
+    has_failed && history.faults.iter().any(is_the_only_fault)
+}
+
+/// A fault gives `EIO`, with two exceptions. A full disk gives `ENOSPC` if another node has a fault
+/// too. And a file that has lost its last name is stale, if only a node that fell silent had it open.
 fn has_wrong_error(history: &History, op: &Operation) -> bool {
     let earlier = |action| {
         let is_it =
@@ -49,6 +74,16 @@ fn has_wrong_error(history: &History, op: &Operation) -> bool {
                     && opened.is_some_and(|open| open.start <= fault.end)
             };
             earlier(Action::Unlink).next().is_none() || !history.faults.iter().any(silenced)
+        }
+        Outcome::Failed(libc::ENOSPC) => {
+            let is_near = |fault: &&Fault| {
+                !matches!(fault.kind, FaultKind::Frozen(_))
+                    && fault.start <= op.end
+                    && op.start <= fault.end.saturating_add(AFTERMATH)
+            };
+            let near = || history.faults.iter().filter(is_near);
+            let mut full = near().filter(|fault| fault.kind == FaultKind::FullDisk);
+            !full.any(|full| near().any(|other| other.node != full.node))
         }
         Outcome::Failed(errno) => errno != libc::EIO,
         _ => false,

@@ -211,6 +211,7 @@ fn others(copy: &VolumeStatus) -> String {
         _ => list(copy.replicas.iter().map(|replica| match replica {
             _ if !replica.live => format!("{} silent", replica.node),
             _ if replica.space_low => format!("{} full", replica.node),
+            _ if replica.slow => format!("{} slow", replica.node),
             _ if replica.degraded || !replica.trusted => format!("{} behind", replica.node),
             _ => format!("{} in sync", replica.node),
         })),

@@ -1,10 +1,11 @@
 //! Repair and evacuation. Each node plans for the volumes that it leads.
 //!
-//! A primary already knows which of its replicas are silent, and it alone may replace them. So no
+//! A primary already knows which of its replicas are silent or have a sick disk (R19), and it alone
+//! may replace them. So no
 //! planner is elected, none needs the whole map, and a dead node is rebuilt by all its peers at
 //! once. Each builds one copy at a time, which is the pacing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus, WaitingFor};
@@ -29,8 +30,11 @@ pub enum Order {
 pub struct Planner {
     node: NodeId,
     grace: Duration,
-    /// The replicas that are silent, and since when.
-    silent: BTreeMap<NodeId, Instant>,
+    /// The replicas that are silent or have a sick disk, and since when.
+    failing: BTreeMap<NodeId, Instant>,
+    /// Those whose disks have been sick, and that have not caught up since. A slow disk that has
+    /// fallen far behind gets little to do, and so does not always look slow.
+    sick: BTreeSet<NodeId>,
     /// The newcomers that came to nothing, and until when that is held against them.
     shunned: BTreeMap<NodeId, Instant>,
     /// The copy that was last ordered.
@@ -38,9 +42,10 @@ pub struct Planner {
 }
 
 impl Planner {
-    /// A replica that has been silent for `grace` is replaced.
+    /// A replica that has been silent, or has had a sick disk, for `grace` is replaced.
     pub fn new(node: NodeId, grace: Duration) -> Self {
-        Self { node, grace, silent: BTreeMap::new(), shunned: BTreeMap::new(), building: None }
+        let (failing, sick, shunned) = Default::default();
+        Self { node, grace, failing, sick, shunned, building: None }
     }
 
     /// What to do now, given how this node's copies are. To be called a few times a second.
@@ -70,9 +75,14 @@ impl Planner {
     }
 
     fn observe(&mut self, now: Instant, led: &[&VolumeStatus]) {
-        let silent = led.iter().flat_map(|copy| &copy.replicas).filter(|replica| !replica.live);
-        let since = |node| (node, self.silent.get(&node).copied().unwrap_or(now));
-        self.silent = silent.map(|replica| since(replica.node)).collect();
+        let replicas = || led.iter().flat_map(|copy| &copy.replicas);
+        let is_sick = |it: &&ReplicaStatus| {
+            it.space_low || it.slow || (it.degraded && self.sick.contains(&it.node))
+        };
+        self.sick = replicas().filter(is_sick).map(|replica| replica.node).collect();
+        let failing = replicas().filter(|it| !it.live || self.sick.contains(&it.node));
+        let since = |node| (node, self.failing.get(&node).copied().unwrap_or(now));
+        self.failing = failing.map(|replica| since(replica.node)).collect();
         self.shunned.retain(|_, until| now < *until);
 
         let Some((volume, newcomer)) = self.building else { return };
@@ -87,12 +97,13 @@ impl Planner {
 
     /// Replaces the replica that most needs it, if any does and there is a node to take its place.
     fn rebuild(&mut self, now: Instant, fleet: &Fleet, copy: &VolumeStatus) -> Option<Order> {
-        let is_lost = |node| self.silent.get(&node).is_some_and(|&since| now - since >= self.grace);
+        let is_lost =
+            |node| self.failing.get(&node).is_some_and(|&since| now - since >= self.grace);
         let due = copy.replicas.iter().filter(|it| is_lost(it.node) || is_unwanted(fleet, it.node));
-        let leaving = due.min_by_key(|replica| replica.live)?.node;
+        let leaving = due.min_by_key(|replica| (replica.live, !replica.degraded))?.node;
         let others = copy.replicas.iter().map(|it| it.node).filter(|&node| node != leaving);
         let kept: Vec<_> = [self.node].into_iter().chain(others).collect();
-        let is_fit = |node| !self.silent.contains_key(&node) && !self.shunned.contains_key(&node);
+        let is_fit = |node| !self.failing.contains_key(&node) && !self.shunned.contains_key(&node);
         let joining = fleet.choose(copy.volume, &kept, |node| is_fit(node).then_some(0))?;
         self.building = Some((copy.volume, joining));
         Some(Order::Step(copy.volume, Step::Replace { leaving, joining }))

@@ -156,3 +156,19 @@ fn a_replica_that_answers_again_gets_its_whole_grace_anew() {
         assert_eq!(planner.decide(Instant(0) + at, &fleet, &[led(0, [replica, 5])]), []);
     }
 }
+
+#[test]
+fn a_replica_on_a_full_or_slow_disk_is_replaced_like_a_silent_one() {
+    for is_full in [false, true] {
+        let fleet = Fleet::new(&members(8, 2));
+        let mut planner = Planner::new(NodeId(1), GRACE);
+        let mut copies = [led(0, [3, 5])];
+        let replica = &mut copies[0].replicas[0];
+        (replica.space_low, replica.slow, replica.degraded) = (is_full, !is_full, true);
+        assert_eq!(planner.decide(Instant(0), &fleet, &copies), []);
+        // A slow disk does not always look slow, and counts as sick until it has caught up.
+        copies[0].replicas[0].slow = false;
+        assert_eq!(planner.decide(Instant(0) + GRACE / 2, &fleet, &copies), []);
+        assert_eq!(replacement(&planner.decide(Instant(0) + GRACE, &fleet, &copies)).1, 3);
+    }
+}

@@ -271,7 +271,12 @@ impl Cluster {
         self.dev("slow", node, &[format!("--digest-mb={mb_per_second}")])
     }
 
-    /// Ends a node's cuts and slowness.
+    /// Makes a node behave as if its disk were full.
+    pub fn fill_disk(&self, node: u32) -> Result<()> {
+        self.dev("fill", node, &[])
+    }
+
+    /// Ends a node's cuts, and the faults of its disk.
     pub fn heal(&self, node: u32) -> Result<()> {
         self.dev("heal", node, &[])
     }

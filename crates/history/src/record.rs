@@ -60,6 +60,10 @@ pub enum FaultKind {
     Cut,
     /// A slow or damaged disk.
     Disk,
+    /// A disk with no room.
+    FullDisk,
+    /// Noted beside `Disk` or `FullDisk` if the cluster was healthy, and nothing else was wrong.
+    OnlySickDisk,
     /// The node was well, but this writer on it was frozen. That excuses only its own long calls.
     Frozen(u32),
 }

@@ -41,7 +41,7 @@ pub enum Exit {
     Stopped = 0,
     Failed = 1,
     Unmounted = 69,
-    /// It has set its shared area aside, and is fit to run again.
+    /// It must open its shared area afresh, and is fit to run again.
     StartAgain = 75,
     CannotStart = 78,
 }
@@ -81,6 +81,7 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
     std::mem::forget(claim);
     open(&config, path).map_err(cannot_start)?.run().map_err(|error| match error {
         Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
+        Error::StoreHasRoom => (Exit::StartAgain, error),
         Error::StoreDamaged => match emberfs_rocks::set_aside(&config.store_dir()) {
             Ok(_) => (Exit::StartAgain, error),
             Err(error) => (Exit::Failed, Error::File(config.store_dir(), error)),

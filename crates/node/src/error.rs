@@ -46,6 +46,8 @@ pub enum Error {
     Store(#[from] emberfs_rocks::OpenError),
     #[error("the shared area is damaged: starting again with an empty one, to fill from the peers")]
     StoreDamaged,
+    #[error("the disk has room again: starting again, to open the shared area for writing")]
+    StoreHasRoom,
     #[error(transparent)]
     Map(#[from] emberfs_map::Error),
     #[error("the daemon could not start ({0}): its reason is logged above")]

@@ -107,7 +107,14 @@ impl Status {
             (
                 self.engine.replication.space_low,
                 Health::Degraded,
-                "This node's disk is full, so writes to its volumes fail. Delete files, or enlarge it.",
+                "This node's disk is full, so it leaves its volumes to the other copies. Free some \
+                 space, or enlarge the disk.",
+            ),
+            (
+                self.engine.replication.slow,
+                Health::Degraded,
+                "This node's disk is very slow, so it leaves its volumes to the other copies. Check \
+                 the disk.",
             ),
             (
                 self.journal_fill > JOURNAL_HIGH,
@@ -176,15 +183,28 @@ impl Status {
                 "Damaged files are being repaired from a peer. Check this node's disk.".into(),
             );
         }
+        if copy.out_of_space {
+            risks.push(
+                "Fewer than two copies have room, so writes fail. Delete files, or enlarge the disks."
+                    .into(),
+            );
+        }
         // Without a quorum no copy can be moved, and the outage has said what to do.
         for replica in copy.replicas.iter().filter(|_| copy.waiting_for.is_none()) {
             let node = replica.node;
             if replica.space_low {
                 risks.push(format!(
-                    "Node {node}'s disk is full, so writes fail. Delete files, or enlarge it."
+                    "Node {node}'s disk is full, so there is no copy to spare. Free some space, \
+                     enlarge the disk, or move its copies: emberfs node drain {node} {}",
+                    self.mount.display()
                 ));
-            }
-            if !replica.live {
+            } else if replica.slow {
+                risks.push(format!(
+                    "Node {node}'s disk is very slow, so there is no copy to spare. Check the disk, \
+                     or move its copies: emberfs node drain {node} {}",
+                    self.mount.display()
+                ));
+            } else if !replica.live {
                 risks.push(format!(
                     "Node {node} is silent, so there is no copy to spare. Bring it back, or move \
                      its copies: emberfs node drain {node} {}",

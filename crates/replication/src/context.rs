@@ -8,10 +8,11 @@ use emberfs_types::{
 };
 
 use crate::digest::{Checkpoints, Jobs};
+use crate::disk_health::{DiskMonitor, StoreLoad};
 use crate::heartbeat::Link;
 use crate::log::Written;
 use crate::message::{Body, Fill, Health, Message, Topic};
-use crate::pacing::FILL_STOP;
+use crate::pacing::{FILL_EASY, FILL_STOP};
 use crate::{Config, Notice, Output};
 
 /// A node that has not been run for this long was paused, and what it last heard is old.
@@ -22,6 +23,9 @@ const FLUSH_STALL: Duration = Duration::from_millis(2500);
 
 /// The same for a job of the shared area.
 const DIGEST_STALL: Duration = Duration::from_secs(8);
+
+/// A digest or checkpoint that takes this long is waiting for the disk.
+const LONG_JOB: Duration = Duration::from_millis(100);
 
 /// The context, with the kind of journal forgotten so that the protocol need not be generic.
 pub(crate) type Cx<'j> = Context<dyn Journal + 'j>;
@@ -45,7 +49,7 @@ pub(crate) struct Context<J: ?Sized> {
     /// Until when the pieces that newcomers here have had use up the rate that they are allowed.
     pub intake_until: Instant,
     pub given_up: BTreeSet<NodeId>,
-    pub space_low: bool,
+    pub disk: DiskMonitor,
     serial: u64,
     pub journal: J,
 }
@@ -72,7 +76,7 @@ impl<J> Context<J> {
             exports: BTreeMap::new(),
             intake_until: now,
             given_up: BTreeSet::new(),
-            space_low: false,
+            disk: DiskMonitor::default(),
             serial: 0,
             journal,
         }
@@ -137,10 +141,23 @@ impl<J: Journal + ?Sized> Context<J> {
                 && self.journal.fill() >= FILL_STOP)
     }
 
+    /// Gives the disk monitor its periodic sample.
+    pub fn sample_disk(&mut self) {
+        let load = match self.checkpoints.longest_wait(self.now) {
+            None => StoreLoad::Idle,
+            Some(wait) if wait >= LONG_JOB && self.journal.fill() >= FILL_EASY => {
+                StoreLoad::Backlogged
+            }
+            Some(_) => StoreLoad::Busy,
+        };
+        self.disk.sample(self.now, load, self.journal.fill() >= FILL_STOP);
+    }
+
     pub fn health(&self) -> Health {
         Health {
             fill: Fill::new(self.journal.fill()),
-            space_low: self.space_low,
+            space: self.disk.space(),
+            slow: self.disk.is_slow(self.now),
             stalled: self.is_stalled(),
         }
     }

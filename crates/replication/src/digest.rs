@@ -114,16 +114,24 @@ impl VolumeCopy {
 pub(crate) struct Checkpoints {
     /// The weight digested since the last checkpoint was asked for.
     releasable: u64,
-    is_running: bool,
+    /// When the checkpoint that is running began, and the weight that it covers.
+    running: Option<(Instant, u64)>,
     /// Digests and checkpoints.
     pub jobs: Jobs,
 }
 
 impl Checkpoints {
-    pub fn handle_checkpointed(&mut self, now: Instant) {
-        if std::mem::take(&mut self.is_running) {
-            self.jobs.end(now);
-        }
+    /// Returns the weight that has become durable.
+    pub fn handle_checkpointed(&mut self, now: Instant) -> u64 {
+        let Some((_, weight)) = self.running.take() else { return 0 };
+        self.jobs.end(now);
+        weight
+    }
+
+    /// How long the running checkpoint or the next digest has been awaited, if there is either.
+    pub fn longest_wait(&self, now: Instant) -> Option<Duration> {
+        let checkpoint = self.running.map_or(Duration::ZERO, |(began, _)| now - began);
+        (self.jobs.count > 0).then(|| checkpoint.max(self.jobs.silence(now)))
     }
 }
 
@@ -156,7 +164,7 @@ impl Jobs {
 /// Starts a checkpoint if one is due. Returns when the next will be.
 pub(crate) fn checkpoint(cx: &mut Cx<'_>) -> Instant {
     let state = &mut cx.checkpoints;
-    if state.is_running || state.releasable == 0 {
+    if state.running.is_some() || state.releasable == 0 {
         return Instant::NEVER;
     }
     // Once writers are being slowed, any room at all is worth having.
@@ -166,7 +174,7 @@ pub(crate) fn checkpoint(cx: &mut Cx<'_>) -> Instant {
     if !is_due {
         return state.jobs.progressed + IDLE;
     }
-    (state.releasable, state.is_running) = (0, true);
+    state.running = Some((cx.now, std::mem::take(&mut state.releasable)));
     state.jobs.begin(cx.now);
     cx.store(StoreJob::Checkpoint);
     Instant::NEVER

@@ -21,6 +21,8 @@ pub(crate) struct Following {
     matched: Index,
     /// As in [`Append`].
     decisive: Index,
+    /// How much the primary has said is committed, which may be more than this copy has.
+    pub committed_elsewhere: Index,
     /// The end of the primary's log at some moment after it vouched for this node. Whatever that
     /// acknowledged in a past life lies before it (R13).
     goal: Option<Index>,
@@ -73,6 +75,7 @@ impl VolumeCopy {
             echo: None,
             matched: self.committed,
             decisive: Index(0),
+            committed_elsewhere: Index(0),
             goal: None,
             is_briefed: false,
             round: None,
@@ -98,6 +101,7 @@ impl VolumeCopy {
             following.is_briefed = true;
             following.goal = following.goal.or(briefing.is_vouched.then_some(append.end));
         }
+        following.committed_elsewhere = following.committed_elsewhere.max(append.committed);
         let Append { epoch, round, previous, .. } = append;
 
         // Every primary has what is committed, so that matches even where it has left memory.

@@ -161,14 +161,20 @@ impl VolumeCopy {
     }
 
     /// A primary cannot import into the copy that it serves from, nor keep up with a disk that
-    /// hangs. It looks for a replica that is better off.
+    /// is sick (R19). It looks for a replica that is better off.
     fn seek_relief(&mut self, cx: &mut Cx<'_>) -> Instant {
-        let needed = match self.condition() {
-            Condition::Sound if !cx.is_stalled() => return Instant::NEVER,
+        let condition = self.condition();
+        let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
+        let leaves_disk = leading.should_leave_sick_disk(cx);
+        if leaves_disk {
+            // Filling a new copy may take hours, and the successor can begin that again.
+            leading.drop_learner();
+        }
+        let needed = match condition {
+            Condition::Sound if !leaves_disk && !cx.is_stalled() => return Instant::NEVER,
             Condition::Sound | Condition::Incomplete => Condition::Damaged,
             Condition::Damaged => Condition::Sound,
         };
-        let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
         if leading.replacement.is_some() {
             return Instant::NEVER;
         } else if cx.now < leading.complain_at {
@@ -178,7 +184,8 @@ impl VolumeCopy {
         // that it has been repaired may have been lost.
         let is_fresh = |peer: &&Peer| cx.now - peer.answered <= 2 * INQUIRY;
         let fit = leading.peers.iter().filter(is_fresh).filter(|peer| is_fit(cx, peer, needed));
-        let best = fit.max_by_key(|peer| (peer.condition, peer.flushed)).map(|peer| peer.node);
+        let merit = |it: &&Peer| (it.condition, !cx.health_of(it.node).is_sick(), it.flushed);
+        let best = fit.max_by_key(merit).map(|peer| peer.node);
         let Some(to) = best.filter(|_| leading.is_inquiring) else {
             leading.peers.iter_mut().for_each(|peer| peer.question(cx.now));
             (leading.is_inquiring, leading.complain_at) = (true, cx.now + INQUIRY);

@@ -10,6 +10,9 @@
 //! than it had. Only a disk with no room for both makes it forfeit its old state, and then only if
 //! two other copies have gone beyond that.
 //!
+//! A copy whose disk is full imports no data (R19). Once the others have gone on without it, it imports
+//! only the removal of files, from time to time, and forfeits its old state to do so.
+//!
 //! Damage is not copied, while any copy that might be sound has yet to answer. Once all have said
 //! that they are not, a copy that must catch up *salvages*: it takes damaged bytes as damaged, so
 //! that one bad block costs one file and not the volume.
@@ -43,6 +46,11 @@ const RETRY_MAX: Duration = Duration::from_secs(4);
 /// for a moment, and that of this node, and both have mail to serve.
 const JOINING_RATE: f64 = 32e6;
 
+/// A copy on a full disk imports removals at intervals of half the time for which the disk has been
+/// full, within these limits.
+const REMOVALS_INTERVAL_MIN: Duration = Duration::from_secs(5);
+const REMOVALS_INTERVAL_MAX: Duration = Duration::from_mins(10);
+
 /// More damaged files than this are forgotten, and found again by the next read or scrub.
 const DAMAGED_MAX: usize = 1024;
 
@@ -62,6 +70,8 @@ pub(crate) struct Imports {
     lacking: BTreeSet<NodeId>,
     failures: usize,
     failed: Instant,
+    /// When an import of removals was last begun.
+    removals_began: Instant,
     pub bytes: u64,
 }
 
@@ -151,12 +161,15 @@ impl VolumeCopy {
 
     /// Begins, continues or abandons an import. Returns when there is next something to do.
     pub fn import(&mut self, cx: &mut Cx<'_>) -> Instant {
-        let is_urgent = self.must_import();
+        let is_full = cx.disk.full_since().is_some();
+        let is_urgent = self.must_import() || (is_full && self.committed_elsewhere().is_some());
         if !is_urgent {
             self.imports.lacking.clear();
         }
+        let is_unsuited = |it: &Import| it.wanted.removals_only != is_full;
+        self.imports.current.take_if(|import| !import.is_whole && is_unsuited(import));
         // An import stops digestion, and then reads, so a primary hands over before it repairs.
-        let can_repair = matches!(self.role, Role::Following(_));
+        let can_repair = matches!(self.role, Role::Following(_)) && !is_full;
         if self.has_left(cx) || (!is_urgent && (!can_repair || self.imports.damaged.is_empty())) {
             self.imports.current.take_if(|import| !import.is_whole);
             return Instant::NEVER;
@@ -168,6 +181,11 @@ impl VolumeCopy {
         if !is_urgent && self.is_repair_in_the_way(cx) {
             self.imports.fail_if(now, |_| true);
         }
+        // The first choice is left if its disk crawls, but is taken after all if the others fail too.
+        let is_slow = |node| cx.health_of(node).slow || cx.health_of(node).stalled;
+        if self.imports.failures == 0 {
+            self.imports.fail_if(now, |import| is_slow(import.source));
+        }
         // Another source was only the first choice while the primary seemed to be out of reach.
         let primary = self.reign.map(|(_, node)| node);
         let primary = primary.filter(|node| self.roster.copies.contains(node) && cx.is_live(*node));
@@ -177,6 +195,7 @@ impl VolumeCopy {
         if !self.is_area_busy() && self.area.staged.is_none() && self.has_read_map {
             let doublings = if is_urgent { 0 } else { self.imports.failures.min(16) };
             let retry_at = self.imports.failed + (RETRY_MIN * (1 << doublings)).min(RETRY_MAX);
+            let retry_at = retry_at.max(self.removals_due(cx));
             if now < retry_at {
                 return retry_at;
             }
@@ -199,13 +218,26 @@ impl VolumeCopy {
         import.held_until.front().map_or(import.ask_at, |&until| until.min(import.ask_at))
     }
 
+    /// How far the other copies have committed, if that is beyond the end of this copy's log.
+    fn committed_elsewhere(&self) -> Option<Index> {
+        let Role::Following(following) = &self.role else { return None };
+        Some(following.committed_elsewhere).filter(|&index| index > self.log.last().index)
+    }
+
+    /// When a copy on a full disk may next import removals.
+    fn removals_due(&self, cx: &Cx<'_>) -> Instant {
+        let Some(since) = cx.disk.full_since() else { return Instant(0) };
+        let last = self.imports.removals_began.max(since);
+        last + ((last - since) / 2).clamp(REMOVALS_INTERVAL_MIN, REMOVALS_INTERVAL_MAX)
+    }
+
     /// A repair can wait, and the node's other work cannot. It must fill neither the disk with what
     /// it stages, nor the journal with what it keeps from being digested.
     fn is_repair_in_the_way(&self, cx: &Cx<'_>) -> bool {
         let Some(import) = &self.imports.current else { return false };
         let much = cx.config.log_bytes / 4;
         let held_up = self.log.weight(import.committed, self.committed) as usize;
-        (cx.space_low && import.staged_bytes > much)
+        (cx.disk.is_space_low() && import.staged_bytes > much)
             || (cx.journal.fill() >= FILL_EASY && held_up > much)
     }
 
@@ -220,15 +252,22 @@ impl VolumeCopy {
         let is_no_help = |node| self.imports.lacking.contains(&node) || cx.given_up.contains(&node);
         let salvages = is_urgent && self.others(cx.config.node).all(is_no_help);
         let is_gentle = !self.is_member(cx);
+        let removals_only = cx.disk.full_since().is_some();
+        // Only a snapshot beyond this copy's log shows that two other copies have all that it has.
+        let beyond_log = self.committed_elsewhere().filter(|_| removals_only);
         let imports = &mut self.imports;
+        if removals_only {
+            imports.removals_began = cx.now;
+        }
         let since = self.area.digested;
-        let at_least = since.max(self.area.incomplete.max(imports.behind).unwrap_or_default());
+        let needed = self.area.incomplete.max(imports.behind).max(beyond_log);
+        let at_least = since.max(needed.unwrap_or_default());
         let damaged = imports.files_to_ask(imports.failures / sources.len(), is_urgent);
         imports.current = Some(Import {
             transfer: TransferId(cx.serial()),
             source: sources[imports.failures % sources.len()],
             export: None,
-            wanted: Wanted { since, damaged, salvages, is_gentle },
+            wanted: Wanted { since, damaged, salvages, is_gentle, removals_only },
             at_least,
             committed: self.committed,
             received: 0,
@@ -256,6 +295,12 @@ impl VolumeCopy {
         import.early.insert(piece.number, piece.chunk);
         while let Some(chunk) = import.early.remove(&import.received) {
             import.received += 1;
+            if chunk.last && import.wanted.removals_only {
+                // Tells the source that every piece has arrived, so that it ends the export.
+                cx.send(from, self.volume, import.fetch(self.epoch, import.received, false));
+                (self.imports.current, self.imports.failures) = (None, 0);
+                return;
+            }
             import.is_whole = chunk.last;
             import.heard = cx.now;
             if is_joining {
@@ -268,7 +313,7 @@ impl VolumeCopy {
             let room = DAMAGED_MAX.saturating_sub(self.imports.damaged.len());
             self.imports.damaged.extend(chunk.damaged.iter().take(room));
             let index = chunk.snapshot.index;
-            if cx.space_low && is_urgent && self.area.staged.is_some() {
+            if cx.disk.is_space_low() && is_urgent && self.area.staged.is_some() {
                 self.area.incomplete = Some(index);
                 cx.store(StoreJob::Forfeit(self.volume));
             }
@@ -276,6 +321,10 @@ impl VolumeCopy {
             import.staged_bytes += chunk.body.len();
             self.imports.jobs += 1;
             cx.store(StoreJob::Import(self.volume, chunk));
+            if import.wanted.removals_only {
+                self.area.incomplete = Some(index);
+                cx.store(StoreJob::Forfeit(self.volume));
+            }
         }
     }
 

@@ -214,6 +214,7 @@ impl VolumeCopy {
             log: &self.log,
             committed: self.committed,
             decisive: Index(0),
+            is_suspended: false,
             is_serving: leading.is_serving,
             everywhere: self.everywhere,
             roster: &self.roster,
@@ -221,6 +222,7 @@ impl VolumeCopy {
         };
         (0..leading.peers.len()).fold(deadline, |deadline, at| {
             stream.decisive = leading.decisive_for(cx, &leading.peers[at], self.log.flushed());
+            stream.is_suspended = leading.is_suspended(cx, &leading.peers[at]);
             deadline.min(leading.peers[at].ship(cx, &stream))
         })
     }

@@ -19,6 +19,7 @@
 //! | `digest` | folding records into the shared area, and freeing the journal | R4 |
 //! | `bypass` | deciding records when the journals have no room for them | R1, R4 |
 //! | `import`, `export` | catching up beyond the log's reach, and repair | R14 |
+//! | `disk_health` | carrying on without a full or slow disk | R19 |
 //! | `pacing` | how hard writers should be held back | |
 //!
 //! What it assumes: messages may be lost, repeated and reordered, but not forged; clocks run
@@ -32,6 +33,7 @@ mod claim;
 mod context;
 mod copy;
 mod digest;
+mod disk_health;
 mod erase;
 mod export;
 mod follow;
@@ -111,7 +113,7 @@ pub enum Notice {
     Committed { volume: VolumeId, index: Index },
     /// Reads of the shared area now see the records up to `index`.
     Digested { volume: VolumeId, index: Index },
-    /// This copy is damaged or its disk hangs, and `to` would serve better. Repeated until
+    /// This copy is damaged or its disk is sick, and `to` would serve better. Repeated until
     /// [`Replicator::hand_over`] succeeds or the reason goes away.
     WantsHandover { volume: VolumeId, to: NodeId },
 }

@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Exchange, Index, Instant, NodeId};
+use emberfs_types::{Exchange, Index, Instant, NodeId, SpaceLevel};
 
 use crate::Refusal;
 use crate::context::Cx;
@@ -22,7 +22,7 @@ use crate::lead::Leading;
 use crate::message::{Condition, Trust};
 use crate::ship::Peer;
 
-/// A newcomer that answers no heartbeat for this long is given up, unless it is too late for that.
+/// A newcomer that is silent, or whose disk is sick, for this long is given up, unless it is too late.
 const NEWCOMER_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// How often a replacement is looked at, when nothing else prompts it.
@@ -34,7 +34,7 @@ pub(crate) struct Replacement {
     /// Whether the newcomer is then to be handed the volume.
     pub is_move: bool,
     phase: Phase,
-    /// When the newcomer was last known to be alive.
+    /// When the newcomer was last known to be alive and on a sound disk.
     heard: Instant,
 }
 
@@ -88,6 +88,13 @@ impl Leading {
         self.replacement.as_ref().is_some_and(is_it)
     }
 
+    /// Abandons a replacement whose newcomer counts for nothing yet.
+    pub fn drop_learner(&mut self) {
+        if let Some(change) = self.replacement.take_if(|it| matches!(it.phase, Phase::Learning)) {
+            self.peers.retain(|peer| peer.node != change.incoming);
+        }
+    }
+
     /// The lease never shortens: file leases already rest on it.
     pub fn vouched_lease(&self) -> Instant {
         match self.replacement.as_ref().map(|change| change.phase) {
@@ -100,7 +107,7 @@ impl Leading {
 
     /// The replica that would be missed least.
     pub fn most_dispensable(&self, cx: &Cx<'_>) -> Option<NodeId> {
-        let worth = |peer: &&Peer| (cx.is_live(peer.node), !peer.is_degraded, peer.condition);
+        let worth = |peer: &&Peer| (cx.is_live(peer.node), peer.is_in_sync(cx), peer.condition);
         self.peers.iter().rev().min_by_key(worth).map(|peer| peer.node)
     }
 }
@@ -140,11 +147,14 @@ impl VolumeCopy {
     pub fn replace(&mut self, cx: &mut Cx<'_>) -> Instant {
         let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
         let Some(mut change) = leading.replacement.take() else { return Instant::NEVER };
-        if cx.is_live(change.incoming) {
+        let health = cx.health_of(change.incoming);
+        if cx.is_live(change.incoming) && !health.is_sick() {
             change.heard = cx.now;
         }
         let is_ready = leading.peer(change.incoming).is_some_and(|newcomer| {
-            is_fit(cx, newcomer, Condition::Damaged) && newcomer.is_close(&self.log)
+            health.space == SpaceLevel::Ample
+                && is_fit(cx, newcomer, Condition::Damaged)
+                && newcomer.is_close(&self.log)
         });
         let (old, new) = (Some(change.incoming), Some(change.outgoing));
         let (own, edition) = (self.log.flushed(), Some(self.roster.edition));

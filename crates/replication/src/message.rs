@@ -2,7 +2,7 @@
 
 use emberfs_types::{
     Chunk, Edition, Epoch, ExportId, Incarnation, Index, InodeId, Instant, NodeId, Position,
-    Record, Roster, VolumeId, Wanted,
+    Record, Roster, SpaceLevel, VolumeId, Wanted,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -88,8 +88,16 @@ pub(crate) struct Promises {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Health {
     pub fill: Fill,
-    pub space_low: bool,
+    pub space: SpaceLevel,
+    pub slow: bool,
     pub stalled: bool,
+}
+
+impl Health {
+    /// Whether volumes are better off without this node's disk (R19).
+    pub fn is_sick(self) -> bool {
+        self.space >= SpaceLevel::Low || self.slow || self.stalled
+    }
 }
 
 /// How full a journal is, in one byte.

@@ -2,7 +2,7 @@
 //!
 //! Pressure rises smoothly as a journal fills, so writers settle at the speed of digestion and
 //! never meet a cliff. A replica that commits can do without is waited for only while it is seen
-//! to be working, and never to the point of stopping anyone: one that has frozen stops counting
+//! to be working on a sound disk, and never to the point of stopping anyone: one that has frozen stops counting
 //! within [`ATTENTION`].
 
 use std::time::Duration;
@@ -27,6 +27,10 @@ const FILL_MAX: f64 = 0.94;
 /// both replicas leaves room for the others.
 const UNDECIDED_SHARE: u64 = 4;
 
+/// The most that a primary keeps in memory alone while it leaves a sick disk. It is enough for the
+/// writes that several nodes have made under their leases, which must be committed first.
+const UNWRITTEN_MAX: u64 = 32 << 20;
+
 /// How lately a spare replica must have flushed something for writers to wait for it.
 const ATTENTION: Duration = Duration::from_millis(20);
 
@@ -39,15 +43,22 @@ fn ramp(value: f64, from: f64, to: f64) -> f64 {
 
 impl VolumeCopy {
     pub fn can_append(&self, cx: &Cx<'_>, len: usize) -> bool {
-        self.has_reserve(cx, len) && cx.journal.fill() <= FILL_MAX
+        self.has_reserve(cx, len) && self.fits_journal(cx, len) && cx.journal.fill() <= FILL_MAX
     }
 
+    /// A primary that is leaving a sick disk needs a few records to hand over. The replicas commit
+    /// those without it, so they may wait in its memory if its journal is full (R19).
     pub fn has_reserve(&self, cx: &Cx<'_>, len: usize) -> bool {
-        let undecided_max = cx.config.log_bytes as u64 / UNDECIDED_SHARE;
-        self.serving().is_some_and(|leading| !leading.is_draining())
-            && self.log.written() == self.log.last().index
-            && self.log.weight(self.committed, self.log.last().index) <= undecided_max
-            && len < cx.journal.room()
+        let Some(leading) = self.serving().filter(|it| !it.is_draining()) else { return false };
+        let weight_after = |index| self.log.weight(index, self.log.last().index);
+        weight_after(self.committed) <= cx.config.log_bytes as u64 / UNDECIDED_SHARE
+            && (self.fits_journal(cx, len)
+                || (leading.should_leave_sick_disk(cx)
+                    && weight_after(self.log.written()) <= UNWRITTEN_MAX))
+    }
+
+    fn fits_journal(&self, cx: &Cx<'_>, len: usize) -> bool {
+        self.log.written() == self.log.last().index && len < cx.journal.room()
     }
 
     pub fn pressure(&self, cx: &Cx<'_>) -> f64 {
@@ -57,7 +68,7 @@ impl VolumeCopy {
         // Commits need one replica, so the one that is best off counts in full.
         let needed = keeping_up().map(|peer| self.strain(cx, peer)).reduce(f64::min);
         let spare = keeping_up()
-            .filter(|peer| cx.now - peer.progressed < ATTENTION)
+            .filter(|peer| cx.now - peer.progressed < ATTENTION && peer.is_in_sync(cx))
             .map(|peer| self.strain(cx, peer).min(SPARE_MAX));
         spare.chain(needed).fold(own, f64::max)
     }

@@ -153,6 +153,9 @@ impl<J: Journal> Replicator<J> {
         self.cx.set_time(now);
         match event {
             Event::Flushed(mark) => {
+                if let Some(oldest) = self.cx.unflushed.front().filter(|entry| entry.mark <= mark) {
+                    self.cx.disk.handle_flush(now, now - oldest.at);
+                }
                 while let Some(entry) = self.cx.unflushed.pop_front_if(|entry| entry.mark <= mark) {
                     if let Some(copy) = self.copies.stir(entry.volume) {
                         copy.log.handle_flushed(entry.written);
@@ -180,7 +183,8 @@ impl<J: Journal> Replicator<J> {
                 }
             }
             StoreEvent::Checkpointed(positions) => {
-                cx.checkpoints.handle_checkpointed(cx.now);
+                let weight = cx.checkpoints.handle_checkpointed(cx.now);
+                cx.disk.handle_checkpoint(cx.now, weight, cx.config.log_bytes);
                 for (volume, position) in positions {
                     if let Some(copy) = copies.stir(volume) {
                         copy.area.durable = copy.area.durable.max(position.index);
@@ -207,9 +211,17 @@ impl<J: Journal> Replicator<J> {
                     copy.handle_erased(cx, next);
                 }
             }
-            StoreEvent::Fetched(..) => cx.fetches.end(cx.now),
+            StoreEvent::Fetched(..) => {
+                cx.disk.handle_read(cx.now, cx.fetches.silence(cx.now));
+                cx.fetches.end(cx.now);
+            }
             StoreEvent::Damaged(damage) => self.handle_damage(self.cx.now, damage),
-            StoreEvent::Space { low } => cx.space_low = low,
+            StoreEvent::Space(level) => {
+                cx.disk.handle_space(cx.now, level);
+                // Primaries must hear at once, since they go on sending records until they do.
+                self.heartbeat_at = cx.now;
+                self.advance_all();
+            }
         }
     }
 
@@ -257,6 +269,7 @@ impl<J: Journal> Replicator<J> {
     pub fn fetch(&mut self, now: Instant, fetch: Fetch) {
         self.cx.set_time(now);
         self.cx.fetches.begin(now);
+        self.cx.disk.begin_read(now);
         self.cx.store(StoreJob::Fetch(fetch));
     }
 
@@ -310,11 +323,12 @@ impl<J: Journal> Replicator<J> {
         if !is_due && !self.cx.links.values().any(|link| link.is_urgent) {
             return;
         }
+        self.cx.sample_disk();
         let health = self.cx.health();
         if is_due {
             self.heartbeat_at = now + HEARTBEAT_INTERVAL;
-            if health.stalled {
-                // A hung disk gives no input, so nothing else would prompt a handover.
+            if health.is_sick() {
+                // A sick disk may give no input, so nothing else would prompt a handover.
                 self.advance_all();
             }
         }
@@ -333,9 +347,9 @@ impl<J: Journal> Replicator<J> {
             let is_reached = |leading: &Leading| {
                 leading.is_learner(node) || leading.peer(node).is_some_and(|it| it.is_reached(now))
             };
+            let renews = |it: &Leading| is_reached(it) && !it.should_abandon_lease(&self.cx);
             let leads = self.copies.all.values().filter(|copy| {
-                matches!(&copy.role, Role::Leading(leading) if is_reached(leading))
-                    && !health.stalled
+                matches!(&copy.role, Role::Leading(leading) if renews(leading)) && !health.stalled
             });
             let leads = leads.map(|copy| (copy.volume, copy.epoch)).collect();
             self.cx.send_body(node, Body::Heartbeat(Heartbeat { sent: now, echo, leads, health }));
@@ -414,12 +428,10 @@ impl<J: Journal> Replicator<J> {
         self.cx.journal.fill() >= FILL_STOP
     }
 
-    /// Whether this node's disk, or that of a live replica, has room only for deleting.
+    /// Whether too few of the volume's copies have room for new data, so that it allows only deleting.
     pub fn space_low(&self, volume: VolumeId) -> bool {
-        let cx = &self.cx;
-        let is_low = |node| cx.health_of(node).space_low && cx.is_live(node);
-        cx.space_low
-            || self.copies.all.get(&volume).is_some_and(|c| c.others(cx.config.node).any(is_low))
+        let serving = self.copies.all.get(&volume).and_then(VolumeCopy::serving);
+        serving.is_some_and(|leading| leading.is_out_of_space(&self.cx))
     }
 
     /// Tells the replicas which ranges (inode, offset, length) are being read, so that whichever
@@ -430,7 +442,7 @@ impl<J: Journal> Replicator<J> {
         };
         ranges.truncate(HINTS_MAX);
         for peer in &leading.peers {
-            if !peer.is_degraded && self.cx.is_live(peer.node) {
+            if peer.is_in_sync(&self.cx) {
                 self.cx.send(peer.node, volume, Topic::Warm(ranges.clone()));
             }
         }
@@ -508,7 +520,8 @@ impl<J: Journal> Replicator<J> {
             journal_fill: self.cx.journal.fill(),
             history_bytes: self.cx.history,
             stalled: self.cx.is_stalled(),
-            space_low: self.cx.space_low,
+            space_low: self.cx.disk.is_space_low(),
+            slow: self.cx.disk.is_slow(now),
             volumes: held.map(|copy| copy.status(&self.cx)).collect(),
         }
     }

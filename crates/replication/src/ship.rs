@@ -42,6 +42,8 @@ pub(crate) struct Stream<'a> {
     pub committed: Index,
     /// As in [`Append`], for the replica at hand.
     pub decisive: Index,
+    /// Whether the replica at hand is sent only probes, because its disk is full.
+    pub is_suspended: bool,
     pub is_serving: bool,
     pub everywhere: Index,
     pub roster: &'a Roster,
@@ -143,6 +145,11 @@ impl Peer {
         self.unanswered.is_none_or(|since| now - since < UNANSWERED_MAX)
     }
 
+    /// Whether it answers, keeps up, and has a sound disk.
+    pub fn is_in_sync(&self, cx: &Cx<'_>) -> bool {
+        !self.is_degraded && cx.is_live(self.node) && !cx.health_of(self.node).is_sick()
+    }
+
     /// How long the oldest record that it has not flushed has been waiting.
     pub fn lag(&self, log: &Log, now: Instant) -> Duration {
         let oldest = self.flushed.max(log.base().index).next();
@@ -206,7 +213,8 @@ impl Peer {
         }
         // A replica with a full journal can do nothing with a new primary's log short of the opening.
         let taken = if stream.is_serving { self.flushed } else { self.flushed.max(self.held) };
-        while self.is_streaming && self.sent < last && log.weight(taken, self.sent) < WINDOW {
+        let may_send = self.is_streaming && !stream.is_suspended;
+        while may_send && self.sent < last && log.weight(taken, self.sent) < WINDOW {
             self.send(cx, stream, log.batch(self.sent, last, BATCH).collect());
         }
 

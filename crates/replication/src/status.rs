@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use emberfs_types::{Epoch, Index, Instant, NodeId, Position, VolumeId};
+use emberfs_types::{Epoch, Index, Instant, NodeId, Position, SpaceLevel, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Loss;
@@ -22,8 +22,10 @@ pub struct Status {
     pub history_bytes: u64,
     /// Whether a disk hangs, so that this node is giving up what it leads.
     pub stalled: bool,
-    /// Whether its disk is so full that only deleting is allowed.
+    /// Whether its disk is too full for new data.
     pub space_low: bool,
+    /// Whether its disk works, but far too slowly.
+    pub slow: bool,
     /// Each volume of which it holds a copy.
     pub volumes: Vec<VolumeStatus>,
 }
@@ -45,6 +47,7 @@ pub enum RoleName {
 
 /// One copy of one volume.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 pub struct VolumeStatus {
     /// The volume.
     pub volume: VolumeId,
@@ -86,6 +89,8 @@ pub struct VolumeStatus {
     pub lease_left: Duration,
     /// On the primary, how hard writers are held back.
     pub pressure: f64,
+    /// On the primary, whether too few copies have room, so that new data gets `ENOSPC`.
+    pub out_of_space: bool,
     /// On the primary, whom it is handing over to.
     pub handing_to: Option<NodeId>,
     /// On the primary, the node that is being given a copy.
@@ -104,10 +109,12 @@ pub struct ReplicaStatus {
     pub live: bool,
     /// Whether it counts toward a commit.
     pub trusted: bool,
-    /// Whether it is silent, or too far behind to take over at once.
+    /// Whether it is silent, on a sick disk, or too far behind to take over at once.
     pub degraded: bool,
-    /// Whether its disk is so full that the volume allows only deleting.
+    /// Whether its disk is too full for new data.
     pub space_low: bool,
+    /// Whether its disk is far too slow, or hangs.
+    pub slow: bool,
     /// How much it has flushed.
     pub flushed: Index,
     /// How many records it lacks.
@@ -163,17 +170,20 @@ impl VolumeCopy {
             }
         };
         let last = self.log.last();
-        let replicas =
-            leading.iter().flat_map(|leading| &leading.peers).map(|peer| ReplicaStatus {
+        let replicas = leading.iter().flat_map(|leading| &leading.peers).map(|peer| {
+            let (live, health) = (cx.is_live(peer.node), cx.health_of(peer.node));
+            ReplicaStatus {
                 node: peer.node,
-                live: cx.is_live(peer.node),
+                live,
                 trusted: peer.is_trusted,
-                degraded: peer.is_degraded || !cx.is_live(peer.node),
-                space_low: cx.health_of(peer.node).space_low && cx.is_live(peer.node),
+                degraded: !peer.is_in_sync(cx),
+                space_low: live && health.space >= SpaceLevel::Low,
+                slow: live && (health.slow || health.stalled),
                 flushed: peer.flushed,
                 lag_records: last.index.0 - peer.flushed.0,
                 lag: peer.lag(&self.log, cx.now),
-            });
+            }
+        });
         VolumeStatus {
             volume: self.volume,
             role,
@@ -195,6 +205,7 @@ impl VolumeCopy {
             promoted: self.takeover.promoted,
             lease_left: leading.map_or(Duration::ZERO, |leading| leading.lease(cx.now) - cx.now),
             pressure: self.pressure(cx),
+            out_of_space: leading.is_some_and(|leading| leading.is_out_of_space(cx)),
             handing_to: leading.and_then(|leading| Some(leading.handover.as_ref()?.successor)),
             joining: leading.and_then(|leading| Some(leading.replacement.as_ref()?.incoming)),
             replicas: replicas.collect(),

@@ -341,7 +341,9 @@ impl VolumeCopy {
         let merit = |node: NodeId, standing: &Standing| {
             let order = self.roster.copies.iter().position(|&copy| copy == node);
             let is_named = node == self.placement.primary;
-            (standing.last, Some(node) == successor, standing.condition, is_named, Reverse(order))
+            let health = if node == me { cx.health() } else { cx.health_of(node) };
+            let fitness = (standing.condition, !health.is_sick());
+            (standing.last, Some(node) == successor, fitness, is_named, Reverse(order))
         };
         let better = self.takeover.seekers().filter(|&(node, standing)| {
             Some(node) != successor

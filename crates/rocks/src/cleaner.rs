@@ -21,7 +21,7 @@ use crate::service::Shared;
 /// A segment is worth cleaning if one part in so many of it is garbage: usually, and while space is
 /// tight.
 const GARBAGE_SHARE: u64 = 4;
-const TIGHT_GARBAGE_SHARE: u64 = 16;
+pub const TIGHT_GARBAGE_SHARE: u64 = 16;
 
 /// How long a segment is passed over after it could not be emptied, as when it holds a damaged file
 /// or what an import has staged.

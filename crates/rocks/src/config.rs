@@ -42,7 +42,13 @@ pub struct Sizes {
     /// A segment is closed once it is this long.
     pub segment: u64,
     pub ballast: u64,
-    /// With less than this available, space is low.
+    /// With less than this available, space is tight.
+    pub tight: u64,
+    /// The fewest bytes a second to which digestion is then slowed.
+    pub trickle: u64,
+    /// With less than this, the disk is full.
+    pub full: u64,
+    /// With less than this, space is low.
     pub low: u64,
     /// With more than this, it no longer is.
     pub ample: u64,
@@ -58,6 +64,9 @@ impl Sizes {
         Self {
             segment: (disk / 128).clamp(MIB, 64 * MIB),
             ballast: (disk / 16).min(64 * MIB),
+            tight: low + 4 * slack,
+            trickle: (slack / 32).max(4 * MIB),
+            full: low - slack / 2,
             low,
             ample: low + slack / 4,
             backlog: disk / 12,

@@ -34,6 +34,8 @@ pub struct Disk(Arc<Open>);
 
 struct Open {
     index: DB,
+    /// Opening the index for writing needs a little room, and there was none.
+    is_read_only: bool,
     segments: Segments,
     segment_bytes: u64,
     table: Mutex<Table>,
@@ -69,7 +71,13 @@ impl Disk {
         options.create_if_missing(true);
         let writeback = Arc::clone(&segments.writeback);
         sys::before_each_flush(&mut options, move || writeback.sync());
-        let index = DB::open(&options, &index).map_err(|error| {
+        let mut opened = DB::open(&options, &index);
+        let is_read_only = opened.as_ref().is_err_and(is_full) && index.join("CURRENT").exists();
+        if is_read_only {
+            tracing::warn!("the disk is full, so the shared area is read-only until it has room");
+            opened = DB::open_for_read_only(&options, &index, false);
+        }
+        let index = opened.map_err(|error| {
             if is_damage(&error) {
                 OpenError::Damaged(error.into_string())
             } else {
@@ -84,6 +92,7 @@ impl Disk {
         let table = Mutex::new(Table { usage, tail, file: None });
         Ok(Self(Arc::new(Open {
             index,
+            is_read_only,
             segments,
             segment_bytes: sizes.segment,
             table,
@@ -104,6 +113,10 @@ impl Disk {
     /// The owners of every blob that was written to a segment.
     pub(crate) fn owners(&self, segment: u64) -> Result<Vec<Owner>, Damage> {
         summary::read(&self.0.index, segment)
+    }
+
+    pub(crate) fn is_read_only(&self) -> bool {
+        self.0.is_read_only
     }
 
     pub(crate) fn segments(&self) -> &Segments {
@@ -256,6 +269,9 @@ impl View for Snapshot {
 
 impl Open {
     fn write(&self, rows: WriteBatch) -> Result<(), Fault> {
+        if self.is_read_only {
+            return Err(Fault::Full);
+        }
         let mut options = WriteOptions::default();
         options.disable_wal(true);
         self.index.write_opt(rows, &options).map_err(|error| fault(&error))
@@ -410,6 +426,10 @@ fn says(error: &rocksdb::Error, phrases: [&str; 2]) -> bool {
     phrases.iter().any(|phrase| error.as_ref().contains(phrase))
 }
 
+fn is_full(error: &rocksdb::Error) -> bool {
+    says(error, ["No space left on device", "Disk quota exceeded"])
+}
+
 fn is_damage(error: &rocksdb::Error) -> bool {
     matches!(error.kind(), ErrorKind::Corruption | ErrorKind::NotFound)
         || says(error, ["Input/output error", "No such file or directory"])
@@ -422,7 +442,7 @@ pub fn damage(error: &rocksdb::Error) -> Damage {
 
 /// Damage costs the node all its copies, so a mere shortage must not be taken for it.
 fn fault(error: &rocksdb::Error) -> Fault {
-    if says(error, ["No space left on device", "Disk quota exceeded"]) {
+    if is_full(error) {
         return Fault::Full;
     }
     assert!(is_damage(error), "cannot write the index of the shared area: {error}");

@@ -9,18 +9,19 @@ use emberfs_store::{Fault, Medium, Step, Sweep};
 use emberfs_types::StoreEvent;
 use rocksdb::properties;
 
-use crate::cleaner::Cleaner;
+use crate::cleaner::{Cleaner, TIGHT_GARBAGE_SHARE};
+use crate::segments::Usage;
 use crate::service::Shared;
 use crate::{Config, lock};
 
 pub const TICK: Duration = Duration::from_millis(250);
 
-/// How much is deleted at a time unless space is low, and how often. Checkpoints wait while the file
+/// How much is deleted at a time unless space is tight, and how often. Checkpoints wait while the file
 /// system frees blocks, and writers wait for checkpoints. This keeps up with any burst.
 const REAP_MAX: u64 = 64 << 20;
 const REAP_EVERY: Duration = Duration::from_millis(100);
 
-/// How long an empty segment waits for a checkpoint to come by itself, unless space is low.
+/// How long an empty segment waits for a checkpoint to come by itself, unless space is tight.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// How much a walk reads at a time.
@@ -30,28 +31,31 @@ pub const STEP: usize = 256 << 10;
 pub fn clean(shared: &Shared) {
     let (mut cleaner, mut next_flush) = (Cleaner::default(), Instant::now());
     loop {
-        let low = keep_house(shared);
-        let has_cleaned = cleaner.clean_one(shared, low);
+        let tight = keep_house(shared);
+        let has_cleaned = cleaner.clean_one(shared, tight);
 
         let emptied = shared.disk.closed_segments().iter().any(|(_, usage)| usage.used == 0);
         if !emptied {
             next_flush = Instant::now() + PATIENCE;
         }
-        if emptied && (low || Instant::now() >= next_flush) || shared.disk.is_cluttered() {
+        if emptied && (tight || Instant::now() >= next_flush) || shared.disk.is_cluttered() {
             succeeded(shared, shared.disk.make_durable());
             keep_house(shared);
         }
-        let pause = if shared.disk.segments().has_retired() { REAP_EVERY } else { TICK };
+        let pause = if tight || shared.disk.segments().retired() > 0 { REAP_EVERY } else { TICK };
         if !shared.rest(if has_cleaned { Duration::ZERO } else { pause }) {
             return;
         }
     }
 }
 
-/// Deletes what can be deleted, takes the figures, and says whether space is low.
+/// Deletes what can be deleted, takes the figures, and says whether space is tight.
 pub fn keep_house(shared: &Shared) -> bool {
     let disk = &shared.disk;
-    disk.segments().reap(if shared.space().low { u64::MAX } else { REAP_MAX });
+    count_reclaimable(shared);
+    let tight = lock(&shared.gauge).is_tight();
+    disk.segments().reap(if tight { u64::MAX } else { REAP_MAX });
+    count_reclaimable(shared);
     let usage = disk.usage();
     let index = disk.figure(properties::TOTAL_SST_FILES_SIZE);
     let cache =
@@ -60,7 +64,19 @@ pub fn keep_house(shared: &Shared) -> bool {
     (counters.content_bytes, counters.garbage_bytes) = (usage.used, usage.garbage());
     (counters.index_bytes, counters.cache_bytes) = (index, cache);
     drop(counters);
-    shared.look_at_space().low
+    shared.look_at_space();
+    lock(&shared.gauge).is_tight()
+}
+
+/// Tells the gauge how much cleaning and deleting would give back if space were tight.
+fn count_reclaimable(shared: &Shared) {
+    let closed = shared.disk.closed_segments().into_iter().map(|(_, usage)| usage);
+    let worth_cleaning = closed.filter(|usage| usage.garbage() >= usage.len / TIGHT_GARBAGE_SHARE);
+    let garbage: u64 = worth_cleaning.map(Usage::garbage).sum();
+    let retired = shared.disk.segments().retired();
+    let mut gauge = lock(&shared.gauge);
+    let reclaimable = garbage + retired * gauge.sizes.segment;
+    gauge.set_reclaimable(reclaimable);
 }
 
 /// Reads everything over and over, slowly, until the service stops.

@@ -47,6 +47,9 @@ pub fn digest(
                 let sizes = || records.iter().map(|record| record.body.len() as u64);
                 let blobs = sizes().filter(|&size| size > INLINE_MAX as u64).sum();
                 hold_to_limit(shared, sizes().sum())?;
+                let pause = lock(&shared.gauge).backpressure(blobs);
+                // A service that is stopping finishes its jobs without pauses.
+                _ = pause.is_zero() || shared.rest(pause);
                 let digest = |records: &[Record]| {
                     with_room(shared, blobs, || lock(&shared.writer).digest(volume, records))
                 };

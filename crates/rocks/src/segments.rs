@@ -173,8 +173,9 @@ impl Segments {
         }
     }
 
-    pub fn has_retired(&self) -> bool {
-        !lock(&self.retired).is_empty()
+    /// How many segments are waiting to be deleted.
+    pub fn retired(&self) -> u64 {
+        lock(&self.retired).len() as u64
     }
 
     /// Deletes about so many bytes of the retired segments that no view can reach.

@@ -23,7 +23,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use emberfs_store::Writer;
-use emberfs_types::{Fetch, StoreEvent, StoreJob, StoredCopy, VolumeId};
+use emberfs_types::{Fetch, SpaceLevel, StoreEvent, StoreJob, StoredCopy, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::lanes::DigestJob;
@@ -95,6 +95,10 @@ pub struct Shared {
     pub digestion_limit: AtomicU64,
     /// The gauge's last reading. It has a lock of its own, which is never held across a system call.
     space: Mutex<Space>,
+    /// If the store could only be opened for reading: the free space at which to try again.
+    reopen_at: Option<u64>,
+    wants_reopening: AtomicBool,
+    pretends_full: AtomicBool,
     events: Sender<StoreEvent>,
     findings: Sender<(u64, Finding)>,
     wake: Box<dyn Fn() + Send + Sync>,
@@ -114,7 +118,7 @@ impl Service {
         crate::sync_parent(dir)?;
         let mut gauge = Gauge::new(dir, &config)?;
         // Opening needs a little room too.
-        let space = gauge.look();
+        gauge.look();
         let disk = Disk::open(dir, &config, gauge.sizes)?;
         let writer = Writer::open(disk.clone())?;
         disk.tidy()?;
@@ -122,22 +126,24 @@ impl Service {
 
         let (events, received) = mpsc::channel();
         let (found, findings) = mpsc::channel();
+        let reopen_at = disk.is_read_only().then(|| gauge.free() + gauge.sizes.ballast / 2);
         let shared = Arc::new(Shared {
             disk,
             writer: Mutex::new(writer),
             gauge: Mutex::new(gauge),
             counters: Mutex::default(),
             digestion_limit: AtomicU64::new(0),
-            space: Mutex::new(space),
+            space: Mutex::default(),
+            reopen_at,
+            wants_reopening: AtomicBool::new(false),
+            pretends_full: AtomicBool::new(false),
             events,
             findings: found,
             wake: Box::new(wake),
             stopping: Default::default(),
             panicked: AtomicBool::new(false),
         });
-        if space.low {
-            shared.report(StoreEvent::Space { low: true });
-        }
+        shared.look_at_space();
         let (events, findings) = (Mutex::new(received), Mutex::new(findings));
         let mut service = Self { shared, queues: None, events, findings, threads: Vec::new() };
         service.spawn_all(config, reader.clone())?;
@@ -221,6 +227,12 @@ impl Service {
         self.shared.space()
     }
 
+    /// Whether the store was opened for reading only, because the disk had no room at all, and there
+    /// is room now. It changes nothing until it has been stopped and started again.
+    pub fn wants_reopening(&self) -> bool {
+        self.shared.wants_reopening.load(Relaxed)
+    }
+
     /// Figures for the operator.
     pub fn counters(&self) -> Counters {
         *lock(&self.shared.counters)
@@ -229,6 +241,11 @@ impl Service {
     /// Holds digestion to so many bytes a second, or lets it go. For fault tests.
     pub fn limit_digestion(&self, bytes_per_second: Option<u64>) {
         self.shared.digestion_limit.store(bytes_per_second.map_or(0, |rate| rate.max(1)), Relaxed);
+    }
+
+    /// Behaves as if the disk had no free space, or stops doing so. For fault tests.
+    pub fn pretend_full(&self, is_full: bool) {
+        self.shared.pretends_full.store(is_full, Relaxed);
     }
 
     /// Finishes the jobs that are queued and makes them durable, if there is room, and then stops.
@@ -273,14 +290,20 @@ impl Shared {
         *lock(&self.space)
     }
 
-    /// Measures the disk, and reports when space becomes low or stops being so.
+    /// Measures the disk, and reports when its space reaches another level.
     pub fn look_at_space(&self) -> Space {
         // Held throughout, so that reports come in the order of the readings.
         let mut gauge = lock(&self.gauge);
-        let space = gauge.look();
-        if std::mem::replace(&mut *lock(&self.space), space).low != space.low {
-            tracing::warn!(low = space.low, free = gauge.free(), "space on the disk has changed");
-            self.report(StoreEvent::Space { low: space.low });
+        gauge.pretend_full(self.pretends_full.load(Relaxed));
+        let mut space = gauge.look();
+        if let Some(enough) = self.reopen_at {
+            space = Space { available: 0, low: true, level: SpaceLevel::Full, ..space };
+            self.wants_reopening.fetch_or(gauge.free() >= enough, Relaxed);
+        }
+        let level = space.level;
+        if std::mem::replace(&mut *lock(&self.space), space).level != level {
+            tracing::warn!(?level, free = gauge.free(), "space on the disk has changed");
+            self.report(StoreEvent::Space(level));
         }
         space
     }

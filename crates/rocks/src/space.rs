@@ -1,20 +1,30 @@
-//! Keeps a filling disk from becoming a trap, in which deleting needs room that is not there.
+//! Keeps a filling disk from failing writers early, and from becoming a trap in which deleting needs
+//! room that is not there. As the free space shrinks:
 //!
-//! There are three lines of defence. While there is still room for all that the journal holds,
-//! space is called *low*, and the core refuses everything but deletion. If something else fills the
-//! disk, the ballast is let go. And the last half of the ballast's room is never given to new
-//! contents, because the index and the cleaning of segments need it to give space back.
+//! 1. Space is *tight*. Segments are cleaned as fast as possible, and digestion is slowed in
+//!    proportion to what is left. The journal then fills, and that slows the writers to the speed at
+//!    which space comes back.
+//! 2. Space is *low*, unless enough is waiting to be reclaimed. Volumes that need this copy refuse
+//!    everything but deletion, and the others go on sending it records.
+//! 3. The disk is *full*, and is sent no more data (R19). There is still room for all that the journal holds.
+//! 4. If something else fills the disk, the ballast is let go. The last half of the ballast's room is
+//!    never given to new contents, because the index and cleaning need it to give space back.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use emberfs_types::SpaceLevel;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use serde::{Deserialize, Serialize};
 
 use crate::config::{Config, Sizes};
 
 const BALLAST: &str = "ballast";
+
+/// While space is tight, digestion is held to the rate that would use up what is left in this time.
+const RUNWAY: Duration = Duration::from_secs(2);
 
 /// The disk under a shared area, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,8 +33,10 @@ pub struct Space {
     pub total: u64,
     /// What may still be written before space is low.
     pub available: u64,
-    /// Whether only deleting should be allowed.
+    /// Whether there is no room for new data, which is so unless the level is ample.
     pub low: bool,
+    /// How short of room it is.
+    pub level: SpaceLevel,
 }
 
 pub struct Gauge {
@@ -33,8 +45,11 @@ pub struct Gauge {
     total: u64,
     /// What was free at the last look.
     free: u64,
-    low: bool,
+    /// What cleaning and deleting segments would give back, as last counted.
+    reclaimable: u64,
+    level: SpaceLevel,
     ballasted: bool,
+    pretends_full: bool,
 }
 
 impl Gauge {
@@ -42,23 +57,69 @@ impl Gauge {
         let disk = statvfs(dir)?;
         let total = disk.f_blocks * disk.f_frsize;
         let (sizes, ballasted) = (Sizes::new(config, total), dir.join(BALLAST).exists());
-        Ok(Self { dir: dir.to_owned(), sizes, total, free: 0, low: false, ballasted })
+        let (free, reclaimable, level, pretends_full) = Default::default();
+        Ok(Self {
+            dir: dir.to_owned(),
+            sizes,
+            total,
+            free,
+            reclaimable,
+            level,
+            ballasted,
+            pretends_full,
+        })
     }
 
     /// Measures the disk, and takes on or lets go of the ballast.
     pub fn look(&mut self) -> Space {
-        let Sizes { ballast, low, ample, .. } = self.sizes;
+        let Sizes { ballast, full, low, ample, .. } = self.sizes;
         self.measure();
         if self.ballasted && self.free < ballast {
             self.release_ballast();
         } else if !self.ballasted && self.free > ample + ballast {
             self.take_on_ballast();
         }
-        // The ballast's room is not the clients' to fill, even while it is lent out.
-        let spare = self.free.saturating_sub(if self.ballasted { 0 } else { ballast });
-        self.low = spare < if self.low { ample } else { low };
-        let available = if self.low { 0 } else { spare - low };
-        Space { total: self.total, available, low: self.low }
+        // A level is left only with some room to spare, so that the disk does not flap between two.
+        let spare = self.spare();
+        let full = if self.level == SpaceLevel::Full { full.midpoint(low) } else { full };
+        let wanted = if self.level == SpaceLevel::Ample { low } else { ample };
+        self.level = match spare {
+            _ if spare < full => SpaceLevel::Full,
+            _ if spare + self.reclaimable < wanted => SpaceLevel::Low,
+            _ => SpaceLevel::Ample,
+        };
+        let is_low = self.level >= SpaceLevel::Low;
+        let available = if is_low { 0 } else { spare.saturating_sub(low) };
+        Space { total: self.total, available, low: is_low, level: self.level }
+    }
+
+    /// The ballast's room is not the clients' to fill, even while it is lent out.
+    fn spare(&self) -> u64 {
+        self.free.saturating_sub(if self.ballasted { 0 } else { self.sizes.ballast })
+    }
+
+    pub fn pretend_full(&mut self, is_full: bool) {
+        self.pretends_full = is_full;
+    }
+
+    pub fn set_reclaimable(&mut self, bytes: u64) {
+        self.reclaimable = bytes;
+    }
+
+    /// Whether reclaiming space is urgent.
+    pub fn is_tight(&self) -> bool {
+        self.spare() < self.sizes.tight
+    }
+
+    /// How long to wait before storing so many bytes of new contents. Once space is low nothing
+    /// waits, because the deletions that will free it are queued behind what is in the journal.
+    pub fn backpressure(&self, bytes: u64) -> Duration {
+        if !self.is_tight() || self.level != SpaceLevel::Ample {
+            return Duration::ZERO;
+        }
+        let left = self.spare().saturating_sub(self.sizes.low) as f64;
+        let rate = (left / RUNWAY.as_secs_f64()).max(self.sizes.trickle as f64);
+        Duration::from_secs_f64(bytes as f64 / rate)
     }
 
     /// What was free at the last look.
@@ -94,7 +155,7 @@ impl Gauge {
 
     fn measure(&mut self) {
         if let Ok(disk) = statvfs(&self.dir) {
-            self.free = disk.f_bavail * disk.f_frsize;
+            self.free = if self.pretends_full { 0 } else { disk.f_bavail * disk.f_frsize };
         }
     }
 }

@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 
-use emberfs_types::{InodeId, Kind, StoreEvent, StoreJob, Wanted};
+use emberfs_types::{InodeId, Kind, SpaceLevel, StoreEvent, StoreJob, Wanted};
 use rig::support::{History, VOLUME};
 use rig::{MIB, Mounted, Store, eventually};
 
@@ -22,8 +22,12 @@ fn fill(store: &mut Store, history: &mut History, size: usize) -> Vec<InodeId> {
         store.checkpoint();
         store.others.retain(|event| !matches!(event, StoreEvent::Digested(..)));
     }
-    store.wait_for(&StoreEvent::Space { low: true });
+    wait_until_low(store);
     files
+}
+
+fn wait_until_low(store: &mut Store) {
+    store.wait(|event| matches!(event, StoreEvent::Space(SpaceLevel::Low | SpaceLevel::Full)));
 }
 
 /// Takes every byte that is free, as some other program might.
@@ -45,7 +49,7 @@ fn deleting_gives_space_back(size: usize) {
     }
     store.digest(&history);
     eventually(|| store.service.space().available > 12 << 20);
-    store.wait_for(&StoreEvent::Space { low: false });
+    store.wait_for(&StoreEvent::Space(SpaceLevel::Ample));
     store.check(&history);
 }
 
@@ -68,12 +72,12 @@ fn deleting_works_on_a_disk_that_something_else_has_filled() {
     hog(&disk.path().join("hog"));
 
     let mut store = Store::start(&disk.path());
-    store.wait_for(&StoreEvent::Space { low: true });
+    wait_until_low(&mut store);
     for &file in files.iter().filter(|file| file.0 % 3 > 0) {
         history.remove(file);
     }
     store.digest(&history);
-    store.wait_for(&StoreEvent::Space { low: false });
+    store.wait_for(&StoreEvent::Space(SpaceLevel::Ample));
     store.check(&history);
 }
 
@@ -88,7 +92,7 @@ fn jobs_wait_out_a_disk_with_no_room_at_all_and_lose_nothing() {
     let (ballast, hoard) = (disk.path().join("shared/ballast"), disk.path().join("hog"));
     hog(&hoard);
     // The warning may be from a look taken while the disk was filling, which kept the ballast.
-    store.wait_for(&StoreEvent::Space { low: true });
+    wait_until_low(&mut store);
     eventually(|| !ballast.exists());
     // Its name goes before its blocks do. A job looks at the disk too, and so waits for both.
     store.service.submit(StoreJob::Digest(VOLUME, Vec::new()));

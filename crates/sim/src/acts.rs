@@ -45,6 +45,8 @@ pub enum Failure {
     Stale { node: NodeId, call: String, at: Duration },
     #[error("all is well, and yet a call fails: {0}")]
     Refused(Operation),
+    #[error("two copies have sound disks, and yet a call fails or is slow: {0}")]
+    SickDisk(Operation),
     #[error("all is well, and yet at {at:?} it has not come about that {hope}\n{state}")]
     Stuck { hope: &'static str, at: Duration, state: String },
     #[error("the copy of volume {volume} on node {node} is wrong: {how}")]
@@ -96,6 +98,7 @@ impl World {
     }
 
     fn recover(&mut self, scenario: &Scenario) -> Result<(), Failure> {
+        self.sick_disks.has_other_faults |= scenario.loses_a_node;
         let gone = scenario.loses_a_node.then(|| self.destroy_a_node()).flatten();
         self.wait_until("every volume is served and every copy has caught up", |world| {
             // The operator goes on saying it, since a daemon that restarts forgets.

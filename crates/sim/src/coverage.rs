@@ -55,15 +55,24 @@ paths! {
     LoggedWrites: "writes logged under a permit",
     Repeats: "calls put again to a new daemon",
     Interrupts: "waits for a lock interrupted",
+    FullDisks: "disks filled",
+    OutOfSpace: "calls refused for want of space",
+    CallsBesideSickDisk: "calls that had to succeed beside a full or slow disk",
     Exits: "processes that exited early",
 }
 
 /// How often each [`Path`] was reached.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Coverage {
     paths: [u64; Path::ALL.len()],
     /// Calls that a process answered from its own cache, in the scenarios that have caches.
     pub cache_hits: u64,
+}
+
+impl Default for Coverage {
+    fn default() -> Self {
+        Self { paths: [0; Path::ALL.len()], cache_hits: Default::default() }
+    }
 }
 
 impl Index<Path> for Coverage {

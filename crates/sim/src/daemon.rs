@@ -174,6 +174,7 @@ impl World {
         self.coverage[Path::Repeats] += self.machine_mut(node).kernel.resend();
         self.map.recall(node, held);
         self.watch_map(life);
+        self.report_space(node);
         self.agenda.after(Duration::from_secs(1), Event::Scrub(life));
         self.wake(node);
     }
@@ -407,7 +408,9 @@ impl World {
     }
 
     fn begin_job(&mut self, life: Life) {
-        let delay = self.about(JOB) + self.machine(life.node).slow_store.extra(self.now());
+        let (machine, now) = (self.machine(life.node), self.now());
+        let extra = machine.slow_store.extra(now).max(machine.no_room_until.saturating_sub(now));
+        let delay = self.about(JOB) + extra;
         self.agenda.after(delay, Event::JobEnds(life));
     }
 

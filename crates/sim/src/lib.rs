@@ -36,6 +36,7 @@ mod mishaps;
 mod network;
 mod process;
 mod scenario;
+mod sick_disks;
 mod sweep;
 mod world;
 

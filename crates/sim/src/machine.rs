@@ -36,6 +36,8 @@ pub struct Machine {
     pub armed: Option<Ambush>,
     pub slow_journal: Slowness,
     pub slow_store: Slowness,
+    /// Until when the disk has no room at all, so that the shared area's jobs wait.
+    pub no_room_until: Time,
     pub map_cut_until: Time,
 }
 
@@ -56,6 +58,7 @@ impl Machine {
             armed: None,
             slow_journal: Slowness::default(),
             slow_store: Slowness::default(),
+            no_room_until: Time::ZERO,
             map_cut_until: Time::ZERO,
         }
     }

@@ -34,6 +34,9 @@ struct Arguments {
     /// Has a busy primary's disks crawl, and nothing else go wrong.
     #[arg(long)]
     crawling: bool,
+    /// Has disks be full or slow, and nothing else go wrong.
+    #[arg(long, conflicts_with = "crawling")]
+    sick_disks: bool,
     /// Has the map go back without a trace, and not to a snapshot.
     #[arg(long)]
     traceless: bool,
@@ -60,12 +63,17 @@ fn main() -> ExitCode {
         heavy,
         cramped,
         crawling,
+        sick_disks,
         traceless,
         plant,
         failures,
     } = Arguments::parse();
     let scenario = |seed| {
-        let scenario = if crawling { Scenario::crawling(seed) } else { Scenario::random(seed) };
+        let scenario = match (crawling, sick_disks) {
+            (true, _) => Scenario::crawling(seed),
+            (_, true) => Scenario::sick_disks(seed),
+            _ => Scenario::random(seed),
+        };
         let scenario = if cramped { scenario.cramped() } else { scenario };
         let scenario = if caching { scenario.caching() } else { scenario };
         let scenario = if heavy { scenario.heavy() } else { scenario };

@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use crate::agenda::Time;
 use crate::daemon::Input;
 use crate::kernel::{Kernel, OUTAGE};
-use crate::machine::{Clock, Disks, SharedLedger, Slowness};
+use crate::machine::{Clock, Disks, SharedLedger};
 use crate::network::Noise;
 use crate::world::{Event, World};
 use crate::{Cut, Disk, Mishap, Path, Trouble, Victim};
@@ -54,6 +54,7 @@ impl World {
         self.map.back_up();
         trace!(self, "MISHAP at node {node}: {:?} for {:?}", mishap.trouble, mishap.lasts);
         let until = self.now() + mishap.lasts;
+        self.sick_disks.has_other_faults |= !Trouble::SICK_DISKS.contains(&mishap.trouble);
         match mishap.trouble {
             Trouble::Kill(_) | Trouble::Crash(_) | Trouble::PowerCut(_) | Trouble::Pause => {
                 self.strike(node);
@@ -78,9 +79,12 @@ impl World {
                 self.restore_map();
             }
             Trouble::SlowJournal => {
-                self.machine_mut(node).slow_journal = self.slowness(node, until);
+                self.machine_mut(node).slow_journal = self.slowness(node, until, false);
             }
-            Trouble::SlowStore => self.machine_mut(node).slow_store = self.slowness(node, until),
+            Trouble::SlowStore => {
+                self.machine_mut(node).slow_store = self.slowness(node, until, true);
+            }
+            Trouble::FullDisk => self.fill_disk(node, until),
             Trouble::DamagedBlock => self.damage_files(node, placement.volume),
             Trouble::DamagedStore if self.may_lose(node) => {
                 self.machine(node).disks.store.damage_store();
@@ -360,13 +364,5 @@ impl World {
         self.note_fault(node, FaultKind::Cut, until);
         let machine = self.machine_mut(node);
         machine.map_cut_until = machine.map_cut_until.max(until);
-    }
-
-    fn slowness(&mut self, node: NodeId, until: Time) -> Slowness {
-        let by = Duration::from_millis([30, 400, 10_000][self.rng.random_range(0..3)]);
-        let is_harmed = self.is_harmed || by > Duration::from_secs(1);
-        self.note_fault(node, FaultKind::Disk, until);
-        self.is_harmed = is_harmed;
-        Slowness { until, by }
     }
 }

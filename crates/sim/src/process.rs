@@ -341,7 +341,8 @@ impl World {
         process.client.observe(step, &outcome);
         let (who, duty) = (process.who, process.duty);
         self.record(who, began, step, outcome);
-        let operation = self.history.operations.last().expect("it was just recorded");
+        let operation = &self.history.operations.last().expect("it was just recorded").clone();
+        self.check_against_sick_disks(operation);
         let is_excused = || match duty {
             Duty::Work(_) => true,
             Duty::Audit => self.failed_behind_a_stall(operation),

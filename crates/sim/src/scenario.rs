@@ -149,6 +149,8 @@ pub enum Trouble {
     SlowJournal,
     /// So are the shared area's jobs.
     SlowStore,
+    /// The disk is low on space, or full.
+    FullDisk,
     /// A file's block is damaged in the shared area.
     DamagedBlock,
     /// The whole shared area is.
@@ -170,6 +172,9 @@ pub enum Trouble {
 }
 
 impl Trouble {
+    /// The ways in which a disk can be sick (R19).
+    pub const SICK_DISKS: [Self; 3] = [Self::FullDisk, Self::SlowJournal, Self::SlowStore];
+
     const ALL: [Self; 30] = [
         Self::Kill(Disk::Same),
         Self::Kill(Disk::Old),
@@ -228,7 +233,13 @@ impl Scenario {
             if !is_calm && rng.random_bool(0.25) { scenario.amid_imports() } else { scenario };
         // Nothing can tell a lost volume from a new one if the map forgets it too.
         let may_damage = !is_calm && !troubles.contains(&Trouble::MapRestore);
-        if may_damage && rng.random_bool(0.3) { scenario.with_damage() } else { scenario }
+        let scenario =
+            if may_damage && rng.random_bool(0.3) { scenario.with_damage() } else { scenario };
+        match rng.random_range(0..20) {
+            0 | 1 if !is_calm => scenario.with_sick_disks(),
+            2 if !is_calm => Self::sick_disks(seed),
+            _ => scenario,
+        }
     }
 
     /// Adds damage to several copies at once.
@@ -237,6 +248,30 @@ impl Scenario {
         let troubles = [Trouble::MissingDisks, Trouble::DamagedJournals];
         let seed = self.setup.plan.seed.rotate_left(7) ^ 0xda;
         self.mishaps.extend(Self::of(seed, &troubles).mishaps.into_iter().step_by(2));
+        self
+    }
+
+    /// A cluster in which nothing goes wrong but that disks are full or slow for a long time.
+    pub fn sick_disks(seed: u64) -> Self {
+        let setup = Setup::random(seed);
+        Self { setup, mishaps: Vec::new(), loses_a_node: false }.with_sick_disks()
+    }
+
+    /// Adds long periods in which disks are full or slow, on one node or on several at once.
+    #[must_use]
+    pub fn with_sick_disks(mut self) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(self.setup.plan.seed.rotate_left(11));
+        let mut victims = vec![pick(rng, &[Victim::Primary, Victim::Primary, Victim::Replica])];
+        let more = [Victim::Same, Victim::Same, Victim::Other, Victim::Any];
+        victims.extend((0..pick(rng, &[0, 0, 1, 1, 2, 4])).map(|_| pick(rng, &more)));
+        let mut at = millis(rng, &[(1000, 4000)]);
+        for victim in victims {
+            let lasts = millis(rng, &[(100, 3000), (7000, 14_000), (7000, 14_000)]);
+            let trouble = pick(rng, &Trouble::SICK_DISKS);
+            let trouble = pick(rng, &[trouble, trouble, trouble, Trouble::FullDisk]);
+            self.mishaps.push(Mishap { at, lasts, victim, trouble });
+            at += millis(rng, &[(0, 30), (30, 2000)]);
+        }
         self
     }
 

@@ -16,6 +16,7 @@ use crate::machine::{Disks, Machine};
 use crate::map::Map;
 use crate::network::Network;
 use crate::process::Process;
+use crate::sick_disks::SickDisks;
 use crate::{Coverage, Disk, Failure, Mishap, Setup};
 
 /// Something that is due. What names a [`Life`] is dropped if that daemon has died meanwhile.
@@ -46,6 +47,8 @@ pub enum Event {
     Strike(NodeId),
     /// The disks that were missing come back.
     DisksReturn,
+    /// A disk that was short of room may have some again.
+    SpaceFreed(NodeId),
     /// Reads of a volume fail on a node, and go on failing until this time.
     Misread(NodeId, VolumeId, Time),
 }
@@ -77,6 +80,7 @@ pub struct World {
     pub is_harmed: bool,
     /// The changes of names that have been made until then: where, for whom, and over what time.
     pub served: Vec<(VolumeId, NodeId, Range<Time>)>,
+    pub sick_disks: SickDisks,
     pub history: History,
     pub coverage: Coverage,
     /// What has gone wrong that the history cannot show.
@@ -104,6 +108,7 @@ impl World {
             calm_at: Time::ZERO,
             is_harmed: false,
             served: Vec::new(),
+            sick_disks: SickDisks::default(),
             history: History::default(),
             coverage: Coverage::default(),
             failure: None,
@@ -170,6 +175,7 @@ impl World {
             Event::Interrupt(node, call) => self.interrupt(node, call),
             Event::Mishap(mishap) => self.befall(mishap),
             Event::DisksReturn => self.return_disks(),
+            Event::SpaceFreed(node) => self.report_space(node),
             Event::Strike(node) => self.strike(node),
             Event::Misread(node, volume, until) => self.misread(node, volume, until),
         }

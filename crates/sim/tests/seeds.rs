@@ -1,6 +1,6 @@
 //! The cluster keeps its promises under every mix of faults, and the simulator is not vacuous.
 
-use emberfs_sim::{Path, Scenario, Trouble, run, sweep};
+use emberfs_sim::{Mishap, Path, Scenario, Trouble, Victim, run, sweep};
 
 #[test]
 fn two_thousand_clusters_keep_every_promise() {
@@ -74,6 +74,29 @@ fn many_volumes_in_small_journals_keep_every_promise() {
 fn a_primary_whose_disk_crawls_starves_no_node() {
     let sweep = sweep(0..150, Scenario::crawling, None, 5);
     assert!(sweep.failures.is_empty(), "{sweep}");
+}
+
+#[test]
+fn primaries_whose_disks_crawl_starve_no_node_when_they_cannot_hand_over() {
+    let with_a_slow_replica = |seed| {
+        let mut scenario = Scenario::crawling(seed);
+        let last = scenario.mishaps[scenario.mishaps.len() - 1];
+        scenario.mishaps.push(Mishap { victim: Victim::Other, ..last });
+        scenario
+    };
+    let sweep = sweep(0..100, with_a_slow_replica, None, 5);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+}
+
+#[test]
+fn a_full_or_slow_disk_stops_no_volume_that_has_two_sound_ones() {
+    let cramped: fn(u64) -> Scenario = |seed| Scenario::sick_disks(seed).cramped();
+    for (seeds, scenario) in [(60, cramped), (300, Scenario::sick_disks)] {
+        let sweep = sweep(0..seeds, scenario, None, 5);
+        assert!(sweep.failures.is_empty(), "{sweep}");
+        let checked = sweep.coverage[Path::CallsBesideSickDisk];
+        assert!(checked > sweep.coverage[Path::Calls] / 5, "{sweep}");
+    }
 }
 
 #[test]

@@ -52,6 +52,7 @@ impl<S: View> Exports<S> {
             since: wanted.since,
             damaged: wanted.damaged.into_iter().collect(),
             salvages: wanted.salvages,
+            removals_only: wanted.removals_only,
             place: Place::default(),
             previous: None,
         };
@@ -86,6 +87,7 @@ struct Export<S> {
     since: Index,
     damaged: BTreeSet<InodeId>,
     salvages: bool,
+    removals_only: bool,
     place: Place,
     /// The checksum of the last chunk.
     previous: Option<u32>,
@@ -122,10 +124,15 @@ impl<S: View> Export<S> {
             return Ok(None);
         }
 
+        if self.removals_only && self.place.inode == END {
+            let (damaged, body) = Default::default();
+            return Ok(Some(Chunk { snapshot: copy.digested, last: true, damaged, body }));
+        }
+
         let mut place = std::mem::take(&mut self.place);
         let items = self.inodes(&mut place, &mut budget)?;
         let mut notes = None;
-        if place.inode == END {
+        if place.inode == END && !self.removals_only {
             let keys = key::notes(self.volume, place.note);
             let parse =
                 |key: &[u8], value: &[u8]| Ok((key::note_of(key)?, Bytes::copy_from_slice(value)));
@@ -161,7 +168,7 @@ impl<S: View> Export<S> {
             let Some((_, value)) = found else { break };
             let row: Versioned = key::decode(value)?;
             let since = if self.damaged.contains(&id) { Index(0) } else { self.since };
-            let changed = row.version > since;
+            let changed = row.version > since && !self.removals_only;
             budget.spend_on_row(if changed { value.len() } else { 0 });
             if changed {
                 let (item, ends) = match row.inode.kind {

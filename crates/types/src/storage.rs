@@ -189,6 +189,9 @@ pub struct Wanted {
     pub salvages: bool,
     /// It is in no hurry, and wants pieces so small that mail does not notice waiting behind one.
     pub is_gentle: bool,
+    /// Its disk is full, so it wants to know only which files have been removed. Such an export ends
+    /// with an empty chunk that cannot be imported.
+    pub removals_only: bool,
 }
 
 /// A piece of an export, about a megabyte. Pieces are imported in order, each once.
@@ -258,11 +261,22 @@ pub enum StoreEvent {
     Fetched(Fetch, Box<Result<Reading, Damage>>),
     /// A job or the scrub met damage.
     Damaged(Damage),
-    /// Whether the disk is so full that only deleting should be allowed.
-    Space {
-        /// True when it is.
-        low: bool,
-    },
+    /// The room on the disk has reached another level.
+    Space(SpaceLevel),
+}
+
+/// How much room a disk has, from most to least (R19).
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum SpaceLevel {
+    /// There is room for new data.
+    #[default]
+    Ample,
+    /// No volume should depend on this disk for new data, but its copies can still keep up.
+    Low,
+    /// What is left is needed for the records in the journal, and for deleting.
+    Full,
 }
 
 /// What the shell tells the core of its disks and of the map.

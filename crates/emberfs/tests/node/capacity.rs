@@ -1,6 +1,7 @@
 //! More than the journal holds, more than the disk does, and more callers than one thread wakes.
 
 use std::io::ErrorKind;
+use std::path::Path;
 use std::{fs, thread};
 
 use emberfs_harness::{Cluster, wait_for};
@@ -68,13 +69,17 @@ fn a_crowd_of_callers_each_get_their_own_answers() {
     });
 }
 
-struct SmallDisk(TempDir);
+pub struct SmallDisk(TempDir);
 
 impl SmallDisk {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let dir = tempfile::tempdir().unwrap();
         mount("small", dir.path(), "tmpfs", MountFlags::empty(), c"size=512m").unwrap();
         Self(dir)
+    }
+
+    pub fn path(&self) -> &Path {
+        self.0.path()
     }
 }
 
@@ -87,7 +92,7 @@ impl Drop for SmallDisk {
 #[test]
 fn a_full_disk_gives_enospc_loses_nothing_and_can_be_emptied() {
     let disk = SmallDisk::new();
-    let cluster = small_cluster().under(disk.0.path()).start().unwrap();
+    let cluster = small_cluster().under(disk.path()).start().unwrap();
     let path = |number: u64| cluster.mount(1).join(number.to_string());
     let fail = |number| Some((number, deliver(&path(number), &mail(number, MB)).err()?));
     let (confirmed, error) = (0..512).find_map(fail).expect("the disk fills");

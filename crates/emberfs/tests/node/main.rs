@@ -7,6 +7,7 @@ mod fuzz;
 mod local_users;
 mod moves;
 mod restart;
+mod sick_disks;
 mod warden;
 
 use std::fs;

@@ -22,6 +22,7 @@ pub struct Faults {
     cuts: BTreeSet<(NodeId, NodeId)>,
     flush_delay: BTreeMap<NodeId, Duration>,
     digest_bytes_per_second: BTreeMap<NodeId, u64>,
+    full_disks: BTreeSet<NodeId>,
 }
 
 impl Faults {
@@ -34,10 +35,15 @@ impl Faults {
         self.digest_bytes_per_second.extend(digestion.map(|rate| (node, rate)));
     }
 
+    pub fn fill(&mut self, node: NodeId) {
+        self.full_disks.insert(node);
+    }
+
     pub fn heal(&mut self, node: NodeId) {
         self.cuts.retain(|&(sender, receiver)| sender != node && receiver != node);
         self.flush_delay.remove(&node);
         self.digest_bytes_per_second.remove(&node);
+        self.full_disks.remove(&node);
     }
 
     /// Changes the faults of a running cluster.
@@ -71,6 +77,7 @@ impl Faults {
             Fault::Heal(those(&|peer| peer != node && !is_mute(peer) && !is_deaf(peer))),
             Fault::SlowDisk(self.flush_delay.get(&node).copied().unwrap_or_default()),
             Fault::HoldDigestion(self.digest_bytes_per_second.get(&node).copied()),
+            Fault::FullDisk(self.full_disks.contains(&node)),
         ]
     }
 }

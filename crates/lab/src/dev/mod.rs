@@ -90,7 +90,9 @@ enum Command {
         #[arg(long, value_name = "MB")]
         digest_mb: Option<u32>,
     },
-    /// Ends a node's cuts and slowness
+    /// Makes a node behave as if its disk were full, until it is healed
+    Fill(Target),
+    /// Ends a node's cuts, and the faults of its disk
     Heal(Target),
 }
 
@@ -123,6 +125,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             target.find()?.change_faults(|faults| {
                 faults.slow(target.node, flush_ms.map(Duration::from_millis), bytes_per_second);
             })
+        }
+        Some(Command::Fill(target)) => {
+            target.find()?.change_faults(|faults| faults.fill(target.node))
         }
         Some(Command::Heal(target)) => {
             target.find()?.change_faults(|faults| faults.heal(target.node))

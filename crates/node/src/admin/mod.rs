@@ -95,6 +95,8 @@ pub enum Fault {
     SlowDisk(Duration),
     /// Holds digestion to so many bytes a second, or lets it go.
     HoldDigestion(Option<u64>),
+    /// Has the shared area find no free space on its disk, or ends that.
+    FullDisk(bool),
 }
 
 /// What a node answers.

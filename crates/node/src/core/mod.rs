@@ -104,8 +104,10 @@ impl Core {
         }
         coordinator.join().expect("a panic ends the daemon");
         drop(worker);
-        Arc::into_inner(common).expect("every part has been dropped").store.shutdown();
+        let store = Arc::into_inner(common).expect("every part has been dropped").store;
+        let reopens = store.wants_reopening();
+        store.shutdown();
         info!("stopped");
-        Ok(())
+        if reopens { Err(Error::StoreHasRoom) } else { Ok(()) }
     }
 }

@@ -182,6 +182,7 @@ impl Coordinator {
             Fault::SlowDisk(delay) => mailboxes.tell(ShardId::FIRST, move |shard| {
                 shard.engine().journal_mut().set_flush_delay(delay);
             }),
+            Fault::FullDisk(is_full) => self.common.store.pretend_full(is_full),
             Fault::HoldDigestion(rate) => self.common.store.limit_digestion(rate),
         }
     }

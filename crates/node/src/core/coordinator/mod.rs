@@ -122,7 +122,8 @@ impl Coordinator {
             }
             let (now, mailboxes) = (now(), &self.common.mailboxes);
             self.lookups.answer_due(now, mailboxes);
-            if self.signals.take() && self.stopping.is_none() {
+            let must_stop = self.signals.take() || self.common.store.wants_reopening();
+            if must_stop && self.stopping.is_none() {
                 self.stopping = Some(Stopping::begin(&self.common));
             }
             if let Some(stopping) = &mut self.stopping {

@@ -111,6 +111,8 @@ fn a_crash_at_any_moment_of_unjamming_loses_nothing() {
 fn other_primaries_leave_a_slow_node_room_for_its_own_volume() {
     let mut world = running_with(Setup { volumes: 3, ..Setup::default() });
     world.node(A).job_time = ms(500);
+    // With the map, the slow node would hand its volume over (R19).
+    world.is_map_down = true;
     let is_shut_out =
         |world: &mut World| !world.act(A, |core, _| core.can_append(VolumeId(0), 200)).unwrap();
     assert_eq!(world.run_until(ms(3000), is_shut_out), None);

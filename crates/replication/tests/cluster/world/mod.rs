@@ -8,7 +8,7 @@ use std::time::Duration;
 use emberfs_replication::{Config, Message, Notice, Replicator, VolumeStatus, WaitingFor};
 use emberfs_types::{
     Charter, Damage, Epoch, Event, Incarnation, Index, InodeId, Instant, Integrity, JournalMark,
-    MapEvent, MapRequest, NodeId, Placement, Roster, StoreEvent, StoreJob, VolumeId,
+    MapEvent, MapRequest, NodeId, Placement, Roster, SpaceLevel, StoreEvent, StoreJob, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -394,7 +394,8 @@ impl World {
     }
 
     pub fn set_space_low(&mut self, id: NodeId, low: bool) {
-        self.act(id, |core, now| core.handle_event(now, Event::Store(StoreEvent::Space { low })));
+        let level = if low { SpaceLevel::Low } else { SpaceLevel::Ample };
+        self.act(id, |core, now| core.handle_event(now, Event::Store(StoreEvent::Space(level))));
     }
 
     pub fn scrub(&mut self, id: NodeId) {

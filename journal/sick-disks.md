@@ -1,0 +1,70 @@
+# Full and slow disks: carry on without them
+
+**Problem.** One full replica gave `ENOSPC` on every volume that it held, although switching it off restored service. A primary with a
+crawling disk gave gaps of 10 s and `EIO` beside two sound replicas. Overwriting one small file could fill a disk with garbage.
+**Options.** Go on sending records to a full replica, erase its copy, or suspend it. Judge slowness against the other copies, or by fixed limits.
+**Decision** (R19). Each node judges its own disk by fixed limits. While two other copies are sound, a sick primary hands over, and a full
+replica is sent no records and imports only removals. As space gets tight, digestion is slowed, and the journal passes that on to writers.
+**Its number.** With the primary at 450 ms a flush and 1 MB/s of digestion, 40 writers on another node made 7,900 to 9,000 fsyncs in
+each of eight periods of 5 s, with no error (on a busy machine).
+
+An audit on five machines found all three faults. The options that we did not choose were weighed on paper, and not built.
+
+## A full replica
+
+| option | why not |
+| --- | --- |
+| Go on sending it records until its journal is full | Its one digest thread then waits for room for ever. The deletions and erasures that would make room are queued behind that job. |
+| Suspend it as soon as space is low | Equal disks reach that level within moments of each other. The first would miss the deletions that the operator then makes. |
+| Erase its copy, and fill it again later | A log file that fills the disk for a minute would cost a whole rebuild. |
+| Let it try an ordinary import from time to time | Every attempt that succeeds uses up some of the reserve, until none is left for deleting. |
+| **Suspend it at a second level, and import only removals** | Chosen. |
+
+So there are two levels. At *low* a volume no longer counts on the copy, and refuses new data if fewer than two copies have room. The copy
+still follows. At *full*, up to 512 MB later, it is sent nothing while the volume takes data. Room for the whole journal is left even then.
+
+A suspended copy never sees a deletion, so a replica that a volume has outgrown would stay full for ever. It therefore asks for an export
+that lists only the files that are gone. That needs no room, but the copy is then incomplete until an ordinary import has ended.
+The first such import comes after 5 s, so a short spell costs nothing.
+
+RocksDB writes a manifest when it opens. If there is no room for that, the node opens it read-only, serves its mount, and restarts its daemon
+cleanly once there is room. A second ballast for starting would have been less code, but whatever fills the disk can take it back.
+
+## A slow disk
+
+The obvious test is relative: the primary's journal is fuller than its replicas'. But a node's replicas are spread over eleven peers, so that is
+true in every burst, and every burst would move volumes away from their users. The limits in `disk_health.rs` are fixed instead.
+The other copies matter only in that two of them must be sound before anything moves.
+
+## What the simulator found
+
+It now fails a run in which only disks are sick, every volume has two sound ones, and a call fails.
+
+    cargo run -p emberfs-sim -- 0 --count 2000 --sick-disks [--cramped]
+
+Our first version passed the audit's two scripts, and failed 5 of 600 such seeds, and 24 of 146 with small journals.
+
+| what went wrong | now |
+| --- | --- |
+| A new primary gave `ENOSPC` until its other replica had first answered. | A replica counts as having room unless something is known against it. |
+| A handover must first commit leased and logged writes, and the sick primary's journal had no room for them. | They may wait in its memory. The two replicas commit them. |
+| A replica was importing from the sick primary, so there was no second copy to move to. | It leaves a slow source. |
+| Reads ended now and then, so the disk never counted as hung, yet the handover waited for one. | A read that takes 2.5 s makes the primary let its lease run out. |
+| The flush that frees room in the journal carries no entry, and nothing timed it. | A journal that stays full for a second counts as a slow disk, whatever the cause. |
+
+**A wrong guess** was that the rate of checkpoints would catch the last case too. A replica with a full journal digests from memory, so the
+rate looked healthy while the node's own volumes stood still.
+
+A read that hangs is still not covered: see [the known issues](../docs/known-issues.md).
+
+## Garbage
+
+Free space used to be compared with one limit, whatever was waiting to be reclaimed, and only then did cleaning hurry. Now cleaning hurries in the
+last quarter of a small disk, or the last 4 GB of a large one. There digestion may use up half of what is left in each second. The rate
+therefore settles where cleaning keeps up, and the existing pacing slows the writers. No new throttle was needed in the core.
+
+Two loops of `dd bs=32M conv=notrunc` ran for 12 s, with three nodes on one tmpfs of 2 GB (a busy machine, one run each). At 36a99df,
+28 of 199 failed with `ENOSPC`. Now none of 81 did. So on a disk this small the writers go at about half the speed, and a disk with room is not affected.
+
+We first meant to slow digestion only while there was garbage. That figure is up to 250 ms old, which at full speed is hundreds of megabytes.
+And nodes that share a disk cannot see each other's garbage. The price of the simpler rule is that a disk which really fills takes some ten seconds longer to say so.
