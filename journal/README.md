@@ -21,7 +21,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [The mount](fuse.md)
 - [Keeping the kernel's memory true](watches.md)
 - [The client library](client-library.md)
-- [Opening a file without the kernel](blanks.md)
+- [Opening a file without the kernel](blanks.md), replaced by [lazy descriptors](lazy-descriptors.md)
 - [Real mail software](mail.md)
 - [What bounds a Maildir delivery, and Dovecot's](deliveries.md)
 

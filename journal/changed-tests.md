@@ -238,3 +238,15 @@ Recovery after two copies have lost data now waits for the operator, and damage 
 | `emberfs check` | Three more kinds of fault, so a seed deals other rounds than before. `ENOSPC` is accepted if a disk is full and another node has a fault. | It used to have no full disk. With only one sick disk, a timeout or `ENOSPC` now fails the check. |
 | `other_primaries_leave_a_slow_node_room…` | The map is down. | Otherwise the slow node hands over after 2 s, as R19 requires, and has no volume to keep room for. The assertion and its 3 s are the same. |
 | `rocks/tests/full.rs` | It waits for the level `Low` or `Full`, where it waited for `low: true`. | The event has three levels now. The same readings are meant. |
+
+## Lazy descriptors
+
+The library's tests now run twice, with lazy and with real descriptors. Nobody has checked these changes yet.
+
+| test | change | why |
+| --- | --- | --- |
+| `library/kernel`, `library/privileges`, `library/greedy`, `library/hostile`, seven tests in `library/descriptors`, two in `library/paths`, and `a_logged_write_that_dies_with_the_daemon_fences_its_process_on_both_ways` | They run only with real descriptors. Apart from `hostile`, their bodies are unchanged. | They make raw calls on what the library opened, or change credentials behind its back, which R15 and R16 now promise only under that setting. `library/lazy` and a second fence test cover the same ground through libc. |
+| `library/blanks`, now `library/upgraded` | The helper gives an upgraded descriptor. The second read-ahead test is gone. | Blanks are deleted, and the two read-ahead tests had become the same. |
+| `library/hostile` | It speaks the new protocol. The attacks on open tokens are now attacks on upgrades: more access, another file, another process's id, and an upgrade that lies in wait for a set-id program. | Open tokens are deleted. |
+| `posix/locks`, `waits_in_kernel` | A thread that sleeps in `futex_waitv` counts as waiting for its lock. | The library now waits by itself, and uses that call for nothing else. |
+| `node/fuzz`, `node/local_users` | They use the new reserved names. | The names changed. |

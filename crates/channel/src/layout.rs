@@ -5,7 +5,7 @@
 //!          │ tail            the process publishes here │
 //!        8 │ generation      the node revokes here      │
 //!       64 │ taken, freed    the node's progress        │
-//!      128 │ served, passed  the process's own counts   │
+//!      128 │ counters        the process's own counts   │
 //!      256 │ 8 × slot: a state and an outcome         │
 //!     4096 ├────────────────────────────────────────────┤
 //!          │ ring of records, 256 KiB                   │
@@ -17,6 +17,7 @@
 //! A place in the ring is a count of all the bytes before it, so it never wraps.
 
 use emberfs_types::Instant;
+use serde::{Deserialize, Serialize};
 
 pub const TAIL: usize = 0;
 pub const GENERATION: usize = 8;
@@ -24,8 +25,24 @@ pub const GENERATION: usize = 8;
 pub const TAKEN: usize = 64;
 /// Every logged write before this place has been answered, and the space can be used again.
 pub const FREED: usize = 72;
-pub const SERVED: usize = 128;
-pub const PASSED: usize = 136;
+const COUNTERS_START: usize = 128;
+
+/// What a process counts for the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Counter {
+    /// Calls that the node served through the ring.
+    Ring,
+    /// Calls that the library saw, and passed to the kernel.
+    Passed,
+    /// Calls that were answered inside the process.
+    InProcess,
+}
+
+impl Counter {
+    pub(crate) const fn offset(self) -> usize {
+        COUNTERS_START + 8 * self as usize
+    }
+}
 
 const SLOTS_START: usize = 256;
 const SLOT_BYTES: usize = 256;
@@ -33,9 +50,9 @@ const RING_START: usize = 4096;
 pub const RING_BYTES: usize = 256 << 10;
 const DATA_START: usize = RING_START + RING_BYTES;
 
-/// How many threads of a process can wait at once. Any more go through the mount.
+/// How many threads of a process can wait at once.
 pub const SLOTS: usize = 8;
-/// The longest read. Beyond this the mount's cost is small beside the copying.
+/// The most data in one reply. The rest of a longer read is fetched in further requests.
 pub const READ_MAX: usize = 32 << 10;
 /// The longest payload. A longer write is staged in several.
 pub const WRITE_MAX: usize = 64 << 10;
@@ -57,7 +74,7 @@ pub fn runs(place: u64, len: usize) -> [(usize, usize); 2] {
 }
 
 /// Where one waiting thread gets its answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slot(pub(crate) u8);
 
 impl Slot {
@@ -65,7 +82,7 @@ impl Slot {
     pub(crate) const ASLEEP: u32 = 1;
     pub(crate) const ANSWERED: u32 = 2;
 
-    /// Below [`SLOTS`].
+    /// Below [`SLOTS`], unless it was read from a request.
     pub const fn index(self) -> usize {
         self.0 as usize
     }
@@ -92,7 +109,7 @@ pub struct Generation(pub u64);
 ///
 /// ```text
 /// ┌───────────────┬────────┬────────┬──────────┐
-/// │  revoked 14   │ closed │ dozing │ place 48 │
+/// │  revoked 14   │ closed │  idle  │ place 48 │
 /// └───────────────┴────────┴────────┴──────────┘
 /// ```
 #[derive(Clone, Copy, Debug)]
@@ -100,14 +117,14 @@ pub struct Tail(pub u64);
 
 impl Tail {
     /// The node is not polling this log, so it takes no logged write, and needs its doorbell rung.
-    pub const DOZING: u64 = 1 << 48;
+    pub const IDLE: u64 = 1 << 48;
     /// Nothing more can be added.
     pub const CLOSED: u64 = 1 << 49;
     /// Added just after each step of the [`Generation`], to fail a swap that checked the old one.
     pub const REVOKED: u64 = 1 << 50;
 
     pub const fn place(self) -> u64 {
-        self.0 % Self::DOZING
+        self.0 % Self::IDLE
     }
 
     pub const fn has(self, flag: u64) -> bool {

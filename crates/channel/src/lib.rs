@@ -1,40 +1,41 @@
-//! The channel between a process and its node: both ends, so that they cannot disagree.
+//! The channel between a process and its node. Both ends are here, so that they cannot disagree.
 //!
 //! ```text
 //!  process ── Sender ──▶ process log (a ring) ──▶ Receiver ── node
-//!          ◀──────────── answer slots ◀──────────
-//!          ◀──────────── board (read-only, one for all processes): permits, "asleep"
-//!          ── socket ──▶ hands over the two mappings and blanks, and serves as a doorbell
-//!          ── mount  ──▶ knocks: what only the kernel can vouch for (R16)
+//!          ◀──────────── reply slots ◀───────────
+//!          ◀──────────── control page (read-only, shared by all processes)
+//!          ── socket ──▶ hands over the two mappings, and then serves as a doorbell
+//!          ── mount  ──▶ probes: requests whose sender the kernel identifies (R16)
 //! ```
 //!
 //! Invariants:
-//! - The node believes nothing in a process log. It copies a record and then checks it, keeps its
+//! - The node trusts nothing in a process log. It copies a record and then checks it, keeps its
 //!   own cursors, and survives the file being truncated under it.
 //! - The process's end never allocates and never blocks on a lock, so it can run in a signal
 //!   handler.
 
-mod board;
-mod greeting;
-mod knock;
+mod control_page;
+mod exec_cookie;
+pub mod fd_passing;
+mod handshake;
 mod layout;
-mod mark;
+mod liveness;
 mod memory;
 pub mod mount_table;
-pub mod post;
+mod probe;
 mod protocol;
 mod receiver;
 mod sender;
 mod truncation;
 
-pub use board::{Board, BoardView};
-pub use greeting::{Greeting, SOCKET};
-pub use knock::Knock;
-pub use layout::{Generation, LOG_BYTES, READ_MAX, SLOTS, Slot, WRITE_MAX};
-pub use mark::Mark;
+pub use control_page::{ControlPage, ControlView};
+pub use exec_cookie::ExecCookie;
+pub use handshake::{Handshake, SOCKET};
+pub use layout::{Counter, Generation, LOG_BYTES, READ_MAX, SLOTS, Slot, WRITE_MAX};
+pub use probe::{LockProbe, Probe};
 pub use protocol::*;
 pub use receiver::{Corrupt, Received, Receiver, Wakeup};
-pub use sender::{Published, Refusal, Sender, Waiter};
+pub use sender::{Published, Refusal, Sender, Waiter, Woken};
 
 use emberfs_types::Instant;
 use rustix::time::{ClockId, clock_gettime};

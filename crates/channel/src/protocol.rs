@@ -1,29 +1,66 @@
-//! What a process asks through its log, and what it hears back.
+//! The requests that a process puts in its log, and the node's replies.
 
-use emberfs_types::{Epoch, Errno, FileId, Inode, LockMode};
+use emberfs_types::{Epoch, Errno, FileId, Inode, LockMode, SetTime};
 use serde::{Deserialize, Serialize};
 
-/// A process's own name for an open file. It means nothing until the kernel has shown the node
-/// that the process really has that file open: see [`crate::Knock`].
+use crate::Slot;
+
+/// Names one open file of one process.
+///
+/// The node gives a file that is opened through the log a random id, which only the program that
+/// opened it knows. That id outlives channels and daemons. A real descriptor that is registered by a
+/// [`crate::LockProbe`] has an id that works only on the channel that the probe named.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Binding(pub u32);
+pub struct OpenId(pub u64);
 
-/// Shows any daemon of a node that one of them let this process write this file. It outlives the
-/// [`Binding`], so that a lost write can be held against its file without trusting the log.
+impl OpenId {
+    const RANDOM: u64 = 1 << 63;
+
+    /// The id of a file that is opened through the log.
+    pub const fn random(bits: u64) -> Self {
+        Self(bits | Self::RANDOM)
+    }
+
+    pub(crate) const fn registered(channel: u32, number: u32) -> Self {
+        Self(((number as u64) << 32 | channel as u64) & !Self::RANDOM)
+    }
+
+    /// The only channel on which the id works, if it works on only one.
+    pub const fn channel(self) -> Option<u32> {
+        if self.0 & Self::RANDOM == 0 { Some(self.0 as u32) } else { None }
+    }
+}
+
+/// Proves to any daemon of a node that one of them let this process write this file. It outlives the
+/// [`OpenId`], so that a lost write can be held against its file without trusting the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seal(pub u64);
+pub struct WriteToken(pub u64);
 
-/// One record of a process log, less its payload.
+/// One record of a process log, without its payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants explain their fields")]
 pub enum Request {
     /// A write of the payload that nobody waits for, under this epoch's permit.
-    Logged { file: FileId, binding: Binding, offset: u64, epoch: Epoch, seal: Seal },
+    Logged { file: FileId, open: OpenId, offset: u64, epoch: Epoch, token: WriteToken },
     /// A call on an open file.
-    File { file: FileId, binding: Binding, call: FileCall },
-    /// A call on the path in the payload. It is made with the identity that the kernel reports for
-    /// the process. `uid` only lets the node decline for a thread whose own is different.
-    Path { start: Start, call: PathCall, uid: u32 },
+    File { file: FileId, open: OpenId, call: FileCall },
+    /// A call on the path in the payload, made with the credentials that the kernel reports.
+    Path { start: Start, call: PathCall, hints: Hints },
+    /// Closes a file that was opened through the log. It has no reply.
+    Close { open: OpenId },
+    /// Interrupts the wait for a lock in this slot. Only that wait gets a reply.
+    Cancel { slot: Slot },
+}
+
+/// What the calling thread says of itself. None of it can give the caller a right.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hints {
+    /// The thread's effective user. The node declines if the process's is another.
+    pub uid: u32,
+    /// Changes whenever the process may have changed its groups, capabilities, root or mounts.
+    pub version: u32,
+    /// The umask, if the library knows it.
+    pub umask: Option<u16>,
 }
 
 /// The calls on an open file.
@@ -38,67 +75,102 @@ pub enum FileCall {
     Stage { at: u32, len: u32 },
     /// Gives [`Outcome::Data`].
     Read { offset: u64, len: u32 },
+    /// Gives the next part of the data that the last read in the same slot found.
+    ReadMore,
+    /// Lists a directory from a cookie on. Gives [`Outcome::Listed`].
+    List { after: u64 },
+    /// Gives a directory's present path below the mount, as [`Outcome::Data`]. If `upgrade`, the
+    /// process's next open of that directory through the mount takes over this open file.
+    Locate { upgrade: bool },
     /// `fsync`.
     Sync,
     /// `fstat`. Gives [`Outcome::Found`].
     Stat,
     /// `ftruncate`.
     Truncate { size: u64 },
-    /// `F_SETLK`, up to and including `end`.
-    Lock { mode: LockMode, start: u64, end: u64 },
-    /// `F_GETLK`. It is declined unless nothing stands in the way.
+    /// `fallocate`.
+    Allocate { offset: u64, len: u64, zero: bool, grow: bool },
+    /// `F_SETLK` or `F_SETLKW`, up to and including `end`.
+    Lock { mode: LockMode, start: u64, end: u64, wait: bool },
+    /// `F_GETLK`. Gives [`Outcome::Done`] or [`Outcome::Conflict`].
     TestLock { mode: LockMode, start: u64, end: u64 },
     /// `flock`.
-    Flock { mode: LockMode },
+    Flock { mode: LockMode, wait: bool },
 }
 
 impl FileCall {
     /// The access that the file must have been opened for: `R_OK`, `W_OK` or none.
     pub const fn needs(self) -> u8 {
         match self {
-            Self::Read { .. } | Self::Lock { mode: LockMode::Shared, .. } => libc::R_OK as u8,
+            Self::Read { .. }
+            | Self::ReadMore
+            | Self::List { .. }
+            | Self::Lock { mode: LockMode::Shared, .. } => libc::R_OK as u8,
             Self::Write { .. }
             | Self::Stage { .. }
             | Self::Truncate { .. }
+            | Self::Allocate { .. }
             | Self::Lock { mode: LockMode::Exclusive, .. } => libc::W_OK as u8,
             _ => 0,
         }
     }
+
+    /// Whether the call may wait for another process's lock.
+    pub const fn waits(self) -> bool {
+        matches!(self, Self::Lock { wait: true, .. } | Self::Flock { wait: true, .. })
+    }
 }
 
-/// Where a path starts, and what the calling thread finds there. The node looks for itself.
+/// Where a path starts, and which file the calling thread finds there. The node checks the claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Start {
     /// At the top of the mount.
     Mount,
-    /// In the process's working directory.
+    /// In the kernel's working directory of the process.
     WorkingDirectory(FileId),
-    /// At what one of its descriptors is open on.
+    /// At the file of a real descriptor.
     Descriptor(u32, FileId),
+    /// At a file that was opened through the log: a lazy descriptor or a lazy working directory.
+    Open(OpenId, FileId),
 }
 
-/// The calls on a path. A second path follows the first in the payload, after a NUL.
+/// The attributes that `chmod`, `chown` and `utimensat` set. What is `None` stays as it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are those of an inode")]
+pub struct Attributes {
+    pub mode: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub atime: Option<SetTime>,
+    pub mtime: Option<SetTime>,
+}
+
+/// The calls on a path. An empty path means the start itself. A second path follows the first in the
+/// payload, after a NUL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants explain their fields")]
 pub enum PathCall {
-    /// Gives [`Outcome::Found`]. An empty path means the start itself.
+    /// Gives [`Outcome::Found`].
     Stat { follow: bool },
-    /// `access`, for a mask of `R_OK` and `W_OK`, as the real user unless `effective`.
+    /// `access`, as the real user unless `effective`.
     Access { mask: u8, follow: bool, effective: bool },
     /// Gives [`Outcome::Data`].
     ReadLink,
-    /// Finds or creates a regular file, and gives [`Outcome::Ticket`], or if `takes_blank` perhaps
-    /// [`Outcome::Blank`]. A directory gives [`Outcome::Directory`].
-    Open { flags: i32, mode: u16, binding: Binding, takes_blank: bool },
+    /// Opens or creates a regular file, or opens a directory. Gives [`Outcome::Opened`].
+    Open { flags: i32, mode: u16 },
+    /// Opens a directory only for paths to start at, as `chdir` does. Gives [`Outcome::Opened`].
+    Enter,
+    /// `chmod`, `chown` or `utimensat`.
+    SetAttributes { attributes: Attributes, follow: bool },
     /// `mkdir`.
     MakeDirectory { mode: u16 },
     /// `symlink`. The second path is the target.
     Symlink,
-    /// `unlink`.
-    Unlink,
+    /// `unlink`, or `rmdir` if `directory`.
+    Remove { directory: bool },
     /// `link`.
     Link { to: Start, follow: bool },
-    /// `rename`, of anything but a directory.
+    /// `rename`.
     Rename { to: Start, replace: bool },
 }
 
@@ -107,41 +179,50 @@ impl Request {
     pub const fn mutates(&self) -> bool {
         match *self {
             Self::Logged { .. } => true,
-            Self::File { call, .. } => {
-                matches!(call, FileCall::Write { .. } | FileCall::Truncate { .. })
+            Self::Close { .. } | Self::Cancel { .. } => false,
+            Self::File { call, .. } => matches!(
+                call,
+                FileCall::Write { .. } | FileCall::Truncate { .. } | FileCall::Allocate { .. }
+            ),
+            Self::Path { call: PathCall::Open { flags, .. }, .. } => {
+                flags & (libc::O_CREAT | libc::O_TRUNC) != 0
             }
-            Self::Path { call: PathCall::Open { flags, .. }, .. } => flags & libc::O_CREAT != 0,
             Self::Path { call, .. } => !matches!(
                 call,
-                PathCall::Stat { .. } | PathCall::Access { .. } | PathCall::ReadLink
+                PathCall::Stat { .. }
+                    | PathCall::Access { .. }
+                    | PathCall::ReadLink
+                    | PathCall::Enter
             ),
         }
     }
 }
 
-/// The node's answer.
+/// The node's reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants explain their fields")]
 pub enum Outcome {
     /// Nothing was done. The call is the kernel's to make.
     Declined,
-    /// Nothing was done, for want of a [`crate::Knock`].
+    /// Nothing was done, because the node lacks a probe: of the process's credentials for a call on
+    /// a path, or of the descriptor for a call on an open file.
     Unproven,
+    /// Nothing was done, because the node lacks a [`crate::Probe::LockOwner`].
+    UnknownLockOwner,
     /// The call failed, as it would have through the mount.
     Failed(Errno),
     /// The call succeeded.
     Done,
     /// A file and its attributes.
     Found(FileId, Inode),
-    /// This many bytes are in the slot.
+    /// This many bytes were found. The slot holds at most [`crate::READ_MAX`] of them.
     Data(u32),
+    /// The slot holds `len` bytes of `struct linux_dirent64`. Nothing follows them if `is_last`.
+    Listed { len: u32, is_last: bool },
     /// The last byte was written just before `end`.
-    Written { end: u64, seal: Seal },
-    /// The file can now be opened by its [`crate::Knock::name`].
-    Ticket { file: FileId, created: bool },
-    /// The file is open, as the descriptor that waits in the socket with the number of `blank`.
-    /// Any before that one are of no use.
-    Blank { file: FileId, created: bool, blank: FileId },
-    /// The path leads to this directory. If the kernel opens it next, that open gets the binding.
-    Directory(FileId),
+    Written { end: u64, token: WriteToken },
+    /// The file is open. With a token, even the first write to it need not wait.
+    Opened { file: FileId, inode: Inode, open: OpenId, token: Option<WriteToken> },
+    /// This lock stands in the way.
+    Conflict { mode: LockMode, start: u64, end: u64, pid: u32 },
 }

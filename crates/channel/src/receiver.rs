@@ -15,8 +15,8 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex;
 
 use crate::layout::{
-    self, FREED, GENERATION, Header, LOG_BYTES, OUTCOME_MAX, PASSED, READ_MAX, RECORD_ALIGN,
-    REQUEST_MAX, RING_BYTES, SERVED, SLOTS, Slot, TAIL, TAKEN, Tail,
+    self, Counter, FREED, GENERATION, Header, LOG_BYTES, OUTCOME_MAX, READ_MAX, RECORD_ALIGN,
+    REQUEST_MAX, RING_BYTES, SLOTS, Slot, TAIL, TAKEN, Tail,
 };
 use crate::memory::Memory;
 use crate::truncation::Guard;
@@ -27,15 +27,15 @@ use crate::{Outcome, Request};
 #[error("the process log is corrupt: {0}")]
 pub struct Corrupt(&'static str);
 
-/// A private copy of a record. Each must be answered once, with [`Receiver::answer`] if it has a
-/// slot and with [`Receiver::settle`] if not.
+/// A private copy of a record. One that has a slot must be answered once with
+/// [`Receiver::answer`], and any other must be settled once with [`Receiver::settle`].
 #[derive(Debug)]
 pub struct Received {
     /// When it was written. A log's stamps never go back.
     pub stamp: Instant,
     /// Where it lies in the log.
     pub place: u64,
-    /// Where its answer is awaited. It has none exactly if it is a [`Request::Logged`].
+    /// Where its answer is awaited. Only [`Request::File`] and [`Request::Path`] have one.
     pub slot: Option<Slot>,
     /// What it asks.
     pub request: Request,
@@ -127,7 +127,9 @@ impl Receiver {
         self.memory.read(start + Header::BYTES, encoded);
         let request = postcard::from_bytes(encoded).map_err(|_| Corrupt("a request is garbled"))?;
         match (header.slot, request) {
-            (None, Request::Logged { .. }) => self.unsettled.push_back(place),
+            (None, Request::Logged { .. } | Request::Close { .. } | Request::Cancel { .. }) => {
+                self.unsettled.push_back(place);
+            }
             (Some(slot), Request::File { .. } | Request::Path { .. })
                 if !self.waiting[slot.index()] =>
             {
@@ -182,8 +184,8 @@ impl Receiver {
 
     /// Tries to stop polling the log. If it succeeds, no write can be logged until [`Self::wake`],
     /// and whoever asks anything rings the doorbell.
-    pub fn doze(&self) -> bool {
-        self.memory.u64(TAIL).fetch_or(Tail::DOZING, SeqCst);
+    pub fn go_idle(&self) -> bool {
+        self.memory.u64(TAIL).fetch_or(Tail::IDLE, SeqCst);
         let empty = !self.has_more();
         if !empty {
             self.wake();
@@ -191,9 +193,9 @@ impl Receiver {
         empty
     }
 
-    /// Ends [`Self::doze`].
+    /// Ends [`Self::go_idle`].
     pub fn wake(&self) {
-        self.memory.u64(TAIL).fetch_and(!Tail::DOZING, SeqCst);
+        self.memory.u64(TAIL).fetch_and(!Tail::IDLE, SeqCst);
     }
 
     /// Refuses further records. Those already published can still be taken.
@@ -212,9 +214,8 @@ impl Receiver {
         self.end == Some(self.taken) && self.unsettled.is_empty() && !self.waiting.contains(&true)
     }
 
-    /// What the process says of its calls on the mount: how many it served, and how many it passed
-    /// to the kernel.
-    pub fn counts(&self) -> (u64, u64) {
-        (self.memory.u64(SERVED).load(Relaxed), self.memory.u64(PASSED).load(Relaxed))
+    /// One of the process's own counts.
+    pub fn count(&self, counter: Counter) -> u64 {
+        self.memory.u64(counter.offset()).load(Relaxed)
     }
 }

@@ -11,11 +11,11 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex::{self, Timespec};
 
 use crate::layout::{
-    self, FREED, GENERATION, Generation, Header, LOG_BYTES, OUTCOME_MAX, PASSED, REQUEST_MAX,
-    RING_BYTES, SERVED, SLOTS, Slot, TAIL, TAKEN, Tail, WRITE_MAX,
+    self, Counter, FREED, GENERATION, Generation, Header, LOG_BYTES, OUTCOME_MAX, REQUEST_MAX,
+    RING_BYTES, SLOTS, Slot, TAIL, TAKEN, Tail, WRITE_MAX,
 };
 use crate::memory::Memory;
-use crate::{Outcome, Request};
+use crate::{ControlView, Outcome, Request, liveness};
 
 /// Logged writes leave room for one that waits. That is how a writer is held to the node's pace.
 const RESERVE: u64 = WRITE_MAX as u64 + 4096;
@@ -42,7 +42,7 @@ pub enum Refusal {
 #[derive(Clone, Copy, Debug)]
 pub struct Published {
     /// The node is not polling this log.
-    pub dozing: bool,
+    pub is_idle: bool,
     /// The generation that it was published in.
     pub generation: Generation,
     place: u64,
@@ -75,8 +75,13 @@ impl Sender {
         generation: Generation,
     ) -> Result<Published, Refusal> {
         self.publish(request, payload, None, |tail, current| {
-            current == generation && !tail.has(Tail::DOZING)
+            current == generation && !tail.has(Tail::IDLE)
         })
+    }
+
+    /// Publishes a request that has no answer.
+    pub fn tell(&self, request: &Request) -> Result<Published, Refusal> {
+        self.publish(request, &[], None, |_, _| true)
     }
 
     /// Publishes a request whose answer will be waited for.
@@ -106,8 +111,9 @@ impl Sender {
         let word = self.memory.u64(TAIL);
         let mut tail = Tail(word.load(Acquire));
         let place = tail.place();
-        let needed = header.span() + if slot.is_none() { RESERVE } else { 0 };
-        if place + needed >= Tail::DOZING {
+        let needed =
+            header.span() + if matches!(request, Request::Logged { .. }) { RESERVE } else { 0 };
+        if place + needed >= Tail::IDLE {
             self.close();
             return Err(Refusal::Closed);
         }
@@ -126,7 +132,7 @@ impl Sender {
             }
             match word.compare_exchange(tail.0, tail.0 + header.span(), SeqCst, Acquire) {
                 Ok(_) => {
-                    return Ok(Published { dozing: tail.has(Tail::DOZING), generation, place });
+                    return Ok(Published { is_idle: tail.has(Tail::IDLE), generation, place });
                 }
                 Err(changed) => tail = Tail(changed),
             }
@@ -156,13 +162,13 @@ impl Sender {
     }
 
     /// Whether the node has stopped polling the log.
-    pub fn is_dozing(&self) -> bool {
-        Tail(self.memory.u64(TAIL).load(Relaxed)).has(Tail::DOZING)
+    pub fn is_idle(&self) -> bool {
+        Tail(self.memory.u64(TAIL).load(Relaxed)).has(Tail::IDLE)
     }
 
-    /// Counts a call on the mount, as served through this log or as passed to the kernel.
-    pub fn count(&self, served: bool) {
-        self.memory.u64(if served { SERVED } else { PASSED }).fetch_add(1, Relaxed);
+    /// Counts a call on the mount.
+    pub fn count(&self, counter: Counter) {
+        self.memory.u64(counter.offset()).fetch_add(1, Relaxed);
     }
 }
 
@@ -193,7 +199,38 @@ pub struct Waiter<'a> {
     pub published: Published,
 }
 
+/// Why a sleep without a time limit ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Woken {
+    /// The answer may have come.
+    Normally,
+    /// A signal handler ran that was installed without `SA_RESTART`.
+    Interrupted,
+    /// The daemon is dead, or this kernel cannot wait for its death.
+    Abandoned,
+}
+
 impl Waiter<'_> {
+    /// The slot that the answer comes in.
+    pub const fn slot(&self) -> Slot {
+        self.claim.slot
+    }
+
+    /// Publishes a further request in the same slot. The last one must have been answered.
+    pub fn ask_again(&mut self, request: &Request) -> Result<(), Refusal> {
+        self.claim.state().store(Slot::WAITING, Relaxed);
+        self.published = self.claim.sender.publish(request, &[], Some(self.slot()), |_, _| true)?;
+        Ok(())
+    }
+
+    /// Sleeps without a time limit, so that signals end the sleep exactly as they would end a wait
+    /// for a lock in the kernel. With a limit, a signal that came just as it ran out would be lost.
+    pub fn sleep_interruptibly(&self, control: &ControlView) -> Woken {
+        let state = self.claim.state();
+        let _ = state.compare_exchange(Slot::WAITING, Slot::ASLEEP, AcqRel, Acquire);
+        liveness::wait(state, Slot::ASLEEP, control.liveness())
+    }
+
     /// The answer, if it has come.
     pub fn outcome(&self) -> Option<Outcome> {
         if self.claim.state().load(Acquire) != Slot::ANSWERED {

@@ -10,16 +10,15 @@ use std::thread;
 use std::time::Duration;
 
 use emberfs_channel::{
-    Binding, FileCall, Generation, LOG_BYTES, Outcome, Receiver, Refusal, Request, SLOTS, Seal,
-    Sender, WRITE_MAX, now,
+    FileCall, Generation, LOG_BYTES, OpenId, Outcome, Receiver, Refusal, Request, SLOTS, Sender,
+    WRITE_MAX, WriteToken, now,
 };
 use emberfs_types::{Epoch, FileId, Instant};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
 const FIRST: Generation = Generation(0);
-const SYNC: Request =
-    Request::File { file: FileId::ROOT, binding: Binding(1), call: FileCall::Sync };
+const SYNC: Request = Request::File { file: FileId::ROOT, open: OpenId(1), call: FileCall::Sync };
 
 fn log() -> (File, Sender, Receiver) {
     let file = tempfile::tempfile_in("/dev/shm").unwrap();
@@ -31,10 +30,10 @@ fn log() -> (File, Sender, Receiver) {
 const fn write(offset: u64) -> Request {
     Request::Logged {
         file: FileId::ROOT,
-        binding: Binding(1),
+        open: OpenId(1),
         offset,
         epoch: Epoch(1),
-        seal: Seal(u64::MAX),
+        token: WriteToken(u64::MAX),
     }
 }
 
@@ -106,11 +105,11 @@ fn no_write_is_logged_after_the_node_has_revoked_dozed_or_closed() {
     let log = |generation| sender.log(&write(0), &[], generation).err();
     receiver.revoke();
     assert_eq!(log(FIRST), Some(Refusal::Revoked));
-    assert!(receiver.doze());
+    assert!(receiver.go_idle());
     assert_eq!(log(Generation(1)), Some(Refusal::Revoked));
     receiver.wake();
     assert_eq!(log(Generation(1)), None);
-    assert!(!receiver.doze(), "it has a record to take");
+    assert!(!receiver.go_idle(), "it has a record to take");
     receiver.close();
     assert_eq!(log(Generation(1)), Some(Refusal::Closed));
     assert!(receiver.take(now()).unwrap().is_some());

@@ -45,7 +45,7 @@ pub enum Role {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Trade {
     General,
-    /// Keeps opening files only to write them, which the library does with blanks.
+    /// Keeps opening files only to write them.
     Courier,
     Contender,
 }

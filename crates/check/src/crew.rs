@@ -146,7 +146,9 @@ impl Machine {
             Orders { role, by, plan, clock, dirs: self.dirs.clone(), out: self.out.clone() };
         let mut command = Command::new(&self.program);
         if logs {
-            command.arg("exec").arg(&self.program);
+            // Half of the library's clients keep their descriptors lazy.
+            let descriptors = ["lazy", "real", "lazy", "mixed"][writer as usize / 2 % 4];
+            command.arg("exec").arg(&self.program).env("EMBERFS_DESCRIPTORS", descriptors);
         }
         command.args(["check", "client"]).arg(serde_json::to_string(&orders)?);
         let child = command.stdin(Stdio::piped()).spawn().context("cannot start a client")?;

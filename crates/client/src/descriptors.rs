@@ -1,216 +1,198 @@
-//! What the library remembers about descriptors, and how it checks that against the kernel.
+//! Placeholders: making, copying and closing them, and their flags.
 //!
-//! A number can be closed and reused without the library's knowing. So an entry counts only if the
-//! descriptor is still on the same file, and is still the same *open* of it. The second is told by
-//! a tag that the kernel keeps with each open file and never uses for ours: its `F_SETSIG` signal.
-//!
-//! That a descriptor is *not* ours is remembered without a check. If that is out of date, its calls
-//! just go through the mount.
+//! A placeholder is an `O_PATH` descriptor of a symbolic link in `/proc`. The kernel refuses all I/O
+//! on it and all paths through it, so a system call that bypasses the library fails and changes
+//! nothing. Each use checks that the number is still such a descriptor, in case the program has closed
+//! it behind the library's back.
 
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::ops::RangeInclusive;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::sync::atomic::AtomicI32;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use emberfs_channel::{Binding, Generation, Seal};
-use emberfs_types::{FileId, VolumeId};
-use rustix::fs::{AtFlags, Statx, StatxFlags, makedev, statx};
+use emberfs_channel::{FileCall, Request};
+use emberfs_types::{Errno, LockMode};
+use rustix::fs::{Mode, OFlags, fcntl_getfl, open};
+use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_getfd, fcntl_setfd};
 
-use crate::link::Link;
-use crate::mounts::MountId;
+use crate::connection::Retry;
 use crate::process::Process;
-use crate::sys;
+use crate::sys::{self, put_aside};
+use crate::table::{Lazy, LazyFile};
+use crate::{Served, locks, settings, upgrade};
 
-/// Higher descriptors are used through the kernel. Pages of the table are touched only as needed.
-const DESCRIPTORS_MAX: usize = 1 << 16;
-/// The real-time signals that the C library leaves to programs.
-const TAGS: std::ops::Range<u32> = 34..65;
+const PLACEHOLDER_FLAGS: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW);
+/// The flags that `F_SETFL` can change on a lazy descriptor.
+const SETTABLE: i32 = libc::O_APPEND | libc::O_NONBLOCK;
 
-const UNKNOWN: u64 = 0;
-const FOREIGN: u64 = u64::MAX;
+/// The descriptor that placeholders are copied from, or -1.
+static TEMPLATE: AtomicI32 = AtomicI32::new(-1);
 
-struct Entry {
-    /// [`UNKNOWN`], [`FOREIGN`], or a binding and above it a tag.
-    state: AtomicU64,
-    /// The [`FileId::number`].
-    file: AtomicU64,
-    /// The number of the blank that it was opened as, if it was.
-    blank: AtomicU64,
-    /// Zero, or the [`Entry::grant`] under which writes may be logged.
-    granted: AtomicU64,
-    generation: AtomicU64,
-    seal: AtomicU64,
+pub fn is_placeholder(fd: BorrowedFd) -> bool {
+    fcntl_getfl(fd) == Ok(PLACEHOLDER_FLAGS)
 }
 
-static TABLE: [Entry; DESCRIPTORS_MAX] = [const {
-    Entry {
-        state: AtomicU64::new(UNKNOWN),
-        file: AtomicU64::new(0),
-        blank: AtomicU64::new(0),
-        granted: AtomicU64::new(0),
-        generation: AtomicU64::new(0),
-        seal: AtomicU64::new(0),
-    }
-}; _];
-
-static LAST_BINDING: AtomicU32 = AtomicU32::new(0);
-
-fn entry(fd: RawFd) -> Option<&'static Entry> {
-    TABLE.get(usize::try_from(fd).ok()?)
+/// The template, if the calling thread has it.
+pub fn template() -> Option<BorrowedFd<'static>> {
+    let number = Some(TEMPLATE.load(Relaxed)).filter(|&number| number >= 0)?;
+    Some(sys::borrow(number)).filter(|&fd| is_placeholder(fd))
 }
 
-impl Entry {
-    fn set(&self, file: u64, blank: u64, state: u64) {
-        self.granted.store(0, Relaxed);
-        self.blank.store(blank, Relaxed);
-        self.file.store(file, Relaxed);
-        self.state.store(state, Release);
-    }
-
-    fn state(binding: Binding, tag: u8) -> u64 {
-        u64::from(tag) << 32 | u64::from(binding.0)
-    }
-
-    /// The binding, if this entry is about the open file that has this tag.
-    fn binding(&self, signal: u8, cached: &Statx) -> Option<Binding> {
-        let state = self.state.load(Acquire);
-        let is_same = signal != 0
-            && state >> 32 == u64::from(signal)
-            && self.file.load(Relaxed) == cached.stx_ino;
-        is_same.then_some(Binding(state as u32))
-    }
-
-    /// A grant is good for one binding, on one link.
-    fn grant(binding: Binding, link: &Link) -> u64 {
-        u64::from(binding.0) << 32 | u64::from(link.serial)
-    }
+fn new_template() -> Option<BorrowedFd<'static>> {
+    let new = open(c"/proc/self/exe", PLACEHOLDER_FLAGS | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    TEMPLATE.store(put_aside(new)?.into_raw_fd(), Relaxed);
+    template()
 }
 
-/// A binding that is not [`emberfs_channel::Knock::NO_FILE`].
-pub fn new_binding() -> Binding {
-    Binding(LAST_BINDING.fetch_add(1, Relaxed).wrapping_add(1).max(1))
+/// A new placeholder, with the lowest free number.
+pub fn new_placeholder(close_on_exec: bool) -> Option<OwnedFd> {
+    let template = template().or_else(new_template)?;
+    if close_on_exec { fcntl_dupfd_cloexec(template, 0) } else { rustix::io::dup(template) }.ok()
 }
 
-fn tag(fd: BorrowedFd, binding: Binding) -> Option<u8> {
-    let tag = (TAGS.start + binding.0 % (TAGS.end - TAGS.start)) as u8;
-    sys::set_signal(fd, tag).map(|()| tag)
-}
-
-/// Notes a descriptor that has just been opened, after a walk by the node.
-pub fn opened(fd: BorrowedFd, file: FileId, blank: Option<FileId>, binding: Binding) {
-    if let Some(entry) = entry(fd.as_raw_fd()) {
-        let state = tag(fd, binding).map_or(UNKNOWN, |tag| Entry::state(binding, tag));
-        entry.set(file.number(), blank.map_or(0, FileId::number), state);
+/// The lazy file behind a descriptor, or behind `AT_FDCWD`.
+pub fn lazy(fd: RawFd) -> Option<Lazy> {
+    let process = Process::get()?;
+    let entry = process.table.entry(fd)?;
+    let lazy = entry.lazy(process)?;
+    if fd == libc::AT_FDCWD || is_placeholder(sys::borrow(fd)) {
+        return Some(lazy);
     }
-}
-
-/// Says that a number has been closed, or opened by the kernel. This is only ever a hint.
-pub fn forget(fd: RawFd) {
-    if let Some(entry) = entry(fd).filter(|entry| entry.state.load(Relaxed) != UNKNOWN) {
-        entry.state.store(UNKNOWN, Relaxed);
+    if !lazy.is_upgraded() {
+        forget(fd);
     }
-}
-
-/// Says that `new` has been made a copy of `old`, which saves it a knock.
-pub fn duplicated(old: RawFd, new: RawFd) {
-    match (entry(old), entry(new)) {
-        (Some(old), Some(new)) => {
-            new.set(old.file.load(Relaxed), old.blank.load(Relaxed), old.state.load(Acquire));
-        }
-        _ => forget(new),
-    }
-}
-
-/// Leaves all further calls on a descriptor to the kernel.
-pub fn leave_to_kernel(fd: RawFd) {
-    if let Some(entry) = entry(fd) {
-        entry.state.store(FOREIGN, Relaxed);
-    }
-}
-
-/// Takes the library's tag off an open file that is about to send signals, as one with a lease does.
-pub fn untag(fd: BorrowedFd) {
-    let state = entry(fd.as_raw_fd()).map_or(UNKNOWN, |entry| entry.state.load(Relaxed));
-    let ours = |signal: u8| u64::from(signal) == state >> 32 && TAGS.contains(&signal.into());
-    if state != UNKNOWN && sys::signal(fd).is_some_and(ours) {
-        sys::set_signal(fd, 0);
-    }
-    leave_to_kernel(fd.as_raw_fd());
-}
-
-/// What the kernel knows of a descriptor's file without asking the file system, and its mount if
-/// that is one of ours.
-pub fn look(fd: BorrowedFd) -> Option<(&'static Process, MountId, Statx)> {
-    let entry = entry(fd.as_raw_fd());
-    if entry.is_some_and(|entry| entry.state.load(Relaxed) == FOREIGN) {
-        return None;
-    }
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let mut cached = statx(fd, c"", flags, StatxFlags::TYPE | StatxFlags::INO).ok()?;
-    let kind = u32::from(cached.stx_mode) & libc::S_IFMT;
-    if cached.stx_dev_major == 0 && matches!(kind, libc::S_IFREG | libc::S_IFDIR) {
-        let process = Process::get()?;
-        if let Some(mount) = process.mounts.by_device(makedev(0, cached.stx_dev_minor)) {
-            // The kernel learns which file a blank stands for only when it is made to ask.
-            if let Some(entry) = entry.filter(|it| it.blank.load(Relaxed) == cached.stx_ino) {
-                cached.stx_ino = entry.file.load(Relaxed);
-            } else if FileId::from_number(cached.stx_ino).volume == VolumeId::BLANKS {
-                cached = statx(fd, c"", AtFlags::EMPTY_PATH, StatxFlags::BASIC_STATS).ok()?;
-            }
-            return Some((process, mount, cached));
-        }
-    }
-    leave_to_kernel(fd.as_raw_fd());
     None
 }
 
-/// The binding of a directory that [`look`] has found, if the library opened it. It cannot get
-/// another: the kernel keeps a directory's locks to itself, so there is no way to knock.
-pub fn directory(fd: BorrowedFd, cached: &Statx) -> Option<Binding> {
-    let (entry, signal) = (entry(fd.as_raw_fd())?, sys::signal(fd)?);
-    entry.binding(signal, cached)
+/// Whether a descriptor is lazy, and if so whether it is a directory.
+pub fn is_lazy_directory(fd: RawFd) -> Option<bool> {
+    lazy(fd).map(|lazy| lazy.is_directory())
 }
 
-/// A descriptor that is open on a regular file of a mount, just now.
-pub struct Descriptor<'a> {
-    pub fd: BorrowedFd<'a>,
-    pub file: FileId,
-    pub binding: Binding,
-    /// The kernel's last knowledge of the file.
-    pub cached: &'a Statx,
-    entry: &'static Entry,
+/// Says that the kernel has opened a number, whatever the library took it for.
+pub fn forget(fd: RawFd) {
+    if let Some(process) = Process::get().filter(|_| fd >= 0)
+        && let Some(lazy) = process.table.entry(fd).and_then(|entry| entry.detach(process))
+    {
+        locks::drop_at_close(&lazy);
+    }
 }
 
-impl<'a> Descriptor<'a> {
-    /// Checks the entry of a descriptor that [`look`] has found, and starts it afresh if need be.
-    pub fn check(fd: BorrowedFd<'a>, cached: &'a Statx) -> Option<Self> {
-        (u32::from(cached.stx_mode) & libc::S_IFMT == libc::S_IFREG).then_some(())?;
-        let (entry, signal) = (entry(fd.as_raw_fd())?, sys::signal(fd)?);
-        let known = entry.binding(signal, cached);
-        let binding = known.unwrap_or_else(new_binding);
-        if known.is_none() {
-            let signal = match signal {
-                0 if sys::has_owner(fd) => return None,
-                0 => tag(fd, binding)?,
-                // Another process that shares the open file has tagged it.
-                signal => signal,
-            };
-            entry.set(cached.stx_ino, 0, Entry::state(binding, signal));
+/// Says that a number is about to be closed.
+pub fn closing(fd: RawFd) {
+    if let Some(process) = Process::get().filter(|_| fd >= 0)
+        && let Some(entry) = process.table.entry(fd).filter(|entry| !entry.is_placeholder())
+    {
+        process.locked.note_real_close(entry, sys::borrow(fd));
+    }
+    forget(fd);
+}
+
+/// Says that `close_range` is about to be called.
+pub fn closing_range(range: RangeInclusive<u32>, flags: u32) {
+    let Some(process) = Process::get() else { return };
+    let is_closed = |fd: &RawFd| range.contains(&fd.cast_unsigned());
+    match flags {
+        0 => process.table.candidates().filter(is_closed).for_each(forget),
+        libc::CLOSE_RANGE_CLOEXEC => {}
+        // The thread will have descriptors of its own, and can be told by its lacking the template.
+        libc::CLOSE_RANGE_UNSHARE
+            if template().or_else(new_template).is_some_and(|it| is_closed(&it.as_raw_fd())) =>
+        {
+            upgrade::upgrade_all();
+            process.has_private_descriptors.store(true, SeqCst);
         }
-        Some(Self { fd, file: FileId::from_number(cached.stx_ino), binding, cached, entry })
+        _ => settings::use_real_descriptors(),
     }
+}
 
-    /// Notes that a write has succeeded. So the binding holds and is not fenced, and until the node
-    /// says otherwise, the next write need not wait.
-    pub fn grant(&self, link: &Link, generation: Generation, seal: Seal) {
-        self.entry.seal.store(seal.0, Relaxed);
-        self.entry.generation.store(generation.0, Relaxed);
-        self.entry.granted.store(Entry::grant(self.binding, link), Release);
+/// Ends a lazy file that has no descriptor left. Only the release of a lock is waited for.
+pub fn close_at_node(process: &Process, lazy: &LazyFile) {
+    let (file, open) = (lazy.file(), lazy.open());
+    let closed = process.with_connection(lazy.key(), |connection| {
+        if lazy.may_hold_flock.load(SeqCst) {
+            let call = FileCall::Flock { mode: LockMode::Unlocked, wait: false };
+            connection.ask(&Request::File { file, open, call }, &[], Retry::Briefly);
+        }
+        connection.tell(&Request::Close { open })
+    });
+    if closed.is_none() && !lazy.is_directory() {
+        // The kernel takes the handle over, and releases it.
+        drop(upgrade::open_real_file(process, lazy));
     }
+}
 
-    pub fn granted(&self, link: &Link) -> Option<(Generation, Seal)> {
-        let granted = self.entry.granted.load(Acquire);
-        let generation = Generation(self.entry.generation.load(Relaxed));
-        let seal = Seal(self.entry.seal.load(Relaxed));
-        (granted == Entry::grant(self.binding, link)).then_some((generation, seal))
+/// Copies a descriptor by calling `copy`, which gives the new number or -1. If the copy is to replace
+/// a certain number, that is `target`.
+pub fn duplicate(old: RawFd, target: Option<RawFd>, copy: impl FnOnce() -> RawFd) -> RawFd {
+    let Some(process) = Process::get().filter(|_| old >= 0 && target != Some(old)) else {
+        return copy();
+    };
+    let source = lazy(old);
+    if let Some(target) = target.filter(|&target| target >= 0)
+        && lazy(target).is_some()
+        && fcntl_getfd(sys::borrow(old)).is_ok()
+    {
+        forget(target);
+    }
+    let new = copy();
+    forget(new);
+    match (source, process.table.entry(old)) {
+        (Some(lazy), _) if new >= 0 => sys::keeping_errno(|| share(&lazy, old, new)),
+        // This saves the copy a probe.
+        (None, Some(old)) if new >= 0 => {
+            let (file, open) = old.last_real();
+            process.table.entry(new).inspect(|new| new.set_real(file, open));
+        }
+        _ => {}
+    }
+    new
+}
+
+/// Makes `new`, which is a copy of the placeholder `old`, stand for the same file.
+fn share(lazy: &Lazy, old: RawFd, new: RawFd) {
+    let entry = lazy.process.table.placeholder_entry(new);
+    entry.inspect(|entry| entry.attach(lazy));
+    // The C library's own stdio would not see through a placeholder.
+    if entry.is_none() || new <= libc::STDERR_FILENO {
+        let _ = upgrade::upgrade_file(lazy);
+    }
+    // An upgrade may have passed the new number before it was attached.
+    if lazy.is_upgraded() && is_placeholder(sys::borrow(new)) {
+        entry.map(|entry| entry.detach(lazy.process));
+        replace(sys::borrow(old), new);
+    }
+}
+
+/// Makes a placeholder a copy of a real descriptor.
+pub fn replace(real: impl AsFd, placeholder: RawFd) {
+    if let Ok(flags) = fcntl_getfd(sys::borrow(placeholder)) {
+        sys::dup3(real.as_fd(), placeholder, flags.contains(FdFlags::CLOEXEC));
+    }
+}
+
+/// `F_GETFL`.
+pub fn get_flags(fd: RawFd) -> Option<i32> {
+    lazy(fd).filter(|lazy| !lazy.is_upgraded()).map(|lazy| lazy.flags.load(SeqCst))
+}
+
+/// `F_SETFL`.
+pub fn set_flags(fd: BorrowedFd, flags: i32) -> Served<()> {
+    let is_usual = flags & (libc::O_ASYNC | libc::O_DIRECT | libc::O_NOATIME) == 0;
+    let lazy = lazy(fd.as_raw_fd()).filter(|_| is_usual)?;
+    let _ = lazy.flags.fetch_update(SeqCst, SeqCst, |old| Some(old & !SETTABLE | flags & SETTABLE));
+    (!lazy.is_upgraded()).then_some(Ok(()))
+}
+
+/// The `ioctl` requests that set and clear `FD_CLOEXEC`, which the kernel refuses on a placeholder.
+pub fn set_close_on_exec(fd: BorrowedFd, close: bool) -> Served<()> {
+    let flags = if close { FdFlags::CLOEXEC } else { FdFlags::empty() };
+    lazy(fd.as_raw_fd()).map(|_| fcntl_setfd(fd, flags).map_err(|_| Errno::EBADF))
+}
+
+/// Leaves all further calls on a real descriptor to the kernel.
+pub fn leave_to_kernel(fd: RawFd) {
+    if let Some(entry) = Process::get().and_then(|process| process.table.entry(fd)) {
+        entry.set_foreign();
     }
 }

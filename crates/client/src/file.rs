@@ -2,8 +2,8 @@
 //! the kernel is done through the standard library.
 
 use std::fs;
-use std::io::{self, IoSlice, Read, Seek, SeekFrom, Write};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::io::{self, IoSlice, IoSliceMut, Read, Seek, SeekFrom, Write};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
@@ -22,7 +22,7 @@ fn at(path: &Path) -> Option<At<'_>> {
     Some(At(CWD, path.as_os_str().as_bytes())).filter(|at| !at.1.contains(&0))
 }
 
-/// An open file. It holds an ordinary descriptor, which can be used in any other way as well.
+/// An open file. Its descriptor is lazy until [`AsFd`] or a `fork` needs a real one.
 #[derive(Debug)]
 pub struct File(fs::File);
 
@@ -54,43 +54,49 @@ impl File {
         Ok(Self(fd.into()))
     }
 
+    /// The file, for a call that the kernel is to make.
+    fn real(&self) -> io::Result<&fs::File> {
+        calls::upgrade(self.0.as_raw_fd())?;
+        Ok(&self.0)
+    }
+
     /// Reads at an offset, and leaves the file's own as it is.
     pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        or_kernel(calls::read(self.as_fd(), buffer, Some(offset)), || {
-            self.0.read_at(buffer, offset)
+        or_kernel(calls::read(self.0.as_fd(), &mut [IoSliceMut::new(buffer)], Some(offset)), || {
+            self.real()?.read_at(buffer, offset)
         })
     }
 
     /// Writes at an offset, and leaves the file's own as it is.
     pub fn write_at(&self, data: &[u8], offset: u64) -> io::Result<usize> {
-        let served = calls::write(self.as_fd(), &[IoSlice::new(data)], Some(offset));
-        or_kernel(served, || self.0.write_at(data, offset))
+        let served = calls::write(self.0.as_fd(), &[IoSlice::new(data)], Some(offset));
+        or_kernel(served, || self.real()?.write_at(data, offset))
     }
 
     /// Waits until what has been written to the file would survive the loss of any one copy.
     pub fn sync_all(&self) -> io::Result<()> {
-        or_kernel(calls::sync(self.as_fd()), || self.0.sync_all())
+        or_kernel(calls::sync(self.0.as_fd()), || self.real()?.sync_all())
     }
 
     /// The file's length.
     pub fn size(&self) -> io::Result<u64> {
-        let served = calls::fstat(self.as_fd()).map(|stat| Ok(stat?.inode.size));
-        or_kernel(served, || Ok(self.0.metadata()?.len()))
+        let served = calls::fstat(self.0.as_fd()).map(|stat| Ok(stat?.inode.size));
+        or_kernel(served, || Ok(self.real()?.metadata()?.len()))
     }
 
     /// Cuts or extends the file.
     pub fn set_len(&self, size: u64) -> io::Result<()> {
-        or_kernel(calls::truncate(self.as_fd(), size), || self.0.set_len(size))
+        or_kernel(calls::truncate(self.0.as_fd(), size), || self.real()?.set_len(size))
     }
 
     /// Waits for an exclusive `flock`.
     pub fn lock(&self) -> io::Result<()> {
-        or_kernel(calls::flock(self.as_fd(), LockMode::Exclusive), || self.0.lock())
+        or_kernel(calls::flock(self.0.as_fd(), LockMode::Exclusive, true), || self.real()?.lock())
     }
 
     /// Gives up a `flock`.
     pub fn unlock(&self) -> io::Result<()> {
-        or_kernel(calls::flock(self.as_fd(), LockMode::Unlocked), || self.0.unlock())
+        or_kernel(calls::flock(self.0.as_fd(), LockMode::Unlocked, false), || self.real()?.unlock())
     }
 }
 
@@ -101,31 +107,36 @@ impl From<fs::File> for File {
     }
 }
 
-impl From<File> for OwnedFd {
-    fn from(file: File) -> Self {
-        file.0.into()
+impl Drop for File {
+    fn drop(&mut self) {
+        calls::closing(self.0.as_raw_fd());
     }
 }
 
 impl AsFd for File {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        // If the upgrade fails, so does whatever is done with the placeholder.
+        self.real().unwrap_or(&self.0).as_fd()
     }
 }
 
 impl Read for File {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        or_kernel(calls::read(self.as_fd(), buffer, None), || self.0.read(buffer))
+        or_kernel(calls::read(self.0.as_fd(), &mut [IoSliceMut::new(buffer)], None), || {
+            self.real()?.read(buffer)
+        })
     }
 }
 
 impl Write for File {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
-        or_kernel(calls::write(self.as_fd(), &[IoSlice::new(data)], None), || self.0.write(data))
+        or_kernel(calls::write(self.0.as_fd(), &[IoSlice::new(data)], None), || {
+            self.real()?.write(data)
+        })
     }
 
     fn write_vectored(&mut self, data: &[IoSlice]) -> io::Result<usize> {
-        or_kernel(calls::write(self.as_fd(), data, None), || self.0.write_vectored(data))
+        or_kernel(calls::write(self.0.as_fd(), data, None), || self.real()?.write_vectored(data))
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -135,7 +146,13 @@ impl Write for File {
 
 impl Seek for File {
     fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        self.0.seek(to)
+        let from = match to {
+            SeekFrom::Start(offset) => offset.try_into().ok().map(|it| (it, libc::SEEK_SET)),
+            SeekFrom::Current(offset) => Some((offset, libc::SEEK_CUR)),
+            SeekFrom::End(offset) => Some((offset, libc::SEEK_END)),
+        };
+        let served = from.and_then(|(offset, whence)| calls::seek(self.0.as_fd(), offset, whence));
+        or_kernel(served, || self.real()?.seek(to))
     }
 }
 
@@ -185,5 +202,5 @@ pub fn hard_link(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<()>
 /// Removes a file's name.
 pub fn remove_file(path: impl AsRef<Path>) -> io::Result<()> {
     let path = path.as_ref();
-    or_kernel(at(path).and_then(calls::unlink), || fs::remove_file(path))
+    or_kernel(at(path).and_then(|at| calls::remove(at, false)), || fs::remove_file(path))
 }

@@ -1,79 +1,77 @@
-//! Calls on open files.
-//!
-//! The offset of a descriptor stays in the kernel, which moves it without asking the node. Adding
-//! to it is atomic there, so those who share it are never given the same bytes (R15).
+//! Reading, writing and syncing.
 
-use std::io::IoSlice;
+use std::io::{IoSlice, IoSliceMut};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::MutexGuard;
 
 use emberfs_channel::{FileCall, Outcome, READ_MAX, Request, WRITE_MAX, now};
-use emberfs_types::{Errno, FileId, IO_MAX, Lock, LockMode};
-use rustix::fs::{OFlags, SeekFrom, fcntl_getfl, seek, tell};
+use emberfs_types::{Errno, IO_MAX, Lock};
+use rustix::fs::{OFlags, SeekFrom};
 use rustix::io::ReadWriteFlags;
 use rustix::process::{Resource, getrlimit};
 
-use crate::descriptors::{Descriptor, directory, leave_to_kernel, look};
-use crate::link::{Heard, Link, conclude, done};
-use crate::{Served, Stat, sys};
+use crate::connection::{conclude, done};
+use crate::descriptors::lazy;
+use crate::open_file::{Backing, OpenFile, look, serve};
+use crate::{Served, Stat};
 
-/// Each buffer of a long write costs a round trip, so one of more than these is left to the kernel.
-const STAGED_BUFFERS_MAX: usize = 16;
-
-/// A descriptor and the link that serves it.
-struct Open<'a> {
-    descriptor: Descriptor<'a>,
-    link: &'a Link,
+/// Where a write goes, and whether it must be committed before it returns.
+#[derive(Clone, Copy)]
+struct Target {
+    /// `None` is the descriptor's own offset.
+    offset: Option<u64>,
+    appends: bool,
+    sync: bool,
 }
 
-fn serve<T>(fd: BorrowedFd, call: impl FnOnce(&Open) -> Served<T>) -> Served<T> {
-    let (process, mount, cached) = look(fd)?;
-    process.serve(mount, |link| call(&Open { descriptor: Descriptor::check(fd, &cached)?, link }))
-}
-
-impl Open<'_> {
-    /// Makes a call, after a knock if the node has not yet been shown that it is allowed.
-    fn ask(&self, call: FileCall, payload: &[IoSlice]) -> Option<Heard<'_>> {
-        let Descriptor { fd, file, binding, .. } = self.descriptor;
-        let ask = || self.link.ask(&Request::File { file, binding, call }, payload);
-        let proven = |heard: &Heard| heard.outcome != Outcome::Unproven;
-        if let heard @ Some(_) = Some(ask()?).filter(proven) {
-            return heard;
+impl OpenFile<'_> {
+    /// Whether a change that ends at `end` raises no question that only the kernel can answer.
+    fn is_plain(&self, end: impl FnOnce() -> Option<u64>) -> bool {
+        let limit = getrlimit(Resource::Fsize).current;
+        match self.backing {
+            // The node opens no set-id file for writing.
+            Backing::Lazy(_) => limit.is_none_or(|limit| end().is_some_and(|end| end <= limit)),
+            Backing::Real(_, cached) => {
+                limit.is_none() && u32::from(cached.stx_mode) & (libc::S_ISUID | libc::S_ISGID) == 0
+            }
         }
-        let kind = match i32::from(call.needs()) {
-            libc::R_OK => libc::F_RDLCK,
-            libc::W_OK => libc::F_WRLCK,
-            _ => libc::F_UNLCK,
+    }
+
+    pub(crate) fn stat(&self) -> Served<Stat> {
+        let device = self.connection.key.mount.device;
+        match (self.ask(FileCall::Stat, &[])?.outcome, self.backing) {
+            // If the kernel shows another owner, it may be mapping it for this process.
+            (Outcome::Found(_, inode), Backing::Real(_, cached))
+                if (inode.uid, inode.gid) != (cached.stx_uid, cached.stx_gid) =>
+            {
+                None
+            }
+            (Outcome::Found(file, inode), _) => Some(Ok(Stat { device, file, inode })),
+            (outcome, _) => conclude(outcome, |_| None),
+        }
+    }
+
+    /// Hands the node a long write's data, in steps between which it can serve others.
+    fn stage(&self, mut data: &[IoSlice], len: usize) -> Option<MutexGuard<'_, ()>> {
+        let turn = self.retry().attempt(|| self.connection.staging.try_lock().ok())?;
+        let mut at = 0;
+        let mut send = |step: &[IoSlice]| {
+            let reply = self.ask(FileCall::Stage { at, len: len as u32 }, step)?;
+            at += total(step)? as u32;
+            (reply.outcome == Outcome::Done).then_some(())
         };
-        sys::lock(fd, kind, self.link.knock(binding).range())?;
-        let heard = Some(ask()?).filter(proven);
-        if heard.is_none() {
-            leave_to_kernel(fd.as_raw_fd());
-        }
-        heard
-    }
-
-    /// The descriptor's flags, if it was opened for `access` or for both.
-    fn flags_for(&self, access: OFlags) -> Option<OFlags> {
-        let flags = fcntl_getfl(self.descriptor.fd).ok()?;
-        [access, OFlags::RDWR].contains(&(flags & OFlags::ACCMODE)).then_some(flags)
-    }
-
-    /// Whether changing the file raises no question that only the kernel can answer.
-    fn is_plain(&self) -> bool {
-        u32::from(self.descriptor.cached.stx_mode) & (libc::S_ISUID | libc::S_ISGID) == 0
-            && getrlimit(Resource::Fsize).current.is_none()
-    }
-
-    /// Hands the node a long write's data, in steps between which it can serve others. Through the
-    /// mount it would have to copy all in one.
-    fn stage(&self, data: &[IoSlice], len: usize) -> Option<MutexGuard<'_, ()>> {
-        (data.len() <= STAGED_BUFFERS_MAX).then_some(())?;
-        let (turn, mut at) = (self.link.staging.try_lock().ok()?, 0);
-        for step in data.iter().flat_map(|buffer| buffer.chunks(WRITE_MAX)) {
-            let heard = self.ask(FileCall::Stage { at, len: len as u32 }, &[IoSlice::new(step)])?;
-            (heard.outcome == Outcome::Done).then_some(())?;
-            at += step.len() as u32;
+        while let Some(first) = data.first() {
+            let ends = data.iter().scan(0, |end, buffer| {
+                *end += buffer.len();
+                Some(*end)
+            });
+            let fitting = ends.take_while(|&end| end <= WRITE_MAX).count();
+            if fitting == 0 {
+                first.chunks(WRITE_MAX).try_for_each(|step| send(&[IoSlice::new(step)]))?;
+            } else {
+                send(&data[..fitting])?;
+            }
+            data = &data[fitting.max(1)..];
         }
         Some(turn)
     }
@@ -88,22 +86,24 @@ impl Open<'_> {
     ) -> Served<u64> {
         let (_staged, payload) =
             if len > WRITE_MAX { (Some(self.stage(data, len)?), &[][..]) } else { (None, data) };
-        let heard = self.ask(FileCall::Write { offset, sync }, payload)?;
-        conclude(heard.outcome, |outcome| {
-            let Outcome::Written { end, seal } = outcome else { return None };
-            self.descriptor.grant(self.link, heard.waiter.published.generation, seal);
+        let reply = self.ask(FileCall::Write { offset, sync }, payload)?;
+        conclude(reply.outcome, |outcome| {
+            let Outcome::Written { end, token } = outcome else { return None };
+            // The file is not fenced, so until the node says otherwise the next write need not wait.
+            self.grant().set(self.connection.serial, reply.waiter.published.generation, token);
             Some(end)
         })
     }
 
     fn write_at(&self, data: &[IoSlice], len: usize, offset: u64, sync: bool) -> Served<usize> {
-        let Descriptor { file, binding, .. } = self.descriptor;
+        let (file, connection) = (self.file, self.connection);
         if !sync
             && len <= WRITE_MAX
-            && let Some((generation, seal)) = self.descriptor.granted(self.link)
-            && let Some(epoch) = self.link.board.permit(file.volume, now())
-            && self.link.log(
-                &Request::Logged { file, binding, offset, epoch, seal },
+            && let Some(open) = self.id()
+            && let Some((generation, token)) = self.grant().get(connection.serial)
+            && let Some(epoch) = connection.control.permit(file.volume, now())
+            && connection.log(
+                &Request::Logged { file, open, offset, epoch, token },
                 data,
                 generation,
             )
@@ -113,74 +113,149 @@ impl Open<'_> {
         Some(self.write_and_wait(data, len, Some(offset), sync)?.map(|_| len))
     }
 
-    /// Takes a range from the descriptor's offset, and writes there.
-    fn write_here(&self, data: &[IoSlice], len: usize, sync: bool) -> Served<usize> {
-        let fd = self.descriptor.fd;
-        let end = seek(fd, SeekFrom::Current(len.try_into().ok()?)).ok()?;
+    /// Writes through the kernel, for a call that has gone too far to be left to its caller.
+    fn write_through_kernel(&self, data: &[IoSlice], target: Target) -> Result<usize, Errno> {
+        let mut flags = ReadWriteFlags::empty();
+        flags.set(ReadWriteFlags::DSYNC, target.sync);
+        flags.set(ReadWriteFlags::APPEND, target.appends);
+        self.make_real()?;
+        rustix::io::pwritev2(self.fd, data, target.offset.unwrap_or(u64::MAX), flags).map_err(errno)
+    }
+
+    /// Makes a write of at most [`IO_MAX`] bytes, which is atomic.
+    fn write_once(&self, data: &[IoSlice], len: usize, target: Target) -> Served<usize> {
+        let Target { offset, appends, sync } = target;
+        let start = || {
+            if appends {
+                Some(self.stat()?.ok()?.inode.size)
+            } else {
+                offset.or_else(|| self.tell())
+            }
+        };
+        let fits = offset.is_none_or(|offset| offset <= Lock::END - IO_MAX as u64);
+        (fits && self.is_plain(|| Some(start()? + len as u64))).then_some(())?;
+        // An append waits for the node, which alone knows where it ends and so what the offset is.
+        if appends {
+            return Some(self.write_and_wait(data, len, None, sync)?.map(|end| {
+                offset.is_none().then(|| self.seek(SeekFrom::Start(end)));
+                len
+            }));
+        }
+        if let Some(offset) = offset {
+            return self.write_at(data, len, offset, sync);
+        }
+        let end = self.seek(SeekFrom::Current(len.try_into().ok()?))?;
         let offset = end - len as u64;
-        // Others may have taken the ranges after it, so it is too late to leave this to the caller.
-        let flags = if sync { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() };
-        let kernel = || rustix::io::pwritev2(fd, data, offset, flags).map_err(errno);
-        let written = self.write_at(data, len, offset, sync).unwrap_or_else(kernel);
-        give_back(fd, offset + written.unwrap_or(0) as u64, end);
+        // Others may have taken the ranges after this one by now.
+        let written = self.write_at(data, len, offset, sync).unwrap_or_else(|| {
+            self.write_through_kernel(data, Target { offset: Some(offset), ..target })
+        });
+        self.give_back(offset + written.unwrap_or(0) as u64, end);
         Some(written)
     }
 
-    /// An append waits for the node, which alone knows where it ends and so what the offset is.
-    fn append(&self, data: &[IoSlice], len: usize, moves: bool, sync: bool) -> Served<usize> {
-        Some(self.write_and_wait(data, len, None, sync)?.map(|end| {
-            if moves {
-                let _ = seek(self.descriptor.fd, SeekFrom::Start(end));
+    /// Cuts a write into pieces of at most [`IO_MAX`] bytes, as the kernel would.
+    fn write_in_pieces(&self, data: &[IoSlice], target: Target) -> Result<usize, Errno> {
+        let mut done = 0;
+        for piece in data.iter().flat_map(|buffer| buffer.chunks(IO_MAX)) {
+            let target =
+                Target { offset: target.offset.map(|start| start + done as u64), ..target };
+            let data = [IoSlice::new(piece)];
+            let written = self.write_once(&data, piece.len(), target);
+            match written.unwrap_or_else(|| self.write_through_kernel(&data, target)) {
+                Ok(len) if len == piece.len() => done += len,
+                Err(errno) if done == 0 => return Err(errno),
+                short => return Ok(done + short.unwrap_or(0)),
             }
-            len
-        }))
+        }
+        Ok(done)
     }
 
-    fn read_at(&self, buffer: &mut [u8], offset: u64) -> Served<usize> {
-        // A large buffer is most often for a small file.
-        let is_cut = buffer.len() > READ_MAX;
-        if is_cut && self.descriptor.cached.stx_size.saturating_sub(offset) >= READ_MAX as u64 {
-            return None;
+    /// Makes one atomic read of at most [`IO_MAX`] bytes, into `buffers` from `skip` bytes on.
+    fn read_once(
+        &self,
+        buffers: &mut [IoSliceMut],
+        skip: usize,
+        offset: u64,
+        len: usize,
+    ) -> Served<usize> {
+        let mut reply = self.ask(FileCall::Read { offset, len: len as u32 }, &[])?;
+        let Outcome::Data(found) = reply.outcome else { return conclude(reply.outcome, |_| None) };
+        let (found, mut done) = (len.min(found as usize), 0);
+        loop {
+            let step = (found - done).min(READ_MAX);
+            scatter(buffers, skip + done, step, |at, into| reply.waiter.read(at, into));
+            done += step;
+            if done == found {
+                return Some(Ok(found));
+            }
+            let more =
+                Request::File { file: self.file, open: self.id()?, call: FileCall::ReadMore };
+            self.connection.ask_again(&mut reply, &more)?;
+            (reply.outcome == Outcome::Data((found - done) as u32)).then_some(())?;
         }
-        let len = buffer.len().min(READ_MAX) as u32;
-        offset.checked_add(buffer.len() as u64).filter(|&end| end <= Lock::END)?;
-        let heard = self.ask(FileCall::Read { offset, len }, &[])?;
-        if is_cut && heard.outcome == Outcome::Data(len) {
-            return None;
+    }
+
+    fn read_at(&self, buffers: &mut [IoSliceMut], offset: u64, len: usize) -> Served<usize> {
+        offset.checked_add(len as u64).filter(|&end| end <= Lock::END)?;
+        let mut done = 0;
+        while done < len {
+            let wanted = IO_MAX.min(len - done);
+            match self.read_once(buffers, done, offset + done as u64, wanted)? {
+                Ok(found) if found == wanted => done += found,
+                Err(errno) if done == 0 => return Some(Err(errno)),
+                short => return Some(Ok(done + short.unwrap_or(0))),
+            }
         }
-        conclude(heard.outcome, |outcome| {
-            let Outcome::Data(got) = outcome else { return None };
-            heard.waiter.read(0, buffer.get_mut(..got as usize)?);
-            Some(got as usize)
-        })
+        Some(Ok(done))
     }
 
     /// Reads first and moves the offset after, so that it does not pass the end of the file.
-    fn read_here(&self, buffer: &mut [u8]) -> Served<usize> {
-        let fd = self.descriptor.fd;
-        let offset = tell(fd).ok()?;
-        let len = match self.read_at(buffer, offset)? {
+    fn read_here(&self, buffers: &mut [IoSliceMut], len: usize) -> Served<usize> {
+        let offset = self.tell()?;
+        let len = match self.read_at(buffers, offset, len)? {
             Ok(len @ 1..) => len,
             other => return Some(other),
         };
-        let end = seek(fd, SeekFrom::Current(len.try_into().ok()?)).ok()?;
+        let end = self.seek(SeekFrom::Current(len.try_into().ok()?))?;
         let taken = end - len as u64;
         if taken == offset {
             return Some(Ok(len));
         }
         // Another reader got in between, so the range that is this one's lies further on.
-        let buffer = &mut buffer[..len];
-        let got = self.read_at(buffer, taken);
-        let got = got.unwrap_or_else(|| rustix::io::pread(fd, buffer, taken).map_err(errno));
-        give_back(fd, taken + got.unwrap_or(0) as u64, end);
-        Some(got)
+        let found = self.read_at(buffers, taken, len).unwrap_or_else(|| {
+            self.make_real()?;
+            Ok(len.min(rustix::io::preadv(self.fd, buffers, taken).map_err(errno)?))
+        });
+        self.give_back(taken + found.unwrap_or(0) as u64, end);
+        Some(found)
+    }
+
+    /// Moves the offset back over what was taken from it and not used, unless it has moved on since.
+    fn give_back(&self, used: u64, taken: u64) {
+        if used < taken && self.tell() == Some(taken) {
+            self.seek(SeekFrom::Start(used));
+        }
     }
 }
 
-/// Moves an offset back over what was taken from it and not used, unless it has moved on since.
-fn give_back(fd: BorrowedFd, used: u64, taken: u64) {
-    if used < taken && tell(fd) == Ok(taken) {
-        let _ = seek(fd, SeekFrom::Start(used));
+fn total(buffers: &[impl std::ops::Deref<Target = [u8]>]) -> Option<usize> {
+    buffers.iter().try_fold(0_usize, |len, buffer| len.checked_add(buffer.len()))
+}
+
+/// Fills `len` bytes of `buffers`, from `skip` on. `fill` is told how many it has filled before.
+fn scatter(
+    buffers: &mut [IoSliceMut],
+    mut skip: usize,
+    len: usize,
+    fill: impl Fn(usize, &mut [u8]),
+) {
+    let mut done = 0;
+    for buffer in buffers {
+        let start = skip.min(buffer.len());
+        let step = (buffer.len() - start).min(len - done);
+        fill(done, &mut buffer[start..start + step]);
+        (skip, done) = (skip - start, done + step);
     }
 }
 
@@ -200,100 +275,97 @@ pub fn write_as(
     offset: Option<u64>,
     extra: i32,
 ) -> Served<usize> {
-    let extra = OFlags::from_bits_retain(extra.cast_unsigned());
     serve(fd, |open| {
-        let flags = open.flags_for(OFlags::WRONLY)? | extra;
-        let len = data.iter().try_fold(0_usize, |len, piece| len.checked_add(piece.len()))?;
-        let fits = offset.is_none_or(|offset| offset <= Lock::END - IO_MAX as u64);
-        let can = (1..=IO_MAX).contains(&len) && fits && open.is_plain();
-        // `O_SYNC` includes this bit.
-        let sync = flags.bits() & libc::O_DSYNC.cast_unsigned() != 0;
-        if flags.contains(OFlags::APPEND) {
-            let served = can.then(|| open.append(data, len, offset.is_none(), sync)).flatten();
-            if served.is_none() {
-                refresh(fd);
-            }
-            return served;
+        let flags = open.flags_for(OFlags::WRONLY)?.bits().cast_signed() | extra;
+        // `O_SYNC` includes the bit of `O_DSYNC`.
+        let (appends, sync) = (flags & libc::O_APPEND != 0, flags & libc::O_DSYNC != 0);
+        let target = Target { offset, appends, sync };
+        let served = match total(data)? {
+            0 => Some(Ok(0)),
+            len @ ..=IO_MAX => open.write_once(data, len, target),
+            _ => Some(open.write_in_pieces(data, target)),
+        };
+        if served.is_none() && appends {
+            refresh(fd);
         }
-        can.then(|| match offset {
-            Some(offset) => open.write_at(data, len, offset, sync),
-            None => open.write_here(data, len, sync),
-        })?
+        served
     })
 }
 
-/// `read`, or with an offset `pread`.
-pub fn read(fd: BorrowedFd, buffer: &mut [u8], offset: Option<u64>) -> Served<usize> {
+/// `readv`, or with an offset `preadv`.
+pub fn read(fd: BorrowedFd, buffers: &mut [IoSliceMut], offset: Option<u64>) -> Served<usize> {
     serve(fd, |open| {
-        open.flags_for(OFlags::RDONLY).filter(|_| !buffer.is_empty())?;
+        let len = open.flags_for(OFlags::RDONLY).and(total(buffers))?;
         match offset {
-            Some(offset) => open.read_at(buffer, offset),
-            None => open.read_here(buffer),
+            Some(offset) => open.read_at(buffers, offset, len),
+            None => open.read_here(buffers, len),
         }
     })
+}
+
+/// `lseek`, on a lazy descriptor.
+pub fn seek(fd: BorrowedFd, offset: i64, whence: i32) -> Served<u64> {
+    let lazy = lazy(fd.as_raw_fd())?;
+    let base = match whence {
+        libc::SEEK_SET => Some(0),
+        libc::SEEK_CUR => None,
+        libc::SEEK_END if !lazy.is_directory() => match fstat(fd)? {
+            Ok(stat) => Some(stat.inode.size),
+            Err(errno) => return Some(Err(errno)),
+        },
+        _ => return None,
+    };
+    let moved = lazy.move_offset(|old| base.unwrap_or(old).checked_add_signed(offset))?;
+    Some(moved.ok_or(Errno::EINVAL))
 }
 
 /// `fsync` and `fdatasync`.
 pub fn sync(fd: BorrowedFd) -> Served<()> {
-    let (process, mount, cached) = look(fd)?;
-    process.serve(mount, |link| {
-        if u32::from(cached.stx_mode) & libc::S_IFMT == libc::S_IFDIR {
-            let (file, binding) = (FileId::from_number(cached.stx_ino), directory(fd, &cached)?);
-            return done(
-                link.ask(&Request::File { file, binding, call: FileCall::Sync }, &[])?.outcome,
-            );
-        }
-        let open = Open { descriptor: Descriptor::check(fd, &cached)?, link };
-        done(open.ask(FileCall::Sync, &[])?.outcome)
-    })
+    serve(fd, |open| done(open.ask(FileCall::Sync, &[])?.outcome))
 }
 
 /// `fstat`.
 pub fn fstat(fd: BorrowedFd) -> Served<Stat> {
-    serve(fd, |open| {
-        let cached = open.descriptor.cached;
-        match open.ask(FileCall::Stat, &[])?.outcome {
-            // If the kernel shows another owner, it may be mapping it for this process.
-            Outcome::Found(file, inode) => ((inode.uid, inode.gid)
-                == (cached.stx_uid, cached.stx_gid))
-                .then_some(Ok(Stat { device: open.link.mount.device, file, inode })),
-            outcome => conclude(outcome, |_| None),
-        }
-    })
+    #[expect(clippy::redundant_closure_for_method_calls, reason = "the lifetime must be general")]
+    serve(fd, |open| open.stat())
 }
 
 /// `ftruncate`.
 pub fn truncate(fd: BorrowedFd, size: u64) -> Served<()> {
     serve(fd, |open| {
-        let flags =
-            open.flags_for(OFlags::WRONLY).filter(|_| size <= Lock::END && open.is_plain())?;
+        let flags = open.flags_for(OFlags::WRONLY);
+        let flags = flags.filter(|_| size <= Lock::END && open.is_plain(|| Some(size)))?;
         let result = done(open.ask(FileCall::Truncate { size }, &[])?.outcome)?;
         // A raw append will count its offset from the kernel's size.
-        if flags.contains(OFlags::APPEND) && open.descriptor.cached.stx_size != size {
+        if let Backing::Real(_, cached) = open.backing
+            && flags.contains(OFlags::APPEND)
+            && cached.stx_size != size
+        {
             refresh(fd);
         }
         Some(result)
     })
 }
 
-/// `F_SETLK` or `F_SETLKW`, from `start` to `end` inclusive, if nothing stands in the way.
-pub fn lock(fd: BorrowedFd, mode: LockMode, start: u64, end: u64) -> Served<()> {
-    serve(fd, |open| done(open.ask(FileCall::Lock { mode, start, end }, &[])?.outcome))
+/// `fallocate`, on a lazy descriptor.
+pub fn allocate(fd: BorrowedFd, mode: i32, offset: u64, len: u64) -> Served<()> {
+    let grow = mode & libc::FALLOC_FL_KEEP_SIZE == 0;
+    let zero = match mode & !libc::FALLOC_FL_KEEP_SIZE {
+        0 => false,
+        libc::FALLOC_FL_ZERO_RANGE => true,
+        libc::FALLOC_FL_PUNCH_HOLE if !grow => true,
+        _ => return None,
+    };
+    lazy(fd.as_raw_fd())?;
+    serve(fd, |open| {
+        open.flags_for(OFlags::WRONLY).filter(|_| open.is_plain(|| offset.checked_add(len)))?;
+        done(open.ask(FileCall::Allocate { offset, len, zero, grow }, &[])?.outcome)
+    })
 }
 
-/// `F_GETLK`, if nothing stands in the way.
-pub fn test_lock(fd: BorrowedFd, mode: LockMode, start: u64, end: u64) -> Served<()> {
-    serve(fd, |open| done(open.ask(FileCall::TestLock { mode, start, end }, &[])?.outcome))
-}
-
-/// `flock`, if nothing stands in the way.
-pub fn flock(fd: BorrowedFd, mode: LockMode) -> Served<()> {
-    serve(fd, |open| done(open.ask(FileCall::Flock { mode }, &[])?.outcome))
-}
-
-/// Brings the kernel's idea of a file up to date, for a call that relies on it without asking the
-/// node: `mmap`, `sendfile` and their like, and the offset after an append. Returns whether the
-/// file is on a mount.
+/// Brings the kernel's idea of a file up to date, for a call on a real descriptor that relies on it
+/// without asking the node: `mmap`, and the offset after an append. Returns whether the file is on a
+/// mount.
 pub fn refresh(fd: BorrowedFd) -> bool {
     // The kernel passes an answer on without keeping it if it took in another meanwhile, even an
     // older one. That other was then asked for before ours, so few such can be left.
@@ -311,7 +383,15 @@ pub fn refresh(fd: BorrowedFd) -> bool {
     true
 }
 
+/// Whether a descriptor, lazy or real, is on a mount.
+pub fn is_on_mount(fd: BorrowedFd) -> bool {
+    lazy(fd.as_raw_fd()).is_some() || look(fd).is_some()
+}
+
 /// The offset of a descriptor, if its file is on a mount.
 pub fn offset(fd: BorrowedFd) -> Option<u64> {
-    look(fd).and_then(|_| tell(fd).ok())
+    match seek(fd, 0, libc::SEEK_CUR) {
+        Some(offset) => offset.ok(),
+        None => look(fd).and_then(|_| rustix::fs::tell(fd).ok()),
+    }
 }

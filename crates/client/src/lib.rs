@@ -14,35 +14,56 @@
 //! have descriptors of their own, as the preloaded library does.
 //!
 //! Invariants:
-//! - *The kernel keeps the truth* (R15). Every descriptor is a real one, on the real file. Its
-//!   offset and flags are the kernel's, and what the library remembers of it is checked against the
-//!   kernel at each use. So the two ways in can be mixed freely, by any means.
-//! - *The kernel is always a way out.* A call that is unusual, or would have to wait for another
-//!   thread, is left to it. That keeps the order of calls too, as the node takes what is in the log
-//!   before anything from the mount (R2).
-//! - [`calls`] never allocates, never waits for a lock, starts no thread and leaves `errno` alone.
+//! - *Descriptors are lazy* (R15). `open` gives a placeholder, and the library keeps the offset and
+//!   the flags. Before the kernel is given a call on one, it is upgraded to a real descriptor.
+//! - *The kernel is always a way out.* A call that is unusual, or that the ring cannot take, is left
+//!   to it. That keeps the order of calls too, as the node takes what is in the log before anything
+//!   from the mount (R2).
+//! - [`calls`] never allocates, starts no thread and leaves `errno` alone. It waits without limit for
+//!   no other thread, except one that is in an upgrade and has its signals blocked.
 
+mod connection;
 mod descriptors;
+mod directory;
 mod file;
 mod io;
-mod link;
+mod locks;
 mod mounts;
-mod names;
+mod open_file;
+mod paths;
 mod process;
+mod settings;
 mod sys;
+mod table;
+mod upgrade;
 
 pub use file::{File, Metadata, hard_link, metadata, remove_file, rename};
+pub use settings::DESCRIPTORS_VARIABLE;
 
-/// System calls, as the library makes them. Each gives `None` if it has done nothing, and the call
-/// is the kernel's to make.
+/// System calls, as the library makes them. Each gives `None` if it has done nothing. The call is then
+/// the kernel's to make, after an [`upgrade`](calls::upgrade()) of whatever it names.
 pub mod calls {
-    pub use crate::descriptors::{duplicated, forget, leave_to_kernel, untag};
-    pub use crate::io::{
-        flock, fstat, lock, offset, read, refresh, sync, test_lock, truncate, write, write_as,
+    pub use emberfs_channel::Attributes;
+
+    pub use crate::descriptors::{
+        closing, closing_range, duplicate, forget, get_flags, is_lazy_directory, leave_to_kernel,
+        set_close_on_exec, set_flags,
     };
-    pub use crate::names::{
-        At, access, is_mount, leave_paths_to_kernel, link, mkdir, open, own_flags, readlink,
-        rename, stat, symlink, unlink,
+    pub use crate::directory::{change_directory, directory_changed, read_entries};
+    pub use crate::io::{
+        allocate, fstat, is_on_mount, offset, read, refresh, seek, sync, truncate, write, write_as,
+    };
+    pub use crate::locks::{Conflict, flock, lock, test_lock};
+    pub use crate::paths::{
+        At, access, is_mount, link, mkdir, open, readlink, remove, rename, set_attributes, stat,
+        symlink,
+    };
+    pub use crate::settings::{
+        credentials_changed, leave_paths_to_kernel, umask_changed, use_real_descriptors,
+    };
+    pub use crate::upgrade::{
+        before_thread, before_vfork, has_lazy_files, upgrade, upgrade_all, upgrade_directories,
+        upgrade_path,
     };
 }
 

@@ -6,17 +6,21 @@
 //! The table may be out of date. A mount that is missing from it is only slower, and the node
 //! refuses a path from a process whose mounts have changed until it has looked again.
 
+use std::ffi::CStr;
 use std::hash::BuildHasher;
 use std::ops::ControlFlow;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::RwLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use emberfs_channel::{SOCKET, mount_table};
+use emberfs_channel::{Probe, SOCKET, mount_table};
 use rustc_hash::FxBuildHasher;
 use rustix::fs::{Mode, OFlags, open};
+use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
+
+use crate::connection::Retry;
 
 /// A process that uses more mounts than this uses the rest through the kernel.
 pub const MOUNTS_MAX: usize = 8;
@@ -162,16 +166,29 @@ impl Mounts {
         self.read(id, |mount| mount.socket)
     }
 
-    /// The path of a name in a mount's top directory, with its NUL.
-    pub fn path_of(&self, id: MountId, name: &[u8]) -> Option<ShortPath<320>> {
-        self.read(id, |mount| {
-            let point = mount.point.as_ref()?.as_bytes();
-            ShortPath::collect([point, b"/", name, b"\0"].into_iter().flatten().copied())
-        })
+    /// Where the whole mount appears.
+    pub fn point(&self, id: MountId) -> Option<ShortPath<255>> {
+        self.read(id, |mount| mount.point)
+    }
+
+    /// Opens the path that these reserved names make, from the top of a mount.
+    pub fn open_probe(
+        &self,
+        id: MountId,
+        names: &[Probe],
+        flags: OFlags,
+    ) -> Result<OwnedFd, Errno> {
+        let point = self.point(id).ok_or(Errno::NOENT)?;
+        let names = names.iter().flat_map(|probe| b"/".iter().copied().chain(probe.name()));
+        let path = point.as_bytes().iter().copied().chain(names).chain([0]);
+        let path = ShortPath::<{ 256 + 2 * (1 + Probe::LEN) }>::collect(path);
+        let path = path.as_ref().and_then(|path| CStr::from_bytes_with_nul(path.as_bytes()).ok());
+        open(path.ok_or(Errno::NAMETOOLONG)?, flags, Mode::empty())
     }
 
     fn read<T>(&self, id: MountId, read: impl FnOnce(&Mount) -> Option<T>) -> Option<T> {
-        let table = self.table.try_read().ok()?;
+        // An upgrade must not fail because another thread is reading the kernel's table.
+        let table = Retry::Briefly.attempt(|| self.table.try_read().ok())?;
         read(table.used[id.index].as_ref().filter(|mount| mount.device == id.device)?)
     }
 
@@ -211,6 +228,10 @@ impl Mounts {
         let Ok(mut table) = self.table.try_write() else { return false };
         let file = open(c"/proc/self/mountinfo", OFlags::CLOEXEC, Mode::empty());
         self.fresh_until.store(seconds() + FRESH_FOR, Relaxed);
+        // A shortage of descriptors says nothing about the mounts, which lazy files still need.
+        if matches!(file, Err(Errno::MFILE | Errno::NFILE)) {
+            return false;
+        }
         table.hashed = 0;
         for mount in table.used.iter_mut().flatten() {
             (mount.socket, mount.point) = (None, None);

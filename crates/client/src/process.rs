@@ -1,66 +1,103 @@
 //! The library's state, in memory that the kernel wipes in a forked child.
 //!
-//! So a child starts afresh however it was made, with no handler to run and no lock left held by a
-//! thread that it does not have. It gets a log of its own, whose records are stamped later than all
-//! that its parent wrote before the fork (R9).
+//! So a child starts afresh however it was made, with no lock left held by a thread that it does not
+//! have. It gets a log of its own, whose records are stamped later than all that its parent wrote
+//! before the fork (R9).
 
 #![allow(unsafe_code)]
 
 use std::cell::UnsafeCell;
 use std::mem::MaybeUninit;
 use std::ptr;
-use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
-use std::sync::atomic::{AtomicPtr, AtomicU8};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
+use rustix::process::{Pid, getpid};
 
-use crate::link::Node;
-use crate::mounts::{MOUNTS_MAX, Mounts};
+use crate::connection::Nodes;
+use crate::descriptors::template;
+use crate::locks::LockedFiles;
+use crate::mounts::Mounts;
+use crate::table::Table;
 
 const EMPTY: u8 = 0;
 const FILLING: u8 = 1;
 const FULL: u8 = 2;
 
-#[derive(Default)]
 pub struct Process {
+    pub pid: Pid,
     pub mounts: Mounts,
-    /// The way to each mount's node.
-    pub nodes: [Node; MOUNTS_MAX],
+    pub nodes: Nodes,
+    pub table: &'static Table,
+    pub locked: LockedFiles,
+    pub has_threads: AtomicBool,
+    /// A child may be running in this memory, as after `vfork`.
+    pub lends_memory: AtomicBool,
+    /// Some thread has descriptors of its own, and the table is not about those.
+    pub has_private_descriptors: AtomicBool,
 }
 
 /// All zeros is an empty one.
-struct Page {
+struct Pages {
     state: AtomicU8,
     process: UnsafeCell<MaybeUninit<Process>>,
+    table: Table,
 }
 
-static PAGE: AtomicPtr<Page> = AtomicPtr::new(ptr::null_mut());
+static PAGES: AtomicPtr<Pages> = AtomicPtr::new(ptr::null_mut());
 
 impl Process {
-    /// This process's state. `None` while another call is setting it up.
+    /// This process's state. `None` while another call is setting it up, and for a caller that
+    /// shares the process's memory but not its descriptors, such as a child of `vfork`.
     pub fn get() -> Option<&'static Self> {
-        let page = PAGE.load(Acquire);
-        let page = if page.is_null() { map()? } else { page };
-        // SAFETY: the mapping is never removed, and is a valid `Page` from the start.
-        let page = unsafe { &*page };
-        if page.state.load(Acquire) != FULL {
-            page.state.compare_exchange(EMPTY, FILLING, AcqRel, Acquire).ok()?;
-            // SAFETY: only the winner of the exchange gets here, and nobody reads before `FULL`.
-            unsafe { page.process.get().write(MaybeUninit::new(Self::default())) };
-            page.state.store(FULL, Release);
+        let pages = PAGES.load(Acquire);
+        let pages = if pages.is_null() { map()? } else { pages };
+        // SAFETY: the mapping is never removed, and is a valid `Pages` from the start.
+        let pages = unsafe { &*pages };
+        if pages.state.load(Acquire) != FULL {
+            Self::set_up(pages)?;
         }
         // SAFETY: it is `FULL`, and so written once and for all. It is shared through its own locks.
-        Some(unsafe { (*page.process.get()).assume_init_ref() })
+        let process = unsafe { (*pages.process.get()).assume_init_ref() };
+        let is_child = process.lends_memory.load(Relaxed) && process.pid != getpid();
+        let is_apart = process.has_private_descriptors.load(Relaxed) && template().is_none();
+        (!is_child && !is_apart).then_some(process)
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn set_up(pages: &'static Pages) -> Option<()> {
+        pages.state.compare_exchange(EMPTY, FILLING, AcqRel, Acquire).ok()?;
+        let (mounts, nodes, locked, has_threads, lends_memory, has_private_descriptors) =
+            Default::default();
+        let (pid, table) = (getpid(), &pages.table);
+        let process = Self {
+            pid,
+            mounts,
+            nodes,
+            table,
+            locked,
+            has_threads,
+            lends_memory,
+            has_private_descriptors,
+        };
+        // SAFETY: only the winner of the exchange gets here, and nobody reads before `FULL`.
+        unsafe { pages.process.get().write(MaybeUninit::new(process)) };
+        pages.state.store(FULL, Release);
+        Some(())
     }
 }
 
 #[cold]
-fn map() -> Option<*mut Page> {
-    let (len, access) = (size_of::<Page>(), ProtFlags::READ | ProtFlags::WRITE);
+fn map() -> Option<*mut Pages> {
+    let (len, access) = (size_of::<Pages>(), ProtFlags::READ | ProtFlags::WRITE);
     // SAFETY: the mapping is new, and is removed only if nobody else has learned of it.
     unsafe {
         let new = mmap_anonymous(ptr::null_mut(), len, access, MapFlags::PRIVATE).ok()?;
-        let claim = || PAGE.compare_exchange(ptr::null_mut(), new.cast(), AcqRel, Acquire).is_ok();
+        // Few of the table's pages are ever touched.
+        let _ = madvise(new, len, Advice::LinuxNoHugepage);
+        let claim = || PAGES.compare_exchange(ptr::null_mut(), new.cast(), AcqRel, Acquire).is_ok();
         if madvise(new, len, Advice::LinuxWipeOnFork).is_ok() && claim() {
             return Some(new.cast());
         }

@@ -4,15 +4,16 @@
 #![allow(unsafe_code)]
 
 use std::ffi::{c_int, c_long};
-use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::mem::{self, ManuallyDrop};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::ptr;
 
 use rustix::fs::{AtFlags, StatxFlags, fstat, statx};
+use rustix::io::{DupFlags, fcntl_dupfd_cloexec};
+use rustix::process::{Resource, getrlimit};
 
-/// `F_SETSIG` and `F_GETSIG`.
-const SET_SIGNAL: c_int = 10;
-const GET_SIGNAL: c_int = 11;
+/// The library's own descriptors are kept out of the way of the numbers that programs choose by hand.
+const HIDDEN_FROM: u64 = 512;
 
 /// Does something and puts `errno` back.
 pub fn keeping_errno<T>(act: impl FnOnce() -> T) -> T {
@@ -29,23 +30,50 @@ fn quietly(call: impl FnOnce() -> c_long) -> Option<c_long> {
     Some(keeping_errno(call)).filter(|&result| result != -1)
 }
 
-fn fcntl(fd: BorrowedFd, command: c_int, argument: c_long) -> Option<c_long> {
-    // SAFETY: it is used only for commands whose argument is an integer.
-    quietly(|| unsafe { libc::syscall(libc::SYS_fcntl, fd.as_raw_fd(), command, argument) })
+/// One of the program's descriptors, which is not -1. If it is not open, system calls on it fail.
+pub const fn borrow<'a>(fd: RawFd) -> BorrowedFd<'a> {
+    // SAFETY: the library stands in for the C library, which would use the number in the same way.
+    unsafe { BorrowedFd::borrow_raw(fd) }
 }
 
-/// The signal by which the kernel would announce I/O on an open file. 0 is the default.
-pub fn signal(fd: BorrowedFd) -> Option<u8> {
-    fcntl(fd, GET_SIGNAL, 0)?.try_into().ok()
+/// Makes one of the program's descriptors a copy of another.
+pub fn dup3(from: BorrowedFd, to: RawFd, close_on_exec: bool) {
+    // SAFETY: as for `borrow`. The descriptor is never dropped.
+    let mut to = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(to) });
+    let flags = if close_on_exec { DupFlags::CLOEXEC } else { DupFlags::empty() };
+    let _ = rustix::io::dup3(from, &mut to, flags);
 }
 
-pub fn set_signal(fd: BorrowedFd, signal: u8) -> Option<()> {
-    fcntl(fd, SET_SIGNAL, signal.into()).map(drop)
+/// Moves a descriptor to a high number.
+#[expect(clippy::needless_pass_by_value, reason = "the low number is to be closed")]
+pub fn put_aside(fd: OwnedFd) -> Option<OwnedFd> {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    fcntl_dupfd_cloexec(&fd, HIDDEN_FROM.min(limit / 4 * 3) as i32).ok()
 }
 
-/// Whether anyone is to get that signal.
-pub fn has_owner(fd: BorrowedFd) -> bool {
-    fcntl(fd, libc::F_GETOWN, 0) != Some(0)
+/// Keeps signals from this thread, and its `errno` as it was, until it is dropped.
+pub struct BlockedSignals(libc::sigset_t, c_int);
+
+impl BlockedSignals {
+    pub fn new() -> Self {
+        // SAFETY: zeros are a valid set of signals, and the calls get pointers to these locals.
+        unsafe {
+            let [mut all, mut before] = mem::zeroed::<[libc::sigset_t; 2]>();
+            libc::sigfillset(&raw mut all);
+            libc::pthread_sigmask(libc::SIG_BLOCK, &raw const all, &raw mut before);
+            Self(before, *libc::__errno_location())
+        }
+    }
+}
+
+impl Drop for BlockedSignals {
+    fn drop(&mut self) {
+        // SAFETY: the set is one that the kernel gave, and the address is this thread's own `errno`.
+        unsafe {
+            libc::pthread_sigmask(libc::SIG_SETMASK, &raw const self.0, ptr::null_mut());
+            *libc::__errno_location() = self.1;
+        }
+    }
 }
 
 /// `F_SETLK`, from the first to the last byte of `range`.
@@ -81,24 +109,21 @@ pub fn peer_uid(socket: BorrowedFd) -> Option<u32> {
     Some(peer.uid)
 }
 
-static FORKS_ARE_WATCHED: AtomicBool = AtomicBool::new(false);
-
-/// Runs as the library is loaded. Later, the C library's lock on its handlers might be held.
+/// Runs as the library is loaded. Later, the C library's lock on its fork handlers might be held.
 #[used]
 #[unsafe(link_section = ".init_array")]
-static WATCH_FORKS: extern "C" fn() = {
-    extern "C" fn watch_forks() {
-        // SAFETY: the handler makes only system calls, as a forked child may.
-        let error = unsafe { libc::pthread_atfork(None, None, Some(crate::link::close_sockets)) };
-        FORKS_ARE_WATCHED.store(error == 0, Relaxed);
+static ON_LOAD: extern "C" fn() = {
+    extern "C" fn before_fork() {
+        crate::upgrade::upgrade_all();
     }
-    watch_forks
+    extern "C" fn on_load() {
+        crate::settings::read_environment();
+        let in_child = crate::connection::close_sockets;
+        // SAFETY: the handlers make only system calls, as is allowed around a fork.
+        unsafe { libc::pthread_atfork(Some(before_fork), None, Some(in_child)) };
+    }
+    on_load
 };
-
-/// Whether a child of `fork` closes the library's sockets.
-pub fn forks_are_watched() -> bool {
-    FORKS_ARE_WATCHED.load(Relaxed)
-}
 
 /// A descriptor of the library's own, which the program knows nothing of and so may have closed,
 /// and its number used again. It is known by its inode, and used only while that still matches.

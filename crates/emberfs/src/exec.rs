@@ -16,23 +16,32 @@ const PLACES: [&str; 3] = [".", "../lib/emberfs", "../lib"];
 
 #[derive(Args)]
 #[command(
-    after_help = "All that this does is add the library to LD_PRELOAD. A program that clears \
+    after_help = "All that this does is add the library to LD_PRELOAD, and for --real-descriptors set \
+                        EMBERFS_DESCRIPTORS=real. A program that clears \
                         its children's environment must be told to pass that on: for Dovecot, by \
                         import_environment. `emberfs status` shows who is using the library."
 )]
 pub struct Arguments {
+    /// Give the program real descriptors, not lazy ones. That is slower, and needed only by programs
+    /// that make system calls without the C library
+    #[arg(long)]
+    real_descriptors: bool,
     /// The program and its arguments
     #[arg(required = true, trailing_var_arg = true, value_name = "COMMAND")]
     command: Vec<OsString>,
 }
 
 /// Returns only if the program cannot be run, with the code that a shell would give.
-pub fn run(Arguments { command }: &Arguments) -> Result<ExitCode> {
+pub fn run(Arguments { command, real_descriptors }: &Arguments) -> Result<ExitCode> {
     let mut preload = library()?.into_os_string();
     if let Some(others) = env::var_os("LD_PRELOAD").filter(|others| !others.is_empty()) {
         preload.extend([":".as_ref(), others.as_os_str()]);
     }
-    let error = Command::new(&command[0]).args(&command[1..]).env("LD_PRELOAD", preload).exec();
+    let error = Command::new(&command[0])
+        .args(&command[1..])
+        .env("LD_PRELOAD", preload)
+        .envs(real_descriptors.then_some(("EMBERFS_DESCRIPTORS", "real")))
+        .exec();
     eprintln!("emberfs: cannot run {}: {error}", command[0].display());
     Ok(ExitCode::from(if error.kind() == ErrorKind::NotFound { 127 } else { 126 }))
 }

@@ -14,13 +14,14 @@ use emberfs_node::admin::{self, Request, Response};
 use emberfs_node::health::{Health, Problem};
 use emberfs_node::{Config, mounts};
 use emberfs_replication::{RoleName, VolumeStatus};
+use emberfs_server::Counts;
 use serde::Serialize;
 
 use crate::{PACKAGED_CONFIG, list, print, show};
 
 /// So that it fits one screen. The volumes that are worst off come first.
 const ROWS_MAX: usize = 12;
-const PROCESSES_MAX: usize = 5;
+const PROGRAMS_MAX: usize = 5;
 const NO_ANSWER: u8 = 3;
 
 #[derive(Args)]
@@ -155,24 +156,29 @@ impl Report {
         text
     }
 
-    /// The busiest of the processes that use the client library.
+    /// How the busiest programs that use the client library are served.
     fn library(&self) -> String {
-        let mut processes: Vec<_> = self.node.library.processes.iter().collect();
-        if processes.is_empty() {
-            return "\nNo process is using the client library: see `emberfs exec`.".into();
+        let mut programs: Vec<_> = self.node.library.programs.iter().collect();
+        if programs.is_empty() {
+            return "\nNo process has used the client library: see `emberfs exec`.".into();
         }
-        processes.sort_by_key(|process| Reverse(process.counts.served));
-        let mut text = String::from("\npid      calls       by library  open files  command\n");
-        for process in processes.iter().take(PROCESSES_MAX) {
-            let (pid, files) = (process.pid, process.open_files);
-            let calls = process.counts.served.saturating_add(process.counts.passed);
-            let share =
-                format!("{:.1}%", process.counts.served as f64 * 100.0 / calls.max(1) as f64);
-            let command = show::command(pid);
-            let _ = writeln!(text, "{pid:<7}  {calls:<10}  {share:<10}  {files:<10}  {command}");
+        let total = |it: &Counts| {
+            it.in_process.saturating_add(it.served).saturating_add(it.kernel_requests)
+        };
+        programs.sort_by_key(|(_, counts)| Reverse(total(counts)));
+        let mut text =
+            String::from("\ncalls       in process  ring    FUSE    upgrades  program\n");
+        for (program, counts) in programs.iter().take(PROGRAMS_MAX) {
+            let (calls, upgrades) = (total(counts), counts.upgrades);
+            let [cached, ring, fuse] = [counts.in_process, counts.served, counts.kernel_requests]
+                .map(|count| format!("{:.1}%", count as f64 * 100.0 / calls.max(1) as f64));
+            let _ = writeln!(
+                text,
+                "{calls:<10}  {cached:<10}  {ring:<6}  {fuse:<6}  {upgrades:<8}  {program}"
+            );
         }
-        if processes.len() > PROCESSES_MAX {
-            let _ = writeln!(text, "and {} more: see --json", processes.len() - PROCESSES_MAX);
+        if programs.len() > PROGRAMS_MAX {
+            let _ = writeln!(text, "and {} more: see --json", programs.len() - PROGRAMS_MAX);
         }
         text
     }

@@ -15,11 +15,6 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         self.routes.get(&file.volume).is_some_and(|route| route.is_watched(file.inode))
     }
 
-    /// Whether anything on this machine may have a file open for reading.
-    pub fn may_be_read(&self, file: FileId) -> bool {
-        self.writers.may_be_read(file)
-    }
-
     /// Until when no change to a volume's watched files can be answered without that.
     pub fn watched_until(&self, volume: VolumeId) -> Instant {
         self.routes.get(&volume).map(Route::watched_until).unwrap_or_default()

@@ -106,8 +106,6 @@ pub(crate) struct Writers<L> {
     newest: Handle,
     handles: BTreeMap<Handle, (FileId, Option<Slot>)>,
     open: BTreeMap<FileId, u32>,
-    /// The handles that are not known to be write-only.
-    readers: BTreeSet<(FileId, Handle)>,
     /// In order of position.
     appended: BTreeMap<VolumeId, VecDeque<(Position, Unconfirmed, Slot)>>,
     /// In the order written.
@@ -130,7 +128,6 @@ impl<L: Ledger> Writers<L> {
             newest: Handle::default(),
             handles: BTreeMap::new(),
             open: BTreeMap::new(),
-            readers: BTreeSet::new(),
             appended: BTreeMap::new(),
             leased: BTreeMap::new(),
             locks: BTreeMap::new(),
@@ -225,20 +222,14 @@ impl<L: Ledger> Writers<L> {
         self.newest = self.newest.max(handle);
         self.handles.insert(handle, (file, slot));
         *self.open.entry(file).or_default() += 1;
-        self.readers.insert((file, handle));
         if let Some((fence, _)) = self.fences.get(&Scope::File(file)) {
             self.closed_fenced.remove(&(fence.upto, file));
         }
     }
 
-    pub fn only_writes(&mut self, handle: Handle, file: FileId) {
-        self.readers.remove(&(file, handle));
-    }
-
     pub fn closed(&mut self, handle: Handle) {
         let Some((file, slot)) = self.handles.remove(&handle) else { return };
         self.free(slot);
-        self.readers.remove(&(file, handle));
         self.lift(Scope::Handle(handle));
         let count = self.open.get_mut(&file).expect("every handle is counted");
         *count -= 1;
@@ -254,10 +245,6 @@ impl<L: Ledger> Writers<L> {
 
     pub fn is_open(&self, file: FileId) -> bool {
         self.open.contains_key(&file)
-    }
-
-    pub fn may_be_read(&self, file: FileId) -> bool {
-        self.readers.range((file, Handle(0))..=(file, Handle(u64::MAX))).next().is_some()
     }
 
     pub fn appended(&mut self, slot: Slot, change: Unconfirmed, position: Position) {

@@ -11,7 +11,7 @@ use emberfs_types::{Change, Errno, InodeId, Keeping, NoteKey, Reply, SharedArea,
 use crate::draft::{Draft, File, Outcome, require};
 
 /// A volume's number fills the bits of an inode number that the inode leaves. The last is not given.
-const VOLUMES_MAX: u32 = VolumeId::BLANKS.0;
+const VOLUMES_MAX: u32 = VolumeId::RESERVED.0;
 
 impl<A: SharedArea> Draft<'_, A> {
     pub fn keep(&mut self, dir: &File, keeping: Keeping) -> Outcome<Reply> {

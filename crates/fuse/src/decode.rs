@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use emberfs_types::{
     Create, Errno, FileId, Handle, InodeId, Kind, Lock, LockMode, LockOwner, Name, Op, RenameMode,
-    Role, SetAttr, SetTime, Timestamp, VolumeId, Write,
+    Role, SetAttr, SetTime, Timestamp, Write,
 };
 use zerocopy::FromBytes;
 
@@ -116,10 +116,6 @@ pub fn decode(
         opcode::CREATE => {
             let request = args.take()?;
             Decoded::Opening(Opening::named(file, args.name()?, request, handles.allocate()))
-        }
-        opcode::TMPFILE if file.volume == VolumeId::BLANKS => {
-            let name = Name::new(b"blank")?;
-            Decoded::Opening(Opening::named(file, name, args.take()?, handles.allocate()))
         }
         opcode::TMPFILE => return Err(Errno::EOPNOTSUPP),
         opcode::OPENDIR => {

@@ -109,16 +109,7 @@ impl Device {
     /// The kernel makes room for what it is told to store before it copies that. So it is told to
     /// store the last byte, from an address that cannot be read.
     pub fn raise_size(&self, node: u64, size: u64) {
-        self.pretend_to_store(node, size.saturating_sub(1)..size);
-    }
-
-    /// The same, but waits for the page that begins the last gibibyte. The kernel leaves an empty
-    /// page there, and so one for many appends.
-    pub fn raise_size_in_place(&self, node: u64, size: u64) {
-        self.pretend_to_store(node, size.saturating_sub(1) >> 30 << 30..size);
-    }
-
-    fn pretend_to_store(&self, node: u64, bytes: Range<u64>) {
+        let bytes = size.saturating_sub(1)..size;
         let size = (bytes.end - bytes.start) as u32;
         let store = abi::StoreOut { node, offset: bytes.start, size, padding: 0 };
         let len = (size_of::<abi::OutHeader>() + size_of_val(&store)) as u32 + size;
@@ -130,12 +121,6 @@ impl Device {
                 size as usize,
             );
         }
-    }
-
-    /// Has the kernel ask for a file's attributes from now on. False if it does not know the file.
-    pub fn forget_attributes(&self, node: u64) -> bool {
-        let no_pages = abi::InvalInodeOut { node, offset: -1, len: 0 };
-        self.send(0, abi::NOTIFY_INVAL_INODE, no_pages.as_bytes()).is_ok()
     }
 
     /// Drops the pages that hold these bytes of a file. Waits for the daemon, if any of them is

@@ -33,10 +33,7 @@ pub fn encode<'a>(shape: Shape, reply: &'a Reply, out: &'a mut Vec<u8>) -> &'a [
         }
         (Shape::OpenFile(handle), _) => put(out, &open_file(handle)),
         (Shape::EntryAndOpenFile(handle), Reply::Found(file, inode)) => {
-            // A blank's number comes round again after 203 days. Whoever has kept the old one must
-            // not reach the new one's file by it.
-            let generation = if file.volume == VolumeId::BLANKS { handle.0 >> 32 } else { 0 };
-            put(out, &abi::EntryOut { generation, ..entry(*file, inode) });
+            put(out, &entry(*file, inode));
             put(out, &open_file(handle));
         }
         (Shape::OpenDirectory(handle), _) => {
@@ -78,8 +75,8 @@ fn attributes(file: FileId, inode: &Inode) -> abi::Attr {
 }
 
 fn entry(file: FileId, inode: &Inode) -> abi::EntryOut {
-    // A blank has nothing to be wrong about, and is made to forget before it stands for a file.
-    let attr_valid = if file.volume == VolumeId::BLANKS { u32::MAX.into() } else { 0 };
+    // The library's pseudo files never change.
+    let attr_valid = if file.volume == VolumeId::RESERVED { u32::MAX.into() } else { 0 };
     abi::EntryOut {
         node: file.number(),
         attr_valid,

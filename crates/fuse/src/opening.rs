@@ -114,7 +114,13 @@ impl Opening {
         self.flags & libc::O_ACCMODE != libc::O_WRONLY
     }
 
-    fn access(&self) -> u8 {
+    /// Has the open give the kernel a handle that the engine already has.
+    pub const fn adopt(&mut self, handle: Handle) {
+        self.handle = handle;
+    }
+
+    /// The access that the descriptor will have.
+    pub fn access(&self) -> u8 {
         match self.flags & libc::O_ACCMODE {
             _ if self.flags & abi::OPEN_TO_EXECUTE != 0 => libc::X_OK as u8,
             libc::O_RDONLY => libc::R_OK as u8,

@@ -1,7 +1,7 @@
 //! Whether a change of attributes needs a second opinion.
 //!
 //! The kernel judges `fchmod`, `fchown` and `futimens` by the owner that it last saw, and asks for no
-//! newer one. A `chown` on another machine, or of a blank's file by its name, would so leave the old
+//! newer one. A `chown` on another machine, or through the library, would so leave the old
 //! owner in charge. The engine knows the owner, but not what capabilities allow.
 
 use std::fs;

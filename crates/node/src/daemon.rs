@@ -5,7 +5,6 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::os::fd::AsFd;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::{env, fs, io, panic};
 
@@ -14,7 +13,6 @@ use emberfs_engine::{Engine, Recovered};
 use emberfs_fuse::{DeviceError, Session};
 use emberfs_log::{FileJournal, MappedLedger};
 use emberfs_net::{Credentials, Tls};
-use emberfs_server::opener::Opener;
 use emberfs_types::Incarnation;
 use emberfs_types::planted::{self, Bug};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
@@ -23,13 +21,11 @@ use tracing::{error, info, warn};
 
 use crate::core::{Core, Mailboxes, Parts};
 use crate::moves::Moves;
-use crate::process::{StopSignals, again, start_logging};
+use crate::process::{StopSignals, start_logging};
 use crate::{Config, ConfigError, Error, dirs, http};
 
 /// Holds the supervisor's pid, in the environment of a daemon. Its standard input is `/dev/fuse`.
 pub const SUPERVISOR_VARIABLE: &str = "EMBERFS_SUPERVISOR";
-/// Holds the mount's path, in the environment of the process that opens blanks for a daemon.
-pub const OPENER_VARIABLE: &str = "EMBERFS_OPENER";
 /// Names a [`Bug`] to plant, in a build that can have them.
 const PLANT_VARIABLE: &str = "EMBERFS_PLANT";
 /// The engine's part of the caches is one in this many. The shared area has the rest.
@@ -96,14 +92,6 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     let signals = StopSignals::catch()?;
     plant_bug();
     let tls = load_tls(config)?;
-    let opener = Opener::start(
-        again(Path::new("/proc/self/exe"))
-            .arg0("emberfs-opener")
-            .env(OPENER_VARIABLE, &config.mount),
-        config.shared_mappings,
-    )
-    .inspect_err(|error| warn!("the library's opens will be slower: {error}"))
-    .ok();
     let (mailboxes, inboxes) = Mailboxes::new()?;
 
     let options =
@@ -160,19 +148,8 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
         .with_fail_stop(config.fail_stop());
     let (moves, move_feed) = Moves::start(config, map.curiosity())?;
     http::start(config, moves)?;
-    let parts = Parts {
-        engine,
-        session,
-        opener,
-        store,
-        map,
-        move_feed,
-        tls,
-        mailboxes,
-        inboxes,
-        signals,
-        started,
-    };
+    let parts =
+        Parts { engine, session, store, map, move_feed, tls, mailboxes, inboxes, signals, started };
     let core = Core::new(config, fs::canonicalize(path)?, parts)?;
     info!(listen = %config.listen, took = ?(now() - started), "running");
     Ok(core)

@@ -41,12 +41,8 @@ pub use error::Error;
 /// Runs a node until SIGINT or SIGTERM.
 ///
 /// The daemon is this same program, run again with the same arguments, so it must come here again.
-/// There this function does not return. So are the warden, and the process that opens blanks.
+/// There this function does not return. So is the warden.
 pub fn run(config: &Path) -> Result<(), Error> {
-    if let Some(mount) = std::env::var_os(daemon::OPENER_VARIABLE) {
-        emberfs_server::opener::main(mount.as_ref());
-        return Ok(());
-    }
     match daemon::supervisor() {
         Some(supervisor) => daemon::main(config, supervisor),
         None if std::env::var_os(supervisor::WARDEN_VARIABLE).is_some() => {

@@ -91,7 +91,7 @@ fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Err
     let emptied =
         if keep_ledger(config) { Ok(()) } else { MappedLedger::discard(&config.runtime_dir()) };
     emptied
-        .and_then(|()| emberfs_server::discard_aliases(&config.runtime_dir()))
+        .and_then(|()| emberfs_server::discard_open_files(&config.runtime_dir()))
         .map_err(|error| Error::Log("ledger", error))?;
     let source = config.runtime_dir().to_string_lossy().into_owned();
     let program = env::current_exe()?;

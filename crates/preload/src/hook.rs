@@ -7,26 +7,33 @@ use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
 
 use emberfs_client::Served;
-use emberfs_client::calls::At;
+use emberfs_client::calls::{self, At};
+use emberfs_types::Errno;
 
-/// Defines C functions that have one signature and one body. In the body, `$next()` makes the call
-/// through the C library.
+/// Defines C functions that have one signature and one body. In the body, `$next()` upgrades all that
+/// the function `needs`, and makes the call through the C library. A need is a descriptor, or a
+/// directory and a path.
 ///
 /// They may unwind because a thread that is cancelled inside `$next()` does.
 macro_rules! hook {
-    ($name:ident $(| $alias:ident)+ ($($parameters:tt)*) -> $result:ty, |$next:ident| $body:expr) => {
-        hook!($name($($parameters)*) -> $result, |$next| $body);
-        hook!($($alias)|+($($parameters)*) -> $result, |$next| $body);
+    ($name:ident $(| $alias:ident)+ ($($parameters:tt)*) -> $result:ty, $($rest:tt)*) => {
+        hook!($name($($parameters)*) -> $result, $($rest)*);
+        hook!($($alias)|+($($parameters)*) -> $result, $($rest)*);
     };
-    ($name:ident($($argument:ident: $kind:ty),*) -> $result:ty, |$next:ident| $body:expr) => {
+    ($name:ident($($argument:ident: $kind:ty),*) -> $result:ty,
+        $(needs [$($need:expr),+],)? |$next:ident| $body:expr) => {
         #[unsafe(no_mangle)]
         unsafe extern "C-unwind" fn $name($($argument: $kind),*) -> $result {
             type Function = unsafe extern "C-unwind" fn($($kind),*) -> $result;
             static NEXT: $crate::hook::Next = $crate::hook::Next::new(concat!(stringify!($name), "\0"));
             unsafe {
-                let $next = || match std::mem::transmute::<*mut std::ffi::c_void, Option<Function>>(NEXT.get()) {
-                    Some(function) => function($($argument),*),
-                    None => $crate::hook::fail(libc::ENOSYS).into(),
+                let $next = || {
+                    let upgraded = Ok(())$($(.and_then(|()| $crate::hook::Need::upgrade($need)))+)?;
+                    let function = std::mem::transmute::<*mut std::ffi::c_void, Option<Function>>(NEXT.get());
+                    match upgraded.and(function.ok_or(emberfs_types::Errno::ENOSYS)) {
+                        Ok(function) => function($($argument),*),
+                        Err(errno) => $crate::hook::Failure::with(errno.0),
+                    }
                 };
                 $body
             }
@@ -34,6 +41,54 @@ macro_rules! hook {
     };
 }
 pub(crate) use hook;
+
+/// Something that the kernel must know for real before it is given a call.
+pub trait Need {
+    unsafe fn upgrade(self) -> Result<(), Errno>;
+}
+
+impl Need for c_int {
+    unsafe fn upgrade(self) -> Result<(), Errno> {
+        calls::upgrade(self.max(-1))
+    }
+}
+
+impl Need for (c_int, *const c_char) {
+    unsafe fn upgrade(self) -> Result<(), Errno> {
+        unsafe { upgrade_at(self.0, self.1) }
+    }
+}
+
+pub unsafe fn upgrade_at(dir: c_int, path: *const c_char) -> Result<(), Errno> {
+    if !calls::has_lazy_files() {
+        return Ok(());
+    }
+    unsafe { at(dir, path) }.map_or_else(|| calls::upgrade(dir), calls::upgrade_path)
+}
+
+/// The result by which a C function says that it has failed.
+pub trait Failure {
+    /// Also sets `errno`.
+    fn with(errno: c_int) -> Self;
+}
+
+macro_rules! fails_with_minus_one {
+    ($($integer:ty),*) => {$(
+        impl Failure for $integer {
+            fn with(errno: c_int) -> Self {
+                fail(errno).into()
+            }
+        }
+    )*};
+}
+fails_with_minus_one!(i32, i64, isize);
+
+impl<T> Failure for *mut T {
+    fn with(errno: c_int) -> Self {
+        fail(errno);
+        std::ptr::null_mut()
+    }
+}
 
 /// The function of some name that the program would have called without this library.
 pub struct Next {

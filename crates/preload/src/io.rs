@@ -1,13 +1,15 @@
 //! Reading, writing and syncing.
 
-use std::ffi::{c_int, c_uint, c_void};
-use std::io::IoSlice;
+use std::ffi::{c_int, c_void};
+use std::io::{IoSlice, IoSliceMut};
 use std::slice;
 
 use emberfs_client::{Served, calls};
+use emberfs_types::Errno;
 use libc::{iovec, off_t};
+use rustix::mm::{MapFlags, ProtFlags};
 
-use crate::hook::{buffer, count, descriptor, hook, is_plausible, status};
+use crate::hook::{buffer, count, descriptor, fail, hook, is_plausible, status};
 
 /// The offset of `read` and `write`: wherever the descriptor is.
 const HERE: Option<off_t> = None;
@@ -19,7 +21,7 @@ unsafe fn read_into(
     offset: Option<off_t>,
 ) -> Served<usize> {
     let offset = offset.map(u64::try_from).transpose().ok()?;
-    calls::read(descriptor(fd)?, unsafe { buffer(into, len) }?, offset)
+    calls::read(descriptor(fd)?, &mut [IoSliceMut::new(unsafe { buffer(into, len) }?)], offset)
 }
 
 unsafe fn write_from(
@@ -45,8 +47,11 @@ unsafe fn read_pieces(
     len: c_int,
     offset: Option<off_t>,
 ) -> Served<usize> {
-    let [only] = unsafe { pieces(vector, len) }? else { return None };
-    unsafe { read_into(fd, only.iov_base, only.iov_len, offset) }
+    let offset = offset.map(u64::try_from).transpose().ok()?;
+    let len = unsafe { pieces(vector, len) }?.len();
+    // An `IoSliceMut` is laid out as an `iovec`, and only the buffers that these point to are written.
+    let buffers = unsafe { slice::from_raw_parts_mut(vector.cast_mut().cast::<IoSliceMut>(), len) };
+    calls::read(descriptor(fd)?, buffers, offset)
 }
 
 unsafe fn write_pieces(
@@ -72,52 +77,56 @@ fn optional(offset: off_t) -> Option<off_t> {
     (offset != -1).then_some(offset)
 }
 
-hook!(read(fd: c_int, into: *mut c_void, len: usize) -> isize,
+hook!(read(fd: c_int, into: *mut c_void, len: usize) -> isize, needs [fd],
     |next| count(|| read_into(fd, into, len, HERE), next));
-hook!(__read_chk(fd: c_int, into: *mut c_void, len: usize, room: usize) -> isize,
+hook!(__read_chk(fd: c_int, into: *mut c_void, len: usize, room: usize) -> isize, needs [fd],
     |next| count(|| (len <= room).then(|| read_into(fd, into, len, HERE))?, next));
-hook!(pread | pread64(fd: c_int, into: *mut c_void, len: usize, offset: off_t) -> isize,
+hook!(pread | pread64(fd: c_int, into: *mut c_void, len: usize, offset: off_t) -> isize, needs [fd],
     |next| count(|| read_into(fd, into, len, Some(offset)), next));
-hook!(__pread_chk | __pread64_chk(fd: c_int, into: *mut c_void, len: usize, offset: off_t, room: usize) -> isize,
+hook!(__pread_chk | __pread64_chk(fd: c_int, into: *mut c_void, len: usize, offset: off_t, room: usize) -> isize, needs [fd],
     |next| count(|| (len <= room).then(|| read_into(fd, into, len, Some(offset)))?, next));
-hook!(readv(fd: c_int, vector: *const iovec, len: c_int) -> isize,
+hook!(readv(fd: c_int, vector: *const iovec, len: c_int) -> isize, needs [fd],
     |next| count(|| read_pieces(fd, vector, len, HERE), next));
-hook!(preadv | preadv64(fd: c_int, vector: *const iovec, len: c_int, offset: off_t) -> isize,
+hook!(preadv | preadv64(fd: c_int, vector: *const iovec, len: c_int, offset: off_t) -> isize, needs [fd],
     |next| count(|| read_pieces(fd, vector, len, Some(offset)), next));
-hook!(preadv2 | preadv64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize,
+hook!(preadv2 | preadv64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize, needs [fd],
     |next| count(|| (flags == 0).then(|| read_pieces(fd, vector, len, optional(offset)))?, next));
 
-hook!(write(fd: c_int, from: *const c_void, len: usize) -> isize,
+hook!(write(fd: c_int, from: *const c_void, len: usize) -> isize, needs [fd],
     |next| count(|| write_from(fd, from, len, HERE), next));
-hook!(pwrite | pwrite64(fd: c_int, from: *const c_void, len: usize, offset: off_t) -> isize,
+hook!(pwrite | pwrite64(fd: c_int, from: *const c_void, len: usize, offset: off_t) -> isize, needs [fd],
     |next| count(|| write_from(fd, from, len, Some(offset)), next));
-hook!(writev(fd: c_int, vector: *const iovec, len: c_int) -> isize,
+hook!(writev(fd: c_int, vector: *const iovec, len: c_int) -> isize, needs [fd],
     |next| count(|| write_pieces(fd, vector, len, HERE, 0), next));
-hook!(pwritev | pwritev64(fd: c_int, vector: *const iovec, len: c_int, offset: off_t) -> isize,
+hook!(pwritev | pwritev64(fd: c_int, vector: *const iovec, len: c_int, offset: off_t) -> isize, needs [fd],
     |next| count(|| write_pieces(fd, vector, len, Some(offset), 0), next));
-hook!(pwritev2 | pwritev64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize,
+hook!(pwritev2 | pwritev64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize, needs [fd],
     |next| count(|| write_pieces(fd, vector, len, optional(offset), flags), next));
 
-hook!(fsync | fdatasync(fd: c_int) -> c_int, |next| status(|| calls::sync(descriptor(fd)?), next));
-hook!(ftruncate | ftruncate64(fd: c_int, size: off_t) -> c_int,
+hook!(fsync | fdatasync(fd: c_int) -> c_int, needs [fd], |next| status(|| calls::sync(descriptor(fd)?), next));
+hook!(ftruncate | ftruncate64(fd: c_int, size: off_t) -> c_int, needs [fd],
     |next| status(|| calls::truncate(descriptor(fd)?, size.try_into().ok()?), next));
 
-// These read through the kernel's page cache, which has not seen what the library did.
+hook!(lseek | lseek64(fd: c_int, offset: off_t, whence: c_int) -> off_t, needs [fd], |next| {
+    match descriptor(fd).and_then(|fd| calls::seek(fd, offset, whence)) {
+        Some(moved) => moved.map_or_else(|errno| fail(errno.0).into(), u64::cast_signed),
+        None => next(),
+    }
+});
 
-fn refresh(fd: c_int) -> bool {
-    descriptor(fd).is_some_and(calls::refresh)
+fn allocate(fd: c_int, mode: c_int, offset: off_t, len: off_t) -> Served<()> {
+    calls::allocate(descriptor(fd)?, mode, offset.try_into().ok()?, len.try_into().ok()?)
 }
 
-fn refreshed(from: c_int, next: impl FnOnce() -> isize) -> isize {
-    refresh(from);
-    next()
-}
-
-hook!(sendfile | sendfile64(to: c_int, from: c_int, offset: *mut off_t, len: usize) -> isize,
-    |next| refreshed(from, next));
-hook!(splice | copy_file_range(
-    from: c_int, from_offset: *mut off_t, to: c_int, to_offset: *mut off_t, len: usize, flags: c_uint
-) -> isize, |next| refreshed(from, next));
+hook!(fallocate | fallocate64(fd: c_int, mode: c_int, offset: off_t, len: off_t) -> c_int, needs [fd],
+    |next| status(|| allocate(fd, mode, offset, len), next));
+// This one returns its error.
+hook!(posix_fallocate | posix_fallocate64(fd: c_int, offset: off_t, len: off_t) -> c_int, |next| {
+    match allocate(fd, 0, offset, len).or_else(|| calls::upgrade(fd.max(-1)).err().map(Err)) {
+        Some(result) => result.map_or_else(|errno| errno.0, |()| 0),
+        None => next(),
+    }
+});
 
 /// Looks no function up: allocators call this, and looking up can allocate.
 #[unsafe(no_mangle)]
@@ -129,19 +138,27 @@ unsafe extern "C" fn mmap(
     fd: c_int,
     offset: off_t,
 ) -> *mut c_void {
-    let is_ours = flags & libc::MAP_ANONYMOUS == 0 && refresh(fd);
-    // The node refuses writeback, so fail now instead of at `msync`.
-    if is_ours && flags & libc::MAP_SHARED != 0 && access & libc::PROT_WRITE != 0 {
-        unsafe { *libc::__errno_location() = libc::ENODEV };
-        return libc::MAP_FAILED;
-    }
-    let [access, flags, number] = [access, flags, fd].map(i64::from);
-    let mapped = unsafe { libc::syscall(libc::SYS_mmap, at, len, access, flags, number, offset) };
-    // The kernel keeps a shared mapping in step only with writes that pass through it.
-    if is_ours && mapped != -1 && flags & i64::from(libc::MAP_SHARED) != 0 {
-        calls::leave_to_kernel(fd);
-    }
-    std::ptr::with_exposed_provenance_mut(mapped.cast_unsigned() as usize)
+    let file = descriptor(fd).filter(|_| flags & libc::MAP_ANONYMOUS == 0);
+    let mapped = file.map_or(Ok(()), |_| calls::upgrade(fd)).and_then(|()| {
+        if file.is_some_and(calls::refresh) && flags & libc::MAP_SHARED != 0 {
+            // The node refuses writeback, so fail now instead of at `msync`.
+            if access & libc::PROT_WRITE != 0 {
+                return Err(Errno(libc::ENODEV));
+            }
+            // The kernel keeps a shared mapping in step only with writes that pass through it.
+            calls::leave_to_kernel(fd);
+        }
+        let access = ProtFlags::from_bits_retain(access.cast_unsigned());
+        let raw_flags = MapFlags::from_bits_retain(flags.cast_unsigned());
+        // The kernel ignores the descriptor of an anonymous mapping, and refuses this one otherwise.
+        let file = descriptor(fd).unwrap_or(rustix::fs::CWD);
+        unsafe { rustix::mm::mmap(at, len, access, raw_flags, file, offset.cast_unsigned()) }
+            .map_err(|error| Errno(error.raw_os_error()))
+    });
+    mapped.unwrap_or_else(|errno| {
+        fail(errno.0);
+        libc::MAP_FAILED
+    })
 }
 
 #[unsafe(no_mangle)]

@@ -15,7 +15,7 @@ type Out = *mut libc::stat;
 const ITSELF: Path = c"".as_ptr();
 
 unsafe fn find(dir: c_int, path: Path, flags: c_int) -> Served<Stat> {
-    let known = AT_EMPTY_PATH | AT_NO_AUTOMOUNT | AT_SYMLINK_NOFOLLOW;
+    let known = libc::AT_STATX_FORCE_SYNC | AT_EMPTY_PATH | AT_NO_AUTOMOUNT | AT_SYMLINK_NOFOLLOW;
     let at = unsafe { at(dir, path) }.filter(|_| flags & !known == 0)?;
     if at.1.is_empty() && flags & AT_EMPTY_PATH != 0 {
         return calls::fstat(descriptor(dir)?);
@@ -29,7 +29,8 @@ fn special_device(inode: &Inode) -> libc::dev_t {
 }
 
 unsafe fn stat_at(dir: c_int, path: Path, out: Out, flags: c_int) -> Served<()> {
-    is_plausible(out, size_of::<libc::stat>()).then_some(())?;
+    (flags & libc::AT_STATX_SYNC_TYPE == 0 && is_plausible(out, size_of::<libc::stat>()))
+        .then_some(())?;
     Some(unsafe { find(dir, path, flags) }?.map(|Stat { device, file, inode }| {
         let mut stat: libc::stat = unsafe { mem::zeroed() };
         (stat.st_dev, stat.st_ino, stat.st_rdev) = (device, file.number(), special_device(&inode));
@@ -76,14 +77,14 @@ unsafe fn statx_at(
     }))
 }
 
-hook!(stat | stat64(path: Path, out: Out) -> c_int, |next| status(|| stat_at(AT_FDCWD, path, out, 0), next));
-hook!(lstat | lstat64(path: Path, out: Out) -> c_int,
+hook!(stat | stat64(path: Path, out: Out) -> c_int, needs [(AT_FDCWD, path)], |next| status(|| stat_at(AT_FDCWD, path, out, 0), next));
+hook!(lstat | lstat64(path: Path, out: Out) -> c_int, needs [(AT_FDCWD, path)],
     |next| status(|| stat_at(AT_FDCWD, path, out, AT_SYMLINK_NOFOLLOW), next));
-hook!(fstat | fstat64(fd: c_int, out: Out) -> c_int,
+hook!(fstat | fstat64(fd: c_int, out: Out) -> c_int, needs [fd],
     |next| status(|| stat_at(fd, ITSELF, out, AT_EMPTY_PATH), next));
-hook!(fstatat | fstatat64(dir: c_int, path: Path, out: Out, flags: c_int) -> c_int,
+hook!(fstatat | fstatat64(dir: c_int, path: Path, out: Out, flags: c_int) -> c_int, needs [(dir, path)],
     |next| status(|| stat_at(dir, path, out, flags), next));
-hook!(statx(dir: c_int, path: Path, flags: c_int, mask: c_uint, out: *mut libc::statx) -> c_int,
+hook!(statx(dir: c_int, path: Path, flags: c_int, mask: c_uint, out: *mut libc::statx) -> c_int, needs [(dir, path)],
     |next| status(|| statx_at(dir, path, flags, mask, out), next));
 
 // The C library guesses this limit from the type of the file system, and for FUSE it guesses 127.
@@ -95,18 +96,10 @@ fn limit(name: c_int, found: c_long, device: impl FnOnce(Out) -> c_int) -> c_lon
     if is_ours { Inode::LINK_MAX.into() } else { found }
 }
 
-hook!(pathconf(path: Path, name: c_int) -> c_long, |next| limit(name, next(), |out| stat(path, out)));
-hook!(fpathconf(fd: c_int, name: c_int) -> c_long, |next| limit(name, next(), |out| fstat(fd, out)));
+hook!(pathconf(path: Path, name: c_int) -> c_long, needs [(AT_FDCWD, path)], |next| limit(name, next(), |out| stat(path, out)));
+hook!(fpathconf(fd: c_int, name: c_int) -> c_long, needs [fd], |next| limit(name, next(), |out| fstat(fd, out)));
 
-// Programs that were built before glibc 2.33 call these. Later ones hide them from `dlsym`, so what
-// the library leaves goes straight to the kernel, whose `struct stat` is the same.
-
-unsafe fn old_stat_at(dir: c_int, path: Path, out: Out, flags: c_int) -> c_int {
-    let [wide_dir, wide_flags] = [dir, flags].map(i64::from);
-    let kernel =
-        || unsafe { libc::syscall(libc::SYS_newfstatat, wide_dir, path, out, wide_flags) } as c_int;
-    status(|| unsafe { stat_at(dir, path, out, flags) }, kernel)
-}
+// Programs that were built before glibc 2.33 call these. Later versions hide them from `dlsym`.
 
 macro_rules! old_hook {
     ($name:ident | $alias:ident $parameters:tt = $body:expr) => {
@@ -121,10 +114,10 @@ macro_rules! old_hook {
     };
 }
 
-old_hook!(__xstat | __xstat64(_version: c_int, path: Path, out: Out) = old_stat_at(AT_FDCWD, path, out, 0));
+old_hook!(__xstat | __xstat64(_version: c_int, path: Path, out: Out) = fstatat(AT_FDCWD, path, out, 0));
 old_hook!(__lxstat | __lxstat64(_version: c_int, path: Path, out: Out) =
-    old_stat_at(AT_FDCWD, path, out, AT_SYMLINK_NOFOLLOW));
+    fstatat(AT_FDCWD, path, out, AT_SYMLINK_NOFOLLOW));
 old_hook!(__fxstat | __fxstat64(_version: c_int, fd: c_int, out: Out) =
-    old_stat_at(fd.max(-1), ITSELF, out, AT_EMPTY_PATH));
+    fstatat(fd.max(-1), ITSELF, out, AT_EMPTY_PATH));
 old_hook!(__fxstatat | __fxstatat64(_version: c_int, dir: c_int, path: Path, out: Out, flags: c_int) =
-    old_stat_at(dir, path, out, flags));
+    fstatat(dir, path, out, flags));

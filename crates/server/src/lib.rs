@@ -6,70 +6,76 @@
 //!   the time that it is told, in order of stamp. The core reads that time after its other inputs,
 //!   and hands these calls to the engine before those. A frozen process delays nobody, since
 //!   publishing a record is a single step.
-//! - *Nothing in a log is believed* (R16). A call on an open file needs a binding that the kernel
-//!   has proved, and a call on a path is made as whoever the kernel says the process is now.
+//! - *Nothing in a log is trusted* (R16). A call on an open file needs a file that the process has
+//!   opened, and a call on a path is made with the credentials that the kernel reports.
 //! - *Whatever is in doubt is declined*, and the process then asks the kernel. So is every refusal
 //!   of permission: only the kernel knows all the ways in which one can be granted.
 
-mod blanks;
+#![expect(clippy::result_large_err, reason = "an early outcome goes straight into its reply")]
+
 mod channel;
+mod credentials;
+mod dentries;
+mod directories;
 mod files;
-mod knocks;
+mod fuse_requests;
 mod logs;
+mod open_files;
 mod paths;
 mod permits;
 mod shares;
 mod sockets;
 mod status;
 mod sys;
-mod trail;
 mod walk;
-mod witness;
 
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
-use emberfs_channel::{Binding, Board, Outcome, Received, Request, Slot, Wakeup};
-use emberfs_fuse::{FailStop, Handles, Notifier};
-use emberfs_types::{
-    Answer, Call, CallId, Epoch, FileId, Handle, Instant, Op, ProcessId, VolumeId, Write,
-};
+use emberfs_channel::{ControlPage, Outcome, Received, Request, Slot, Wakeup};
+use emberfs_fuse::{FailStop, Handles};
+use emberfs_types::{Answer, Call, CallId, Epoch, FileId, Instant, ProcessId, VolumeId};
 use rustc_hash::FxHashMap;
-use tracing::warn;
 
-use blanks::Blanks;
-pub use blanks::{discard as discard_aliases, opener};
-use channel::{Bound, Channel, ChannelId};
+use channel::{Channel, ChannelId};
+use credentials::Host;
+pub use dentries::Tree;
+use directories::Directories;
+use files::FileRequest;
+pub use fuse_requests::Intercepted;
+use fuse_requests::Upgrades;
 use logs::Logs;
+use open_files::OpenFiles;
+pub use open_files::discard as discard_open_files;
 use permits::Permits;
 use sockets::Sockets;
+use status::Programs;
 pub use status::{Counts, ProcessStatus, Status};
-pub use trail::Tree;
-use walk::{Conclusion, Job, Progress};
-use witness::Surroundings;
+use walk::Job;
 
 /// Set in the id of every call from here.
 const OURS: u64 = 1 << 63;
 
 /// A log that has been empty for this long is no longer polled, so idle processes cost nothing.
-const DOZE_AFTER: Duration = Duration::from_secs(2);
-/// How often logs are looked over for dozing and for removal.
+const IDLE_AFTER: Duration = Duration::from_secs(2);
+/// How often logs are looked over for idleness and for removal.
 const TIDY_EVERY: Duration = Duration::from_millis(50);
 
 /// While no more calls than this are waiting, their processes poll this many times as long. That
-/// covers a flush to disk, and cannot crowd the node's own threads off their cores.
+/// covers a flush to disk, and cannot push the node's own threads off their cores.
 const FEW_WAITING: usize = 4;
-const PATIENCE: u32 = 5;
+const FEW_WAITING_FACTOR: u32 = 5;
 
 /// What to do with the answer to a call.
 enum Awaited {
     /// Frees the space of a logged write.
     Logged(ChannelId, u64),
-    /// Answers a call on an open file. An append comes with its binding.
-    File(ChannelId, Slot, FileId, Option<Bound>),
+    /// Replies to a call on an open file.
+    File(FileRequest),
     /// Takes a call on a path one step further.
     Path(ChannelId, Slot, Job),
     Nobody,
@@ -80,24 +86,25 @@ enum Awaited {
 pub struct Server {
     sockets: Sockets,
     logs: Logs,
-    board: Board,
+    control: ControlPage,
     spin: Duration,
-    tight: Duration,
+    busy_poll: Duration,
     fail_stop: FailStop,
     permits: Permits,
-    blanks: Blanks,
-    surroundings: Surroundings,
+    host: Host,
+    open_files: OpenFiles,
+    upgrades: Upgrades,
+    directories: Arc<Directories>,
 
     channels: FxHashMap<ChannelId, Channel>,
     /// The channels whose logs are polled.
     awake: Vec<ChannelId>,
     by_process: FxHashMap<ProcessId, Vec<ChannelId>>,
-    /// The bindings that end when the kernel releases a handle.
-    by_handle: FxHashMap<Handle, Vec<(ChannelId, Binding)>>,
     last_channel: ChannelId,
 
     gathered: Vec<(ChannelId, Received)>,
     calls: VecDeque<(CallId, Call)>,
+    interrupts: Vec<CallId>,
     raises: VecDeque<(CallId, FileId, u64)>,
     /// The appends that have been made, and wait until the kernel knows where they ended.
     raising: FxHashMap<CallId, (ChannelId, Slot, Outcome)>,
@@ -109,7 +116,7 @@ pub struct Server {
     tidy_at: Instant,
     asleep: bool,
     /// Of the channels that are gone.
-    past: Counts,
+    past: Programs,
 }
 
 impl Server {
@@ -120,26 +127,26 @@ impl Server {
         mount: &Path,
         spin: Duration,
         fail_stop: FailStop,
-        kernel: Notifier,
-        opener: Option<opener::Opener>,
     ) -> io::Result<Self> {
         let mut server = Self {
             logs: Logs::open(runtime_dir)?,
             sockets: Sockets::listen(runtime_dir)?,
-            board: Board::new(spin)?,
+            control: ControlPage::new(spin)?,
             spin,
-            tight: Duration::ZERO,
+            busy_poll: Duration::ZERO,
             fail_stop,
             permits: Permits::default(),
-            blanks: Blanks::new(runtime_dir, kernel, opener)?,
-            surroundings: Surroundings::of(mount)?,
+            host: Host::of(mount)?,
+            open_files: OpenFiles::recover(runtime_dir)?,
+            upgrades: Upgrades::default(),
+            directories: Arc::default(),
             channels: FxHashMap::default(),
             awake: Vec::new(),
             by_process: FxHashMap::default(),
-            by_handle: FxHashMap::default(),
             last_channel: ChannelId::random()?,
             gathered: Vec::new(),
             calls: VecDeque::new(),
+            interrupts: Vec::new(),
             raises: VecDeque::new(),
             raising: FxHashMap::default(),
             awaited: FxHashMap::default(),
@@ -148,10 +155,10 @@ impl Server {
             now: emberfs_channel::now(),
             tidy_at: Instant::default(),
             asleep: false,
-            past: Counts::default(),
+            past: Programs::default(),
         };
         for (process, log) in server.logs.leftovers()? {
-            // It has no bindings, so what it logged is refused and what it waits for is declined.
+            // What it logged is refused, and what it waits for is declined.
             let id = server.next_channel();
             server.add(id, Channel::new(process, log, None, server.now));
             server.close(id);
@@ -160,13 +167,13 @@ impl Server {
     }
 
     /// Lets processes poll for so long without yielding. At first they may not.
-    pub const fn allow_tight_polling(&mut self, tight: Duration) {
-        self.tight = tight;
+    pub const fn allow_busy_polling(&mut self, busy_poll: Duration) {
+        self.busy_poll = busy_poll;
     }
 
-    /// The processes that have a channel, and whose exits must be reported.
+    /// The processes that have a channel or an open file, and whose exits must be reported.
     pub fn processes(&self) -> impl Iterator<Item = ProcessId> {
-        self.by_process.keys().copied()
+        self.by_process.keys().copied().chain(self.open_files.processes())
     }
 
     /// Whether a call came from here.
@@ -182,15 +189,15 @@ impl Server {
     /// Whether the core may sleep. If so, processes ring the doorbell until [`Self::woke`].
     pub fn may_sleep(&mut self) -> bool {
         self.asleep = true;
-        self.board.set_asleep(true);
+        self.control.set_asleep(true);
         !self.has_records()
     }
 
     /// Says that the core is polling.
     pub fn woke(&mut self) {
-        self.board.set_processor();
+        self.control.set_processor();
         if std::mem::take(&mut self.asleep) {
-            self.board.set_asleep(false);
+            self.control.set_asleep(false);
         }
     }
 
@@ -200,7 +207,7 @@ impl Server {
     /// that has just been passed, would be missed.
     pub fn gather(&mut self, now: Instant, handles: &mut Handles, tree: Tree) -> bool {
         self.now = now;
-        self.board.set_pulse(now);
+        self.control.set_heartbeat(now);
         let mut gathered = std::mem::take(&mut self.gathered);
         for &id in &self.awake {
             let channel = self.channels.get_mut(&id).expect("only channels that exist are awake");
@@ -221,64 +228,61 @@ impl Server {
 
     fn begin(&mut self, id: ChannelId, record: Received, handles: &mut Handles, tree: Tree) {
         let Received { place, slot, request, payload, .. } = record;
-        let channel = self.channels.get_mut(&id).expect("a channel outlives its records");
-        match (request, slot) {
-            (Request::Logged { file, binding, offset, epoch, seal }, _) => {
-                if seal == self.logs.seal(channel.process, file) {
-                    let call = channel.logged_write(place, file, binding, offset, epoch, payload);
-                    let call_id = self.register(Awaited::Logged(id, place));
-                    self.calls.push_back((call_id, call));
-                } else {
-                    warn!(
-                        pid = channel.process.pid,
-                        "a process logged a write that it may not make"
-                    );
-                    channel.log.receiver.settle(place);
-                    self.close(id);
-                }
-            }
-            (Request::File { file, binding, call }, Some(slot)) => {
-                match channel.file_call(file, binding, call, payload) {
-                    Ok(call) => {
-                        if let Op::Write(Write { offset: Some(_), sync: false, .. }) = call.op {
-                            self.permits.want(file.volume, self.now);
-                        }
-                        let appends = matches!(call.op, Op::Write(Write { offset: None, .. }));
-                        let append = appends.then(|| channel.bound[&binding]);
-                        let call_id = self.register(Awaited::File(id, slot, file, append));
-                        self.calls.push_back((call_id, call));
-                    }
-                    Err(outcome) => {
-                        self.wakeups.extend(channel.log.receiver.answer(slot, &outcome, &[]));
-                    }
-                }
-            }
-            (Request::Path { start, call, uid }, Some(slot)) => {
-                match paths::job(
-                    channel,
-                    &mut self.surroundings,
-                    handles,
-                    tree,
-                    (start, call, uid),
+        let begun = match (request, slot) {
+            (Request::Logged { file, open, offset, epoch, token }, _) => {
+                return self.begin_logged_write(
+                    (id, place),
+                    (file, open, token),
+                    (offset, epoch),
                     payload,
-                ) {
-                    Ok(job) => {
-                        let call = self.advance(id, slot, job, None);
-                        self.calls.extend(call);
-                    }
-                    Err(outcome) => {
-                        self.wakeups.extend(channel.log.receiver.answer(slot, &outcome, &[]));
-                    }
-                }
+                );
             }
+            (Request::Close { open }, _) => {
+                self.channel(id).log.receiver.settle(place);
+                let process = self.channel(id).process;
+                if self.open_files.get(process, open).is_some_and(|entry| entry.is_lazy()) {
+                    self.close_file(open);
+                }
+                return;
+            }
+            (Request::Cancel { slot }, _) => {
+                self.channel(id).log.receiver.settle(place);
+                let wait = self.channel(id).lock_waits.get_mut(slot.index()).and_then(Option::take);
+                return self.interrupts.extend(wait);
+            }
+            // The process finds out by itself that its daemon is gone.
+            (_, Some(_)) if self.channel(id).is_leftover() => Err(Outcome::Declined),
+            (Request::File { file, open, call }, Some(slot)) => {
+                let request = FileRequest { channel: id, slot, file, open, call };
+                self.begin_file_call(request, payload, tree)
+            }
+            (Request::Path { start, call, hints }, Some(slot)) => self
+                .path_job(id, (start, call, hints), payload, handles, tree)
+                .map(|job| self.advance(id, slot, job, None)),
             (_, None) => unreachable!("the receiver has checked the slot"),
+        };
+        if let (Err(outcome), Some(slot)) = (begun, slot) {
+            self.reply(id, slot, &outcome, &[]);
         }
     }
 
-    fn register(&mut self, awaited: Awaited) -> CallId {
+    /// Queues a call for the engine.
+    fn submit(&mut self, awaited: Awaited, call: Call) -> CallId {
         self.last_call = self.last_call.next();
         self.awaited.insert(self.last_call, awaited);
+        self.calls.push_back((self.last_call, call));
         self.last_call
+    }
+
+    /// Every reply to a process goes through here.
+    fn reply(&mut self, id: ChannelId, slot: Slot, outcome: &Outcome, data: &[u8]) {
+        let wakeup = self.channel(id).log.receiver.answer(slot, outcome, data);
+        self.wakeups.extend(wakeup);
+    }
+
+    /// The next wait for a lock that the engine is to interrupt. Its call must have been taken.
+    pub fn next_interrupt(&mut self) -> Option<CallId> {
+        self.interrupts.pop()
     }
 
     /// The next call for the engine.
@@ -295,17 +299,11 @@ impl Server {
     /// Answers such an append, now that the kernel has been told.
     pub fn handle_raised(&mut self, call: CallId) {
         let (id, slot, outcome) = self.raising.remove(&call).expect("a size is raised once");
-        let wakeup = self.channel(id).log.receiver.answer(slot, &outcome, &[]);
-        self.wakeups.extend(wakeup);
+        self.reply(id, slot, &outcome, &[]);
     }
 
     /// Takes the answer to a call from here. There may be a further call afterwards.
-    pub fn handle_answer(
-        &mut self,
-        call: CallId,
-        answer: Answer,
-        may_be_read: impl FnOnce(FileId) -> bool,
-    ) {
+    pub fn handle_answer(&mut self, call: CallId, answer: Answer) {
         match self.awaited.remove(&call).expect("a call is answered once") {
             Awaited::Logged(id, place) => {
                 let receiver = &mut self.channel(id).log.receiver;
@@ -315,62 +313,10 @@ impl Server {
                     receiver.revoke();
                 }
             }
-            Awaited::File(id, slot, file, append) => {
-                let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
-                let process = channel.process;
-                let (outcome, data) = files::outcome(&answer, || self.logs.seal(process, file));
-                if let Outcome::Failed(_) = outcome {
-                    channel.log.receiver.revoke();
-                }
-                // The kernel counts the offset after a raw append from the size that it knows (R15).
-                if let (Some(bound), Outcome::Written { end, .. }) = (append, outcome)
-                    && !self.blanks.appended_through(&bound, end, may_be_read(file))
-                {
-                    self.raising.insert(call, (id, slot, outcome));
-                    return self.raises.push_back((call, bound.known_as, end));
-                }
-                self.wakeups.extend(channel.log.receiver.answer(slot, &outcome, data));
-            }
-            Awaited::Path(id, slot, job) => {
-                if let Some(call) = self.advance(id, slot, job, Some(answer)) {
-                    self.calls.push_back(call);
-                }
-            }
+            Awaited::File(request) => self.end_file_call(call, request, answer),
+            Awaited::Path(id, slot, job) => self.advance(id, slot, job, Some(answer)),
             Awaited::Nobody => {}
         }
-    }
-
-    fn advance(
-        &mut self,
-        id: ChannelId,
-        slot: Slot,
-        mut job: Job,
-        answer: Option<Answer>,
-    ) -> Option<(CallId, Call)> {
-        let conclusion = match job.advance(answer) {
-            // The engine has forgotten the process, and would never forget it a second time.
-            Progress::Ask(_) if self.channel(id).exited => Conclusion::Outcome(Outcome::Declined),
-            Progress::Ask(call) => {
-                return Some((self.register(Awaited::Path(id, slot, job)), call));
-            }
-            Progress::Done(conclusion) => conclusion,
-        };
-        self.channel(id).trail = job.trail();
-        let (outcome, data) = match &conclusion {
-            &Conclusion::Outcome(outcome) => (outcome, &[][..]),
-            Conclusion::Data(data) => (Outcome::Data(data.len() as u32), &data[..]),
-            &Conclusion::Ticket(ticket) => (self.channel(id).issue(ticket), &[][..]),
-            &Conclusion::Plain(ticket, sort, handle) => {
-                let bound = handle.and_then(|handle| self.bind_blank(id, ticket, sort, handle));
-                (bound.unwrap_or_else(|| self.channel(id).issue(ticket)), &[][..])
-            }
-        };
-        let wakeup = self.channel(id).log.receiver.answer(slot, &outcome, data);
-        self.wakeups.extend(wakeup);
-        if let Conclusion::Plain(_, sort, _) = conclusion {
-            self.restock(id, sort);
-        }
-        None
     }
 
     /// The processes that have been answered in their sleep, and must be woken.
@@ -380,33 +326,40 @@ impl Server {
 
     /// Ends a turn: shows processes the engine's permits, and looks over the logs.
     pub fn turn(&mut self, permit: impl Fn(VolumeId) -> Option<(Epoch, Instant)>) {
-        if self.permits.refresh(&self.board, self.now, permit) {
+        if self.permits.refresh(&self.control, self.now, permit) {
             self.channels.values().for_each(|channel| channel.log.receiver.revoke());
         }
-        let patience = if self.awaited.len() <= FEW_WAITING { PATIENCE } else { 1 };
-        self.board.set_spin(self.spin * patience);
-        // The warden may have been woken on the very processor of whoever waits for it.
-        self.board.set_tight(if self.raising.is_empty() { self.tight } else { Duration::ZERO });
+        let factor = if self.awaited.len() <= FEW_WAITING { FEW_WAITING_FACTOR } else { 1 };
+        self.control.set_spin(self.spin * factor);
+        // The page cache invalidator may have been woken on the very processor of whoever waits for it.
+        self.control.set_busy_poll(if self.raising.is_empty() {
+            self.busy_poll
+        } else {
+            Duration::ZERO
+        });
         if self.now >= self.tidy_at {
             self.tidy_at = self.now + TIDY_EVERY;
-            self.surroundings.shares.tidy(self.now);
+            self.host.shares.tidy(self.now);
             for id in std::mem::take(&mut self.awake) {
                 let now = self.now;
                 let channel = self.channel(id);
                 if channel.log.receiver.is_finished() {
                     self.remove(id);
-                } else if now - channel.used < DOZE_AFTER || !channel.doze() {
+                } else if now - channel.used < IDLE_AFTER || !channel.go_idle() {
                     self.awake.push(id);
                 }
             }
         }
     }
 
-    /// Closes the channels of a process that has exited. Its records must have been gathered.
+    /// Closes the channels and files of a process that has exited. Its records must have been gathered.
     pub fn handle_exit(&mut self, process: ProcessId) {
         for id in self.by_process.get(&process).cloned().unwrap_or_default() {
             self.channel(id).exited = true;
             self.close(id);
+        }
+        for open in self.open_files.of_process(process).collect::<Vec<_>>() {
+            self.close_file(open);
         }
     }
 
@@ -453,12 +406,15 @@ impl Server {
     fn close(&mut self, id: ChannelId) {
         self.wake(id);
         self.channel(id).log.receiver.close();
+        let waits = std::mem::take(&mut self.channel(id).lock_waits);
+        self.interrupts.extend(waits.into_iter().flatten());
     }
 
     fn remove(&mut self, id: ChannelId) {
         let channel = self.channels.remove(&id).expect("a channel is removed once");
-        for (binding, handle) in channel.bindings() {
-            self.unlist(handle, id, binding);
+        let registered = self.open_files.of_process(channel.process);
+        for open in registered.filter(|open| open.channel() == Some(id.0)).collect::<Vec<_>>() {
+            self.open_files.remove(open);
         }
         let siblings = self.by_process.get_mut(&channel.process).expect("every channel is listed");
         siblings.retain(|&sibling| sibling != id);
@@ -469,9 +425,9 @@ impl Server {
             self.sockets.forget(socket);
         }
         if let Some(tenant) = channel.tenant {
-            self.surroundings.shares.return_channel(tenant);
+            self.host.shares.return_channel(tenant);
         }
-        self.past.add(channel.counts());
+        self.past.add(&channel.program, channel.counts());
         self.logs.discard(channel.log);
     }
 }

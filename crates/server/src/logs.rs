@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
 
-use emberfs_channel::{LOG_BYTES, Receiver, Seal};
+use emberfs_channel::{LOG_BYTES, Receiver, WriteToken};
 use emberfs_types::{FileId, ProcessId};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::rand::{GetRandomFlags, getrandom};
@@ -21,7 +21,7 @@ use crate::channel::ChannelId;
 use crate::shares::CHANNELS_MAX;
 
 const DIR: &str = "process-logs";
-/// Holds the key of the seals.
+/// Holds the key of the write tokens.
 const KEY: &str = "key";
 
 /// A log, named `PID-STARTED-CHANNEL`.
@@ -33,7 +33,7 @@ pub struct Log {
 pub struct Logs {
     dir: PathBuf,
     key: [u8; 16],
-    janitor: SyncSender<Log>,
+    remover: SyncSender<Log>,
 }
 
 impl Logs {
@@ -48,13 +48,13 @@ impl Logs {
             fs::write(dir.join(KEY), key)?;
         }
         // Freeing a file takes as long as its process cares to make it, so the core does not.
-        let (janitor, discarded) = sync_channel::<Log>(CHANNELS_MAX);
-        thread::Builder::new().name("janitor".into()).spawn(move || {
+        let (remover, discarded) = sync_channel::<Log>(CHANNELS_MAX);
+        thread::Builder::new().name("remover".into()).spawn(move || {
             for log in discarded {
                 let _ = fs::remove_file(&log.path);
             }
         })?;
-        Ok(Self { dir, key, janitor })
+        Ok(Self { dir, key, remover })
     }
 
     /// A new log, and its file for the process to map.
@@ -90,17 +90,17 @@ impl Logs {
     }
 
     pub fn discard(&self, log: Log) {
-        if let Err(std::sync::mpsc::TrySendError::Full(log)) = self.janitor.try_send(log) {
+        if let Err(std::sync::mpsc::TrySendError::Full(log)) = self.remover.try_send(log) {
             let _ = fs::remove_file(&log.path);
         }
     }
 
-    pub fn seal(&self, process: ProcessId, file: FileId) -> Seal {
+    pub fn write_token(&self, process: ProcessId, file: FileId) -> WriteToken {
         let mut hasher = SipHasher13::new_with_key(&self.key);
         for word in [process.pid.into(), process.started, file.volume.0.into(), file.inode.0] {
             hasher.write_u64(word);
         }
-        Seal(hasher.finish())
+        WriteToken(hasher.finish())
     }
 }
 

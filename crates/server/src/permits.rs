@@ -1,4 +1,4 @@
-//! Keeps the board's permits in step with the engine's, for the volumes that are being written.
+//! Keeps the control page's permits in step with the engine's, for the volumes that are being written.
 //!
 //! That is done in every turn: the engine counts on a permit that it takes back in one turn being
 //! out of use by the next.
@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_channel::Board;
+use emberfs_channel::ControlPage;
 use emberfs_types::{Epoch, Instant, LEASE_TERM, VolumeId};
 
 /// A volume keeps its place for this long after a write to it that waited and need not have.
@@ -20,14 +20,14 @@ struct Shown {
 
 #[derive(Default)]
 pub struct Permits {
-    /// By [`Board::place`].
+    /// By [`ControlPage::place`].
     shown: BTreeMap<usize, Shown>,
 }
 
 impl Permits {
     /// Notes a write that had to wait, so that the next may not have to.
     pub fn want(&mut self, volume: VolumeId, now: Instant) {
-        let shown = self.shown.entry(Board::place(volume)).or_insert(Shown {
+        let shown = self.shown.entry(ControlPage::place(volume)).or_insert(Shown {
             volume,
             permit: None,
             wanted: now,
@@ -41,7 +41,7 @@ impl Permits {
     /// so every log's generation must then move on (R9).
     pub fn refresh(
         &mut self,
-        board: &Board,
+        control: &ControlPage,
         now: Instant,
         permit: impl Fn(VolumeId) -> Option<(Epoch, Instant)>,
     ) -> bool {
@@ -50,7 +50,7 @@ impl Permits {
             let kept = now - shown.wanted < KEPT_FOR;
             let permit = permit(shown.volume).filter(|_| kept);
             if permit != shown.permit {
-                board.set_permit(shown.volume, permit);
+                control.set_permit(shown.volume, permit);
                 revoked |=
                     shown.permit.is_some_and(|(old, _)| permit.is_none_or(|(new, _)| new != old));
                 shown.permit = permit;

@@ -13,7 +13,7 @@ pub const CHANNELS_MAX: usize = 1280;
 /// A user may hold this many channels for each that is still free. Often all the mail is one
 /// user's, who so gets 1,120. A second then gets 140, and a third 18.
 const HELD_PER_FREE: usize = 7;
-/// Greeting a user's processes and reading their mounts may take one part in so many of the core.
+/// Accepting a user's processes and reading their mounts may take one part in so many of the core.
 const TIME_SHARE: u32 = 10;
 /// It may use its share of this much time at once, as when a mail server starts.
 const BURST: Duration = Duration::from_secs(10);

@@ -8,7 +8,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixListener;
 use std::path::Path;
 
-use emberfs_channel::{Greeting, SOCKET, post};
+use emberfs_channel::{Handshake, SOCKET, fd_passing};
 use emberfs_fuse::Processes;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -18,7 +18,8 @@ use tracing::{debug, warn};
 
 use crate::Server;
 use crate::channel::{Channel, ChannelId};
-use crate::witness::Witness;
+use crate::credentials::Authenticator;
+use crate::status::program_name;
 
 /// A process has one for each copy of the library in it, and for a moment those of its last `exec`.
 const PER_PROCESS_MAX: usize = 8;
@@ -37,13 +38,13 @@ impl Sockets {
         let _ = fs::remove_file(&path);
         let listener = UnixListener::bind(&path)?;
         listener.set_nonblocking(true)?;
-        if let Err(error) = post::refuse_descriptors(listener.as_fd()) {
+        if let Err(error) = fd_passing::refuse_descriptors(listener.as_fd()) {
             warn!(
                 "before Linux 6.16, whoever can reach {} can stall the node: {error}",
                 path.display()
             );
         }
-        // A channel allows nothing until the kernel has vouched for its process.
+        // A channel allows nothing until the kernel has identified its process.
         fs::set_permissions(&path, Permissions::from_mode(0o666))?;
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         epoll::add(&epoll, &listener, EventData::new_u64(LISTENER), EventFlags::IN)?;
@@ -68,23 +69,23 @@ impl AsFd for Sockets {
 }
 
 impl Server {
-    /// Greets at most one new process, and hears the doorbells and farewells of others.
+    /// Accepts at most one new process, and handles the doorbells and disconnections of others.
     pub fn handle_sockets(&mut self, processes: &mut Processes) {
         let mut events = [MaybeUninit::uninit(); 64];
         let ready = epoll::wait(&self.sockets.epoll, &mut events, Some(&Timespec::default()));
         for event in ready.map(|(ready, _)| ready).unwrap_or_default() {
             match event.data.u64() {
                 LISTENER => {
-                    if let Err(error) = self.greet(processes) {
+                    if let Err(error) = self.accept(processes) {
                         debug!("a process gets no channel, and will use the mount: {error}");
                     }
                 }
-                id => self.hear(ChannelId(id as u32)),
+                id => self.read_doorbell(ChannelId(id as u32)),
             }
         }
     }
 
-    fn greet(&mut self, processes: &mut Processes) -> io::Result<()> {
+    fn accept(&mut self, processes: &mut Processes) -> io::Result<()> {
         let Some(listener) = &self.sockets.listener else { return Ok(()) };
         let socket = OwnedFd::from(listener.accept()?.0);
         let peer = crate::sys::peer(socket.as_fd())?;
@@ -93,25 +94,27 @@ impl Server {
             return Err(io::Error::other("it is gone, or outside the node's pid namespace"));
         }
         let siblings = self.by_process.get(&process).map_or(0, Vec::len);
-        let tenant = self.surroundings.tenant(process, peer.uid);
-        if siblings >= PER_PROCESS_MAX || !self.surroundings.shares.has_room(tenant) {
+        let tenant = self.host.tenant(process, peer.uid);
+        if siblings >= PER_PROCESS_MAX || !self.host.shares.has_room(tenant) {
             return Err(io::Error::other("there are too many"));
         }
         let id = self.next_channel();
-        let prepare = || Ok((self.logs.create(process, id)?, Witness::new(process, id, tenant)));
+        let prepare =
+            || Ok((self.logs.create(process, id)?, Authenticator::new(process, id, tenant)));
         let too_often = || Err(io::Error::other("its user connects too often"));
-        let ((log, file), witness) =
-            self.surroundings.shares.spend(tenant, prepare).unwrap_or_else(too_often)?;
+        let ((log, file), authenticator) =
+            self.host.shares.spend(tenant, prepare).unwrap_or_else(too_often)?;
         let fail_stop = self.fail_stop.covers(process.pid);
-        let greeting = Greeting { channel: id.0, fail_stop, now: emberfs_channel::now() };
+        let handshake = Handshake { channel: id.0, fail_stop, now: emberfs_channel::now() };
         let key = EventData::new_u64(id.0.into());
-        let greeted = greeting.send(socket.as_fd(), file.as_fd(), self.board.as_fd());
-        match greeted.and_then(|()| Ok(epoll::add(&self.sockets, &socket, key, EventFlags::IN)?)) {
+        let sent = handshake.send(socket.as_fd(), file.as_fd(), self.control.as_fd());
+        match sent.and_then(|()| Ok(epoll::add(&self.sockets, &socket, key, EventFlags::IN)?)) {
             Ok(()) => {
-                let mut channel = Channel::new(process, log, Some(socket), greeting.now);
-                (channel.tenant, channel.witness) = (Some(tenant), witness);
+                let mut channel = Channel::new(process, log, Some(socket), handshake.now);
+                (channel.tenant, channel.authenticator) = (Some(tenant), authenticator);
+                channel.program = program_name(process.pid);
                 self.add(id, channel);
-                self.surroundings.shares.take_channel(tenant);
+                self.host.shares.take_channel(tenant);
             }
             Err(error) => {
                 self.logs.discard(log);
@@ -121,7 +124,7 @@ impl Server {
         Ok(())
     }
 
-    fn hear(&mut self, id: ChannelId) {
+    fn read_doorbell(&mut self, id: ChannelId) {
         let channel = self.channels.get_mut(&id).expect("a socket goes with its channel");
         let Some(socket) = &channel.socket else { return };
         match recv(socket, &mut [0; 256], RecvFlags::DONTWAIT) {

@@ -1,26 +1,58 @@
 //! Who uses the library, and how much of their work it does.
 
+use std::collections::BTreeMap;
+use std::fs;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Server;
 
-/// Counts of calls on the mount. The first two are as the process reports them.
+/// Programs beyond this many are counted together, since a process chooses its own name.
+const PROGRAMS_MAX: usize = 256;
+const OTHER_PROGRAMS: &str = "(others)";
+
+/// Counts of calls on the mount. The first three are as the process reports them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
+    /// Calls that were answered inside the process.
+    pub in_process: u64,
     /// Calls that went through the process log.
     pub served: u64,
     /// Calls that the library saw, and passed to the kernel.
     pub passed: u64,
-    /// Requests that the kernel made for the process, whatever the call that caused them.
+    /// FUSE requests that the kernel made for the process, whatever the call that caused them.
     pub kernel_requests: u64,
+    /// Lazy descriptors that had to become real ones.
+    pub upgrades: u64,
 }
 
 impl Counts {
-    pub(crate) const fn add(&mut self, other: Self) {
+    /// Adds other counts to these.
+    pub const fn add(&mut self, other: Self) {
+        self.in_process = self.in_process.saturating_add(other.in_process);
         self.served = self.served.saturating_add(other.served);
         self.passed = self.passed.saturating_add(other.passed);
         self.kernel_requests += other.kernel_requests;
+        self.upgrades += other.upgrades;
     }
+}
+
+/// Counts by the name of the program.
+#[derive(Clone, Default)]
+pub struct Programs(BTreeMap<String, Counts>);
+
+impl Programs {
+    pub fn add(&mut self, program: &str, counts: Counts) {
+        let fits = self.0.len() < PROGRAMS_MAX || self.0.contains_key(program);
+        let name = if fits && !program.is_empty() { program } else { OTHER_PROGRAMS };
+        self.0.entry(name.into()).or_default().add(counts);
+    }
+}
+
+/// The name of a process's program, without anything that could upset a terminal.
+pub fn program_name(pid: u32) -> String {
+    let name = fs::read(format!("/proc/{pid}/comm")).unwrap_or_default();
+    name.trim_ascii().escape_ascii().to_string()
 }
 
 /// A process that has a channel.
@@ -39,26 +71,27 @@ pub struct ProcessStatus {
 pub struct Status {
     /// In order of pid.
     pub processes: Vec<ProcessStatus>,
-    /// Over all the processes since the daemon started, including those that have exited.
+    /// By program, since the daemon started, including the processes that have exited.
+    pub programs: BTreeMap<String, Counts>,
+    /// Over all the programs.
     pub total: Counts,
 }
 
 impl Server {
     /// A report for the operator.
     pub fn status(&self) -> Status {
-        let mut status = Status { processes: Vec::new(), total: self.past };
+        let (mut processes, mut programs) = (Vec::new(), self.past.clone());
         for channel in self.channels.values() {
             let (pid, counts) = (channel.process.pid, channel.counts());
-            status.total.add(counts);
+            programs.add(&channel.program, counts);
             if channel.socket.is_some() && !channel.exited {
-                status.processes.push(ProcessStatus {
-                    pid,
-                    open_files: channel.bound.len(),
-                    counts,
-                });
+                let open_files = self.open_files.count(channel.process);
+                processes.push(ProcessStatus { pid, open_files, counts });
             }
         }
-        status.processes.sort_by_key(|process| process.pid);
-        status
+        processes.sort_by_key(|process| process.pid);
+        let mut total = Counts::default();
+        programs.0.values().for_each(|&counts| total.add(counts));
+        Status { processes, programs: programs.0, total }
     }
 }

@@ -3,20 +3,20 @@
 //! Any step may have to wait for another node, so a walk is a future. It needs no executor: it is
 //! polled once for each answer, and yields only to make its next call.
 
-use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use emberfs_channel::Outcome;
-use emberfs_types::{Answer, Arrival, Call, Errno, FileId, Handle, Inode, Kind, Name, Op, Reply};
+use emberfs_types::{
+    Answer, Arrival, Call, Errno, FileId, Handle, Inode, InodeId, Kind, Name, Op, Reply,
+};
 
-use crate::blanks::Sort;
-use crate::channel::Ticket;
-use crate::trail::Trail;
-use crate::witness::Vouched;
+use crate::credentials::Credentials;
+use crate::dentries::Dentries;
+use crate::directories::Directories;
 
 /// The kernel's limit on the symbolic links in one path.
 const LINKS_MAX: u32 = 40;
@@ -28,10 +28,12 @@ pub const STICKY: u16 = 0o1000;
 pub enum Conclusion {
     Outcome(Outcome),
     Data(Bytes),
-    /// A file that is the kernel's to open.
-    Ticket(Ticket),
-    /// A file that a blank could stand for. If it has a handle, the engine has opened it for one.
-    Plain(Ticket, Sort, Option<Handle>),
+    /// The engine has opened the file, as the job's [`Job::opened`] handle.
+    Opened {
+        inode: Inode,
+        access: u8,
+        created: bool,
+    },
 }
 
 /// Why it ends early.
@@ -46,9 +48,12 @@ impl From<Errno> for Stop {
     /// Only these errors are sure to be the ones that the kernel would give.
     fn from(errno: Errno) -> Self {
         match errno {
-            Errno::ENOENT | Errno::EEXIST | Errno::ENOTDIR | Errno::ENOSPC | Errno::EIO => {
-                Self::Fail(errno)
-            }
+            Errno::ENOENT
+            | Errno::EEXIST
+            | Errno::ENOTEMPTY
+            | Errno::ENOTDIR
+            | Errno::ENOSPC
+            | Errno::EIO => Self::Fail(errno),
             _ => Self::Decline,
         }
     }
@@ -56,6 +61,13 @@ impl From<Errno> for Stop {
 
 pub const fn decline_unless(condition: bool) -> Result<(), Stop> {
     if condition { Ok(()) } else { Err(Stop::Decline) }
+}
+
+pub fn found(reply: Reply) -> (FileId, Inode) {
+    match reply {
+        Reply::Found(file, inode) => (file, inode),
+        other => unreachable!("the engine gave {other:?} in place of a file"),
+    }
 }
 
 /// What a job needs next.
@@ -66,36 +78,46 @@ pub enum Progress {
 
 /// A call on a path that is under way.
 pub struct Job {
-    future: Pin<Box<dyn Future<Output = Result<Conclusion, Stop>>>>,
-    walker: Rc<Walker>,
+    future: Pin<Box<dyn Future<Output = Result<Conclusion, Stop>> + Send>>,
+    walker: Arc<Walker>,
 }
 
 impl Job {
-    pub fn new<F>(vouched: Vouched, trail: Trail, run: impl FnOnce(Rc<Walker>) -> F) -> Self
+    pub fn new<F>(
+        credentials: Credentials,
+        dentries: Dentries,
+        directories: Arc<Directories>,
+        run: impl FnOnce(Arc<Walker>) -> F,
+    ) -> Self
     where
-        F: Future<Output = Result<Conclusion, Stop>> + 'static,
+        F: Future<Output = Result<Conclusion, Stop>> + Send + 'static,
     {
-        let (question, answer, steps) = Default::default();
-        let walker = Rc::new(Walker { vouched, trail: trail.into(), question, answer, steps });
+        let state = State { dentries, ..State::default() }.into();
+        let walker = Arc::new(Walker { credentials, directories, state });
         Self { future: Box::pin(run(walker.clone())), walker }
     }
 
-    /// Ends the job, and gives back its trail.
-    pub fn trail(self) -> Trail {
-        self.walker.trail.take()
+    /// The file that the engine has opened for the job, which must be released or handed over.
+    pub fn opened(&self) -> Option<(FileId, Handle)> {
+        self.walker.state().opened
+    }
+
+    /// Ends the job, and gives back its dentry cache.
+    pub fn into_dentries(self) -> Dentries {
+        std::mem::take(&mut self.walker.state().dentries)
     }
 
     /// Starts the job, or gives it the answer to its last call.
     pub fn advance(&mut self, answer: Option<Answer>) -> Progress {
-        self.walker.answer.set(answer);
+        self.walker.state().answer = answer;
         let outcome = match self.future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(Ok(conclusion)) => return Progress::Done(conclusion),
             Poll::Ready(Err(Stop::Decline)) => Outcome::Declined,
             Poll::Ready(Err(Stop::Fail(errno))) => Outcome::Failed(errno),
             Poll::Pending => {
                 let (file, handle, op) =
-                    self.walker.question.take().expect("a job yields only to ask");
-                let caller = self.walker.vouched.caller.clone();
+                    self.walker.state().question.take().expect("a job yields only to ask");
+                let caller = self.walker.credentials.caller.clone();
                 return Progress::Ask(Call { caller, file, handle, op, arrival: Arrival::Waiting });
             }
         };
@@ -118,36 +140,53 @@ impl Reached {
 
 /// Makes calls on behalf of one process.
 pub struct Walker {
-    pub vouched: Vouched,
-    trail: RefCell<Trail>,
-    question: Cell<Option<(FileId, Option<Handle>, Op)>>,
-    answer: Cell<Option<Answer>>,
-    steps: Cell<u32>,
+    pub credentials: Credentials,
+    pub directories: Arc<Directories>,
+    /// Never contended. The lock only lets a server move between threads.
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    dentries: Dentries,
+    question: Option<(FileId, Option<Handle>, Op)>,
+    answer: Option<Answer>,
+    opened: Option<(FileId, Handle)>,
+    steps: u32,
 }
 
 impl Walker {
-    /// A change must be a job's last call, as a job that has made one cannot decline.
-    pub async fn ask(&self, file: FileId, op: Op) -> Result<Reply, Stop> {
-        self.ask_through(file, None, op).await
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic ends the daemon")
     }
 
-    pub async fn ask_through(
+    /// A change must be a job's last call, as a job that has made one cannot decline.
+    pub async fn ask(&self, file: FileId, op: Op) -> Result<Reply, Stop> {
+        self.state().steps += 1;
+        decline_unless(self.state().steps <= STEPS_MAX)?;
+        Ok(self.call(file, None, op).await?)
+    }
+
+    /// Makes a call that does not count against the job's limit, and gives its answer as it is.
+    pub async fn call(&self, file: FileId, handle: Option<Handle>, op: Op) -> Answer {
+        self.state().question = Some((file, handle, op));
+        poll_fn(|_| self.state().answer.take().map_or(Poll::Pending, Poll::Ready)).await
+    }
+
+    /// Makes a call that opens a file as `handle`.
+    pub async fn open_with(
         &self,
         file: FileId,
-        handle: Option<Handle>,
+        handle: Handle,
         op: Op,
-    ) -> Result<Reply, Stop> {
-        self.steps.update(|steps| steps + 1);
-        decline_unless(self.steps.get() <= STEPS_MAX)?;
-        self.question.set(Some((file, handle, op)));
-        Ok(poll_fn(|_| self.answer.take().map_or(Poll::Pending, Poll::Ready)).await?)
+    ) -> Result<(FileId, Inode), Stop> {
+        let (file, inode) = found(self.call(file, Some(handle), op).await?);
+        self.state().opened = Some((file, handle));
+        Ok((file, inode))
     }
 
     pub async fn find(&self, file: FileId, op: Op) -> Result<(FileId, Inode), Stop> {
-        match self.ask(file, op).await? {
-            Reply::Found(file, inode) => Ok((file, inode)),
-            other => unreachable!("the engine gave {other:?} in place of a file"),
-        }
+        self.ask(file, op).await.map(found)
     }
 
     pub async fn inode(&self, reached: Reached) -> Result<Inode, Stop> {
@@ -165,7 +204,7 @@ impl Walker {
     }
 
     pub fn permits(&self, inode: &Inode, mask: u8) -> bool {
-        emberfs_fs::permits(&self.vouched.caller, inode, mask)
+        emberfs_fs::permits(&self.credentials.caller, inode, mask)
     }
 
     async fn search(&self, dir: Reached) -> Result<Inode, Stop> {
@@ -177,7 +216,7 @@ impl Walker {
     pub async fn lookup(&self, dir: Reached, name: &Name) -> Result<(FileId, Inode), Stop> {
         let (file, inode) = self.find(dir.file, Op::Lookup(name.clone())).await?;
         // A junction is crossed by the map alone, which knows no modes.
-        if file.volume != dir.file.volume && self.vouched.caller.uid != 0 {
+        if file.volume != dir.file.volume && self.credentials.caller.uid != 0 {
             self.search(dir).await?;
         }
         Ok((file, inode))
@@ -185,7 +224,7 @@ impl Walker {
 
     /// Whether the kernel may want to protect the caller from a file that another user has planted.
     pub async fn is_suspect(&self, dir: Reached, inode: &Inode) -> Result<bool, Stop> {
-        Ok(inode.uid != self.vouched.caller.uid && self.inode(dir).await?.mode & STICKY != 0)
+        Ok(inode.uid != self.credentials.caller.uid && self.inode(dir).await?.mode & STICKY != 0)
     }
 
     /// Walks a whole path. A symbolic link at its end is followed if `follow`.
@@ -205,12 +244,14 @@ impl Walker {
                 b"" => {}
                 b"." => drop(self.search(at).await?),
                 b".." => {
-                    self.search(at).await?;
-                    // Above the start may lie the edge of the mount, or of a chroot.
-                    at = above.pop().ok_or(Stop::Decline)?;
+                    let dir = self.search(at).await?;
+                    // An inode does not say what lies above the top of its volume.
+                    let parent = (at.file.inode != InodeId::ROOT && dir.links > 0)
+                        .then_some(Reached::start(FileId { inode: dir.parent, ..at.file }));
+                    at = above.pop().or(parent).ok_or(Stop::Decline)?;
                 }
                 name => {
-                    let known = self.trail.borrow().follow(above.len(), at.file, name);
+                    let known = self.state().dentries.follow(above.len(), at.file, name);
                     if let Some(dir) = known {
                         above.push(std::mem::replace(&mut at, Reached::start(dir)));
                         continue;
@@ -218,7 +259,8 @@ impl Walker {
                     let (file, inode) =
                         self.lookup(at, &Name::try_from(component.clone())?).await?;
                     if inode.kind == Kind::Directory {
-                        self.trail.borrow_mut().extend(above.len(), at.file, name, file);
+                        self.state().dentries.extend(above.len(), at.file, name, file);
+                        self.directories.note_name(file, name);
                     }
                     if inode.kind == Kind::Symlink && (slash || follow) {
                         links += 1;
@@ -244,7 +286,7 @@ impl Walker {
     }
 
     fn inside_mount<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
-        let inside = path.strip_prefix(self.vouched.point.as_deref()?)?;
+        let inside = path.strip_prefix(self.credentials.point.as_deref()?)?;
         (inside.is_empty() || inside.starts_with(b"/")).then_some(inside)
     }
 

@@ -70,9 +70,9 @@ id! {
 impl VolumeId {
     /// The volume at `/`.
     pub const ROOT: Self = Self(0);
-    /// No volume, but the greatest number that fits a [`FileId::number`]. Its files are the blanks
-    /// of one machine's client library, and no call about one reaches the engine.
-    pub const BLANKS: Self = Self((1 << (u64::BITS - InodeId::BITS)) - 1);
+    /// No volume, but the greatest number that fits a [`FileId::number`]. Its files are the pseudo
+    /// files of the client library's probes, and no call about one reaches the engine.
+    pub const RESERVED: Self = Self((1 << (u64::BITS - InodeId::BITS)) - 1);
 }
 
 /// One of the parts into which every node divides the volumes, so that it can use several cores.

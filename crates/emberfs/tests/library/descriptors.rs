@@ -19,7 +19,7 @@ use rustix::net::{
 };
 use rustix::process::{Resource, Rlimit, setrlimit};
 
-use crate::{Child, check, create, errno, in_child, raw_contents, raw_open, served};
+use crate::{Child, check, check_raw, create, errno, in_child, raw_contents, raw_open, served};
 
 fn put(mut file: &File, text: &str) {
     file.write_all(text.as_bytes()).unwrap();
@@ -54,7 +54,7 @@ fn calls_on_an_open_file_ask_the_kernel_nothing() {
 #[test]
 fn long_appends_ask_the_kernel_nothing_and_are_whole_however_many_threads_make_them() {
     const LEN: usize = 900_001;
-    check(|dir, other| {
+    check_raw(|dir, other| {
         let message = |mark: u8| (0..LEN).map(|at| mark ^ (at % 251) as u8).collect::<Vec<_>>();
         let file = create(&dir.join("file"));
         fcntl_setfl(&file, OFlags::APPEND).unwrap();
@@ -77,7 +77,7 @@ fn long_appends_ask_the_kernel_nothing_and_are_whole_however_many_threads_make_t
 
 #[test]
 fn one_offset_is_shared_through_dup_raw_calls_stdio_fork_exec_and_sockets() {
-    check(|dir, other| {
+    check_raw(|dir, other| {
         let file = create(&dir.join("file"));
         served(dir, || (put(&file, "a"), put(&file, "b")));
         put(&file.try_clone().unwrap(), "c");
@@ -100,7 +100,7 @@ fn one_offset_is_shared_through_dup_raw_calls_stdio_fork_exec_and_sockets() {
             shell.args(&program[1..]).args(["sh", "-c", "printf $0", text]);
             assert!(shell.stdout(file.try_clone().unwrap()).status().unwrap().success());
         }
-        // Its copies have been closed, so it takes one knock to show that this one is still open.
+        // Its copies have been closed, so it takes a probe to show that this one is still open.
         file.metadata().unwrap();
         served(dir, || put(&file, "l"));
         put(&pass(&file), "m");
@@ -167,7 +167,7 @@ fn processes_that_share_an_offset_never_write_or_read_the_same_bytes() {
 
 #[test]
 fn more_threads_than_slots_keep_their_order_across_both_ways() {
-    check(|dir, _| {
+    check_raw(|dir, _| {
         let file = File::options().append(true).create(true).open(dir.join("file")).unwrap();
         thread::scope(|scope| {
             for writer in 0..20 {
@@ -216,7 +216,7 @@ fn a_write_that_has_returned_is_never_overtaken_by_another_process() {
 
 #[test]
 fn appending_can_be_turned_on_later_and_leaves_the_offset_at_the_true_end() {
-    check(|dir, other| {
+    check_raw(|dir, other| {
         let file = create(&dir.join("file"));
         put(&file, "a");
         put(&file, "b");
@@ -233,7 +233,7 @@ fn appending_can_be_turned_on_later_and_leaves_the_offset_at_the_true_end() {
 
 #[test]
 fn a_single_write_can_ask_to_append() {
-    check(|dir, other| {
+    check_raw(|dir, other| {
         let file = create(&dir.join("file"));
         put(&File::options().append(true).open(other.join("file")).unwrap(), "far");
         let data = IoSlice::new(b"near");
@@ -247,7 +247,7 @@ fn a_single_write_can_ask_to_append() {
 
 #[test]
 fn a_number_that_is_reused_behind_the_library_means_its_new_file() {
-    check(|dir, _| {
+    check_raw(|dir, _| {
         let (path, local) = (dir.join("file"), tempfile::NamedTempFile::new().unwrap());
         let mut fd = OwnedFd::from(create(&path));
         let file = std::mem::ManuallyDrop::new(unsafe { File::from_raw_fd(fd.as_raw_fd()) });
@@ -309,7 +309,7 @@ fn a_signal_handler_can_write_in_the_middle_of_a_write() {
             HANDLED.fetch_add(1, SeqCst);
         }
     }
-    check(|dir, _| {
+    check_raw(|dir, _| {
         let file = create(&dir.join("file"));
         FD.store(file.as_raw_fd(), SeqCst);
         let mut writes = 0;

@@ -10,15 +10,15 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
-use emberfs_channel::{BoardView, Greeting, SOCKET};
+use emberfs_channel::{ControlView, Handshake, SOCKET};
 use emberfs_harness::{Cluster, Signal, send_signal, wait_for};
 use emberfs_types::VolumeId;
 use rustix::fs::{FlockOperation, OFlags, flock};
 use rustix::io::Errno;
 
 use crate::{
-    Child, builder, check, check_alone, check_alone_on, create, errno, in_child, raw_contents,
-    raw_open, served, wait_until_served,
+    Child, LAZY, builder, check, check_alone, check_alone_on, check_alone_raw, check_alone_with,
+    create, errno, in_child, raw_contents, raw_open, served, wait_until_served,
 };
 
 /// A file whose next write is logged without waiting, if the node has a permit out.
@@ -32,11 +32,11 @@ fn primed(path: &Path) -> File {
 fn wait_for_permit(cluster: &Cluster) {
     let config = emberfs_node::Config::load(&cluster.node_dir(1).join("config.toml")).unwrap();
     let socket = UnixStream::connect(config.runtime_dir().join(SOCKET)).unwrap();
-    let (.., board) = wait_for("a greeting", || Greeting::receive(socket.as_fd())).unwrap();
-    let (board, mut file) =
-        (BoardView::map(board.as_fd()).unwrap(), create(&cluster.mount(1).join("probe")));
+    let (.., control) = wait_for("a handshake", || Handshake::receive(socket.as_fd())).unwrap();
+    let (control, mut file) =
+        (ControlView::map(control.as_fd()).unwrap(), create(&cluster.mount(1).join("probe")));
     file.write_all(b"probe").unwrap();
-    wait_for("a permit", || board.permit(VolumeId::ROOT, emberfs_channel::now())).unwrap();
+    wait_for("a permit", || control.permit(VolumeId::ROOT, emberfs_channel::now())).unwrap();
 }
 
 /// Starts no process, whose `exec` would close files on the mount and wait for the daemon.
@@ -78,7 +78,7 @@ fn a_write_under_a_permit_needs_no_daemon_and_outlives_its_process() {
 
 #[test]
 fn a_logged_write_that_dies_with_the_daemon_fences_its_process_on_both_ways() {
-    check_alone(|cluster| {
+    check_alone_raw(|cluster| {
         wait_for_permit(cluster);
         let dir = cluster.mount(1);
         let (mut file, other) = (primed(&dir.join("file")), create(&dir.join("other")));
@@ -95,6 +95,31 @@ fn a_logged_write_that_dies_with_the_daemon_fences_its_process_on_both_ways() {
         assert_eq!(raw_contents(&dir.join("file")), b"synced");
         assert_eq!(raw_contents(&dir.join("other")), b"");
         // It has been told, and may start afresh.
+        primed(&dir.join("afresh"));
+    });
+}
+
+#[test]
+fn a_logged_write_that_dies_with_the_daemon_fences_lazy_descriptors_even_once_upgraded() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        wait_for_permit(cluster);
+        let dir = cluster.mount(1);
+        let (mut file, mut other) = (primed(&dir.join("file")), create(&dir.join("other")));
+        let top = File::open(&dir).unwrap();
+        other.sync_all().unwrap();
+        signal(cluster.pid(1).unwrap(), Signal::STOP);
+        file.write_all(b" lost").unwrap();
+        restart(cluster);
+
+        assert_eq!(errno(other.write_all(b"later")), libc::EIO);
+        assert_eq!(errno(file.write_all(b" later")), libc::EIO);
+        assert_eq!(errno(file.sync_all()), libc::EIO);
+        assert_eq!(errno(top.sync_all()), libc::EIO);
+        in_child(|| {});
+        assert_eq!(rustix::io::write(&other, b"upgraded"), Err(Errno::IO));
+        assert_eq!(rustix::fs::fsync(&top), Err(Errno::IO));
+        assert_eq!(raw_contents(&dir.join("file")), b"synced");
+        assert_eq!(raw_contents(&dir.join("other")), b"");
         primed(&dir.join("afresh"));
     });
 }

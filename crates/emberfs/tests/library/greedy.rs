@@ -8,7 +8,7 @@ use emberfs_channel::SOCKET;
 use rustix::mount::mount_bind;
 
 use crate::privileges::become_nobody;
-use crate::{Child, check_alone, in_child, is_root, served};
+use crate::{Child, check_alone_raw as check_alone, in_child, is_root, served};
 
 #[test]
 fn a_user_that_takes_every_channel_it_can_leaves_some_for_others() {
@@ -23,7 +23,7 @@ fn a_user_that_takes_every_channel_it_can_leaves_some_for_others() {
             let child = Child::fork(|| {
                 become_nobody();
                 let mut sockets = [(); 8].map(|()| UnixStream::connect(&socket).unwrap());
-                // A greeting, or the end of a socket that was refused.
+                // A handshake, or the end of a socket that was refused.
                 for socket in &mut sockets {
                     _ = socket.read(&mut [0]);
                 }

@@ -13,8 +13,8 @@ use std::time::Duration;
 use std::{env, ffi, thread};
 
 use emberfs_channel::{
-    Binding, FileCall, Generation, Greeting, Knock, Mark, Outcome, PathCall, Request, SOCKET, Seal,
-    Sender, Start, post,
+    Attributes, ExecCookie, FileCall, Generation, Handshake, Hints, LockProbe, OpenId, Outcome,
+    PathCall, Probe, Request, SOCKET, Sender, Start, WriteToken, fd_passing,
 };
 use emberfs_harness::{Cluster, wait_for};
 use emberfs_types::{Epoch, FileId, LockMode};
@@ -22,11 +22,13 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rustix::fs::OFlags;
+use rustix::io::Errno;
 use rustix::net::{SendFlags, send};
 
 use crate::privileges::become_nobody;
 use crate::{
-    Child, NOBODY, check_alone, chmod, create, errno, in_child, is_root, raw_contents, raw_open,
+    Child, NOBODY, check_alone_raw as check_alone, chmod, create, errno, in_child, is_root,
+    raw_contents, raw_open,
 };
 
 struct Liar {
@@ -34,7 +36,7 @@ struct Liar {
     channel: u32,
     log: File,
     sender: Sender,
-    mark: Mark,
+    cookie: ExecCookie,
 }
 
 impl Liar {
@@ -42,21 +44,28 @@ impl Liar {
         let greeted = || {
             let socket = UnixStream::connect(&scene.socket).unwrap();
             rustix::net::recv(&socket, &mut [0], rustix::net::RecvFlags::PEEK).unwrap();
-            Greeting::receive(socket.as_fd()).map(|greeting| (socket, greeting))
+            Handshake::receive(socket.as_fd()).map(|handshake| (socket, handshake))
         };
-        let (socket, (Greeting { channel, .. }, log, _)) = wait_for("a channel", greeted).unwrap();
-        let (sender, mark) = (Sender::map(log.as_fd()).unwrap(), Mark::new(channel).unwrap());
-        let liar = Self { socket, channel, sender, log: log.into(), mark };
-        let _ = rustix::fs::stat(liar.name(&scene.mount, Knock::NO_FILE));
+        let (socket, (Handshake { channel, .. }, log, _)) = wait_for("a channel", greeted).unwrap();
+        let (sender, cookie) =
+            (Sender::map(log.as_fd()).unwrap(), ExecCookie::new(channel).unwrap());
+        let liar = Self { socket, channel, sender, log: log.into(), cookie };
+        let _ = rustix::fs::stat(liar.name(&scene.mount));
         liar
     }
 
-    fn name(&self, mount: &Path, binding: Binding) -> PathBuf {
-        mount.join(ffi::OsStr::from_bytes(&Knock { channel: self.channel, binding }.name()))
+    /// The name by which it authenticates itself.
+    fn name(&self, mount: &Path) -> PathBuf {
+        path_of(mount, &[Probe::Authenticate { channel: self.channel }])
     }
 
-    fn knock(&self, fd: impl AsFd, kind: i32, binding: Binding) -> bool {
-        let (start, end) = Knock { channel: self.channel, binding }.range();
+    /// The id under which it registers a descriptor.
+    fn open_id(&self) -> OpenId {
+        LockProbe { channel: self.channel, number: 1 }.open_id()
+    }
+
+    fn register(&self, fd: impl AsFd, kind: i32) -> bool {
+        let (start, end) = LockProbe { channel: self.channel, number: 1 }.range();
         let (l_start, l_len) = (start.cast_signed(), (end - start + 1).cast_signed());
         let lock = libc::flock { l_type: kind as i16, l_whence: 0, l_start, l_len, l_pid: 0 };
         unsafe { libc::syscall(libc::SYS_fcntl, fd.as_fd().as_raw_fd(), libc::F_SETLK, &lock) == 0 }
@@ -77,11 +86,12 @@ impl Liar {
         wait_for("an answer", answered).unwrap()
     }
 
-    fn ticket(&self, path: &str, binding: Binding) -> FileId {
-        let call = PathCall::Open { flags: libc::O_RDONLY, mode: 0, binding, takes_blank: false };
-        match self.ask(Request::Path { start: Start::Mount, call, uid: NOBODY }, path.as_bytes()) {
-            Outcome::Ticket { file, .. } => file,
-            other => panic!("{other:?} in place of a ticket"),
+    fn open(&self, path: &str, flags: i32) -> Option<(FileId, OpenId)> {
+        match self
+            .ask(on_path(Start::Mount, PathCall::Open { flags, mode: 0 }, NOBODY), path.as_bytes())
+        {
+            Outcome::Opened { file, open, .. } => Some((file, open)),
+            _ => None,
         }
     }
 
@@ -89,13 +99,14 @@ impl Liar {
     /// `act` and then writes to `report`.
     fn exec(self, shell: &Path, script: &str, mut report: impl Write, act: impl FnOnce(&Self)) {
         let ((mut ran, stdout), (stdin, _open)) = (io::pipe().unwrap(), io::pipe().unwrap());
-        let Self { socket, channel, log, sender, mark } = self;
-        std::mem::forget(mark);
+        let Self { socket, channel, log, sender, cookie } = self;
+        std::mem::forget(cookie);
         drop(sender);
         Child::fork(|| {
             ran.read_exact(&mut [0]).unwrap();
-            let (sender, mark) = (Sender::map(log.as_fd()).unwrap(), Mark::new(channel).unwrap());
-            act(&Self { socket, channel, log, sender, mark });
+            let (sender, cookie) =
+                (Sender::map(log.as_fd()).unwrap(), ExecCookie::new(channel).unwrap());
+            act(&Self { socket, channel, log, sender, cookie });
             report.write_all(b"refused").unwrap();
         });
         // The child's copy of the socket keeps the channel open.
@@ -104,6 +115,18 @@ impl Liar {
         panic!("{error}");
     }
 }
+
+fn path_of(mount: &Path, names: &[Probe]) -> PathBuf {
+    names
+        .iter()
+        .fold(mount.into(), |path: PathBuf, it| path.join(ffi::OsStr::from_bytes(&it.name())))
+}
+
+fn on_path(start: Start, call: PathCall, uid: u32) -> Request {
+    Request::Path { start, call, hints: Hints { uid, ..Hints::default() } }
+}
+
+const UNLINK: PathCall = PathCall::Remove { directory: false };
 
 /// A secret in a closed directory, and a notice that all may read.
 struct Scene {
@@ -141,12 +164,12 @@ fn nobody_can_make_the_node_wait_by_giving_it_a_descriptor_to_close() {
     check_alone(|cluster| {
         let scene = Scene::set(cluster);
         let (probe, _) = UnixStream::pair().unwrap();
-        if post::refuse_descriptors(probe.as_fd()).is_err() {
+        if fd_passing::refuse_descriptors(probe.as_fd()).is_err() {
             return;
         }
         for name in [SOCKET, "admin.sock", "supervisor.sock"] {
             let socket = UnixStream::connect(scene.socket.with_file_name(name)).unwrap();
-            assert_eq!(errno(post::send(socket.as_fd(), b"x", [probe.as_fd()])), libc::EPERM);
+            assert_eq!(errno(fd_passing::send(socket.as_fd(), b"x", [probe.as_fd()])), libc::EPERM);
         }
     });
 }
@@ -159,11 +182,15 @@ fn forged_requests_reach_nothing_that_the_kernel_would_deny() {
         }
         let scene = Scene::set(cluster);
         let roots = Liar::connect(&scene);
+        let open = on_path(Start::Mount, PathCall::Open { flags: libc::O_RDONLY, mode: 0 }, 0);
+        let Outcome::Opened { file, open, .. } = roots.ask(open, b"vault/secret") else { panic!() };
+        let roots_secret = (file, open);
         let victim = File::options().append(true).open(scene.mount.join("notice")).unwrap();
         in_child(|| {
             become_nobody();
-            let (liar, binding) = (Liar::connect(&scene), Binding(1));
-            let on = |file, call| liar.ask(Request::File { file, binding, call }, b"forged");
+            let liar = Liar::connect(&scene);
+            let open = liar.open_id();
+            let on = |file, call| liar.ask(Request::File { file, open, call }, b"forged");
             let (read, write) = (
                 FileCall::Read { offset: 0, len: 9 },
                 FileCall::Write { offset: Some(0), sync: false },
@@ -171,20 +198,18 @@ fn forged_requests_reach_nothing_that_the_kernel_would_deny() {
             assert_eq!(on(scene.secret, read), Outcome::Unproven);
 
             let notice = raw_open(&scene.mount.join("notice"), OFlags::RDONLY);
-            assert!(!roots.knock(&notice, libc::F_RDLCK, binding), "it is not its channel");
-            assert!(!liar.knock(&notice, libc::F_WRLCK, binding));
-            assert!(liar.knock(&notice, libc::F_RDLCK, binding));
+            assert!(!roots.register(&notice, libc::F_RDLCK), "it is not its channel");
+            assert!(!liar.register(&notice, libc::F_WRLCK));
+            assert!(liar.register(&notice, libc::F_RDLCK));
             assert_eq!(on(scene.notice, read), Outcome::Data(6));
             assert_eq!(on(scene.secret, read), Outcome::Unproven);
-            let lock = FileCall::Lock { mode: LockMode::Exclusive, start: 0, end: 9 };
+            let lock = FileCall::Lock { mode: LockMode::Exclusive, start: 0, end: 9, wait: false };
             for call in [write, FileCall::Truncate { size: 0 }, lock] {
                 assert_eq!(on(scene.notice, call), Outcome::Unproven);
             }
 
             let stat = PathCall::Stat { follow: true };
-            let at = |start, uid, path: &str| {
-                liar.ask(Request::Path { start, call: stat, uid }, path.as_bytes())
-            };
+            let at = |start, uid, path: &str| liar.ask(on_path(start, stat, uid), path.as_bytes());
             assert!(matches!(at(Start::Mount, NOBODY, "notice"), Outcome::Found(..)));
             assert_eq!(at(Start::Mount, 0, "vault/secret"), Outcome::Declined);
             assert_eq!(at(Start::Mount, NOBODY, "vault/secret"), Outcome::Declined);
@@ -193,26 +218,39 @@ fn forged_requests_reach_nothing_that_the_kernel_would_deny() {
             let fd = notice.as_raw_fd().cast_unsigned();
             assert_eq!(at(Start::Descriptor(fd, scene.secret), NOBODY, ""), Outcome::Declined);
 
-            // A ticket saves the walk, and none of the kernel's checks on the file.
-            let call = PathCall::Open {
-                flags: libc::O_RDWR,
-                mode: 0,
-                binding: Binding(2),
-                takes_blank: false,
+            // An open file gives the access that it was opened for, however it is upgraded.
+            assert_eq!(liar.open("notice", libc::O_RDWR), None);
+            assert_eq!(liar.open("notice", libc::O_RDONLY | libc::O_TRUNC), None);
+            let registered = open;
+            let (file, open) = liar.open("notice", libc::O_RDONLY).unwrap();
+            assert_eq!(
+                liar.ask(Request::File { file, open, call: write }, b"x"),
+                Outcome::Unproven
+            );
+            assert_eq!(at(Start::Open(open, scene.vault), NOBODY, "secret"), Outcome::Declined);
+            let upgrade = |names: &[Probe], flags| {
+                rustix::fs::open(path_of(&scene.mount, names), flags, 0.into()).err()
             };
-            let ticket =
-                liar.ask(Request::Path { start: Start::Mount, call, uid: NOBODY }, b"notice");
-            assert!(matches!(ticket, Outcome::Ticket { .. }));
-            let opened =
-                rustix::fs::open(liar.name(&scene.mount, Binding(2)), OFlags::RDWR, 0.into());
-            assert_eq!(opened.err(), Some(rustix::io::Errno::ACCESS));
+            let [own, forged] = [file, scene.secret].map(|file| Probe::Upgrade { file, open });
+            let create = OFlags::CREATE | OFlags::EXCL;
+            assert_eq!(upgrade(&[own], OFlags::RDWR), Some(Errno::ACCESS));
+            assert_eq!(upgrade(&[Probe::Directory, own], OFlags::RDWR | create), Some(Errno::PERM));
+            assert_eq!(upgrade(&[forged], OFlags::RDONLY), Some(Errno::NOENT));
+            assert_eq!(upgrade(&[Probe::Directory, forged], create), Some(Errno::PERM));
+
+            // Another process's open file is of no use, even with its id.
+            let (file, open) = roots_secret;
+            assert_eq!(liar.ask(Request::File { file, open, call: read }, b""), Outcome::Unproven);
+            let stolen = Probe::Upgrade { file, open };
+            assert_eq!(upgrade(&[stolen], OFlags::RDONLY), Some(Errno::NOENT));
+            assert_eq!(upgrade(&[Probe::Directory, stolen], create), Some(Errno::PERM));
 
             let logged = Request::Logged {
                 file: scene.notice,
-                binding,
+                open: registered,
                 offset: 0,
                 epoch: Epoch(1),
-                seal: Seal(0),
+                token: WriteToken(0),
             };
             liar.sender.log(&logged, &[IoSlice::new(b"forged")], Generation(0)).unwrap();
             liar.ring();
@@ -239,18 +277,19 @@ fn copy_shell(path: PathBuf, mode: u32) -> PathBuf {
 const READ: FileCall = FileCall::Read { offset: 0, len: 6 };
 
 #[test]
-fn running_a_program_by_its_ticket_gives_no_right_to_read_it() {
+fn running_a_program_gives_no_right_to_read_it() {
     check_alone(|cluster| {
         if !is_root() {
             return;
         }
-        let (scene, binding) = (Scene::set(cluster), Binding(1));
-        copy_shell(scene.mount.join("program"), 0o711);
+        let scene = Scene::set(cluster);
+        let program = copy_shell(scene.mount.join("program"), 0o711);
+        let file = FileId::from_number(fs::metadata(&program).unwrap().ino());
         assert_refused(|report| {
             let liar = Liar::connect(&scene);
-            let (file, name) = (liar.ticket("program", binding), liar.name(&scene.mount, binding));
-            liar.exec(&name, "true", report, |liar| {
-                let read = Request::File { file, binding, call: READ };
+            assert_eq!(liar.open("program", libc::O_RDONLY), None);
+            liar.exec(&program, "true", report, |liar| {
+                let read = Request::File { file, open: liar.open_id(), call: READ };
                 assert_eq!(liar.ask(read, b""), Outcome::Unproven);
             });
         });
@@ -263,27 +302,27 @@ fn a_set_id_program_lends_nothing_to_a_channel_from_before_it_ran() {
         if !is_root() {
             return;
         }
-        let (scene, binding) = (Scene::set(cluster), Binding(1));
+        let scene = Scene::set(cluster);
         let (shell, closed) =
             (copy_shell(cluster.dir().join("sh"), 0o4755), scene.mount.join("closed"));
         fs::write(&closed, "closed").unwrap();
-        chmod(&closed, 0o600);
+        chmod(&closed, 0o602);
         // The program does no more than look at a name that it is given.
         assert_refused(|report| {
             let liar = Liar::connect(&scene);
-            let script = format!("test -e {}", liar.name(&scene.mount, Knock::NO_FILE).display());
+            let script = format!("test -e {}", liar.name(&scene.mount).display());
             liar.exec(&shell, &script, report, |liar| {
-                let unlink = Request::Path { start: Start::Mount, call: PathCall::Unlink, uid: 0 };
+                let unlink = on_path(Start::Mount, UNLINK, 0);
                 assert_eq!(liar.ask(unlink, b"vault/secret"), Outcome::Declined);
             });
         });
-        // Or it opens a file of its own, for which a ticket lies in wait.
+        // Or it opens a file of its own, while an upgrade of that file lies in wait.
         assert_refused(|report| {
             let liar = Liar::connect(&scene);
-            let file = liar.ticket("closed", binding);
-            rustix::fs::stat(liar.name(&scene.mount, binding)).unwrap();
+            let (file, open) = liar.open("closed", libc::O_WRONLY).unwrap();
+            rustix::fs::stat(path_of(&scene.mount, &[Probe::Upgrade { file, open }])).unwrap();
             liar.exec(&shell, &format!("command exec 3<{}", closed.display()), report, |liar| {
-                let read = Request::File { file, binding, call: READ };
+                let read = Request::File { file, open, call: READ };
                 assert_eq!(liar.ask(read, b""), Outcome::Unproven);
             });
         });
@@ -307,11 +346,11 @@ fn a_program_that_is_run_again_as_root_lends_nothing_to_a_channel_from_its_first
         let sudo = copy_shell(cluster.dir().join("sh"), 0o4755);
         assert_refused(|report| {
             let liar = Liar::connect(&scene);
-            let name = liar.name(&scene.mount, Knock::NO_FILE);
+            let name = liar.name(&scene.mount);
             let (name, program) = (name.display(), program.display());
             let script = format!("export LOOK_AT={name}; exec {program} {THIS} 2>&1 >/dev/null");
             liar.exec(&sudo, &script, report, |liar| {
-                let unlink = Request::Path { start: Start::Mount, call: PathCall::Unlink, uid: 0 };
+                let unlink = on_path(Start::Mount, UNLINK, 0);
                 assert_eq!(liar.ask(unlink, b"vault/secret"), Outcome::Declined);
             });
         });
@@ -325,15 +364,17 @@ fn a_file_that_was_closed_is_out_of_reach_though_another_process_keeps_it_open()
         if !is_root() {
             return;
         }
-        let (scene, binding) = (Scene::set(cluster), Binding(1));
+        let scene = Scene::set(cluster);
         let (file, kept) =
             (scene.secret, raw_open(&scene.mount.join("vault/secret"), OFlags::RDWR));
         in_child(|| {
             let liar = Liar::connect(&scene);
-            assert!(liar.knock(&kept, libc::F_RDLCK, binding));
-            assert!(liar.knock(&kept, libc::F_WRLCK, binding));
-            let on = |call| liar.ask(Request::File { file, binding, call }, b"secret");
-            let Outcome::Written { seal, .. } = on(FileCall::Write { offset: Some(0), sync: true })
+            let open = liar.open_id();
+            assert!(liar.register(&kept, libc::F_RDLCK));
+            assert!(liar.register(&kept, libc::F_WRLCK));
+            let on = |call| liar.ask(Request::File { file, open, call }, b"secret");
+            let Outcome::Written { token, .. } =
+                on(FileCall::Write { offset: Some(0), sync: true })
             else {
                 panic!("it may write a file that it has open");
             };
@@ -341,7 +382,7 @@ fn a_file_that_was_closed_is_out_of_reach_though_another_process_keeps_it_open()
             become_nobody();
 
             assert_eq!(on(READ), Outcome::Unproven);
-            let write = Request::Logged { file, binding, offset: 0, epoch: Epoch(1), seal };
+            let write = Request::Logged { file, open, offset: 0, epoch: Epoch(1), token };
             let log = |it| liar.sender.log(&write, &[IoSlice::new(b"forged")], Generation(it));
             assert!((0..200).any(|generation| log(generation).is_ok()));
             // Its answer shows that the node has taken the write.
@@ -351,21 +392,29 @@ fn a_file_that_was_closed_is_out_of_reach_though_another_process_keeps_it_open()
     });
 }
 
-fn random_request(scene: &Scene, own: FileId, rng: &mut SmallRng) -> (Request, Vec<u8>) {
+fn random_request(
+    scene: &Scene,
+    (own, open): (FileId, OpenId),
+    rng: &mut SmallRng,
+) -> (Request, Vec<u8>) {
     let numbers = [0, 1, 5, 4096, 1 << 40, u64::MAX >> 1, 1 << 63, u64::MAX];
     let [a, b] = [(); 2].map(|()| *numbers.choose(rng).unwrap());
     let files =
         [own, own, own, scene.vault, scene.secret, scene.notice, FileId::from_number(rng.random())];
-    let (file, binding) = (*files.choose(rng).unwrap(), Binding(rng.random_range(0..3)));
+    let (file, open) = (*files.choose(rng).unwrap(), if rng.random() { open } else { OpenId(a) });
     let mode = *[LockMode::Shared, LockMode::Exclusive, LockMode::Unlocked].choose(rng).unwrap();
     let on_file = [
         FileCall::Write { offset: rng.random::<bool>().then_some(a), sync: rng.random() },
         FileCall::Stage { at: b as u32 * u32::from(rng.random::<bool>()), len: a as u32 },
         FileCall::Read { offset: a, len: b as u32 },
         FileCall::Truncate { size: a },
-        FileCall::Lock { mode, start: a, end: b },
+        FileCall::Lock { mode, start: a, end: b, wait: false },
+        FileCall::ReadMore,
+        FileCall::List { after: a },
+        FileCall::Locate { upgrade: rng.random() },
+        FileCall::Allocate { offset: a, len: b, zero: rng.random(), grow: rng.random() },
         FileCall::TestLock { mode, start: a, end: b },
-        FileCall::Flock { mode },
+        FileCall::Flock { mode, wait: false },
         FileCall::Sync,
         FileCall::Stat,
     ];
@@ -374,21 +423,27 @@ fn random_request(scene: &Scene, own: FileId, rng: &mut SmallRng) -> (Request, V
         Start::Mount,
         Start::WorkingDirectory(file),
         Start::Descriptor(a as u32, file),
+        Start::Open(open, file),
     ];
     let ([start, to], follow) = ([(); 2].map(|()| *starts.choose(rng).unwrap()), rng.random());
-    let on_path = [
+    let path_calls = [
         PathCall::Stat { follow },
         PathCall::Access { mask: rng.random(), follow, effective: rng.random() },
         PathCall::ReadLink,
-        PathCall::Open {
-            flags: rng.random(),
-            mode: rng.random(),
-            binding,
-            takes_blank: rng.random(),
+        PathCall::Open { flags: rng.random(), mode: rng.random() },
+        PathCall::Open { flags: rng.random_range(0..3), mode: 0 },
+        PathCall::Enter,
+        PathCall::SetAttributes {
+            attributes: Attributes {
+                mode: Some(rng.random()),
+                uid: rng.random::<bool>().then_some(a as u32),
+                ..Attributes::default()
+            },
+            follow,
         },
         PathCall::MakeDirectory { mode: rng.random() },
         PathCall::Symlink,
-        PathCall::Unlink,
+        PathCall::Remove { directory: rng.random() },
         PathCall::Link { to, follow },
         PathCall::Rename { to, replace: rng.random() },
     ];
@@ -396,38 +451,48 @@ fn random_request(scene: &Scene, own: FileId, rng: &mut SmallRng) -> (Request, V
     let payload =
         (0..rng.random_range(0..6)).flat_map(|_| words.choose(rng).unwrap().bytes()).collect();
     let request = if rng.random() {
-        Request::File { file, binding, call: *on_file.choose(rng).unwrap() }
+        Request::File { file, open, call: *on_file.choose(rng).unwrap() }
     } else {
-        Request::Path { start, call: *on_path.choose(rng).unwrap(), uid: NOBODY }
+        on_path(start, *path_calls.choose(rng).unwrap(), NOBODY)
     };
     (request, payload)
 }
 
-/// Makes random requests, then writes of every shape with a true seal, and then wrecks the log.
+/// Makes random requests, then writes of every shape with a true token, and then wrecks the log.
 fn rampage(scene: &Scene, seed: u64) {
-    let (liar, mut rng, binding) =
-        (Liar::connect(scene), SmallRng::seed_from_u64(seed), Binding(1));
+    let (liar, mut rng) = (Liar::connect(scene), SmallRng::seed_from_u64(seed));
+    let open = liar.open_id();
     let own = raw_open(&scene.mount.join(format!("own-{seed}")), OFlags::RDWR | OFlags::CREATE);
     let file = FileId::from_number(rustix::fs::fstat(&own).unwrap().st_ino);
-    assert!(liar.knock(&own, libc::F_WRLCK, binding) && liar.knock(&own, libc::F_RDLCK, binding));
+    assert!(liar.register(&own, libc::F_WRLCK) && liar.register(&own, libc::F_RDLCK));
     let call = FileCall::Write { offset: Some(0), sync: false };
-    let Outcome::Written { seal, .. } = liar.ask(Request::File { file, binding, call }, b"x")
-    else {
+    let Outcome::Written { token, .. } = liar.ask(Request::File { file, open, call }, b"x") else {
         panic!("it may write its own file");
     };
+    let mut opened = vec![(file, open)];
     for _ in 0..100 {
-        let (request, payload) = random_request(scene, file, &mut rng);
-        if let Outcome::Found(found, _) | Outcome::Ticket { file: found, .. } =
-            liar.ask(request, &payload)
-        {
+        let (request, payload) = random_request(scene, *opened.choose(&mut rng).unwrap(), &mut rng);
+        let outcome = liar.ask(request, &payload);
+        if let Outcome::Found(found, _) | Outcome::Opened { file: found, .. } = outcome {
             assert_ne!(found, scene.secret);
+        }
+        if let Outcome::Opened { file, open, .. } = outcome {
+            opened.push((file, open));
+        }
+        if rng.random_ratio(1, 20) {
+            liar.sender.tell(&Request::Close { open: opened.choose(&mut rng).unwrap().1 }).unwrap();
         }
     }
     for _ in 0..20 {
         let (offset, epoch) =
             (rng.random::<u64>() >> rng.random_range(0..64), Epoch(rng.random_range(0..3)));
-        let write =
-            Request::Logged { file, binding: Binding(rng.random_range(1..3)), offset, epoch, seal };
+        let write = Request::Logged {
+            file,
+            open: OpenId(open.0 + rng.random_range(0..2)),
+            offset,
+            epoch,
+            token,
+        };
         let data = [IoSlice::new(&[7; 300][..rng.random_range(0..300)])];
         (0..200).find(|&generation| liar.sender.log(&write, &data, Generation(generation)).is_ok());
     }

@@ -7,9 +7,8 @@ use std::os::unix::fs::FileExt;
 
 use rustix::io::{ReadWriteFlags, pwritev2};
 
-use crate::{check, raw_contents, wait_until_served};
+use crate::{check_raw as check, raw_contents, wait_until_served};
 
-/// More than it takes to be given blanks.
 const OPENS: usize = 40;
 
 fn raw_sendfile(file: &File, mut offset: u64) -> String {

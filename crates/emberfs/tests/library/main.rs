@@ -2,17 +2,20 @@
 //!
 //! Each test runs in a process of its own that has the library preloaded: this program again.
 //! `std` and `libc` go through its hooks. `rustix` makes raw system calls, which go around them.
+//! A test runs once with lazy descriptors and once with real ones, unless it says which it needs.
 
 #![allow(unsafe_code, clippy::undocumented_unsafe_blocks)]
 
-mod blanks;
 mod descriptors;
 mod faults;
 mod greedy;
 mod hostile;
 mod kernel;
+mod lazy;
 mod paths;
 mod privileges;
+mod programs;
+mod upgraded;
 
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
@@ -36,34 +39,55 @@ fn builder() -> Builder {
     Cluster::builder(env!("CARGO_BIN_EXE_emberfs")).options(["--journal-mb=32", "--cache-mb=32"])
 }
 
-/// Runs the calling test again under `emberfs exec`. Returns whether this is that run.
-fn is_preloaded(mounts: impl FnOnce(&str) -> Vec<PathBuf>) -> bool {
+/// The values of `EMBERFS_DESCRIPTORS` that a test runs under.
+type Descriptors = &'static [&'static str];
+const LAZY: Descriptors = &["lazy"];
+const REAL: Descriptors = &["real"];
+const BOTH: Descriptors = &["lazy", "real"];
+
+/// Runs the calling test again under `emberfs exec`. Returns whether this is such a run.
+fn is_preloaded(kinds: Descriptors, mounts: impl Fn(&str) -> Vec<PathBuf>) -> bool {
     if env::var_os(MOUNTS).is_some() {
         unsafe { env::remove_var("LD_PRELOAD") };
         return true;
     }
     let name = thread::current().name().unwrap().to_owned();
-    let output = Command::new("timeout")
-        .args(["--signal=KILL", "120", env!("CARGO_BIN_EXE_emberfs"), "exec"])
-        .arg(env::current_exe().unwrap())
-        .args(["--exact", &name, "--nocapture", "--test-threads=1"])
-        .env(MOUNTS, env::join_paths(mounts(&name)).unwrap())
-        .output()
-        .unwrap();
-    let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    assert!(printed.contains("test result: ok. 1 passed"), "{}\n{printed}", output.status);
+    for kind in kinds {
+        let output = Command::new("timeout")
+            .args(["--signal=KILL", "120", env!("CARGO_BIN_EXE_emberfs"), "exec"])
+            .arg(env::current_exe().unwrap())
+            .args(["--exact", &name, "--nocapture", "--test-threads=1"])
+            .env(MOUNTS, env::join_paths(mounts(&format!("{name}-{kind}"))).unwrap())
+            .env(emberfs_client::DESCRIPTORS_VARIABLE, kind)
+            .output()
+            .unwrap();
+        let printed =
+            String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        let status = output.status;
+        assert!(printed.contains("test result: ok. 1 passed"), "{kind}: {status}\n{printed}");
+    }
     false
 }
 
 /// Runs a test in an empty directory of the shared cluster, as its primary and another node show it.
 fn check(test: impl FnOnce(&Path, &Path)) {
+    check_with(BOTH, test);
+}
+
+/// The same for a test that makes raw calls on what the library has opened, or changes the process
+/// behind the library's back.
+fn check_raw(test: impl FnOnce(&Path, &Path)) {
+    check_with(REAL, test);
+}
+
+fn check_with(kinds: Descriptors, test: impl FnOnce(&Path, &Path)) {
     static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| open_to_all(builder()));
     let dirs = |name: &str| {
         let dirs = [1, 2].map(|node| CLUSTER.mount(node).join(name.replace("::", "-")));
         fs::create_dir(&dirs[0]).unwrap();
         dirs.into()
     };
-    if is_preloaded(dirs) {
+    if is_preloaded(kinds, dirs) {
         let dirs: Vec<_> = env::split_paths(&env::var_os(MOUNTS).unwrap()).collect();
         test(&dirs[0], &dirs[1]);
     }
@@ -71,11 +95,19 @@ fn check(test: impl FnOnce(&Path, &Path)) {
 
 /// Runs a test that needs a cluster to itself.
 fn check_alone(test: impl FnOnce(&Cluster)) {
-    check_alone_on(builder(), test);
+    check_alone_with(BOTH, builder(), test);
+}
+
+fn check_alone_raw(test: impl FnOnce(&Cluster)) {
+    check_alone_with(REAL, builder(), test);
 }
 
 fn check_alone_on(builder: Builder, test: impl FnOnce(&Cluster)) {
-    if is_preloaded(|_| Vec::new()) {
+    check_alone_with(BOTH, builder, test);
+}
+
+fn check_alone_with(kinds: Descriptors, builder: Builder, test: impl FnOnce(&Cluster)) {
+    if is_preloaded(kinds, |_| Vec::new()) {
         let cluster = open_to_all(builder);
         cluster.wait_until_healthy().unwrap();
         // The library looks for new mounts only now and then.

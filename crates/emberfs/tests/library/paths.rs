@@ -15,7 +15,7 @@ use rustix::mount::{
     MountFlags, MountPropagationFlags, mount, mount_bind, mount_change, mount_remount,
 };
 
-use crate::{NOBODY, check, counts, create, errno, in_child, is_root, served};
+use crate::{NOBODY, check, check_raw, counts, create, errno, in_child, is_root, served};
 
 #[test]
 fn calls_on_names_ask_the_kernel_nothing() {
@@ -39,7 +39,7 @@ fn calls_on_names_ask_the_kernel_nothing() {
 
 #[test]
 fn a_directory_is_synced_without_the_kernel_and_keeps_its_place() {
-    check(|dir, _| {
+    check_raw(|dir, _| {
         fs::create_dir_all(dir.join("box/new")).unwrap();
         let new = File::open(dir.join("box/new")).unwrap();
         served(dir, || new.sync_all().unwrap());
@@ -78,7 +78,7 @@ fn a_path_that_was_just_walked_is_walked_anew_once_a_directory_on_it_has_changed
 
 #[test]
 fn a_new_file_obeys_a_umask_that_was_set_behind_the_library() {
-    check(|dir, _| {
+    check_raw(|dir, _| {
         for umask in [0o022, 0o077, 0o777] {
             rustix::process::umask(Mode::from_bits_retain(umask));
             let file = create(&dir.join(umask.to_string()));

@@ -12,7 +12,8 @@ use rustix::thread::{
 };
 
 use crate::{
-    NOBODY, check, check_alone, chmod, create, errno, in_child, is_root, raw_contents, served,
+    NOBODY, check_alone_raw as check_alone, check_raw as check, chmod, create, errno, in_child,
+    is_root, raw_contents, served,
 };
 
 const ALICE: u32 = 1001;

@@ -2,6 +2,7 @@
 
 mod failover;
 mod routing;
+mod steady;
 
 use std::time::{Duration, Instant};
 

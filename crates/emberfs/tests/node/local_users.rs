@@ -84,7 +84,9 @@ fn no_file_can_be_given_a_reserved_name() {
     let cluster = small_cluster().start().unwrap();
     let (daemon, file) = (cluster.pid(1).unwrap(), cluster.mount(1).join("file"));
     deliver(&file, b"hello").unwrap();
-    for name in [".emberfs-knock-0", ".emberfs-knock-0", ".emberfs-look-1-1"] {
+    for name in
+        [".emberfs-auth0", ".emberfs-auth00000000000000000000000000000000", ".emberfs-look-1-1"]
+    {
         let path = cluster.mount(1).join(name);
         let attempts = [
             fs::write(&path, ""),

@@ -84,7 +84,8 @@ fn waits_in_kernel(task: &Path) -> bool {
         [number, _, command, ..] if number.parse() == Ok(libc::SYS_fcntl) => {
             [libc::F_SETLKW, libc::F_OFD_SETLKW].iter().any(|it| command == format!("{it:#x}"))
         }
-        [number, ..] => number.parse() == Ok(libc::SYS_flock),
+        // The library sleeps in `futex_waitv` only while it waits for a lock.
+        [number, ..] => matches!(number.parse(), Ok(libc::SYS_flock | libc::SYS_futex_waitv)),
         [] => false,
     };
     is_blocking && read("status").contains("S (sleeping)")

@@ -58,6 +58,30 @@ mod preload {
     scenarios!(Preload);
 }
 
+/// The scenarios in which the kind of descriptor matters most.
+macro_rules! descriptor_scenarios {
+    ($way:ident) => {
+        scenarios! { $way:
+            files::a_file_lives_while_any_machine_has_it_open
+            files::a_large_listing_keeps_its_place_while_names_are_removed
+            locks::closing_frees_a_lock_of_each_kind
+            locks::locks_keep_a_counter_exact
+            reference::random_calls_through_three_mounts_match_a_local_file_system
+            sharing::appends_from_three_machines_are_whole_and_in_order
+            suites::fsx_passes_on_another_node
+            suites::pjdfstest_passes_on_the_primary
+        }
+    };
+}
+
+mod real {
+    descriptor_scenarios!(Real);
+}
+
+mod mixed {
+    descriptor_scenarios!(Mixed);
+}
+
 fn errno<T: std::fmt::Debug>(result: std::io::Result<T>) -> i32 {
     result.unwrap_err().raw_os_error().unwrap()
 }

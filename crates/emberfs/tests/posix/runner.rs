@@ -39,14 +39,22 @@ fn needs_own_cluster(test: &str) -> bool {
 pub enum Way {
     Mount,
     Preload,
+    /// The library, with every descriptor upgraded as it is opened.
+    Real,
+    /// The library, with descriptors upgraded at arbitrary calls.
+    Mixed,
 }
 
 impl Way {
     fn environment(self, cluster: &Cluster) -> Vec<(&'static str, OsString)> {
-        match self {
-            Self::Mount => Vec::new(),
-            Self::Preload => vec![("LD_PRELOAD", cluster.preload().unwrap().into())],
-        }
+        let descriptors = match self {
+            Self::Mount => return Vec::new(),
+            Self::Preload => "lazy",
+            Self::Real => "real",
+            Self::Mixed => "mixed",
+        };
+        let preload = cluster.preload().unwrap();
+        vec![("LD_PRELOAD", preload.into()), ("EMBERFS_DESCRIPTORS", descriptors.into())]
     }
 }
 
@@ -105,7 +113,7 @@ fn run_this_test_again(way: Way) {
 
     let output = String::from_utf8_lossy(&fs::read(log).unwrap()).into_owned();
     assert!(output.contains("test result: ok. 1 passed"), "{output}\n{}", cluster.logs());
-    if let Way::Preload = way {
+    if !matches!(way, Way::Mount) {
         assert!(served() > served_before, "the library served no call");
     }
 }

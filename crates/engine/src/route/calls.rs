@@ -14,8 +14,6 @@ use crate::stalls::Wait;
 use crate::writers::{Unconfirmed, Writers};
 use crate::{Config, Shared};
 
-const W_OK: u8 = 2;
-
 impl Route {
     pub fn handle_call<L: Ledger>(
         &mut self,
@@ -35,12 +33,7 @@ impl Route {
                 return shared.answer(id, Ok(Reply::Done));
             }
             // Counted before it is answered, so that the file cannot be reclaimed in between.
-            (&Op::Open { access }, Some(handle)) => {
-                writers.opened(handle, call.file);
-                if access == W_OK {
-                    writers.only_writes(handle, call.file);
-                }
-            }
+            (Op::Open { .. }, Some(handle)) => writers.opened(handle, call.file),
             _ => {}
         }
         self.submit(Some(id), call, role, writers, shared);

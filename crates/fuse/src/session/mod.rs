@@ -10,11 +10,10 @@ mod doubts;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::Path;
-use std::sync::Arc;
 
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Caller, EioCause, Errno, FileId, Instant, Kind, Name, Op,
-    Outdated, Reply, Role, VolumeId,
+    Answer, Arrival, Call, CallId, Caller, EioCause, Errno, FileId, Handle, Instant, Kind, Name,
+    Op, Outdated, Reply, Role, VolumeId,
 };
 use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
@@ -25,7 +24,6 @@ use crate::decode::{Arguments, Decoded, decode, is_writeback, role};
 use crate::device::{Device, DeviceError, Parcel};
 use crate::encode::{Shape, encode};
 use crate::memory::Memory;
-use crate::notifier::{Intake, Notifier};
 use crate::opening::Opening;
 use crate::{FailStop, Handles, Processes, powers, sys};
 
@@ -46,6 +44,15 @@ pub enum Request {
     StatFs(CallId),
 }
 
+/// What a request says beyond its [`Call`].
+#[derive(Clone, Copy, Debug)]
+pub struct Origin {
+    /// The calling thread.
+    pub thread: u32,
+    /// For a request that opens a file, the access that the descriptor will have.
+    pub access: u8,
+}
+
 /// What `statfs` reports.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Space {
@@ -59,7 +66,6 @@ pub struct Space {
 #[derive(Debug)]
 pub struct Session {
     device: Device,
-    intake: Arc<Intake>,
     request: Box<[u8]>,
     reply: Vec<u8>,
     unanswered: Table,
@@ -121,7 +127,7 @@ impl Session {
     pub fn resume(device: OwnedFd) -> io::Result<Self> {
         let device = Device::new(device)?;
         if device.resend()? {
-            Self::reading(device)
+            Ok(Self::reading(device))
         } else {
             Self::resume_without_resending(device.as_fd())
         }
@@ -132,13 +138,12 @@ impl Session {
     pub fn resume_without_resending(device: BorrowedFd) -> io::Result<Self> {
         let own = Device::open()?;
         sys::attach(own.as_fd(), device)?;
-        Device::new(own).and_then(Self::reading)
+        Device::new(own).map(Self::reading)
     }
 
-    fn reading(device: Device) -> io::Result<Self> {
+    fn reading(device: Device) -> Self {
         let unanswered = FxHashMap::default();
-        Ok(Self {
-            intake: Intake::new(device.clone())?.into(),
+        Self {
             device,
             request: Device::buffer(),
             reply: Vec::new(),
@@ -147,7 +152,7 @@ impl Session {
             deferred: Vec::new(),
             parcels: None,
             fail_stop: FailStop::default(),
-        })
+        }
     }
 
     /// Has these programs killed in place of giving them `EIO`.
@@ -193,11 +198,30 @@ impl Session {
         if file == call.file { role } else { Role::None }
     }
 
-    /// Spares a call its watch, if it opens a file and will not read that through the kernel's pages:
-    /// because it only writes, or `is_direct`. Gives its role.
-    pub fn spare_watch(&mut self, id: CallId, is_direct: bool) -> Role {
+    /// What the kernel's request says beyond its call.
+    pub fn origin(&self, id: CallId) -> Origin {
+        let request = &self.unanswered[&id];
+        let access = match &request.awaits {
+            Awaits::Step(opening, _) => opening.access(),
+            _ => libc::R_OK as u8,
+        };
+        Origin { thread: request.tid, access }
+    }
+
+    /// Has an open give the kernel a handle that the engine already has on `file`.
+    pub fn adopt(&mut self, id: CallId, file: FileId, handle: Handle) {
         let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
-        if matches!(&request.awaits, Awaits::Step(opening, _) if is_direct || !opening.reads()) {
+        request.file = file;
+        match &mut request.awaits {
+            Awaits::Step(opening, _) => opening.adopt(handle),
+            awaits => *awaits = Awaits::Reply(Shape::OpenDirectory(handle)),
+        }
+    }
+
+    /// Spares a call its watch, if it opens a file only to write it. Gives its role.
+    pub fn spare_watch(&mut self, id: CallId) -> Role {
+        let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
+        if matches!(&request.awaits, Awaits::Step(opening, _) if !opening.reads()) {
             request.role = Role::Plain;
         }
         request.role
@@ -217,7 +241,7 @@ impl Session {
         handles: &mut Handles,
     ) -> Result<Option<Request>, DeviceError> {
         for _ in 0..SETTLED_MAX {
-            let Some((header, args)) = self.intake.read(&mut self.request)? else { break };
+            let Some((header, args)) = self.device.read(&mut self.request)? else { break };
             match admit(&mut self.unanswered, &mut self.memory, &header, args, processes, handles) {
                 Ok(None) => {}
                 Ok(request) => return Ok(request),
@@ -297,12 +321,6 @@ impl Session {
         None
     }
 
-    /// The way to tell this mount's kernel things. Whoever uses it must also [`Self::receive`] while
-    /// the descriptor that comes with it is readable.
-    pub fn notifier(&self) -> io::Result<(Notifier, BorrowedFd<'_>)> {
-        Ok((Notifier::start(self.intake.clone())?, self.intake.as_fd()))
-    }
-
     /// Tells the kernel of a size that it will not take from the answer itself. Gives the file, if
     /// the answer is to wait until the kernel is right about that.
     fn remember(&mut self, request: &Unanswered, answer: &Answer) -> Option<FileId> {
@@ -310,7 +328,7 @@ impl Session {
         if let (Awaits::Step(opening, _), Role::Remember, &Ok(Reply::Found(file, _))) =
             (awaits, role, answer)
             && opening.reads()
-            && file.volume != VolumeId::BLANKS
+            && file.volume != VolumeId::RESERVED
         {
             self.memory.guard(file, false);
         }
@@ -427,7 +445,7 @@ fn admit(
             let mut call = Call { caller, file, handle, op, arrival: arrival(unique) };
             let mut awaits = Awaits::Reply(shape);
             match &mut call.op {
-                Op::Read { .. } if role == Role::Remember && file.volume != VolumeId::BLANKS => {
+                Op::Read { .. } if role == Role::Remember => {
                     memory.guard(file, true);
                     awaits = Awaits::Pages(call.clone());
                 }

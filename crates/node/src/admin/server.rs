@@ -62,7 +62,7 @@ impl Server {
         _ = fs::remove_file(path);
         let listener = UnixListener::bind(path).map_err(Error::file(path))?;
         listener.set_nonblocking(true)?;
-        _ = emberfs_channel::post::refuse_descriptors(listener.as_fd());
+        _ = emberfs_channel::fd_passing::refuse_descriptors(listener.as_fd());
         fs::set_permissions(path, PermissionsExt::from_mode(0o666)).map_err(Error::file(path))?;
         Ok(Self { listener, clients: VecDeque::new() })
     }

@@ -8,7 +8,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use emberfs_fuse::{Handles, Request, Space};
-use emberfs_types::{Call, CallId, Event};
+use emberfs_types::{Call, CallId, Event, LockMode, Op};
 use rustix::event::{Timespec, epoll};
 
 use super::Common;
@@ -40,11 +40,7 @@ impl Dispatcher {
             match event.data.u64() {
                 token::REQUESTS => self.read_requests()?,
                 token::INVALIDATOR => self.hear_invalidator(),
-                token::EXITS => {
-                    for process in self.common.mount.processes().exited() {
-                        self.common.mailboxes.broadcast(|| Input::Exit(process));
-                    }
-                }
+                token::EXITS => self.post_exits(),
                 _ => self.take_store_events(),
             }
         }
@@ -77,7 +73,19 @@ impl Dispatcher {
         self.common.mailboxes.broadcast(|| Input::Turn);
     }
 
+    fn post_exits(&self) {
+        for process in self.common.mount.processes().exited() {
+            self.common.mailboxes.broadcast(|| Input::Exit(process));
+        }
+    }
+
     fn post_call(&self, id: CallId, call: Call) {
+        // The caller may have waited for a process whose lazy descriptors held the lock.
+        if let Op::Lock { lock, wait: false } | Op::TestLock(lock) = call.op
+            && lock.mode != LockMode::Unlocked
+        {
+            self.post_exits();
+        }
         self.common.mailboxes.owner_of(call.file.volume).post(Input::MountCall(id, call));
     }
 

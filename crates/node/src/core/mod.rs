@@ -29,7 +29,6 @@ use std::thread;
 use emberfs_fuse::Session;
 use emberfs_log::{FileJournal, MappedLedger};
 use emberfs_net::Tls;
-use emberfs_server::opener::Opener;
 use emberfs_types::Instant;
 use tracing::{Span, info};
 
@@ -50,7 +49,6 @@ type Engine = emberfs_engine::Engine<FileJournal, emberfs_rocks::Reader, MappedL
 pub struct Parts {
     pub engine: Engine,
     pub session: Session,
-    pub opener: Option<Opener>,
     pub store: emberfs_rocks::Service,
     pub map: emberfs_map::Service,
     pub move_feed: Herald,
@@ -83,7 +81,7 @@ impl Core {
         let completions = Completions::start(polling::completion_threads(config.polling))?;
         let common = Arc::new(Common { mailboxes, mount, store, completions });
         let [inbox] = inboxes.shards;
-        let shard = Shard::new(config, &common, inbox, parts.engine, parts.tls, parts.opener)?;
+        let shard = Shard::new(config, &common, inbox, parts.engine, parts.tls)?;
         let worker = Worker::new(config.polling, Dispatcher::new(&common)?, vec![shard]);
         let about = About { config: config.clone(), file, started };
         let (map, move_feed, inbox) = (parts.map, parts.move_feed, inboxes.coordinator);

@@ -8,7 +8,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 
-use emberfs_fuse::{Handles, Notifier, Processes, Session};
+use emberfs_fuse::{Handles, Processes, Session};
 use emberfs_types::ShardId;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use tracing::warn;
@@ -46,13 +46,6 @@ impl Mount {
         }
         let (session, processes) = (Mutex::new(session), Mutex::new(processes));
         Ok(Self { epoll, session, processes, handles: Handles::default() })
-    }
-
-    pub fn notifier(&self) -> Result<Notifier, Error> {
-        let session = self.session();
-        let (notifier, backlog) = session.notifier()?;
-        watch(&self.epoll, backlog, token::REQUESTS)?;
-        Ok(notifier)
     }
 
     pub fn session(&self) -> MutexGuard<'_, Session> {

@@ -3,7 +3,7 @@
 use emberfs_channel::now;
 use emberfs_engine::Admitted;
 use emberfs_fuse::Watches;
-use emberfs_server::Server;
+use emberfs_server::{Intercepted, Server};
 use emberfs_types::{Answer, Call, CallId, FileId, Instant, Outdated, Role, VolumeId};
 
 use super::Shard;
@@ -13,14 +13,21 @@ use crate::core::polling::Poller;
 use crate::core::{Engine, mount};
 
 impl Shard {
-    /// The library's auth probes are answered here, and never reach the engine.
+    /// The library's probes are answered here, and never reach the engine.
     pub(super) fn hand_in_from_mount(&mut self, id: CallId, call: Call) {
-        let vetted = self.common.mount.session().vet(id, call, &Watching(&self.engine));
-        let Some(mut call) = vetted else { return };
-        let Some(answer) = self.library.intercept(id, &mut call) else {
-            return self.admit(id, call);
+        let mut session = self.common.mount.session();
+        let Some(mut call) = session.vet(id, call, &Watching(&self.engine)) else { return };
+        let further = match self.library.intercept(id, &mut call, session.origin(id)) {
+            Intercepted::Answered(answer) => session.answer(id, answer),
+            intercepted => {
+                if let Intercepted::Upgrade(handle) = intercepted {
+                    session.adopt(id, call.file, handle);
+                }
+                drop(session);
+                return self.admit(id, call);
+            }
         };
-        let further = self.common.mount.session().answer(id, answer);
+        drop(session);
         // An `open` with `O_CREAT` can take a bounded number of further steps.
         if let Some(next) = further {
             self.hand_in_from_mount(id, next);
@@ -32,6 +39,10 @@ impl Shard {
         let mut had_any = false;
         while let Some((id, call)) = self.library.next_call() {
             self.admit(id, call);
+            had_any = true;
+        }
+        while let Some(id) = self.library.next_interrupt() {
+            self.engine.handle_interrupt(id);
             had_any = true;
         }
         had_any
@@ -62,10 +73,7 @@ impl Shard {
         let mut session = self.common.mount.session();
         match session.role(id, call) {
             // Each of the library's writes would have to be told to the kernel.
-            Role::Remember if self.library.serves(call.caller.process) => {
-                let by_token = call.handle.is_some_and(|handle| self.library.has_bound(handle));
-                session.spare_watch(id, by_token)
-            }
+            Role::Remember if self.library.serves(call.caller.process) => session.spare_watch(id),
             role => role,
         }
     }
@@ -75,7 +83,7 @@ impl Shard {
     pub(super) fn answer(&mut self, id: CallId, answer: Answer) -> bool {
         self.activity.end(id, answer.is_err(), now);
         if Server::owns(id) {
-            self.library.handle_answer(id, answer, |file| self.engine.may_be_read(file));
+            self.library.handle_answer(id, answer);
             false
         } else if VolumeAdmin::owns(id) {
             self.engine.handle_exit(self.volume_admin.finish(id, answer));

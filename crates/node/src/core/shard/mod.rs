@@ -22,7 +22,6 @@ use emberfs_channel::now;
 use emberfs_engine::{Admission, Message, Output};
 use emberfs_fuse::Handles;
 use emberfs_net::{Lane, Net, Settings, Tls};
-use emberfs_server::opener::Opener;
 use emberfs_server::{Server, Tree};
 use emberfs_types::{
     Call, CallId, Event, Instant, JournalMark, NodeId, Outdated, ProcessId, StoreJob, Timestamp,
@@ -106,15 +105,13 @@ impl Shard {
         inbox: Inbox<Input>,
         mut engine: Engine,
         tls: Option<Tls>,
-        opener: Option<Opener>,
     ) -> Result<Self, Error> {
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?);
         let spin = polling::waiters_poll_for(config.polling);
-        let (runtime_dir, kernel) = (config.runtime_dir(), common.mount.notifier()?);
-        let mut library =
-            Server::start(&runtime_dir, &config.mount, spin, config.fail_stop(), kernel, opener)?;
+        let runtime_dir = config.runtime_dir();
+        let mut library = Server::start(&runtime_dir, &config.mount, spin, config.fail_stop())?;
         if !spin.is_zero() {
-            library.allow_tight_polling(polling::tight(engine.journal_mut().is_volatile()));
+            library.allow_busy_polling(polling::tight(engine.journal_mut().is_volatile()));
         }
         epoll::add(&epoll, &library, EventData::new_u64(token::LIBRARY), EventFlags::IN)?;
         for waker in [inbox.as_fd(), engine.journal_mut().wake_fd()] {
@@ -207,7 +204,11 @@ impl Shard {
     }
 
     fn hand_in(&mut self, poller: &mut Poller) -> Result<(), Error> {
-        let tree = Tree { shape: self.engine.shape(), leads: &|volume| self.engine.leads(volume) };
+        let tree = Tree {
+            shape: self.engine.shape(),
+            leads: &|volume| self.engine.leads(volume),
+            path_of: &|volume| Some(self.engine.placement(volume)?.path),
+        };
         let mut has_traffic = self.library.gather(self.now, &mut self.handles, tree);
         self.report_flush()?;
         self.admit_library_calls();
@@ -246,6 +247,7 @@ impl Shard {
             Input::Interrupt(id) => self.engine.handle_interrupt(id),
             Input::Exit(process) => {
                 self.library.handle_exit(process);
+                self.admit_library_calls();
                 self.admission.handle_exit(process);
                 self.hand_in_admitted();
                 self.engine.handle_exit(process);

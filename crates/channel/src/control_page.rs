@@ -1,57 +1,68 @@
-//! What a node tells all its processes at once. They can read it, and the kernel stops them from
-//! doing anything else to it.
+//! The control page: shared memory that a node writes and all its processes read. File seals keep
+//! the processes from changing it.
 //!
 //! ```text
-//!    0 │ asleep 4 │ spin 4 │ processor 4 │ tight 4 │
-//!   64 │ pulse 8  │
+//!    0 │ asleep 4 │ spin 4 │ processor 4 │ busy_poll 4 │
+//!   64 │ heartbeat 8 │
+//!  128 │ a robust mutex that the daemon holds for as long as it lives │
 //! 4096 │ 1024 × permit: volume 8, epoch 8, until 8, spare 8
 //! ```
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use emberfs_types::{Epoch, Instant, VolumeId};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags};
+use rustix::thread::futex::OWNER_DIED;
 use rustix::thread::sched_getcpu;
 
+use crate::liveness;
 use crate::memory::Memory;
 
 const ASLEEP: usize = 0;
 const SPIN: usize = 4;
 const PROCESSOR: usize = 8;
-const TIGHT: usize = 12;
-const PULSE: usize = 64;
+const BUSY_POLL: usize = 12;
+const HEARTBEAT: usize = 64;
+const LIVENESS: usize = 128;
 const PERMITS_START: usize = 4096;
 const PERMITS: usize = 1024;
 const BYTES: usize = PERMITS_START + PERMITS * 32;
 
 fn permit(memory: &Memory, volume: VolumeId) -> [&AtomicU64; 3] {
-    [0, 8, 16].map(|field| memory.u64(PERMITS_START + Board::place(volume) * 32 + field))
+    [0, 8, 16].map(|field| memory.u64(PERMITS_START + ControlPage::place(volume) * 32 + field))
 }
 
 /// The node's end.
 #[derive(Debug)]
-pub struct Board {
+pub struct ControlPage {
     memory: Memory,
     file: OwnedFd,
 }
 
-impl Board {
-    /// A board without permits, that tells waiters to poll for `spin` before they sleep.
+impl ControlPage {
+    /// A page without permits, which tells waiters to poll for `spin` before they sleep. Processes
+    /// take the node for dead once the calling thread has ended.
     pub fn new(spin: Duration) -> io::Result<Self> {
-        let file = memfd_create("emberfs-board", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        let file =
+            memfd_create("emberfs-control", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         ftruncate(&file, BYTES as u64)?;
         let access = ProtFlags::READ | ProtFlags::WRITE;
         let memory = Memory::map(file.as_fd(), BYTES, access, MapFlags::POPULATE)?;
+        // The mutex has a mapping of its own, which must outlive this one.
+        liveness::hold(
+            Memory::map(file.as_fd(), PERMITS_START, access, MapFlags::empty())?,
+            LIVENESS,
+        )?;
         let seals = SealFlags::SHRINK | SealFlags::GROW | SealFlags::FUTURE_WRITE | SealFlags::SEAL;
         fcntl_add_seals(&file, seals)?;
-        let board = Self { memory, file };
-        board.set_spin(spin);
-        Ok(board)
+        let page = Self { memory, file };
+        page.set_spin(spin);
+        Ok(page)
     }
 
     /// Tells waiters how long to poll before they sleep.
@@ -60,8 +71,8 @@ impl Board {
     }
 
     /// Tells waiters for how much of a wait they may keep their processor from other threads.
-    pub fn set_tight(&self, tight: Duration) {
-        self.update(TIGHT, tight.as_nanos().try_into().unwrap_or(u32::MAX));
+    pub fn set_busy_poll(&self, busy_poll: Duration) {
+        self.update(BUSY_POLL, busy_poll.as_nanos().try_into().unwrap_or(u32::MAX));
     }
 
     /// Shows waiters which processor the calling thread is on.
@@ -99,12 +110,12 @@ impl Board {
     }
 
     /// Shows waiters that the node is running.
-    pub fn set_pulse(&self, now: Instant) {
-        self.memory.u64(PULSE).store(now.0, Relaxed);
+    pub fn set_heartbeat(&self, now: Instant) {
+        self.memory.u64(HEARTBEAT).store(now.0, Relaxed);
     }
 }
 
-impl AsFd for Board {
+impl AsFd for ControlPage {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.file.as_fd()
     }
@@ -112,10 +123,10 @@ impl AsFd for Board {
 
 /// A process's end.
 #[derive(Debug)]
-pub struct BoardView(Memory);
+pub struct ControlView(Memory);
 
-impl BoardView {
-    /// Maps a node's board.
+impl ControlView {
+    /// Maps a node's control page.
     pub fn map(file: BorrowedFd) -> io::Result<Self> {
         Memory::map(file, BYTES, ProtFlags::READ, MapFlags::empty()).map(Self)
     }
@@ -145,13 +156,23 @@ impl BoardView {
     }
 
     /// How long to poll without yielding.
-    pub fn tight(&self) -> Duration {
-        Duration::from_nanos(self.0.u32(TIGHT).load(Relaxed).into())
+    pub fn busy_poll(&self) -> Duration {
+        Duration::from_nanos(self.0.u32(BUSY_POLL).load(Relaxed).into())
+    }
+
+    /// Whether the daemon has died.
+    pub fn is_dead(&self) -> bool {
+        self.liveness().load(Relaxed) & OWNER_DIED != 0
+    }
+
+    /// The futex that the kernel marks and wakes when the daemon dies.
+    pub(crate) fn liveness(&self) -> &AtomicU32 {
+        self.0.u32(LIVENESS)
     }
 
     /// When the node was last seen running.
-    pub fn pulse(&self) -> Instant {
-        Instant(self.0.u64(PULSE).load(Relaxed))
+    pub fn heartbeat(&self) -> Instant {
+        Instant(self.0.u64(HEARTBEAT).load(Relaxed))
     }
 }
 
@@ -161,22 +182,22 @@ mod tests {
 
     #[test]
     fn a_permit_covers_one_volume_until_its_time() {
-        let board = Board::new(Duration::ZERO).unwrap();
-        let view = BoardView::map(board.as_fd()).unwrap();
+        let page = ControlPage::new(Duration::ZERO).unwrap();
+        let view = ControlView::map(page.as_fd()).unwrap();
         assert_eq!(view.permit(VolumeId(0), Instant(0)), None);
-        board.set_permit(VolumeId(3), Some((Epoch(7), Instant(100))));
+        page.set_permit(VolumeId(3), Some((Epoch(7), Instant(100))));
         assert_eq!(view.permit(VolumeId(3), Instant(99)), Some(Epoch(7)));
         assert_eq!(view.permit(VolumeId(3), Instant(100)), None);
         assert_eq!(view.permit(VolumeId(3 + PERMITS as u32), Instant(99)), None);
-        board.set_permit(VolumeId(3), None);
+        page.set_permit(VolumeId(3), None);
         assert_eq!(view.permit(VolumeId(3), Instant(99)), None);
     }
 
     #[test]
-    fn a_process_cannot_change_the_board() {
-        let board = Board::new(Duration::ZERO).unwrap();
-        assert!(ftruncate(&board, 0).is_err());
-        assert!(rustix::io::pwrite(&board, b"x", 0).is_err());
-        assert!(Memory::map(board.as_fd(), BYTES, ProtFlags::WRITE, MapFlags::empty()).is_err());
+    fn a_process_cannot_change_the_control_page() {
+        let page = ControlPage::new(Duration::ZERO).unwrap();
+        assert!(ftruncate(&page, 0).is_err());
+        assert!(rustix::io::pwrite(&page, b"x", 0).is_err());
+        assert!(Memory::map(page.as_fd(), BYTES, ProtFlags::WRITE, MapFlags::empty()).is_err());
     }
 }

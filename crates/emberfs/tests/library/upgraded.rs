@@ -1,4 +1,4 @@
-//! A descriptor that was opened ahead of time behaves as any other (R15, R16).
+//! A descriptor that has been upgraded behaves as any other (R15, R16).
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -9,7 +9,6 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
-use emberfs_harness::wait_for;
 use rustix::fs::{Advice, FlockOperation, Mode, OFlags};
 use rustix::fs::{fadvise, fchmod, fcntl_getfl, fcntl_lock, flock, fstat, sendfile, tell};
 use rustix::io::Errno;
@@ -30,19 +29,18 @@ fn update(path: &Path) -> std::io::Result<File> {
     File::options().read(true).write(true).open(path)
 }
 
-fn blank(path: &Path) -> File {
-    blank_by(append, path)
+fn upgraded(path: &Path) -> File {
+    upgraded_by(append, path)
 }
 
-/// Opens a file until that takes no request of the kernel's.
-fn blank_by(open: fn(&Path) -> std::io::Result<File>, path: &Path) -> File {
-    let requests = || counts(path.parent().unwrap(), std::process::id()).kernel_requests;
-    drop(open(path).unwrap());
-    let attempt = || {
-        let (before, file) = (requests(), open(path).unwrap());
-        (requests() == before).then_some(file)
-    };
-    wait_for("an open without the kernel", attempt).unwrap()
+/// Opens a file through the library, and has that upgrade it for `syscall()`.
+fn upgraded_by(open: fn(&Path) -> std::io::Result<File>, path: &Path) -> File {
+    let upgrades = || counts(path.parent().unwrap(), std::process::id()).upgrades;
+    wait_until_served(path.parent().unwrap(), || drop(fs::metadata(path)));
+    let (before, file) = (upgrades(), open(path).unwrap());
+    assert!(unsafe { libc::syscall(libc::SYS_fcntl, file.as_raw_fd(), libc::F_GETFD) } >= 0);
+    assert_eq!(upgrades(), before + 1);
+    file
 }
 
 fn raw_write(file: &File, text: &str) -> u64 {
@@ -51,12 +49,12 @@ fn raw_write(file: &File, text: &str) -> u64 {
 }
 
 #[test]
-fn raw_calls_on_a_blank_reach_its_file_with_the_right_offsets() {
+fn raw_calls_on_an_upgraded_descriptor_reach_its_file_with_the_right_offsets() {
     check(|dir, other| {
         for (dir, name) in [(dir, "near"), (other, "far")] {
             let path = dir.join(name);
             fs::write(&path, "old ").unwrap();
-            let (mut first, second) = (blank(&path), blank(&path));
+            let (mut first, second) = (upgraded(&path), upgraded(&path));
             assert_eq!(raw_write(&first, "a"), 5);
             first.write_all(b"b").unwrap();
             assert_eq!(raw_write(&first, "c"), 7);
@@ -81,10 +79,10 @@ fn raw_calls_on_a_blank_reach_its_file_with_the_right_offsets() {
 }
 
 #[test]
-fn raw_reads_of_a_blank_give_what_another_machine_has_written() {
+fn raw_reads_of_an_upgraded_descriptor_give_what_another_machine_has_written() {
     check(|dir, other| {
         fs::write(dir.join("file"), "old").unwrap();
-        let file = blank_by(update, &dir.join("file"));
+        let file = upgraded_by(update, &dir.join("file"));
         let (access, private) = (ProtFlags::READ, MapFlags::PRIVATE);
         let mapped = unsafe { mmap(std::ptr::null_mut(), 3, access, private, &file, 0) }.unwrap();
         assert_eq!(unsafe { mapped.cast::<[u8; 3]>().read() }, *b"old");
@@ -106,10 +104,10 @@ fn raw_reads_of_a_blank_give_what_another_machine_has_written() {
 }
 
 #[test]
-fn a_blank_goes_through_exec_and_proc_and_outlives_its_name() {
+fn an_upgraded_descriptor_goes_through_exec_and_proc_and_outlives_its_name() {
     check(|dir, _| {
         let path = dir.join("file");
-        let mut file = blank(&path);
+        let mut file = upgraded(&path);
         let script = "printf a; printf b >> /dev/stdout; printf c";
         let mut shell = Command::new(env!("CARGO_BIN_EXE_emberfs"));
         shell.args(["exec", "--", "sh", "-c", script]).stdout(file.try_clone().unwrap());
@@ -121,9 +119,9 @@ fn a_blank_goes_through_exec_and_proc_and_outlives_its_name() {
 }
 
 #[test]
-fn a_raw_close_of_any_copy_of_a_blank_drops_the_lock() {
+fn a_raw_close_of_any_copy_of_an_upgraded_descriptor_drops_the_lock() {
     check(|dir, other| {
-        let file = blank(&dir.join("file"));
+        let file = upgraded(&dir.join("file"));
         let rival = raw_open(&other.join("file"), OFlags::WRONLY);
         let take = || fcntl_lock(&rival, FlockOperation::NonBlockingLockExclusive);
         assert_eq!(unsafe { libc::lockf(file.as_raw_fd(), libc::F_LOCK, 0) }, 0);
@@ -134,9 +132,9 @@ fn a_raw_close_of_any_copy_of_a_blank_drops_the_lock() {
 }
 
 #[test]
-fn a_blank_s_flock_is_one_lock_whichever_way_it_is_taken_and_given_up() {
+fn an_upgraded_descriptor_s_flock_is_one_lock_whichever_way_it_is_taken_and_given_up() {
     check(|dir, other| {
-        let file = blank(&dir.join("file"));
+        let file = upgraded(&dir.join("file"));
         let rival = raw_open(&other.join("file"), OFlags::WRONLY);
         let through_library = |how| assert_eq!(unsafe { libc::flock(file.as_raw_fd(), how) }, 0);
         // Whoever has to wait for a lock gets it from the kernel.
@@ -150,16 +148,8 @@ fn a_blank_s_flock_is_one_lock_whichever_way_it_is_taken_and_given_up() {
 }
 
 #[test]
-fn reading_ahead_on_a_blank_does_not_stop_the_node() {
-    read_ahead_while_appending(blank);
-}
-
-#[test]
-fn reading_ahead_on_a_file_opened_by_ticket_does_not_stop_the_node() {
-    read_ahead_while_appending(|path| {
-        wait_until_served(path.parent().unwrap(), || drop(fs::metadata(path)));
-        append(path).unwrap()
-    });
+fn reading_ahead_on_an_upgraded_descriptor_does_not_stop_the_node() {
+    read_ahead_while_appending(upgraded);
 }
 
 fn read_ahead_while_appending(open: fn(&Path) -> File) {
@@ -188,10 +178,10 @@ fn read_ahead_while_appending(open: fn(&Path) -> File) {
 }
 
 #[test]
-fn a_blank_is_the_lowest_free_descriptor_and_none_is_emfile() {
+fn an_upgraded_descriptor_is_the_lowest_free_descriptor_and_none_is_emfile() {
     check(|dir, _| {
         let path = dir.join("file");
-        let number = blank(&path).as_raw_fd();
+        let number = upgraded(&path).as_raw_fd();
         let lowest = File::open("/dev/null").unwrap().as_raw_fd();
         assert_eq!(number, lowest);
         let limit = Some(lowest.cast_unsigned().into());
@@ -203,7 +193,7 @@ fn a_blank_is_the_lowest_free_descriptor_and_none_is_emfile() {
 }
 
 #[test]
-fn a_blank_gives_a_user_what_the_kernel_would_and_no_more() {
+fn an_upgraded_descriptor_gives_a_user_what_the_kernel_would_and_no_more() {
     check(|dir, _| {
         if !is_root() {
             return;
@@ -218,12 +208,12 @@ fn a_blank_gives_a_user_what_the_kernel_would_and_no_more() {
         }
         in_child(|| {
             assert_eq!(unsafe { libc::setgid(NOBODY) | libc::setuid(NOBODY) }, 0);
-            assert_eq!(fchmod(blank(&own), Mode::from_raw_mode(0o640)), Ok(()));
+            assert_eq!(fchmod(upgraded(&own), Mode::from_raw_mode(0o640)), Ok(()));
             assert_eq!(errno(append(&sealed)), libc::EACCES);
-            drop(blank_by(update, &own));
+            drop(upgraded_by(update, &own));
             chmod(&own, 0o200);
             assert_eq!(errno(update(&own)), libc::EACCES);
-            assert_eq!(fchmod(blank(&shared), Mode::from_raw_mode(0o640)), Err(Errno::PERM));
+            assert_eq!(fchmod(upgraded(&shared), Mode::from_raw_mode(0o640)), Err(Errno::PERM));
         });
     });
 }
@@ -238,7 +228,7 @@ fn a_descriptor_gives_no_say_over_a_file_that_has_been_taken_from_its_owner() {
         fs::write(&path, "").unwrap();
         chown(&path, Some(NOBODY), Some(NOBODY)).unwrap();
         // The kernel hears of the change under neither.
-        let files = [blank(&path).into(), raw_open(&other.join("file"), OFlags::RDONLY)];
+        let files = [upgraded(&path).into(), raw_open(&other.join("file"), OFlags::RDONLY)];
         chown(&path, Some(0), Some(0)).unwrap();
         for has_own_namespace in [false, true] {
             in_child(|| {
@@ -254,7 +244,7 @@ fn a_descriptor_gives_no_say_over_a_file_that_has_been_taken_from_its_owner() {
 }
 
 #[test]
-fn a_forked_child_cannot_copy_its_parent_s_blanks() {
+fn a_forked_child_does_not_keep_its_parent_s_socket() {
     check(|dir, _| {
         let sockets = || {
             let is_socket = |&fd: &i32| {
@@ -263,22 +253,22 @@ fn a_forked_child_cannot_copy_its_parent_s_blanks() {
             };
             (3..1024).filter(is_socket).count()
         };
-        drop(blank(&dir.join("file")));
+        drop(upgraded(&dir.join("file")));
         assert_ne!(sockets(), 0);
         in_child(|| assert_eq!(sockets(), 0));
     });
 }
 
 #[test]
-fn a_blank_keeps_its_file_when_the_daemon_restarts() {
+fn an_upgraded_descriptor_keeps_its_file_when_the_daemon_restarts() {
     check_alone(|cluster| {
         let path = cluster.mount(1).join("file");
-        let mut file = blank(&path);
+        let mut file = upgraded(&path);
         file.write_all(b"one ").and_then(|()| file.sync_all()).unwrap();
         crate::faults::restart(cluster);
         assert_eq!(raw_write(&file, "two "), 8);
         file.write_all(b"three ").unwrap();
-        blank(&path).write_all(b"four").and_then(|()| file.sync_all()).unwrap();
+        upgraded(&path).write_all(b"four").and_then(|()| file.sync_all()).unwrap();
         assert_eq!(raw_contents(&cluster.mount(2).join("file")), b"one two three four");
     });
 }

@@ -1,27 +1,29 @@
-//! Who a process is at this moment, and what it can reach, as the kernel says (R16).
+//! A process's credentials and its view of the mount, as the kernel reports them (R16).
 //!
-//! A knock through the mount shows that the process, as it then was, could reach the mount's top.
-//! That *standing* lasts while nothing that it rested on changes: the process's ids, groups,
-//! capabilities, root directory and mount table. All are checked for every call on a path, after
-//! the call was published, so a privilege that was dropped before it is never used for it.
+//! An authentication probe shows that the process, with the credentials that it then had, could reach
+//! the top of the mount. A call on a path is served only under credentials that have been so probed.
 //!
-//! Nor may a channel *gain* a privilege, so it speaks only for the image that has its [`Mark`].
+//! User and group ids are read from a pidfd for every call, after the call was published. Groups,
+//! capabilities, root directory and mounts can only be read from `/proc`, which costs more than the
+//! rest of a call. They are read when the ids or the library's [`Hints::version`] have changed, and
+//! at least every [`RECHECK_AFTER`].
 //!
-//! Reading `/proc/PID/status` costs more than the rest of such a call, and is the only way to learn
-//! a process's groups. So it is read only for those whose groups both matter and can change.
+//! Nor may a channel *gain* a privilege, so it speaks only for the program that has its
+//! [`ExecCookie`].
 
 use std::io;
 use std::ops::ControlFlow;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
-use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
 
-use emberfs_channel::{Mark, Outcome, Start, mount_table};
-use emberfs_types::{Caller, FileId, ProcessId};
+use emberfs_channel::{ExecCookie, Hints, Outcome, Start, mount_table};
+use emberfs_types::{Caller, FileId, Instant, ProcessId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, fstat, makedev, open, openat, statx};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
-use rustix::thread::{CapabilitySet, capabilities};
+use rustix::thread::CapabilitySet;
 
 use crate::channel::ChannelId;
 use crate::shares::{Shares, Tenant};
@@ -30,15 +32,22 @@ use crate::sys::{self, Ids};
 /// A process that sees this many mounts is declined: reading its table would hold up the core.
 const MOUNTS_MAX: usize = 512;
 
+/// The longest that a change which bypasses the C library can go unnoticed.
+const RECHECK_AFTER: Duration = Duration::from_millis(10);
+/// How many sets of credentials a process can switch between without a further probe.
+const PROBED_MAX: usize = 64;
+
 const FS_UID: usize = 3;
 const FS_GID: usize = 7;
 
 /// What user 0 is assumed to have by the checks that are made in place of the kernel's.
-const ROOT_POWERS: CapabilitySet =
-    CapabilitySet::DAC_OVERRIDE.union(CapabilitySet::FOWNER).union(CapabilitySet::FSETID);
+const ROOT_CAPABILITIES: CapabilitySet = CapabilitySet::DAC_OVERRIDE
+    .union(CapabilitySet::CHOWN)
+    .union(CapabilitySet::FOWNER)
+    .union(CapabilitySet::FSETID);
 
 /// What the node compares a process's view with, and what it may spend on looking.
-pub struct Surroundings {
+pub struct Host {
     /// The `st_dev` of the mount. Its name would not do: anyone can give a mount any name.
     device: u64,
     user_namespace: Option<Spot>,
@@ -47,7 +56,7 @@ pub struct Surroundings {
     pub shares: Shares,
 }
 
-impl Surroundings {
+impl Host {
     pub fn of(mount: &Path) -> io::Result<Self> {
         let namespace = "/proc/self/ns/user";
         Ok(Self {
@@ -96,41 +105,52 @@ struct Identity {
 struct View {
     root: Spot,
     /// The places where the whole mount appears. Empty if one of them is restricted or has another
-    /// mount on it, as a knock does not say through which it came.
+    /// mount on it, as a probe does not say through which it came.
     mounts: Vec<u64>,
     /// The path of the only one.
-    point: Option<Rc<[u8]>>,
+    point: Option<Arc<[u8]>>,
     /// The mounts on the way to them.
     above: Vec<u64>,
 }
 
 /// What a call on a path may assume.
-pub struct Vouched {
+#[derive(Default)]
+pub struct Credentials {
     pub caller: Caller,
-    /// Its real user and group are the caller's.
+    /// The process's real user and group are the caller's.
     pub is_real: bool,
-    /// Known if it was asked for.
+    /// The process's real user is root, with the capabilities that `access` would give it.
+    pub is_really_root: bool,
     pub umask: u16,
     /// Where absolute paths enter the mount.
-    pub point: Option<Rc<[u8]>>,
+    pub point: Option<Arc<[u8]>>,
 }
 
-pub struct Witness {
+/// Credentials with which the process has reached the mount.
+struct Probed {
+    identity: Identity,
+    umask: u16,
+    /// The [`Hints::version`] at the last look at `/proc`, and until when that look holds.
+    version: u32,
+    until: Instant,
+}
+
+/// Finds out who the process of one channel is.
+pub struct Authenticator {
     process: ProcessId,
     channel: ChannelId,
     tenant: Tenant,
-    pid: Pid,
     pidfd: OwnedFd,
     dir: OwnedFd,
     status: OwnedFd,
     timers: OwnedFd,
     /// The view, and a mount table that reports any change since.
     view: Option<(View, OwnedFd)>,
-    /// Who knocked, and whether its ids mean here what they mean to it.
-    standing: Option<(Identity, bool)>,
+    /// The most recently checked comes first.
+    probed: Vec<Probed>,
 }
 
-impl Witness {
+impl Authenticator {
     pub fn new(process: ProcessId, channel: ChannelId, tenant: Tenant) -> Option<Self> {
         let pid = Pid::from_raw(process.pid.cast_signed())?;
         let dir =
@@ -140,106 +160,104 @@ impl Witness {
         let pidfd = pidfd_open(pid, PidfdFlags::empty()).ok()?;
         // If the pid still means this process, it did when the directory was opened.
         (fstat(&pidfd).ok()?.st_ino == process.started).then_some(())?;
-        let (view, standing) = (None, None);
-        Some(Self { process, channel, tenant, pid, pidfd, dir, status, timers, view, standing })
+        let (view, probed) = (None, Vec::new());
+        Some(Self { process, channel, tenant, pidfd, dir, status, timers, view, probed })
     }
 
-    /// Gives standing to a process that has reached the top of the mount as `caller`.
-    pub fn admit(&mut self, caller: &Caller, around: &mut Surroundings) {
-        self.update_view(around);
-        self.standing = self.read_status().and_then(|(identity, _)| {
-            let usual = identity.ids[FS_UID] != 0 || identity.effective.contains(ROOT_POWERS);
-            let knocked = (identity.ids[FS_UID], identity.ids[FS_GID]) == (caller.uid, caller.gid);
-            knocked.then_some((identity, usual && self.is_native(around)))
-        });
-    }
-
-    /// Checks the process's standing, for a thread that says it is `uid`.
-    pub fn vouch(
-        &mut self,
-        uid: u32,
-        umask: bool,
-        around: &mut Surroundings,
-    ) -> Result<Vouched, Outcome> {
-        let known_umask =
-            self.update_view(around).then(|| self.is_unchanged(umask, around)).flatten();
-        let (Some(umask), Some((view, _)), Some((identity, usable))) =
-            (known_umask, &self.view, &self.standing)
-        else {
-            self.standing = None;
-            // A knock is of no use while its mounts cannot be read.
-            return Err(if self.view.is_some() { Outcome::Unproven } else { Outcome::Declined });
-        };
-        let Identity { ids, groups, .. } = identity;
-        // An `exec` takes the mark away before it changes the ids, so it is looked for after them.
-        let is_marked = || Mark::is_among(self.timers.as_fd(), self.channel.0);
-        if !usable || view.mounts.is_empty() || ids[FS_UID] != uid || !is_marked() {
-            return Err(Outcome::Declined);
+    /// Notes that the process has reached the top of the mount as `caller`.
+    pub fn handle_probe(&mut self, caller: &Caller, host: &mut Host) {
+        self.update_view(host);
+        if let Some((identity, umask)) = self.read_status()
+            && (identity.ids[FS_UID], identity.ids[FS_GID]) == (caller.uid, caller.gid)
+        {
+            self.probed.retain(|probed| probed.identity != identity);
+            self.probed.truncate(PROBED_MAX - 1);
+            self.probed.insert(0, Probed { identity, umask, version: 0, until: Instant(0) });
         }
-        let (gid, groups) = (ids[FS_GID], Some(if uid == 0 { Vec::new() } else { groups.clone() }));
-        Ok(Vouched {
+    }
+
+    /// The credentials for a call that was published before `now`.
+    pub fn check(
+        &mut self,
+        hints: Hints,
+        now: Instant,
+        host: &mut Host,
+    ) -> Result<Credentials, Outcome> {
+        let ids = sys::ids(self.pidfd.as_fd()).ok();
+        let latest = self.probed.iter().position(|probed| Some(probed.identity.ids) == ids);
+        let is_fresh = |it: &Probed| it.version == hints.version && now < it.until;
+        let index = match latest.filter(|&index| is_fresh(&self.probed[index])) {
+            Some(index) => index,
+            None => self.recheck(hints.version, now, host).map(|()| 0)?,
+        };
+        let Probed { identity: Identity { ids, groups, permitted, effective }, umask, .. } =
+            &self.probed[index];
+        let (uid, gid) = (ids[FS_UID], ids[FS_GID]);
+        let view = self.view.as_ref().map(|(view, _)| view).filter(|it| !it.mounts.is_empty());
+        let is_usual = uid == hints.uid && (uid != 0 || effective.contains(ROOT_CAPABILITIES));
+        let view = view.filter(|_| is_usual).ok_or(Outcome::Declined)?;
+        let groups = Some(if uid == 0 { Vec::new() } else { groups.clone() });
+        Ok(Credentials {
             caller: Caller { process: self.process, uid, gid, groups },
+            is_really_root: ids[0] == 0 && permitted.contains(ROOT_CAPABILITIES),
             is_real: (ids[0], ids[4]) == (uid, gid),
-            umask,
+            umask: hints.umask.unwrap_or(*umask),
             point: view.point.clone(),
         })
     }
 
-    /// The directory at which a path starts, if the process really holds it.
-    pub fn locate(&self, start: Start, around: &Surroundings) -> Option<FileId> {
+    /// Reads `/proc`, and moves the credentials that the process has now to the front.
+    fn recheck(&mut self, version: u32, now: Instant, host: &mut Host) -> Result<(), Outcome> {
+        self.update_view(host);
+        // In a user namespace of its own, a process's ids and capabilities mean something else.
+        let status = self.read_status().filter(|_| self.view.is_some() && self.is_native(host));
+        // An `exec` deletes the cookie before it changes the ids, so it is looked for after them.
+        let status = status.filter(|_| ExecCookie::is_among(self.timers.as_fd(), self.channel.0));
+        let Some((identity, umask)) = status else {
+            self.probed.clear();
+            return Err(Outcome::Declined);
+        };
+        let index = self.probed.iter().position(|probed| probed.identity == identity);
+        self.probed[..=index.ok_or(Outcome::Unproven)?].rotate_right(1);
+        self.probed[0] = Probed { identity, umask, version, until: now + RECHECK_AFTER };
+        Ok(())
+    }
+
+    /// The file at which a path starts, if the kernel shows that the process holds it.
+    pub fn locate(&self, start: Start, host: &Host) -> Option<FileId> {
         let (spot, claimed) = match start {
             Start::Mount => return Some(FileId::ROOT),
+            Start::Open(..) => return None,
             Start::WorkingDirectory(file) => (Spot::of(&self.dir, c"cwd").ok()?, file),
             Start::Descriptor(fd, file) => (Spot::of(&self.dir, format!("fd/{fd}")).ok()?, file),
         };
-        let ours =
-            spot.device == around.device && self.view.as_ref()?.0.mounts.contains(&spot.mount);
+        let ours = spot.device == host.device && self.view.as_ref()?.0.mounts.contains(&spot.mount);
         (ours && FileId::from_number(spot.inode) == claimed).then_some(claimed)
     }
 
-    /// `Some` if the process is who it was when it knocked: its umask if that is wanted, or else 0.
-    fn is_unchanged(&self, umask: bool, around: &Surroundings) -> Option<u16> {
-        let (known, usable) = self.standing.as_ref()?;
-        let is_root = known.ids[FS_UID] == 0 && *usable;
-        // In a user namespace of its own, root has every capability and none of them counts.
-        if is_root && !self.is_native(around) {
-            return None;
-        }
-        if !umask && (is_root || known.permitted.is_empty()) {
-            // Asked by pid, so it comes before the pidfd shows that the pid is still this process.
-            let powers = || {
-                capabilities(Some(self.pid)).is_ok_and(|sets| sets.effective.contains(ROOT_POWERS))
-            };
-            let powerful = !is_root || powers();
-            if let Ok(ids) = sys::ids(self.pidfd.as_fd()) {
-                return (powerful && ids == known.ids).then_some(0);
-            }
-        }
-        let (identity, umask) = self.read_status()?;
-        (identity == *known).then_some(umask)
+    fn is_native(&self, host: &Host) -> bool {
+        Spot::of(&self.dir, c"ns/user").ok() == host.user_namespace
     }
 
-    fn is_native(&self, around: &Surroundings) -> bool {
-        Spot::of(&self.dir, c"ns/user").ok() == around.user_namespace
-    }
-
-    /// Returns whether the view is as it was. Mounts that come and go elsewhere do not change it.
-    fn update_view(&mut self, around: &mut Surroundings) -> bool {
+    /// Forgets all probes if the view has changed. Mounts that come and go elsewhere do not change it.
+    fn update_view(&mut self, host: &mut Host) {
         let is_current = |(view, table): &(View, OwnedFd)| {
             poll(&mut [PollFd::new(table, PollFlags::PRI)], Some(&Timespec::default())) == Ok(0)
                 && Spot::of(&self.dir, c"root") == Ok(view.root)
         };
         if self.view.as_ref().is_some_and(is_current) {
-            return true;
+            return;
         }
         let old = self.view.take();
         let table = openat(&self.dir, "mountinfo", OFlags::CLOEXEC, Mode::empty());
         // Anyone can fill the table of a namespace of their own, with lines of any length.
-        if let Some(table) = table.ok().filter(|_| self.is_native(around)) {
-            let device = around.device;
-            self.view = around.shares.spend(self.tenant, || self.look(table, device)).flatten();
+        if let Some(table) = table.ok().filter(|_| self.is_native(host)) {
+            let device = host.device;
+            self.view = host.shares.spend(self.tenant, || self.look(table, device)).flatten();
         }
-        matches!((&old, &self.view), (Some((old, _)), Some((new, _))) if old == new)
+        if !matches!((&old, &self.view), (Some((old, _)), Some((new, _))) if old == new) {
+            self.probed.clear();
+        }
     }
 
     /// The kernel lists only the mounts that are beneath the process's root directory.
@@ -248,7 +266,7 @@ impl Witness {
         let (mut ours, mut all, mut plain) = (Vec::new(), Vec::new(), true);
         let mut allowance = MOUNTS_MAX;
         let visit = |line: mount_table::Line| {
-            let point: Rc<[u8]> = line.point.bytes().collect();
+            let point: Arc<[u8]> = line.point.bytes().collect();
             if line.device == device && line.whole {
                 ours.push((line.id, point.clone()));
                 plain &= line.plain;
@@ -301,6 +319,7 @@ fn parse_status(text: &[u8]) -> Option<(Identity, u16)> {
 #[cfg(test)]
 mod tests {
     use rustix::process::{getegid, geteuid, getpid};
+    use rustix::thread::capabilities;
 
     use super::*;
 

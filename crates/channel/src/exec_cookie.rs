@@ -14,12 +14,12 @@ use std::{io, mem, ptr};
 /// The top half of the timer's value. No address has it, so no other timer does.
 const TAG: u64 = 0x7e3b_e4f5 << 32;
 
-/// Vouches for a channel until it is dropped or the process runs another image. No child has it.
+/// Ties a channel to the running program. `exec` removes the cookie, and no child inherits it.
 #[derive(Debug)]
-pub struct Mark(c_int);
+pub struct ExecCookie(c_int);
 
-impl Mark {
-    /// Marks this process. It may set `errno`.
+impl ExecCookie {
+    /// Sets the cookie in this process. It may set `errno`.
     pub fn new(channel: u32) -> io::Result<Self> {
         let mut timer: c_int = 0;
         // SAFETY: all zeros is a valid event, and the kernel only reads it and writes one `int`.
@@ -33,7 +33,7 @@ impl Mark {
         if result == 0 { Ok(Self(timer)) } else { Err(io::Error::last_os_error()) }
     }
 
-    /// Whether a process has the mark, given its open `timers`. Only its newest few are read.
+    /// Whether a process has the cookie, given its open `timers`. Only its newest few are read.
     pub fn is_among(timers: BorrowedFd, channel: u32) -> bool {
         let mut text = [0; 1024];
         let len = rustix::io::pread(timers, &mut text, 0).unwrap_or(0);
@@ -50,7 +50,7 @@ const fn value(channel: u32) -> u64 {
     TAG | channel as u64
 }
 
-impl Drop for Mark {
+impl Drop for ExecCookie {
     fn drop(&mut self) {
         // SAFETY: the call takes only a number.
         unsafe { libc::syscall(libc::SYS_timer_delete, self.0) };
@@ -65,12 +65,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_mark_is_seen_for_its_own_channel_and_for_as_long_as_it_lasts() {
+    fn a_cookie_is_seen_for_its_own_channel_and_for_as_long_as_it_lasts() {
         let timers = File::open("/proc/self/timers").unwrap();
-        let seen = || [7, 8].map(|channel| Mark::is_among(timers.as_fd(), channel));
-        let mark = Mark::new(7).unwrap();
+        let seen = || [7, 8].map(|channel| ExecCookie::is_among(timers.as_fd(), channel));
+        let cookie = ExecCookie::new(7).unwrap();
         assert_eq!(seen(), [true, false]);
-        drop(mark);
+        drop(cookie);
         assert_eq!(seen(), [false, false]);
     }
 }

@@ -1,4 +1,4 @@
-//! The first message on a channel's socket. After it come only blanks, the process sends a byte now
+//! The only message that a node sends on a channel's socket. Afterwards the process sends a byte now
 //! and then as a doorbell, and each side learns from the socket's closing that the other is gone.
 
 use std::io;
@@ -7,17 +7,17 @@ use std::os::fd::{BorrowedFd, OwnedFd};
 use emberfs_types::Instant;
 use rustix::net::RecvFlags;
 
-use crate::post;
+use crate::fd_passing;
 
 /// The name of the socket in a node's runtime directory.
 pub const SOCKET: &str = "channel.sock";
 
 /// Changes with the layout or the protocol. A library of another version uses the mount.
-const VERSION: u16 = 6;
+const VERSION: u16 = 7;
 
-/// What a node says to a process that connects. The process log and the board come with it.
+/// What a node says to a process that connects. The process log and the control page come with it.
 #[derive(Clone, Copy, Debug)]
-pub struct Greeting {
+pub struct Handshake {
     /// The node's name for the channel.
     pub channel: u32,
     /// The process is to kill itself in place of returning `EIO`. A frozen node could not do it.
@@ -26,26 +26,26 @@ pub struct Greeting {
     pub now: Instant,
 }
 
-impl Greeting {
-    /// Sends the greeting without waiting.
-    pub fn send(self, socket: BorrowedFd, log: BorrowedFd, board: BorrowedFd) -> io::Result<()> {
+impl Handshake {
+    /// Sends the handshake without waiting.
+    pub fn send(self, socket: BorrowedFd, log: BorrowedFd, control: BorrowedFd) -> io::Result<()> {
         let bits = u128::from(VERSION)
             | u128::from(self.fail_stop) << 16
             | u128::from(self.channel) << 32
             | u128::from(self.now.0) << 64;
-        post::send(socket, &bits.to_le_bytes(), [log, board])
+        fd_passing::send(socket, &bits.to_le_bytes(), [log, control])
     }
 
-    /// The greeting, the log and the board, if a node of this version has sent them.
+    /// The handshake, the log and the control page, if a node of this version has sent them.
     pub fn receive(socket: BorrowedFd) -> Option<(Self, OwnedFd, OwnedFd)> {
-        let (bytes, [log, board]) =
-            post::receive(socket, RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC)?;
+        let (bytes, [log, control]) =
+            fd_passing::receive(socket, RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC)?;
         let bits = u128::from_le_bytes(bytes);
-        let greeting = Self {
+        let handshake = Self {
             channel: (bits >> 32) as u32,
             fail_stop: bits >> 16 & 1 != 0,
             now: Instant((bits >> 64) as u64),
         };
-        (bits as u16 == VERSION).then_some((greeting, log, board))
+        (bits as u16 == VERSION).then_some((handshake, log, control))
     }
 }

@@ -1,9 +1,9 @@
-//! The directories through which a process's last path led, so that its next need not ask again.
+//! A dentry cache for one channel: the directories through which the process's last path led.
 //!
-//! A delivery makes dozens of calls under one long path, and asking for each name on it was most of
-//! the engine's work. A trail is as good as the engine's own answers while the [`Tree`] is as it was,
-//! the process is who it was, and this node leads the volume at its end (R10). Any volume before that
-//! one is crossed by fixed directories, which are the map's.
+//! A delivery makes dozens of calls under one long path, and looking each name up was most of the
+//! engine's work. The cache is as good as the engine's own answers while the [`Tree`] is unchanged,
+//! the process has the same credentials, and this node leads the volume at the path's end (R10). Any
+//! volume before that one is crossed by fixed directories, which come from the map.
 
 use emberfs_types::{Caller, FileId, Name, VolumeId};
 
@@ -17,18 +17,20 @@ pub struct Tree<'a> {
     pub shape: u64,
     /// Whether this node is a volume's primary, so that no such change is made without it.
     pub leads: &'a dyn Fn(VolumeId) -> bool,
+    /// The path of a volume's top directory, below the mount.
+    pub path_of: &'a dyn Fn(VolumeId) -> Option<String>,
 }
 
 #[derive(Default)]
-pub struct Trail {
+pub struct Dentries {
     shape: u64,
     caller: Caller,
     /// Each name, with the directory that it is in and the one that it leads to.
     steps: Vec<(FileId, Name, FileId)>,
 }
 
-impl Trail {
-    /// Forgets the steps unless they still hold, and readies the trail for a walk that begins now.
+impl Dentries {
+    /// Forgets the steps unless they still hold, and readies the cache for a walk that begins now.
     pub fn renewed(mut self, caller: &Caller, tree: Tree) -> Self {
         let is_led = self.steps.last().is_some_and(|(.., end)| (tree.leads)(end.volume));
         if !is_led || self.shape != tree.shape || self.caller != *caller {

@@ -1,0 +1,122 @@
+//! Probes: requests that a process sends through the mount, so that the kernel identifies it (R16).
+//!
+//! Anything in a process log could be a lie. A FUSE request has been checked by the kernel, and says
+//! who made it. So the library uses reserved names and lock ranges that the node recognises. The
+//! names are in no listing and the ranges are never locked. A probe counts only if it comes from the
+//! process that owns the channel or the open file that it names.
+
+use std::io::Write;
+
+use emberfs_types::FileId;
+
+use crate::OpenId;
+
+const PREFIX: &str = ".emberfs-";
+/// The top half of a lock probe's offset: eight exbibytes into the file.
+const RANGE: u64 = 0x7e3b_e4f5 << 32;
+
+/// A reserved name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the variants explain their fields")]
+pub enum Probe {
+    /// Looked up in the top directory. It shows that the process, with its present credentials, can
+    /// reach the mount.
+    Authenticate { channel: u32 },
+    /// Opened in the top directory, or created in [`Self::Directory`]. It gives a real descriptor for
+    /// a file that the process has opened through its log.
+    Upgrade { file: FileId, open: OpenId },
+    /// An empty directory in the top directory, in which any user may create the other probes. The
+    /// kernel checks no permission on a file that it believes to be new.
+    Directory,
+    /// Created in [`Self::Directory`] and closed. The close tells the node the kernel's token for the
+    /// process as an owner of `fcntl` locks.
+    LockOwner { channel: u32 },
+}
+
+impl Probe {
+    /// The length of every name.
+    pub const LEN: usize = PREFIX.len() + 4 + 32;
+
+    /// The probe as a name.
+    pub fn name(self) -> [u8; Self::LEN] {
+        let (kind, first, second) = match self {
+            Self::Authenticate { channel } => ("auth", channel.into(), 0),
+            Self::Upgrade { file, open } => ("open", file.number(), open.0),
+            Self::Directory => ("temp", 0, 0),
+            Self::LockOwner { channel } => ("lock", channel.into(), 0),
+        };
+        let mut name = [0; _];
+        write!(&mut name[..], "{PREFIX}{kind}{first:016x}{second:016x}").expect("the name fits");
+        name
+    }
+
+    /// The inverse of [`Self::name`].
+    pub fn from_name(name: &[u8]) -> Option<Self> {
+        let rest = name.strip_prefix(PREFIX.as_bytes()).filter(|_| name.len() == Self::LEN)?;
+        let (kind, digits) = rest.split_at(4);
+        let both = u128::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()?;
+        let (first, second) = ((both >> 64) as u64, both as u64);
+        Some(match kind {
+            b"auth" => Self::Authenticate { channel: first.try_into().ok()? },
+            b"open" => Self::Upgrade { file: FileId::from_number(first), open: OpenId(second) },
+            b"temp" => Self::Directory,
+            b"lock" => Self::LockOwner { channel: first.try_into().ok()? },
+            _ => return None,
+        })
+    }
+}
+
+/// A reserved lock range, which registers a real descriptor with a channel. The kernel passes a lock
+/// on only if the descriptor is open for the matching access.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LockProbe {
+    /// The channel, as [`crate::Handshake::channel`] named it.
+    pub channel: u32,
+    /// The process's own number for the registration.
+    pub number: u32,
+}
+
+impl LockProbe {
+    /// The id under which the descriptor is registered.
+    pub const fn open_id(self) -> OpenId {
+        OpenId::registered(self.channel, self.number)
+    }
+
+    /// The first and last byte of the lock.
+    pub fn range(self) -> (u64, u64) {
+        let start = RANGE | u64::from(self.channel);
+        (start, start + u64::from(self.number))
+    }
+
+    /// The inverse of [`Self::range`].
+    pub fn from_range(start: u64, end: u64) -> Option<Self> {
+        let channel = u32::try_from(start.checked_sub(RANGE)?).ok()?;
+        Some(Self { channel, number: end.checked_sub(start)?.try_into().ok()? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use emberfs_types::Lock;
+
+    use super::*;
+
+    #[test]
+    fn probes_are_recognised_and_ordinary_names_and_locks_are_not() {
+        let probe = LockProbe { channel: u32::MAX, number: u32::MAX };
+        let (start, end) = probe.range();
+        assert!(end < Lock::END);
+        assert_eq!(LockProbe::from_range(start, end), Some(probe));
+        assert_eq!(LockProbe::from_range(0, Lock::END), None);
+        assert_eq!(LockProbe::from_range(Lock::END, Lock::END), None);
+        for probe in [
+            Probe::Authenticate { channel: u32::MAX },
+            Probe::Upgrade { file: FileId::from_number(u64::MAX), open: OpenId(u64::MAX) },
+            Probe::Directory,
+            Probe::LockOwner { channel: 0 },
+        ] {
+            assert_eq!(Probe::from_name(&probe.name()), Some(probe));
+        }
+        assert_eq!(Probe::from_name(b".emberfs-auth"), None);
+    }
+}

@@ -1,0 +1,191 @@
+//! The functions of the C library that are never served, and what is upgraded before each.
+//!
+//! If an upgrade fails, the function meets the placeholder and fails too. So does a function that is
+//! missing here.
+
+use std::ffi::{c_char, c_int};
+use std::{ptr, slice};
+
+use emberfs_client::calls;
+use libc::AT_FDCWD;
+
+use crate::hook::{is_plausible, upgrade_at};
+use crate::trampoline::{Arguments, forward};
+
+const fn integer(argument: usize) -> c_int {
+    argument.cast_signed() as c_int
+}
+
+const fn pointer<T>(argument: usize) -> *const T {
+    ptr::with_exposed_provenance(argument)
+}
+
+/// Argument `N` is a descriptor.
+fn descriptor<const N: usize>(arguments: &Arguments) {
+    let _ = calls::upgrade(integer(arguments[N]).max(-1));
+}
+
+/// Argument `N` is a path.
+unsafe fn path<const N: usize>(arguments: &Arguments) {
+    let _ = unsafe { upgrade_at(AT_FDCWD, pointer::<c_char>(arguments[N])) };
+}
+
+/// Argument 0 is a directory, and argument 1 a path from there.
+unsafe fn path_at(arguments: &Arguments) {
+    let _ = unsafe { upgrade_at(integer(arguments[0]), pointer(arguments[1])) };
+}
+
+fn working_directory(_: &Arguments) {
+    let _ = calls::upgrade(AT_FDCWD);
+}
+
+fn everything(_: &Arguments) {
+    calls::upgrade_all();
+}
+
+forward!(descriptor::<0>;
+    fdopen dprintf vdprintf __dprintf_chk __vdprintf_chk fstatfs fstatfs64 fstatvfs fstatvfs64
+    fgetxattr fsetxattr flistxattr fremovexattr syncfs sync_file_range readahead getdirentries
+    getdirentries64);
+forward!(descriptor::<1>; backtrace_symbols_fd);
+forward!(descriptor::<2>; epoll_ctl);
+
+forward!(path::<0>;
+    fopen fopen64 truncate truncate64 statfs statfs64 statvfs statvfs64 mknod mkfifo realpath
+    __realpath_chk canonicalize_file_name getxattr lgetxattr setxattr lsetxattr listxattr llistxattr
+    removexattr lremovexattr mkstemp mkstemp64 mkostemp mkostemp64 mkstemps mkstemps64 mkostemps
+    mkostemps64 mkdtemp mktemp ftok glob glob64 ftw ftw64 nftw nftw64 setmntent catopen swapon
+    swapoff acct utmpname utmpxname updwtmp updwtmpx);
+forward!(path::<1>; inotify_add_watch __xmknod);
+forward!(path_at; mknodat mkfifoat name_to_handle_at futimesat scandirat scandirat64);
+// `dlopen` goes by its caller's address, which the trampoline keeps.
+forward!(working_directory;
+    getcwd __getcwd_chk getwd get_current_dir_name fts_open fts64_open dlopen dlmopen tempnam
+    bindtextdomain);
+
+forward!(everything;
+    _Fork execve execv execvp execvpe execl execlp execle fexecve execveat posix_spawn posix_spawnp
+    posix_spawn_file_actions_init system popen wordexp freopen freopen64 sendmmsg fanotify_mark
+    open_by_handle_at);
+forward!(|_| calls::before_vfork(); vfork);
+forward!(|_| calls::before_thread(); pthread_create thrd_create);
+forward!(|_| { calls::before_thread(); calls::before_vfork(); }; clone);
+// These make their calls later, from threads of the C library's own.
+forward!(|_| calls::use_real_descriptors();
+    aio_read aio_read64 aio_write aio_write64 aio_fsync aio_fsync64 lio_listio lio_listio64);
+
+/// The address of a Unix socket may be a relative path.
+unsafe fn socket_address(arguments: &Arguments) {
+    let address = pointer::<libc::sockaddr_un>(arguments[1]);
+    if calls::has_lazy_files() && is_plausible(address, 3) && integer(arguments[2]) > 2 {
+        let (family, first) = unsafe {
+            ((*address).sun_family, (&raw const (*address).sun_path).cast::<u8>().read())
+        };
+        if c_int::from(family) == libc::AF_UNIX && !matches!(first, b'/' | 0) {
+            working_directory(arguments);
+        }
+    }
+}
+
+forward!(socket_address; bind connect);
+
+/// The descriptors that a message passes to another process.
+unsafe fn passed_descriptors(arguments: &Arguments) {
+    let message = pointer::<libc::msghdr>(arguments[1]);
+    if !calls::has_lazy_files() || !is_plausible(message, size_of::<libc::msghdr>()) {
+        return;
+    }
+    unsafe {
+        let mut next = libc::CMSG_FIRSTHDR(message);
+        while let Some(header) = next.as_ref() {
+            if (header.cmsg_level, header.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_RIGHTS) {
+                let len = header.cmsg_len.min((*message).msg_controllen);
+                let len = len.saturating_sub(libc::CMSG_LEN(0) as usize);
+                for fd in slice::from_raw_parts(libc::CMSG_DATA(next), len).as_chunks().0 {
+                    let _ = calls::upgrade(c_int::from_ne_bytes(*fd).max(-1));
+                }
+            }
+            next = libc::CMSG_NXTHDR(message, next);
+        }
+    }
+}
+
+forward!(passed_descriptors; sendmsg);
+
+unsafe fn polled_descriptors(arguments: &Arguments) {
+    let (polled, len) = (pointer::<libc::pollfd>(arguments[0]), arguments[1]);
+    if calls::has_lazy_files() && len < 1 << 20 && is_plausible(polled, len) {
+        for polled in unsafe { slice::from_raw_parts(polled, len) } {
+            let _ = calls::upgrade(polled.fd.max(-1));
+        }
+    }
+}
+
+forward!(polled_descriptors; poll ppoll __poll_chk __ppoll_chk);
+
+unsafe fn selected_descriptors(arguments: &Arguments) {
+    let sets = arguments[1..4].iter().map(|&set| pointer::<u64>(set));
+    for set in sets.filter(|&set| calls::has_lazy_files() && is_plausible(set, 8)) {
+        let is_set = |&fd: &c_int| {
+            let bit = fd.cast_unsigned() as usize;
+            unsafe { set.add(bit / 64).read() >> (bit % 64) & 1 != 0 }
+        };
+        (0..integer(arguments[0])).filter(is_set).for_each(|fd| _ = calls::upgrade(fd));
+    }
+}
+
+forward!(selected_descriptors; select pselect);
+
+/// `syscall()` upgrades everything, unless the call is one that is known to need less.
+fn system_call(arguments: &Arguments) {
+    let fd = integer(arguments[1]).max(-1);
+    match arguments[0].cast_signed() as libc::c_long {
+        libc::SYS_futex
+        | libc::SYS_futex_waitv
+        | libc::SYS_gettid
+        | libc::SYS_getpid
+        | libc::SYS_getrandom
+        | libc::SYS_getcpu
+        | libc::SYS_membarrier
+        | libc::SYS_clock_gettime
+        | libc::SYS_sched_yield
+        | libc::SYS_sched_getaffinity
+        | libc::SYS_tgkill
+        | libc::SYS_timer_create
+        | libc::SYS_timer_delete
+        | libc::SYS_memfd_create
+        | libc::SYS_pidfd_open
+        | libc::SYS_capget => {}
+        libc::SYS_close => calls::closing(fd),
+        libc::SYS_close_range => {
+            calls::closing_range(arguments[1] as u32..=arguments[2] as u32, arguments[3] as u32);
+        }
+        libc::SYS_fcntl
+        | libc::SYS_fstat
+        | libc::SYS_getdents64
+        | libc::SYS_lseek
+        | libc::SYS_read
+        | libc::SYS_write => _ = calls::upgrade(fd),
+        libc::SYS_clone | libc::SYS_clone3 => {
+            calls::before_thread();
+            calls::before_vfork();
+        }
+        // The library would not hear of what these change, or of the calls that follow.
+        libc::SYS_io_setup
+        | libc::SYS_io_uring_setup
+        | libc::SYS_umask
+        | libc::SYS_capset
+        | libc::SYS_setgroups
+        | libc::SYS_chroot
+        | libc::SYS_pivot_root
+        | libc::SYS_unshare
+        | libc::SYS_setns
+        | libc::SYS_mount
+        | libc::SYS_umount2
+        | libc::SYS_move_mount
+        | libc::SYS_mount_setattr => calls::use_real_descriptors(),
+        _ => calls::upgrade_all(),
+    }
+}
+
+forward!(system_call; syscall);

@@ -1,0 +1,90 @@
+//! Calls on paths.
+
+use std::ffi::{c_char, c_int, c_uint};
+use std::io;
+
+use emberfs_client::Served;
+use emberfs_client::calls::{self, At};
+use libc::{AT_EACCESS, AT_FDCWD, AT_SYMLINK_FOLLOW, AT_SYMLINK_NOFOLLOW, mode_t};
+
+use crate::hook::{at, buffer, count, here, hook, status, string};
+
+type Path = *const c_char;
+
+unsafe fn access_at(dir: c_int, path: Path, mask: c_int, flags: c_int) -> Served<()> {
+    let at =
+        unsafe { at(dir, path) }.filter(|_| flags & !(AT_EACCESS | AT_SYMLINK_NOFOLLOW) == 0)?;
+    calls::access(at, mask, flags & AT_SYMLINK_NOFOLLOW == 0, flags & AT_EACCESS != 0)
+}
+
+hook!(access(path: Path, mask: c_int) -> c_int, needs [(AT_FDCWD, path)],
+    |next| status(|| calls::access(here(path)?, mask, true, false), next));
+hook!(euidaccess | eaccess(path: Path, mask: c_int) -> c_int, needs [(AT_FDCWD, path)],
+    |next| status(|| calls::access(here(path)?, mask, true, true), next));
+hook!(faccessat(dir: c_int, path: Path, mask: c_int, flags: c_int) -> c_int, needs [(dir, path)],
+    |next| status(|| access_at(dir, path, mask, flags), next));
+
+/// The kernel takes the size as an `int`.
+unsafe fn readlink_at(dir: c_int, path: Path, into: *mut c_char, len: usize) -> Served<usize> {
+    c_int::try_from(len).ok()?;
+    unsafe { calls::readlink(at(dir, path)?, buffer(into.cast(), len)?) }
+}
+
+hook!(readlink(path: Path, into: *mut c_char, len: usize) -> isize, needs [(AT_FDCWD, path)],
+    |next| count(|| readlink_at(AT_FDCWD, path, into, len), next));
+hook!(readlinkat(dir: c_int, path: Path, into: *mut c_char, len: usize) -> isize, needs [(dir, path)],
+    |next| count(|| readlink_at(dir, path, into, len), next));
+
+hook!(mkdir(path: Path, mode: mode_t) -> c_int, needs [(AT_FDCWD, path)], |next| status(|| calls::mkdir(here(path)?, mode), next));
+hook!(mkdirat(dir: c_int, path: Path, mode: mode_t) -> c_int, needs [(dir, path)],
+    |next| status(|| calls::mkdir(at(dir, path)?, mode), next));
+
+hook!(symlink(target: Path, path: Path) -> c_int, needs [(AT_FDCWD, path)],
+    |next| status(|| calls::symlink(string(target)?, here(path)?), next));
+hook!(symlinkat(target: Path, dir: c_int, path: Path) -> c_int, needs [(dir, path)],
+    |next| status(|| calls::symlink(string(target)?, at(dir, path)?), next));
+
+hook!(__readlink_chk(path: Path, into: *mut c_char, len: usize, room: usize) -> isize, needs [(AT_FDCWD, path)],
+    |next| count(|| (len <= room).then(|| readlink_at(AT_FDCWD, path, into, len))?, next));
+hook!(__readlinkat_chk(dir: c_int, path: Path, into: *mut c_char, len: usize, room: usize) -> isize,
+    needs [(dir, path)], |next| count(|| (len <= room).then(|| readlink_at(dir, path, into, len))?, next));
+
+hook!(unlink(path: Path) -> c_int, needs [(AT_FDCWD, path)],
+    |next| status(|| calls::remove(here(path)?, false), next));
+hook!(remove(path: Path) -> c_int, needs [(AT_FDCWD, path)],
+    |next| status(|| calls::remove(here(path)?, false), next));
+hook!(rmdir(path: Path) -> c_int, needs [(AT_FDCWD, path)],
+    |next| status(|| calls::remove(here(path)?, true), next));
+hook!(unlinkat(dir: c_int, path: Path, flags: c_int) -> c_int, needs [(dir, path)], |next| status(
+    || calls::remove(at(dir, path).filter(|_| flags & !libc::AT_REMOVEDIR == 0)?, flags != 0), next));
+
+hook!(link(from: Path, to: Path) -> c_int, needs [(AT_FDCWD, from), (AT_FDCWD, to)],
+    |next| status(|| calls::link(here(from)?, here(to)?, false), next));
+hook!(linkat(from_dir: c_int, from: Path, to_dir: c_int, to: Path, flags: c_int) -> c_int, needs [(from_dir, from), (to_dir, to)], |next| {
+    let from = at(from_dir, from).filter(|_| flags & !AT_SYMLINK_FOLLOW == 0);
+    status(|| calls::link(from?, at(to_dir, to)?, flags != 0), next)
+});
+
+/// The kernel refuses to rename a directory that it remembers in another place, until a `stat` has
+/// shown it the new one. The program's own no longer reach it.
+unsafe fn rename_at(names: [(c_int, Path); 2], flags: c_uint, next: impl Fn() -> c_int) -> c_int {
+    let [from, to] = names.map(|(dir, path)| unsafe { at(dir, path) });
+    let served =
+        || calls::rename(from.filter(|_| flags & !libc::RENAME_NOREPLACE == 0)?, to?, flags == 0);
+    status(served, || {
+        let result = next();
+        if result == 0 || io::Error::last_os_error().raw_os_error() != Some(libc::ESTALE) {
+            return result;
+        }
+        for At(dir, path) in [from, to].into_iter().flatten() {
+            let _ = rustix::fs::statat(dir, path, rustix::fs::AtFlags::SYMLINK_NOFOLLOW);
+        }
+        next()
+    })
+}
+
+hook!(rename(from: Path, to: Path) -> c_int, needs [(AT_FDCWD, from), (AT_FDCWD, to)], |next| rename_at([(AT_FDCWD, from), (AT_FDCWD, to)], 0, next));
+hook!(renameat(from_dir: c_int, from: Path, to_dir: c_int, to: Path) -> c_int, needs [(from_dir, from), (to_dir, to)],
+    |next| rename_at([(from_dir, from), (to_dir, to)], 0, next));
+hook!(renameat2(from_dir: c_int, from: Path, to_dir: c_int, to: Path, flags: c_uint) -> c_int, needs [(from_dir, from), (to_dir, to)],
+    |next| rename_at([(from_dir, from), (to_dir, to)], flags, next));

@@ -1,0 +1,45 @@
+//! Changes of the process's credentials, umask, root directory and mounts (R16).
+
+use std::ffi::{c_int, c_uint};
+
+use emberfs_client::calls;
+use libc::mode_t;
+
+use crate::hook::hook;
+
+/// Makes a call that changes what the node must read from `/proc`.
+fn changing(prepare: fn(), next: impl FnOnce() -> c_int) -> c_int {
+    prepare();
+    let result = next();
+    calls::credentials_changed();
+    result
+}
+
+/// Defines functions that have at most five integer arguments, which are passed on unseen.
+macro_rules! changes_credentials {
+    ($prepare:expr; $($name:ident)|+) => {
+        hook!($($name)|+(a: usize, b: usize, c: usize, d: usize, e: usize) -> c_int,
+            |next| changing($prepare, next));
+    };
+}
+
+// The node reads user and group ids for every call, so `seteuid` and `setegid` need no hook.
+changes_credentials!(|| {}; setgroups | initgroups);
+changes_credentials!(calls::upgrade_directories; setuid | setreuid | setresuid | capset);
+// After these the mount may be out of reach, and an upgrade with it.
+changes_credentials!(calls::upgrade_all;
+    chroot | pivot_root | setns | mount | umount | umount2 | move_mount | mount_setattr);
+// Threads may then differ in their umask and working directory, or even in their descriptors.
+changes_credentials!(calls::use_real_descriptors; unshare);
+
+// These change one thread alone.
+hook!(setfsuid | setfsgid(id: c_uint) -> c_int, |next| {
+    calls::leave_paths_to_kernel();
+    next()
+});
+
+hook!(umask(mask: mode_t) -> c_int, |next| {
+    let old = next();
+    calls::umask_changed(mask);
+    old
+});

@@ -1,0 +1,190 @@
+//! `sendfile`, `splice` and `copy_file_range`, as reads and writes.
+//!
+//! The kernel would answer these from its page cache without asking the node. Served like this, they
+//! are as fresh as `read`.
+
+use std::ffi::{c_int, c_uint};
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::BorrowedFd;
+
+use emberfs_client::{Served, calls};
+use emberfs_types::Errno;
+use libc::off_t;
+use rustix::fs::{FileType, OFlags, fstat};
+
+use crate::hook::{count, descriptor, hook, is_plausible};
+
+const STEP: usize = 32 << 10;
+
+/// One end of a transfer. A null `offset` means the descriptor's own.
+#[derive(Clone, Copy)]
+struct End {
+    fd: c_int,
+    offset: *mut off_t,
+}
+
+fn checked(result: isize) -> Result<usize, Errno> {
+    usize::try_from(result)
+        .map_err(|_| Errno(io::Error::last_os_error().raw_os_error().unwrap_or(0)))
+}
+
+/// The type of a file, without a request to the node.
+fn kind(fd: BorrowedFd) -> Option<FileType> {
+    match calls::is_lazy_directory(std::os::fd::AsRawFd::as_raw_fd(&fd)) {
+        Some(true) => Some(FileType::Directory),
+        _ if calls::is_on_mount(fd) => Some(FileType::RegularFile),
+        _ => Some(FileType::from_raw_mode(fstat(fd).ok()?.st_mode)),
+    }
+}
+
+impl End {
+    /// `None` for what the kernel would refuse.
+    unsafe fn new(fd: c_int, offset: *mut off_t) -> Option<Self> {
+        let is_valid = offset.is_null() || (is_plausible(offset, 8) && unsafe { *offset } >= 0);
+        (fd >= 0 && is_valid).then_some(Self { fd, offset })
+    }
+
+    fn flags(self) -> OFlags {
+        OFlags::from_bits_retain(unsafe { libc::fcntl(self.fd, libc::F_GETFL) }.cast_unsigned())
+    }
+
+    unsafe fn position(self) -> off_t {
+        unsafe {
+            self.offset.as_ref().copied().unwrap_or_else(|| libc::lseek(self.fd, 0, libc::SEEK_CUR))
+        }
+    }
+
+    unsafe fn advance(self, len: usize) {
+        match unsafe { self.offset.as_mut() } {
+            Some(offset) => *offset += len.cast_signed() as off_t,
+            None => _ = unsafe { libc::lseek(self.fd, len.cast_signed() as off_t, libc::SEEK_CUR) },
+        }
+    }
+
+    unsafe fn write(self, data: *const u8, len: usize) -> Result<usize, Errno> {
+        if self.offset.is_null() {
+            return checked(unsafe { libc::write(self.fd, data.cast(), len) });
+        }
+        checked(unsafe { libc::pwrite(self.fd, data.cast(), len, *self.offset) })
+            .inspect(|&len| unsafe { self.advance(len) })
+    }
+}
+
+/// How much a pipe takes without making its writer wait, in whole pages.
+fn room_in_pipe(fd: c_int) -> usize {
+    let (page, mut used) = (libc::PIPE_BUF, 0);
+    let size = unsafe {
+        libc::ioctl(fd, libc::FIONREAD, &raw mut used);
+        libc::fcntl(fd, libc::F_GETPIPE_SZ)
+    };
+    let [size, used] = [size, used].map(|bytes: c_int| usize::try_from(bytes).unwrap_or(0));
+    // What is in the pipe may begin in the middle of a page.
+    size.saturating_sub(if used == 0 { 0 } else { used.next_multiple_of(page) + page })
+}
+
+fn is_ready(fd: c_int, events: i16) -> bool {
+    unsafe { libc::poll(&mut libc::pollfd { fd, events, revents: 0 }, 1, 0) != 0 }
+}
+
+/// Copies from a regular file until `len` bytes are done, the file ends, or a write falls short.
+#[inline(never)]
+unsafe fn copy(from: End, to: End, mut len: usize, waits: bool) -> Served<usize> {
+    if kind(descriptor(to.fd)?)? == FileType::Fifo {
+        if !waits && !is_ready(to.fd, libc::POLLOUT) {
+            return Some(Err(Errno::EAGAIN));
+        }
+        len = len.min(room_in_pipe(to.fd).max(libc::PIPE_BUF));
+    }
+    let mut buffer = MaybeUninit::<[u8; STEP]>::uninit();
+    let (buffer, mut done) = (buffer.as_mut_ptr().cast::<u8>(), 0);
+    while done < len {
+        let wanted = STEP.min(len - done);
+        let found =
+            checked(unsafe { libc::pread(from.fd, buffer.cast(), wanted, from.position()) });
+        match found
+            .and_then(|found| if found == 0 { Ok(0) } else { unsafe { to.write(buffer, found) } })
+        {
+            Err(errno) if done == 0 => return Some(Err(errno)),
+            Err(_) => break,
+            Ok(written) => {
+                unsafe { from.advance(written) };
+                done += written;
+                if written < wanted {
+                    break;
+                }
+            }
+        }
+    }
+    Some(Ok(done))
+}
+
+/// Both ends, if the transfer concerns a mount and the target can be written where it is told to.
+unsafe fn ends(from: (c_int, *mut off_t), to: (c_int, *mut off_t)) -> Option<(End, End)> {
+    let (from, to) = unsafe { (End::new(from.0, from.1)?, End::new(to.0, to.1)?) };
+    let is_ours =
+        calls::is_on_mount(descriptor(from.fd)?) || calls::is_on_mount(descriptor(to.fd)?);
+    let is_writable = |flags: OFlags| {
+        flags & OFlags::ACCMODE != OFlags::RDONLY
+            && (!flags.contains(OFlags::APPEND)
+                || descriptor(to.fd).and_then(kind) == Some(FileType::Fifo))
+    };
+    (is_ours && is_writable(to.flags())).then_some((from, to))
+}
+
+fn kinds(from: End, to: End) -> Option<[FileType; 2]> {
+    Some([kind(descriptor(from.fd)?)?, kind(descriptor(to.fd)?)?])
+}
+
+unsafe fn send_file(to: c_int, from: c_int, offset: *mut off_t, len: usize) -> Served<usize> {
+    let (from, to) = unsafe { ends((from, offset), (to, std::ptr::null_mut())) }?;
+    (kinds(from, to)?[0] == FileType::RegularFile).then(|| unsafe { copy(from, to, len, true) })?
+}
+
+hook!(sendfile | sendfile64(to: c_int, from: c_int, offset: *mut off_t, len: usize) -> isize, needs [from, to],
+    |next| count(|| send_file(to, from, offset, len), next));
+
+unsafe fn splice_ends((from, to): (End, End), len: usize, flags: c_uint) -> Served<usize> {
+    let waits = flags & libc::SPLICE_F_NONBLOCK == 0;
+    match kinds(from, to)? {
+        [FileType::RegularFile, FileType::Fifo] if to.offset.is_null() => unsafe {
+            copy(from, to, len, waits)
+        },
+        [FileType::Fifo, FileType::RegularFile] if from.offset.is_null() => {
+            if !waits && !is_ready(from.fd, libc::POLLIN) {
+                return Some(Err(Errno::EAGAIN));
+            }
+            let mut buffer = MaybeUninit::<[u8; STEP]>::uninit();
+            let found =
+                checked(unsafe { libc::read(from.fd, buffer.as_mut_ptr().cast(), STEP.min(len)) });
+            Some(found.and_then(|found| unsafe { to.write(buffer.as_ptr().cast(), found) }))
+        }
+        _ => None,
+    }
+}
+
+hook!(splice(
+    from: c_int, from_offset: *mut off_t, to: c_int, to_offset: *mut off_t, len: usize, flags: c_uint
+) -> isize, needs [from, to],
+    |next| count(|| splice_ends(ends((from, from_offset), (to, to_offset))?, len, flags), next));
+
+unsafe fn copy_range((from, to): (End, End), len: usize) -> Served<usize> {
+    (kinds(from, to)? == [FileType::RegularFile; 2]).then_some(())?;
+    let describe = |end: End| unsafe {
+        let mut stat = MaybeUninit::<libc::stat>::uninit();
+        (libc::fstat(end.fd, stat.as_mut_ptr()) == 0).then(|| stat.assume_init())
+    };
+    let (source, target) = (describe(from)?, describe(to)?);
+    let (start, destination) = unsafe { (from.position(), to.position()) };
+    let len = len.min(usize::try_from(source.st_size - start).unwrap_or(0));
+    let is_same = (source.st_dev, source.st_ino) == (target.st_dev, target.st_ino);
+    if is_same && start.abs_diff(destination) < len as u64 {
+        return Some(Err(Errno::EINVAL));
+    }
+    unsafe { copy(from, to, len, true) }
+}
+
+hook!(copy_file_range(
+    from: c_int, from_offset: *mut off_t, to: c_int, to_offset: *mut off_t, len: usize, flags: c_uint
+) -> isize, needs [from, to], |next| count(
+    || copy_range(ends((from, from_offset), (to, to_offset)).filter(|_| flags == 0)?, len), next));
