@@ -122,6 +122,8 @@ pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::
     options.set_max_compaction_bytes(4 * sizes.segment);
     // Removing much at once leaves runs of tombstones, which slow scans and hold space.
     options.add_compact_on_deletion_collector_factory(1024, 768, 0.5);
+    // Tables reach the disk in the same small steps as segments do.
+    options.set_writable_file_max_buffer_size(crate::writeback::STEP);
     options.set_bytes_per_sync(crate::writeback::STEP);
     options.set_avoid_unnecessary_blocking_io(true);
 

@@ -21,6 +21,7 @@ use rocksdb::properties::{self, PropName};
 use rocksdb::{DB, DBRawIterator, ErrorKind, ReadOptions, WriteBatch, WriteOptions};
 
 use crate::config::{Config, Sizes, index_options};
+use crate::freeing::HeldTables;
 use crate::glance::InMemory;
 use crate::segments::{Pin, Segments, Usage};
 use crate::{OpenError, lock, summary, sys};
@@ -39,6 +40,7 @@ struct Open {
     segments: Segments,
     segment_bytes: u64,
     table: Mutex<Table>,
+    held_tables: Mutex<HeldTables>,
     /// Set when a read has had to step over many tombstones.
     cluttered: AtomicBool,
 }
@@ -96,6 +98,7 @@ impl Disk {
             segments,
             segment_bytes: sizes.segment,
             table,
+            held_tables: Mutex::default(),
             cluttered: false.into(),
         })))
     }
@@ -121,6 +124,14 @@ impl Disk {
 
     pub(crate) fn segments(&self) -> &Segments {
         &self.0.segments
+    }
+
+    /// Gradually frees the tables that compactions have replaced, unless space is tight.
+    pub(crate) fn free_old_tables(&self, is_tight: bool) {
+        let mut tables = lock(&self.0.held_tables);
+        if is_tight || tables.refresh(self.0.index.path()).is_err() {
+            tables.release();
+        }
     }
 
     /// The segments that are no longer appended to.

@@ -16,9 +16,7 @@ use crate::{Config, lock};
 
 pub const TICK: Duration = Duration::from_millis(250);
 
-/// How much is deleted at a time unless space is tight, and how often. Checkpoints wait while the file
-/// system frees blocks, and writers wait for checkpoints. This keeps up with any burst.
-const REAP_MAX: u64 = 64 << 20;
+/// How soon to go on while segments wait to be deleted.
 const REAP_EVERY: Duration = Duration::from_millis(100);
 
 /// How long an empty segment waits for a checkpoint to come by itself, unless space is tight.
@@ -54,7 +52,8 @@ pub fn keep_house(shared: &Shared) -> bool {
     let disk = &shared.disk;
     count_reclaimable(shared);
     let tight = lock(&shared.gauge).is_tight();
-    disk.segments().reap(if tight { u64::MAX } else { REAP_MAX });
+    disk.segments().reap(tight);
+    disk.free_old_tables(tight);
     count_reclaimable(shared);
     let usage = disk.usage();
     let index = disk.figure(properties::TOTAL_SST_FILES_SIZE);

@@ -12,6 +12,7 @@
 mod cleaner;
 mod config;
 mod disk;
+mod freeing;
 mod glance;
 mod janitor;
 mod lanes;

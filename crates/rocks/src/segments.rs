@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, IoSlice, IoSliceMut};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
@@ -22,14 +22,15 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::{ReadWriteFlags, preadv2};
 use serde::{Deserialize, Serialize};
 
+use crate::freeing::free_gradually;
 use crate::lock;
 use crate::writeback::Writeback;
 
 /// How many segments are kept open for reading.
 const OPEN_MAX: usize = 256;
 
-/// How much of a deleted segment is freed at a time.
-const REMOVAL_STEP: u64 = 4 << 20;
+/// How much is deleted at a time unless space is tight.
+const REAP_MAX: u64 = 64 << 20;
 
 /// About how much is written at a time, which takes some 70 µs.
 const PIECE: usize = 128 << 10;
@@ -178,8 +179,10 @@ impl Segments {
         lock(&self.retired).len() as u64
     }
 
-    /// Deletes about so many bytes of the retired segments that no view can reach.
-    pub fn reap(&self, mut bytes: u64) {
+    /// Deletes the retired segments that no view can reach: all of them if space is tight, and
+    /// otherwise about `REAP_MAX` bytes.
+    pub fn reap(&self, is_tight: bool) {
+        let mut bytes = if is_tight { u64::MAX } else { REAP_MAX };
         let unpinned = || lock(&self.retired).pop_front_if(|(pin, _)| pin.strong_count() == 0);
         while bytes > 0
             && let Some((_, segment)) = unpinned()
@@ -187,7 +190,7 @@ impl Segments {
             let path = self.path(segment);
             bytes = bytes.saturating_sub(fs::metadata(&path).map_or(0, |file| file.len()));
             self.open.remove(&segment);
-            if let Err(error) = remove_in_steps(&path) {
+            if let Err(error) = remove(&path, is_tight) {
                 tracing::warn!(segment, %error, "cannot delete an empty segment");
             }
         }
@@ -198,21 +201,11 @@ impl Segments {
     }
 }
 
-/// A file system may discard the blocks that it frees, and the journal's flush would wait for that.
-/// So they are freed a few at a time, and the disk is left alone for as long again.
-fn remove_in_steps(path: &Path) -> io::Result<()> {
+/// Deletes a segment. Unless the room is needed `at_once`, its blocks are freed gradually.
+fn remove(path: &Path, at_once: bool) -> io::Result<()> {
     let file = File::options().write(true).open(path)?;
     fs::remove_file(path)?;
-    let found = file.metadata()?;
-    // A backup may have given it another name.
-    let mut len = if found.nlink() == 0 { found.len() } else { 0 };
-    while len > REMOVAL_STEP {
-        let began = Instant::now();
-        len -= REMOVAL_STEP;
-        file.set_len(len)?;
-        std::thread::sleep(began.elapsed());
-    }
-    Ok(())
+    if at_once { Ok(()) } else { free_gradually(&file) }
 }
 
 /// To note the time of a read, the kernel may wait for its own journal. Only a file's owner may
