@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use emberfs_types::{
     Create, Errno, FileId, Handle, InodeId, Kind, Lock, LockMode, LockOwner, Name, Op, RenameMode,
-    Role, SetAttr, SetTime, Timestamp, Write,
+    SetAttr, SetTime, Timestamp, Write,
 };
 use zerocopy::FromBytes;
 
@@ -49,26 +49,6 @@ impl<'a> Arguments<'a> {
     fn handle(&mut self) -> Result<Handle, Errno> {
         self.take().map(Handle)
     }
-}
-
-/// What a request has to do with the kernel's memory, and the offset that it names.
-pub fn role(opcode: u32, mut args: Arguments) -> (Role, u64) {
-    let io = match opcode {
-        opcode::OPEN | opcode::CREATE => return (Role::Remember, 0),
-        opcode::READ | opcode::WRITE => args.take::<abi::IoIn>().unwrap_or_default(),
-        _ => return (Role::Plain, 0),
-    };
-    let role = match opcode {
-        opcode::READ if io.io_flags & abi::READ_LOCKOWNER == 0 => Role::Remember,
-        opcode::WRITE if io.flags & libc::O_APPEND == 0 => Role::MayAppend,
-        _ => Role::Plain,
-    };
-    (role, io.offset)
-}
-
-/// Whether a write carries a page that was modified through a shared mapping.
-pub fn is_writeback(mut args: Arguments) -> bool {
-    args.take().is_ok_and(|write: abi::IoIn| write.io_flags & abi::WRITE_CACHE != 0)
 }
 
 /// Decodes a request about `file`. What emberfs does not offer gives `ENOSYS`, upon which the

@@ -31,13 +31,13 @@ pub struct Device(Arc<OwnedFd>);
 /// A reply that has yet to be given to the kernel, which wakes the caller. Any thread can do that.
 #[derive(Debug)]
 #[must_use = "the caller waits for ever unless it is delivered"]
-pub struct Parcel {
+pub struct PendingReply {
     device: Device,
     unique: u64,
     body: Result<Vec<u8>, Errno>,
 }
 
-impl Parcel {
+impl PendingReply {
     /// Ends the request.
     pub fn deliver(self) {
         self.device.reply(self.unique, self.body.as_deref().map_err(|&errno| errno));
@@ -90,8 +90,8 @@ impl Device {
     }
 
     /// What [`Self::reply`] would do, for later.
-    pub fn wrap(&self, unique: u64, body: Result<&[u8], Errno>) -> Parcel {
-        Parcel { device: self.clone(), unique, body: body.map(<[u8]>::to_vec) }
+    pub fn wrap(&self, unique: u64, body: Result<&[u8], Errno>) -> PendingReply {
+        PendingReply { device: self.clone(), unique, body: body.map(<[u8]>::to_vec) }
     }
 
     /// Has the kernel queue again whatever was read and not answered. False if it is too old to.

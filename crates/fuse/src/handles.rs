@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use emberfs_types::Handle;
 
-use crate::guards::now;
+use crate::sys::now;
 
 /// Gives out the handles of one machine, for both ways in.
 ///

@@ -26,7 +26,7 @@ const FEATURES: u64 = feature::POSIX_LOCKS
     | feature::PARALLEL_DIROPS
     | feature::HANDLE_KILLPRIV_V2
     // This concerns the pages behind mappings, which are all that the kernel caches. They are not
-    // read in the background, so that killing their reader unlocks them for the warden.
+    // read in the background, so that killing their reader unlocks them for the invalidator.
     | feature::AUTO_INVAL_DATA;
 
 /// How a mount is made.

@@ -52,8 +52,8 @@ pub enum Error {
     Map(#[from] emberfs_map::Error),
     #[error("the daemon could not start ({0}): its reason is logged above")]
     DaemonFailed(ExitStatus),
-    #[error("the mount cannot go on without its warden: {0}")]
-    Warden(io::Error),
+    #[error("the mount cannot go on without its invalidator: {0}")]
+    Invalidator(io::Error),
     #[error("the system refused: {0}")]
     System(#[from] io::Error),
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! supervisor ── holds /dev/fuse; starts the daemon, and fails calls while it stays down
-//!   ├─ warden ── makes the kernel forget, and ends the mount when the supervisor is gone
+//!   ├─ invalidator ── makes the kernel forget, and ends the mount when the supervisor is gone
 //!   └─ daemon
 //!        engine thread ── the engine, the mount, the peers, the journal: the whole commit path
 //!        coordinator ── the map, operators' requests, moves and repairs
@@ -41,12 +41,12 @@ pub use error::Error;
 /// Runs a node until SIGINT or SIGTERM.
 ///
 /// The daemon is this same program, run again with the same arguments, so it must come here again.
-/// There this function does not return. So is the warden.
+/// There this function does not return. So is the invalidator.
 pub fn run(config: &Path) -> Result<(), Error> {
     match daemon::supervisor() {
         Some(supervisor) => daemon::main(config, supervisor),
-        None if std::env::var_os(supervisor::WARDEN_VARIABLE).is_some() => {
-            supervisor::warden(&Config::load(config)?)
+        None if std::env::var_os(supervisor::INVALIDATOR_VARIABLE).is_some() => {
+            supervisor::invalidator(&Config::load(config)?)
         }
         None => supervisor::main(config),
     }

@@ -11,7 +11,7 @@ use std::process::{Child, ExitStatus};
 use std::time::{Duration, Instant};
 use std::{env, fs, io};
 
-use emberfs_fuse::{DeviceError, Options, Outage, Processes, Tether};
+use emberfs_fuse::{DeviceError, InvalidatorProcess, Options, Outage, Processes};
 use emberfs_log::MappedLedger;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -23,8 +23,8 @@ use crate::daemon::{self, Exit};
 use crate::process::{StopSignals, again, start_logging};
 use crate::{Config, Error, dirs, mount_point, mounts};
 
-/// Is set in the environment of a supervisor's warden.
-pub const WARDEN_VARIABLE: &str = "EMBERFS_WARDEN";
+/// Is set in the environment of a supervisor's invalidator.
+pub const INVALIDATOR_VARIABLE: &str = "EMBERFS_INVALIDATOR";
 
 /// How long calls wait for a daemon that is down.
 const GRACE: Duration = Duration::from_secs(3);
@@ -58,18 +58,18 @@ fn claim_and_supervise(config: &Config) -> Result<(), Error> {
     let outcome = mount_and_supervise(config, &signals);
     // One that the operator chose may hold files that are not ours. After a daemon's death, a process
     // log may hold a write that is lost.
-    let is_orderly = !matches!(outcome, Err(Error::DaemonFailed(_) | Error::Warden(_)));
+    let is_orderly = !matches!(outcome, Err(Error::DaemonFailed(_) | Error::Invalidator(_)));
     if config.runtime_dir.is_none() && is_orderly && !keep_ledger(config) {
         _ = fs::remove_dir_all(config.runtime_dir());
     }
     outcome
 }
 
-/// The warden's process. Signals to stop are for the supervisor, which it must outlast.
-pub fn warden(config: &Config) -> Result<(), Error> {
+/// The invalidator's process. Signals to stop are for the supervisor, which it must outlast.
+pub fn invalidator(config: &Config) -> Result<(), Error> {
     let _log = start_logging(config.log_format);
     let _signals = StopSignals::catch()?;
-    emberfs_fuse::be_warden(&config.mount, &config.runtime_dir()).map_err(Error::Warden)
+    emberfs_fuse::run_invalidator(&config.mount, &config.runtime_dir()).map_err(Error::Invalidator)
 }
 
 /// Readies the ledger for another mount. Returns whether that needs it: processes outlive mounts, and
@@ -96,21 +96,22 @@ fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Err
     let source = config.runtime_dir().to_string_lossy().into_owned();
     let program = env::current_exe()?;
     let options = Options { source, shared_mappings: config.shared_mappings };
-    // Its supervisor is gone. If its warden was killed in a wait, it would hang whoever touched it.
+    // Its supervisor is gone. If its invalidator was killed in a wait, it would hang whoever touched it.
     if let Some(old) = mounts::all()?.iter().find(|it| it.runtime_dir == config.runtime_dir()) {
         _ = emberfs_fuse::unmount(&old.point);
     }
     mount_point::deny_access(&config.mount);
     let device = emberfs_fuse::mount(&config.mount, &options)?;
-    let mut warden = again(&program);
-    warden.arg0("emberfs-warden").env(WARDEN_VARIABLE, "");
-    let warden = Tether::start(warden, device.as_fd()).map_err(Error::Warden)?;
+    let mut invalidator = again(&program);
+    invalidator.arg0("emberfs-invalidator").env(INVALIDATOR_VARIABLE, "");
+    let invalidator =
+        InvalidatorProcess::start(invalidator, device.as_fd()).map_err(Error::Invalidator)?;
     info!(mount = %config.mount.display(), "mounted");
 
     let now = Instant::now();
     let state = State::Down { since: now, restart: Some(now), outage: None };
     let mut supervisor =
-        Supervisor { config, program, device, warden, state, starts: 0, deaths: 0 };
+        Supervisor { config, program, device, invalidator, state, starts: 0, deaths: 0 };
     let outcome = supervisor.run(signals, &mut server);
     let stopped = supervisor.stop();
     // After a fault the dead mount stays, or the bare directory would pass for an empty file system.
@@ -127,7 +128,7 @@ struct Supervisor<'a> {
     /// Remembered by name, so that a restart runs a version that has been installed since.
     program: PathBuf,
     device: OwnedFd,
-    warden: Tether,
+    invalidator: InvalidatorProcess,
     state: State,
     starts: u64,
     /// How many daemons in a row have died young.
@@ -147,8 +148,11 @@ impl Supervisor<'_> {
                 return Ok(());
             }
             // Only it knew which files have pages, so none of them could be trusted again (R10).
-            if wait_until(&mut [PollFd::new(&self.warden, PollFlags::IN)], Some(Instant::now()))? {
-                return Err(Error::Warden(io::Error::other("it has died")));
+            if wait_until(
+                &mut [PollFd::new(&self.invalidator, PollFlags::IN)],
+                Some(Instant::now()),
+            )? {
+                return Err(Error::Invalidator(io::Error::other("it has died")));
             }
             self.tend()?;
             server.serve(|request| self.handle(&request));
@@ -164,7 +168,7 @@ impl Supervisor<'_> {
             }
         };
         let mut fds = server.poll_fds();
-        let ours = watched.into_iter().chain([signals.as_fd(), self.warden.as_fd()]);
+        let ours = watched.into_iter().chain([signals.as_fd(), self.invalidator.as_fd()]);
         fds.extend(ours.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
         wait_until(&mut fds, deadline).map(drop)
     }

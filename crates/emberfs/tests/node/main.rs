@@ -4,11 +4,11 @@ mod bad_input;
 mod capacity;
 mod damage;
 mod fuzz;
+mod invalidator;
 mod local_users;
 mod moves;
 mod restart;
 mod sick_disks;
-mod warden;
 
 use std::fs;
 

@@ -301,7 +301,7 @@ fn calls_that_go_by_the_kernels_size_wait_out_a_takeover() {
         scope.spawn(|| assert_eq!(sendfile(&sent, 0).unwrap().trim_end_matches('!'), "saved"));
         scope.spawn(|| assert!((5..=6).contains(&sought.seek(SeekFrom::End(0)).unwrap())));
         thread::sleep(LEASE_TERM / 4);
-        // One that begins on a blind file writes nothing, and costs the descriptor nothing.
+        // One that begins on a poisoned file writes nothing, and costs the descriptor nothing.
         if let failed @ Err(_) = appended.write(b"!") {
             assert_eio(failed);
             assert_eq!(read(&appended).unwrap(), "saved");
@@ -312,7 +312,7 @@ fn calls_that_go_by_the_kernels_size_wait_out_a_takeover() {
 }
 
 #[test]
-fn a_page_that_waits_out_a_blind_spell_does_not_pass_its_padding_for_an_append() {
+fn a_page_that_waits_while_its_file_is_poisoned_does_not_pass_its_padding_for_an_append() {
     let cluster = cluster(3);
     let (file, other) = (open(&cluster, 2), open(&cluster, 1));
     // The writes of a lock's holder do not wait for the watcher.
@@ -389,7 +389,7 @@ fn no_page_of_thousands_of_files_outlasts_a_frozen_daemon() {
 
 /// Each is looked up for the new primary, and those lookups wait for an order that comes after them.
 #[test]
-fn a_node_with_more_open_files_than_its_warden_has_threads_gets_through_a_takeover() {
+fn a_node_with_more_open_files_than_its_invalidator_has_threads_gets_through_a_takeover() {
     let cluster = cluster(4);
     let (_others, file) = (crowd(&cluster, 4), inbox(&cluster, 4).unwrap());
     cluster.kill(1).unwrap();

@@ -133,7 +133,7 @@ pub(crate) struct Primary {
     leases: LeaseTable,
     watches: BTreeMap<InodeId, Watched>,
     /// The nodes that may have watches and have not named them, and until when each is waited for.
-    strangers: BTreeMap<NodeId, Instant>,
+    grace_periods: BTreeMap<NodeId, Instant>,
     withdrawal: Option<Withdrawal>,
     locks: LockTable<(NodeId, Ticket)>,
     lock_waits: BTreeMap<(NodeId, Ticket), LockWait>,
@@ -185,7 +185,7 @@ impl Primary {
             held_count: 0,
             leases: LeaseTable::default(),
             watches: BTreeMap::new(),
-            strangers: BTreeMap::new(),
+            grace_periods: BTreeMap::new(),
             withdrawal: None,
             locks: LockTable::default(),
             lock_waits: BTreeMap::new(),
@@ -222,7 +222,7 @@ impl Primary {
         let moved = Response::Moved { primary: env.shared.config.node };
         for (&node, session) in &this.sessions {
             if session.is_noted_watcher && fallen != Some(node) {
-                this.strangers.insert(node, now + LEASE_TERM);
+                this.grace_periods.insert(node, now + LEASE_TERM);
             }
             this.respond(node, moved.clone(), env.shared);
         }
@@ -334,7 +334,7 @@ impl Primary {
     pub fn tick<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         let now = env.shared.now;
         self.expire_sessions(env);
-        self.expire_strangers(env.shared);
+        self.expire_grace_periods(env.shared);
         self.reap(env);
         self.drop_stale_pieces(env);
         if now >= self.chores_at {

@@ -258,7 +258,7 @@ impl Primary {
             earlier => {
                 let keeps_orphans = earlier.is_some_and(|session| session.keeps_orphans);
                 if let Some(earlier) = earlier.filter(|_| self.is_watcher(node)) {
-                    self.strangers.entry(node).or_insert(earlier.expires);
+                    self.grace_periods.entry(node).or_insert(earlier.expires);
                 }
                 if !self.end_session(node, env) || !self.has_reserve(0, env) {
                     return self.queue_opening(node, (attempt, replaces), env.shared);
@@ -295,7 +295,7 @@ impl Primary {
         self.is_staying() || self.note_watcher(node, true, env)
     }
 
-    /// Tells a successor which nodes to wait for: the strangers, and all watchers if the lease is to
+    /// Tells a successor which nodes to wait for: those in a grace period, and all watchers if the lease is to
     /// be given up early. Returns false if the journal has no room.
     pub(super) fn note_watchers<J: Journal, S>(
         &mut self,
@@ -304,7 +304,8 @@ impl Primary {
     ) -> bool {
         let nodes: Vec<_> = self.sessions.keys().copied().collect();
         nodes.into_iter().all(|node| {
-            let awaited = self.strangers.contains_key(&node) || is_leaving && self.is_watcher(node);
+            let awaited =
+                self.grace_periods.contains_key(&node) || is_leaving && self.is_watcher(node);
             self.note_watcher(node, awaited, env)
         })
     }

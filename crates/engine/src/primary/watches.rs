@@ -7,7 +7,7 @@
 //! author does not wait is waited for by the next fsync or lock instead.
 //!
 //! Watches are not in the stream. A route names its own to each new primary, and in each new session.
-//! Until then its node is a *stranger*, which counts as watching every file. A handover notes in the
+//! Until then its node is in a *grace period*, and counts as watching every file. A handover notes in the
 //! stream which nodes watch at all. A takeover need not: no watch outlasts the volume lease.
 
 use std::collections::BTreeMap;
@@ -111,13 +111,13 @@ impl Primary {
 
     /// Whether a node watches any file, or may.
     pub(super) fn is_watcher(&self, node: NodeId) -> bool {
-        self.strangers.contains_key(&node)
+        self.grace_periods.contains_key(&node)
             || self.watches.values().any(|it| it.by.contains_key(&node))
     }
 
-    /// Gives up on the strangers whose watches have run out.
-    pub(super) fn expire_strangers(&mut self, shared: &mut Shared) {
-        for (node, until) in self.strangers.clone() {
+    /// Ends the grace periods of nodes whose watches have run out.
+    pub(super) fn expire_grace_periods(&mut self, shared: &mut Shared) {
+        for (node, until) in self.grace_periods.clone() {
             if until <= shared.now {
                 self.stop_awaiting(node, shared);
             } else {
@@ -127,7 +127,7 @@ impl Primary {
     }
 
     fn stop_awaiting(&mut self, node: NodeId, shared: &mut Shared) {
-        if self.strangers.remove(&node).is_some() {
+        if self.grace_periods.remove(&node).is_some() {
             for inode in self.watches.keys().copied().collect::<Vec<_>>() {
                 self.release_waiting(inode, shared);
             }
@@ -240,16 +240,16 @@ impl Primary {
     /// The changes that the watchers must know of before a call is answered, if they do not yet.
     /// It is asked before the call's own record is appended.
     pub(super) fn awaited_by(&self, job: &Job) -> Option<Awaited> {
-        let (watched, has_strangers) =
-            (self.watches.get(&job.ask.inode), !self.strangers.is_empty());
+        let (watched, has_grace_periods) =
+            (self.watches.get(&job.ask.inode), !self.grace_periods.is_empty());
         let lags = |&needs: &Awaited| {
-            (has_strangers && needs.only.is_none()) || watched.is_some_and(|it| it.lags(needs))
+            (has_grace_periods && needs.only.is_none()) || watched.is_some_and(|it| it.lags(needs))
         };
         let told = |only| Some(Awaited { upto: self.told, only }).filter(lags);
         match &job.ask.op {
             // Never delay a write that is already acknowledged: later calls queue behind it.
             _ if job.ask.told => None,
-            op if self.outdates_a_kernel(job) || (has_strangers && op.changes_contents()) => {
+            op if self.outdates_a_kernel(job) || (has_grace_periods && op.changes_contents()) => {
                 Some(Awaited { upto: self.last.next(), only: None })
             }
             Op::Lock { lock, .. } if lock.mode == LockMode::Unlocked => None,
@@ -277,7 +277,7 @@ impl Primary {
         let watched = self.watches.get_mut(&inode).expect("the caller found it");
         let all = std::mem::take(&mut watched.waiting).into_iter();
         let (waiting, free): (_, Vec<_>) = all.partition(|Waiting { needs, .. }| {
-            watched.lags(*needs) || (needs.only.is_none() && !self.strangers.is_empty())
+            watched.lags(*needs) || (needs.only.is_none() && !self.grace_periods.is_empty())
         });
         watched.waiting = waiting;
         if watched.by.is_empty() && watched.waiting.is_empty() {

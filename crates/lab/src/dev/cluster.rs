@@ -198,7 +198,7 @@ fn clear_processes(layout: &Layout, node: NodeId) -> Result<()> {
     for _ in 0..2 {
         let processes = Process::all(layout, node);
         processes.iter().try_for_each(|process| process.signal(Signal::KILL))?;
-        // A warden may be unable to die until the mount has gone.
+        // An invalidator may be unable to die until the mount has gone.
         for _ in mounts::all()?.iter().filter(|mount| mount.point == point) {
             let advice = || format!("cannot unmount {0}; try `umount -l {0}`", point.display());
             emberfs_fuse::unmount(&point).with_context(advice)?;

@@ -20,7 +20,7 @@ use rustix::process::{self, Pid, PidfdFlags, Signal};
 use super::Layout;
 use emberfs::blueprint::Blueprint;
 
-/// A supervisor, a warden or a daemon.
+/// A supervisor, an invalidator or a daemon.
 pub struct Process {
     pid: Pid,
     fd: OwnedFd,

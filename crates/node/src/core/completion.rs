@@ -26,7 +26,7 @@ const SPIN: Duration = Duration::from_millis(2);
 
 /// An answer whose last step is to wake the caller.
 pub enum Reply {
-    Mount(emberfs_fuse::Parcel),
+    Mount(emberfs_fuse::PendingReply),
     Library(emberfs_channel::Wakeup),
 }
 

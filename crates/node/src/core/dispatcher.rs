@@ -66,7 +66,7 @@ impl Dispatcher {
 
     fn hear_invalidator(&self) {
         let mut session = self.common.mount.session();
-        while let Some((id, call)) = session.hear_warden() {
+        while let Some((id, call)) = session.poll_invalidator() {
             self.post_call(id, call);
         }
         mount::report_invalidations(&mut session, &self.common.mailboxes);

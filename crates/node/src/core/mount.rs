@@ -40,7 +40,7 @@ impl Mount {
         let (epoll, processes) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, Processes::new()?);
         watch(&epoll, session.as_fd(), token::REQUESTS)?;
         watch(&epoll, processes.as_fd(), token::EXITS)?;
-        match session.call_warden(runtime_dir) {
+        match session.page_cache().connect(runtime_dir) {
             Ok(invalidator) => watch(&epoll, invalidator, token::INVALIDATOR)?,
             Err(error) => warn!("pages may go stale until the supervisor is restarted: {error}"),
         }
@@ -75,10 +75,10 @@ impl AsFd for Mount {
 /// Tells the shards which invalidations the kernel has taken in. Call it after beginning one, and
 /// after hearing from the invalidator.
 pub fn report_invalidations(session: &mut Session, mailboxes: &Mailboxes) {
-    while let Some(outdated) = session.pop_refreshed() {
+    while let Some(outdated) = session.page_cache().pop_invalidated() {
         mailboxes.owner_of(outdated.file.volume).post(Input::Refreshed(outdated));
     }
-    while let Some(id) = session.pop_raised() {
+    while let Some(id) = session.page_cache().pop_raised() {
         mailboxes.shard(ShardId::FIRST).post(Input::Raised(id));
     }
 }

@@ -16,7 +16,7 @@ impl Shard {
     /// The library's probes are answered here, and never reach the engine.
     pub(super) fn hand_in_from_mount(&mut self, id: CallId, call: Call) {
         let mut session = self.common.mount.session();
-        let Some(mut call) = session.vet(id, call, &Watching(&self.engine)) else { return };
+        let Some(mut call) = session.check_call(id, call, &Watching(&self.engine)) else { return };
         let further = match self.library.intercept(id, &mut call, session.origin(id)) {
             Intercepted::Answered(answer) => session.answer(id, answer),
             intercepted => {
@@ -101,7 +101,7 @@ impl Shard {
             poller.note_handoff(self.now);
         }
         let mut session = self.common.mount.session();
-        session.refresh(outdated, poller.is_polling());
+        session.page_cache().invalidate(outdated, poller.is_polling());
         mount::report_invalidations(&mut session, &self.common.mailboxes);
     }
 
@@ -109,18 +109,18 @@ impl Shard {
     pub(super) fn deliver_replies(&mut self, poller: &Poller) {
         let mut session = self.common.mount.session();
         while let Some((id, inode, size)) = self.library.next_raise() {
-            session.raise(id, inode, size, poller.is_polling());
+            session.page_cache().raise_size(id, inode, size, poller.is_polling());
         }
         mount::report_invalidations(&mut session, &self.common.mailboxes);
-        self.replies.extend(session.parcels().map(Reply::Mount));
+        self.replies.extend(session.take_replies().map(Reply::Mount));
         drop(session);
         self.replies.extend(self.library.wakeups().map(Reply::Library));
         self.replies.deliver(&self.common.completions, self.now);
     }
 
-    /// Keeps the kernel's page cache under guard, and returns when to do that again.
+    /// Extends the page cache's deadlines, and returns when to do that again.
     pub(super) fn tend_mount(&mut self) -> Instant {
-        let (next, again) = self.common.mount.session().tend(self.now, &Watching(&self.engine));
+        let (next, again) = self.common.mount.session().tick(self.now, &Watching(&self.engine));
         for (id, call) in again {
             self.hand_in_from_mount(id, call);
         }

@@ -32,8 +32,8 @@ fn paged() -> (Cluster, File) {
     (cluster, file)
 }
 
-/// The supervisor and the warden.
-fn keepers(cluster: &Cluster, node: u32) -> Vec<u32> {
+/// The supervisor and the invalidator.
+fn helper_processes(cluster: &Cluster, node: u32) -> Vec<u32> {
     let supervisor = cluster.supervisor(node).unwrap();
     let children = fs::read_to_string(format!("/proc/{supervisor}/task/{supervisor}/children"));
     let children = children.unwrap();
@@ -56,12 +56,12 @@ fn have_ended(processes: &[u32]) -> Option<()> {
     processes.iter().all(|&pid| matches!(&*states(pid), "" | "Z")).then_some(())
 }
 
-/// After a truncation the warden asks the mount for the size, and no signal ends that wait.
+/// After a truncation the invalidator asks the mount for the size, and no signal ends that wait.
 #[test]
-fn a_node_can_be_killed_while_its_warden_waits_for_its_daemon() {
+fn a_node_can_be_killed_while_its_invalidator_waits_for_its_daemon() {
     // With no disk to wait for, some truncation is at that step at most times.
     let cluster = small_cluster().logs_under("/dev/shm").start().unwrap();
-    let (all, truncations) = (keepers(&cluster, 2), AtomicUsize::new(0));
+    let (all, truncations) = (helper_processes(&cluster, 2), AtomicUsize::new(0));
     let stop = AtomicBool::new(false);
     let truncate = |name: u32| {
         let file = File::create(cluster.mount(3).join(name.to_string())).unwrap();
@@ -87,13 +87,13 @@ fn a_node_can_be_killed_while_its_warden_waits_for_its_daemon() {
 }
 
 #[test]
-fn a_node_that_is_killed_while_its_warden_waits_for_a_page_leaves_nobody_waiting() {
+fn a_node_that_is_killed_while_its_invalidator_waits_for_a_page_leaves_nobody_waiting() {
     let (cluster, file) = paged();
-    let all = keepers(&cluster, 2);
+    let all = helper_processes(&cluster, 2);
     cluster.pause(2).unwrap();
     let reader = thread::spawn(move || page_in(&file, FAR));
     let is_stuck = || all.iter().any(|&pid| states(pid).contains('D')).then_some(());
-    wait_for("the warden to meet the page that is being read", is_stuck).unwrap();
+    wait_for("the invalidator to meet the page that is being read", is_stuck).unwrap();
 
     // The daemon dies with it.
     send_signal(cluster.supervisor(2).unwrap(), Signal::KILL).unwrap();
@@ -102,9 +102,9 @@ fn a_node_that_is_killed_while_its_warden_waits_for_a_page_leaves_nobody_waiting
 }
 
 #[test]
-fn a_frozen_supervisor_or_warden_keeps_nobody_from_changing_a_file() {
+fn a_frozen_supervisor_or_invalidator_keeps_nobody_from_changing_a_file() {
     let (cluster, file) = paged();
-    for pid in keepers(&cluster, 2) {
+    for pid in helper_processes(&cluster, 2) {
         send_signal(pid, Signal::STOP).unwrap();
     }
     let other = File::options().write(true).open(cluster.mount(3).join("inbox")).unwrap();
@@ -113,9 +113,9 @@ fn a_frozen_supervisor_or_warden_keeps_nobody_from_changing_a_file() {
 }
 
 #[test]
-fn a_node_whose_warden_is_killed_gives_errors_and_not_an_empty_directory() {
+fn a_node_whose_invalidator_is_killed_gives_errors_and_not_an_empty_directory() {
     let (cluster, _file) = paged();
-    let all = keepers(&cluster, 2);
+    let all = helper_processes(&cluster, 2);
     send_signal(all[0], Signal::KILL).unwrap();
     wait_for("the node to end", || have_ended(&all)).unwrap();
     let error = fs::metadata(cluster.mount(2).join("inbox")).unwrap_err();

@@ -1,16 +1,16 @@
-//! Whether a change of attributes needs a second opinion.
+//! The capabilities of a caller, where the kernel's own check is not enough.
 //!
-//! The kernel judges `fchmod`, `fchown` and `futimens` by the owner that it last saw, and asks for no
-//! newer one. A `chown` on another machine, or through the library, would so leave the old
-//! owner in charge. The engine knows the owner, but not what capabilities allow.
+//! The kernel judges `fchmod`, `fchown` and `futimens` by the owner that it has cached. After a
+//! `chown` on another machine or through the library, the old owner would stay in charge. So the
+//! engine checks these again, unless the caller has capabilities, which the engine does not model.
 
 use std::fs;
 
 use rustix::process::Pid;
 use rustix::thread::{CapabilitySet, capabilities};
 
-/// The groups of a thread that waits for an answer, unless it has power over other users' files.
-pub fn groups_if_powerless(tid: u32) -> Option<Vec<u32>> {
+/// The groups of a waiting thread, unless it has capabilities over other users' files.
+pub fn groups_if_unprivileged(tid: u32) -> Option<Vec<u32>> {
     let status = fs::read(format!("/proc/{tid}/status")).ok()?;
     // A thread's name need not be UTF-8, and cannot hold a newline.
     let status = String::from_utf8_lossy(&status);

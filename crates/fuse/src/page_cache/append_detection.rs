@@ -1,8 +1,10 @@
-//! What a caller asked for, where its request does not say.
+//! Finds out which system call is behind a write or a truncation, where the FUSE request does not
+//! say.
 //!
-//! `RWF_APPEND` arrives as a plain write at the size that the kernel remembers. And when an
-//! asynchronous write fails, the kernel itself truncates the file to that size, by a request like
-//! `ftruncate`'s. But the caller is asleep in its system call until we answer, and `/proc` shows it.
+//! `RWF_APPEND` arrives as a plain write at the cached `i_size`, which may be stale. And when an
+//! asynchronous write fails, the kernel truncates the file to that size, with a request that looks
+//! like `ftruncate`. But the caller sleeps in its system call until we reply, so `/proc` shows the
+//! call and its arguments.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -11,57 +13,58 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// How often a thread that has sent its request and not yet gone to sleep is looked at, and for how
-/// long. Only the scheduler keeps it from that.
+/// How often, and how many times, we check a thread that has sent its request and is not yet
+/// asleep.
 const PAUSE: Duration = Duration::from_micros(200);
-const LOOKS_MAX: usize = 10_000;
+const CHECKS_MAX: usize = 10_000;
 
 /// The most control blocks of an `io_submit` that are read.
 const BLOCKS_MAX: u64 = 4096;
 /// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
 const WRITE_COMMANDS: [u16; 2] = [1, 8];
 
-/// How a thread's request is to be taken.
+/// What the system call behind a request does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Intent {
-    /// Whether its write is an append. `None` if it makes several, of which only some are.
+pub struct Syscall {
+    /// Whether its write is an append. `None` if it makes several writes, and only some are
+    /// appends.
     pub appends: Option<bool>,
-    /// It works for `io_submit` or `io_uring`.
+    /// Whether the request comes from `io_submit` or `io_uring`.
     pub is_asynchronous: bool,
 }
 
-/// What a thread that cannot be looked at is taken to mean.
-pub const AT_ITS_WORD: Intent = Intent { appends: Some(false), is_asynchronous: false };
+/// What we assume of a thread that we cannot inspect: its request means what it says.
+pub const PLAIN: Syscall = Syscall { appends: Some(false), is_asynchronous: false };
 
-/// The intent of a thread, if that can be had at once: its memory may be a file's, and have to wait.
-pub fn glance(tid: u32) -> Option<Intent> {
+/// Inspects a thread if that needs no waiting. Reading its memory could wait for this very mount.
+pub fn try_inspect(tid: u32) -> Option<Syscall> {
     match sleep_of(tid)? {
         Sleep::Submit { .. } => None,
-        Sleep::Other(intent) => Some(intent),
+        Sleep::Other(syscall) => Some(syscall),
     }
 }
 
-/// The same, however long that takes.
-pub fn inspect(tid: u32) -> Intent {
-    for _ in 0..LOOKS_MAX {
+/// Inspects a thread, and waits if necessary. Only the invalidator may call this.
+pub fn inspect(tid: u32) -> Syscall {
+    for _ in 0..CHECKS_MAX {
         match sleep_of(tid) {
             Some(Sleep::Submit { count, blocks }) => {
-                return Intent { appends: all_append(tid, count, blocks), is_asynchronous: true };
+                return Syscall { appends: all_append(tid, count, blocks), is_asynchronous: true };
             }
-            Some(Sleep::Other(intent)) => return intent,
+            Some(Sleep::Other(syscall)) => return syscall,
             None => thread::sleep(PAUSE),
         }
     }
-    AT_ITS_WORD
+    PLAIN
 }
 
 enum Sleep {
-    /// In `io_submit`, with so many pointers at this address.
+    /// In `io_submit`, with `count` pointers at the address `blocks`.
     Submit {
         count: u64,
         blocks: u64,
     },
-    Other(Intent),
+    Other(Syscall),
 }
 
 /// `None` while the thread runs.
@@ -75,12 +78,12 @@ fn sleep_of(tid: u32) -> Option<Sleep> {
     Some(match (number, &registers[..]) {
         _ if call.starts_with("running") => return None,
         // A worker of io_uring has no stack or program, and shows the call of whoever started it.
-        (_, [.., 0, 0]) => Sleep::Other(Intent { is_asynchronous: true, ..AT_ITS_WORD }),
+        (_, [.., 0, 0]) => Sleep::Other(Syscall { is_asynchronous: true, ..PLAIN }),
         (Some(libc::SYS_io_submit), &[_, count, blocks, ..]) => Sleep::Submit { count, blocks },
         (Some(libc::SYS_pwritev2), &[.., flags, _, _]) => {
-            Sleep::Other(Intent { appends: Some(has_append(flags as u32)), ..AT_ITS_WORD })
+            Sleep::Other(Syscall { appends: Some(has_append(flags as u32)), ..PLAIN })
         }
-        _ => Sleep::Other(AT_ITS_WORD),
+        _ => Sleep::Other(PLAIN),
     })
 }
 

@@ -1,0 +1,28 @@
+//! The files that the kernel could read from its cache. The daemon and the invalidator each keep
+//! this list.
+//!
+//! Each volume has a deadline, shortly before the primary may stop telling this node of changes.
+//! The daemon keeps extending it. If it passes, the invalidator [poisons](super::poison) the
+//! volume's files (R10).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use emberfs_types::{FileId, InodeId, Instant, VolumeId};
+
+/// How long the invalidator has to poison a volume's files, before the node's watches run out.
+pub const MARGIN: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Default)]
+pub struct CachedFiles {
+    /// Each file, and whether the kernel has read pages of it.
+    pub files: BTreeMap<FileId, bool>,
+    pub deadlines: BTreeMap<VolumeId, Instant>,
+}
+
+impl CachedFiles {
+    pub fn files_in(&self, volume: VolumeId) -> impl Iterator<Item = (FileId, bool)> {
+        let [first, last] = [0, u64::MAX].map(|inode| FileId { volume, inode: InodeId(inode) });
+        self.files.range(first..=last).map(|(&file, &has_pages)| (file, has_pages))
+    }
+}

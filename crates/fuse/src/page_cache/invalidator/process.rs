@@ -1,0 +1,88 @@
+//! Starts and ends the invalidator's process.
+//!
+//! A thread that waits for a locked page keeps the mount alive, and only a reply to that page's
+//! read frees it. So when the supervisor is gone, the invalidator fails every request itself until
+//! its last thread is free.
+
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::thread;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::Invalidator;
+use crate::device::Device;
+use crate::{FailStop, Outage, sys};
+
+/// How often requests are failed once the supervisor is gone.
+const REFUSE_EVERY: Duration = Duration::from_millis(1);
+
+/// The supervisor's handle on the invalidator, which ends when this is dropped. As a descriptor, it
+/// is readable if the invalidator has died.
+#[derive(Debug)]
+pub struct InvalidatorProcess {
+    invalidator: Child,
+    socket: UnixStream,
+}
+
+impl InvalidatorProcess {
+    /// Starts a program that will call [`run_invalidator`], and waits until a daemon can connect to
+    /// it.
+    pub fn start(mut program: Command, device: BorrowedFd) -> io::Result<Self> {
+        // With its own clone of the device, it does not keep alive the requests that a dead daemon
+        // had read.
+        let own = Device::open()?;
+        sys::attach(own.as_fd(), device)?;
+        let (socket, theirs) = UnixStream::pair()?;
+        // A signal to the supervisor's process group must not reach it, since it still has pages to
+        // drop.
+        let invalidator =
+            program.stdin(OwnedFd::from(theirs)).stdout(own).process_group(0).spawn()?;
+        drop(program);
+        let process = Self { invalidator, socket };
+        (&process.socket).read_exact(&mut [0]).map(|()| process)
+    }
+}
+
+impl AsFd for InvalidatorProcess {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+impl Drop for InvalidatorProcess {
+    fn drop(&mut self) {
+        _ = self.socket.shutdown(Shutdown::Write);
+        resume(self.invalidator.id());
+        _ = self.invalidator.wait();
+    }
+}
+
+/// Resumes an invalidator that has been stopped. Other machines wait for its work, and nobody else
+/// can do it.
+pub fn resume(invalidator: u32) {
+    _ = Pid::from_raw(invalidator.cast_signed()).map(|pid| kill_process(pid, Signal::CONT));
+}
+
+/// Serves one daemon after another, until the supervisor drops its [`InvalidatorProcess`] or dies.
+pub fn run_invalidator(mount: &Path, runtime_dir: &Path) -> io::Result<()> {
+    let device = Device::new(io::stdout().as_fd().try_clone_to_owned()?)?;
+    let invalidator = Invalidator::start(device, mount, runtime_dir)?;
+    let mut supervisor = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    _ = supervisor.write_all(&[0]).and_then(|()| supervisor.read_to_end(&mut Vec::new()));
+
+    // Either fails only if the mount has ended, which frees every thread.
+    if let Ok(mut outage) = Outage::begin(io::stdout().as_fd(), FailStop::default()) {
+        let poisoning = thread::Builder::new().spawn(invalidator.poison_all())?;
+        while (!poisoning.is_finished() || invalidator.is_busy()) && outage.refuse().is_ok() {
+            thread::sleep(REFUSE_EVERY);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,98 @@
+//! Workarounds for the kernel's page cache and its cached `i_size`.
+//!
+//! We open every file for direct I/O and turn off the kernel's dentry and attribute caches, so `read`,
+//! `write` and `stat` always ask the daemon. But `sendfile`, `splice`, mappings, asynchronous I/O and the
+//! offset of an append still use cached pages and the cached size, without asking. These must not go
+//! stale when another machine, or the library, changes the file (R10).
+//!
+//! The session sees only [`PageCache`]. Behind it:
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | [`requests`] | Checks each request before the engine gets it, and each reply before the kernel does. |
+//! | [`tracker`] | Records what the kernel has cached, and decides what to invalidate. |
+//! | [`invalidator`] | A separate process that does the invalidating, since that can block. |
+//! | [`poison`] | Makes the kernel ask again when this node's lease is about to run out. |
+//! | [`append_detection`] | Tells `RWF_APPEND` from a plain write at a stale `i_size`. |
+//!
+//! `docs/semantics.md` lists the races that remain.
+
+mod append_detection;
+mod cached_files;
+mod invalidator;
+mod poison;
+mod protocol;
+mod requests;
+mod tracker;
+
+use std::io;
+use std::os::fd::{BorrowedFd, RawFd};
+use std::path::Path;
+
+use emberfs_types::{CallId, FileId, Instant, Outdated};
+
+pub use append_detection::Syscall;
+pub use invalidator::process::{InvalidatorProcess, run_invalidator};
+pub use requests::{Next, Tracked};
+use tracker::Tracker;
+pub use tracker::Watches;
+
+/// Keeps one mount's page cache coherent.
+#[derive(Debug)]
+pub struct PageCache {
+    tracker: Tracker,
+    /// The session's descriptor, through which the invalidator fails replies that come too late.
+    device: RawFd,
+}
+
+impl PageCache {
+    pub(crate) fn new(device: RawFd) -> Self {
+        Self { tracker: Tracker::default(), device }
+    }
+
+    /// Connects to the invalidator, without which no page is dropped. The descriptor is readable
+    /// when it is time for [`crate::Session::poll_invalidator`].
+    pub fn connect(&mut self, runtime_dir: &Path) -> io::Result<BorrowedFd<'_>> {
+        self.tracker.connect(runtime_dir)
+    }
+
+    /// Begins to tell the kernel of a change. [`Self::pop_invalidated`] says when that is done. With
+    /// `may_poll`, the invalidator busy-polls for the next one.
+    pub fn invalidate(&mut self, outdated: Outdated, may_poll: bool) {
+        self.tracker.may_poll = may_poll;
+        self.tracker.invalidate(outdated);
+    }
+
+    /// The next change that the kernel now knows of.
+    pub fn pop_invalidated(&mut self) -> Option<Outdated> {
+        self.tracker.invalidated.pop_front()
+    }
+
+    /// Begins to tell the kernel the size of a file after an append by the library.
+    /// [`Self::pop_raised`] says when that is done.
+    pub fn raise_size(&mut self, append: CallId, file: FileId, size: u64, may_poll: bool) {
+        self.tracker.may_poll = may_poll;
+        self.tracker.raise(append, file, size);
+    }
+
+    /// The next such append that the kernel now knows of.
+    pub fn pop_raised(&mut self) -> Option<CallId> {
+        self.tracker.raised.pop_front()
+    }
+
+    /// Handles the invalidator's reports, until one is about a call that got [`Next::Inspecting`].
+    pub(crate) fn poll_invalidator(&mut self) -> Option<(CallId, Syscall)> {
+        self.tracker.poll_invalidator().map(|(id, syscall)| (CallId(id), syscall))
+    }
+
+    /// Extends deadlines and restores poisoned files, those with `deferred` answers first. Returns
+    /// when it must next be called.
+    pub(crate) fn tick(
+        &mut self,
+        now: Instant,
+        deferred: &[FileId],
+        watches: &impl Watches,
+    ) -> Instant {
+        self.tracker.tick(now, deferred, watches)
+    }
+}

@@ -1,0 +1,147 @@
+//! Poisons a file's cached `i_size`, and restores it. Only the invalidator does either.
+//!
+//! Even with no pages cached, the kernel answers a read at `i_size` by itself, with end-of-file.
+//! Poisoning makes `i_size` so large that every read must ask the daemon. A lookup restores the
+//! true size.
+//!
+//! Either can block on a page that is locked for a read, and the daemon holds that read back until
+//! we are done. So each step runs on a thread of its own, which we stop waiting for if it is slow.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicI64, AtomicUsize};
+use std::sync::mpsc::{self, Sender};
+use std::thread;
+use std::time::Duration;
+
+use emberfs_types::FileId;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+
+use crate::device::Device;
+
+/// The size of a poisoned file. It is not a round number, so only an append can land there.
+pub const POISONED_SIZE: u64 = 0x7eb1_1d5e_a5ed_0b5d;
+
+/// The invalidator reaches any file by looking up a name in the top directory: this prefix, the
+/// file's number and a nonce. The name works for no other process.
+const LOOKUP_PREFIX: &str = ".emberfs-look-";
+/// How often a file is looked up before it is left poisoned. The waits double from [`STEP`].
+const LOOKUPS_MAX: usize = 11;
+
+/// A step that takes longer than this is taken to have met a locked page.
+const STEP: Duration = Duration::from_millis(4);
+/// A range with a locked page is cut into `PARTS` parts, at most `CUTS_MAX` times for one file.
+const PARTS: u64 = 16;
+const CUTS_MAX: usize = 48;
+const STEPS_MAX: usize = 4096;
+
+static NONCES: AtomicI64 = AtomicI64::new(1);
+static STEPS: AtomicUsize = AtomicUsize::new(0);
+
+/// The file and the nonce in a name that the invalidator looks up.
+pub fn parse_lookup(name: &[u8]) -> Option<(FileId, i64)> {
+    let (file, nonce) =
+        str::from_utf8(name.strip_prefix(LOOKUP_PREFIX.as_bytes())?).ok()?.split_once('-')?;
+    Some((FileId::from_number(file.parse().ok()?), nonce.parse().ok()?))
+}
+
+/// Makes the kernel fetch a file's attributes. Returns the size that the kernel then has, and
+/// whether it kept our reply. The daemon returns the nonce as the access time, which shows that.
+/// The nonce also keeps lookups from waiting for each other.
+fn look_up(mount: &Path, file: FileId) -> Option<(u64, bool)> {
+    let nonce = NONCES.fetch_add(1, SeqCst);
+    let path = mount.join(format!("{LOOKUP_PREFIX}{}-{nonce}", file.number()));
+    let kept = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS).ok()?;
+    Some((kept.stx_size, kept.stx_atime.tv_sec == nonce))
+}
+
+/// Repeats the lookup until the kernel keeps the reply. It discards one if it has learned anything
+/// since it asked, or has not yet processed the reply to a truncation.
+pub fn look_up_until_kept(mount: &Path, file: FileId) {
+    for attempt in 0..LOOKUPS_MAX {
+        if look_up(mount, file).is_none_or(|(_, is_kept)| is_kept) {
+            return;
+        }
+        thread::sleep(STEP * (1 << attempt) / 16);
+    }
+}
+
+/// Restores a poisoned file's size, and returns whether that worked. The lookup that restores it
+/// goes on to wait for the file's pages, so a second lookup is needed to see the result.
+pub fn restore(mount: &Path, file: FileId) -> bool {
+    let (sender, sizes) = mpsc::channel();
+    for attempt in 0..LOOKUPS_MAX {
+        let mount = mount.to_owned();
+        step(&sender, move || look_up(&mount, file));
+        match sizes.recv_timeout(STEP * (1 << attempt)) {
+            Ok(Some((POISONED_SIZE, _))) | Err(_) => {}
+            Ok(size) => return size.is_some(),
+        }
+    }
+    false
+}
+
+/// Drops the pages of each file in turn, and returns the files that were slow. With a thread for
+/// each file, all of them would be slow.
+pub fn drop_all_pages(device: &Device, mut files: &[FileId]) -> Vec<FileId> {
+    let mut slow = Vec::new();
+    while !files.is_empty() {
+        let ((sender, swept), device, all) = (mpsc::channel(), device.clone(), files.to_vec());
+        step(&mpsc::channel().0, move || {
+            all.iter().try_for_each(|file| {
+                device.drop_pages(file.number(), 0..u64::MAX);
+                sender.send(())
+            })
+        });
+        let count = std::iter::from_fn(|| swept.recv_timeout(STEP).ok()).count();
+        files = &files[count..];
+        slow.extend(files.split_off_first());
+    }
+    slow
+}
+
+/// Drops all pages of a file that are not locked for a read, by splitting each range that is slow.
+pub fn drop_unlocked_pages(device: &Device, file: FileId) {
+    let (page, (sender, done)) = (rustix::param::page_size() as u64, mpsc::channel());
+    let begin = |pages: &Range<u64>| {
+        let (device, pages) = (device.clone(), pages.clone());
+        step(&sender, move || {
+            device.drop_pages(file.number(), pages.start * page..pages.end * page);
+            pages
+        })
+    };
+    let mut slow: Vec<_> = std::iter::once(0..POISONED_SIZE / page).filter(begin).collect();
+    for _ in 0..CUTS_MAX {
+        while !slow.is_empty()
+            && let Ok(clear) = done.recv_timeout(STEP)
+        {
+            slow.retain(|pages| pages.start < clear.start || pages.end > clear.end);
+        }
+        let Some(at) = slow.iter().rposition(|pages| pages.end - pages.start > 1) else { return };
+        let pages = slow.remove(at);
+        let len = (pages.end - pages.start).div_ceil(PARTS);
+        let part = |start| start..pages.end.min(start + len);
+        slow.extend(pages.clone().step_by(len as usize).map(part).filter(begin));
+    }
+}
+
+/// Whether any step is still under way.
+pub fn is_busy() -> bool {
+    STEPS.load(SeqCst) > 0
+}
+
+/// Starts work that may wait for the daemon. Returns false if too many steps are waiting already.
+fn step<T: Send + 'static>(done: &Sender<T>, work: impl FnOnce() -> T + Send + 'static) -> bool {
+    let done = done.clone();
+    let run = move || {
+        _ = done.send(work());
+        STEPS.fetch_sub(1, SeqCst);
+    };
+    let has_begun = STEPS.fetch_add(1, SeqCst) < STEPS_MAX
+        && thread::Builder::new().name("invalidator".into()).spawn(run).is_ok();
+    if !has_begun {
+        STEPS.fetch_sub(1, SeqCst);
+    }
+    has_begun
+}

@@ -1,0 +1,136 @@
+//! The messages between the daemon and the invalidator, and the daemon's end of their socket.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::RawFd;
+use std::os::unix::net::UnixStream;
+
+use emberfs_types::{FileId, Instant, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use super::append_detection::Syscall;
+
+/// Where the invalidator listens, in a node's runtime directory.
+pub const SOCKET: &str = "invalidator.sock";
+
+/// Every message is padded to this length.
+pub const FRAME: usize = 64;
+
+/// From the daemon to the invalidator.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Command {
+    SetDeadline(VolumeId, Instant),
+    /// The file is open for reading, and the kernel may be about to get pages of it.
+    Track {
+        file: FileId,
+        has_pages: bool,
+    },
+    /// The file is closed. The kernel drops its pages when it next opens it.
+    Untrack(FileId),
+    /// The daemon is about to send a reply that would be wrong if it arrived after the deadline.
+    Replying(InFlightReply),
+    /// Restores the size of a file that may be poisoned.
+    Restore(FileId),
+    /// Drops the pages that hold `start..end`, and raises `i_size` to `size`. With `look_up` it first
+    /// looks the file up, which is the only way to lower `i_size`. With `poll`, another command is
+    /// likely to follow, and a core can be spared to busy-poll for it.
+    Invalidate {
+        file: FileId,
+        size: u64,
+        look_up: bool,
+        start: u64,
+        end: u64,
+        poll: bool,
+    },
+    /// Invalidates a whole file, after the kernel has processed the reply to a truncation.
+    InvalidateTruncated {
+        file: FileId,
+        size: u64,
+        has_pages: bool,
+    },
+    /// Waits until a thread sleeps, and reports which system call it is in.
+    Inspect {
+        tid: u32,
+        call: u64,
+    },
+}
+
+/// A request, and the daemon's descriptor through which it must be answered.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct InFlightReply {
+    pub file: FileId,
+    pub unique: u64,
+    pub device: RawFd,
+}
+
+/// From the invalidator to the daemon.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Report {
+    /// A new daemon first gets each tracked file, with whether it has pages, and then `None`.
+    Inherited(Option<(FileId, bool)>),
+    /// With whether the size could be restored.
+    Restored(FileId, bool),
+    Invalidated(FileId),
+    Inspected {
+        call: u64,
+        syscall: Syscall,
+    },
+}
+
+pub fn frame(message: &impl Serialize) -> [u8; FRAME] {
+    let mut frame = [0; FRAME];
+    postcard::to_slice(message, &mut frame).expect("every message fits");
+    frame
+}
+
+/// Waits for the daemon's next command.
+pub fn read_command(mut daemon: &UnixStream) -> io::Result<Command> {
+    let mut frame = [0; FRAME];
+    daemon.read_exact(&mut frame)?;
+    postcard::from_bytes(&frame).map_err(io::Error::other)
+}
+
+/// The daemon's end of the socket, which never blocks.
+#[derive(Debug)]
+pub struct Connection {
+    pub stream: UnixStream,
+    /// The invalidator's.
+    pub pid: u32,
+    unsent: Vec<u8>,
+    unread: Vec<u8>,
+}
+
+impl Connection {
+    pub fn new(stream: UnixStream, pid: u32) -> io::Result<Self> {
+        stream.set_nonblocking(true)?;
+        Ok(Self { stream, pid, unsent: Vec::new(), unread: Vec::new() })
+    }
+
+    pub fn send(&mut self, command: Command) {
+        self.unsent.extend(frame(&command));
+        self.flush();
+    }
+
+    /// Returns whether everything has been sent. The rest goes with the next command or report.
+    pub fn flush(&mut self) -> bool {
+        if !self.unsent.is_empty()
+            && let Ok(sent) = self.stream.write(&self.unsent)
+        {
+            self.unsent.drain(..sent);
+        }
+        self.unsent.is_empty()
+    }
+
+    pub fn next_report(&mut self) -> Option<Report> {
+        self.flush();
+        if let Err(error) =
+            (&self.stream).take((FRAME - self.unread.len()) as u64).read_to_end(&mut self.unread)
+        {
+            assert_eq!(error.kind(), ErrorKind::WouldBlock, "the invalidator is gone: {error}");
+            return None;
+        }
+        assert_eq!(self.unread.len(), FRAME, "the invalidator is gone");
+        let report = postcard::from_bytes(&self.unread).expect("it writes only reports");
+        self.unread.clear();
+        Some(report)
+    }
+}

@@ -1,0 +1,347 @@
+//! What the page cache means for one request: it may rest on a stale `i_size`, and its reply may
+//! give the kernel a size or a page to keep.
+//!
+//! The session calls, in order: [`PageCache::track`], [`PageCache::check_call`],
+//! [`PageCache::check_answer`] and [`PageCache::before_reply`].
+
+use std::time::Duration;
+
+use emberfs_types::{
+    Answer, CALL_DEADLINE, Call, CallId, EioCause, Errno, FileId, Instant, Kind, LEASE_TERM, Op,
+    Reply, Role, VolumeId,
+};
+
+use super::append_detection::{self, PLAIN, Syscall};
+use super::cached_files::MARGIN;
+use super::poison::{POISONED_SIZE, parse_lookup};
+use super::protocol::{Command, InFlightReply};
+use super::{PageCache, Watches};
+use crate::abi::{self, opcode};
+use crate::decode::Arguments;
+use crate::device::PendingReply;
+use crate::sys::now;
+
+/// A deferred answer waits until this long after its volume's watches have run out, which is when
+/// the engine fails calls too (R11). But it always waits for at least `DEFER_MIN`.
+const DEFER_PAST_EXPIRY: Duration = CALL_DEADLINE.saturating_sub(LEASE_TERM);
+const DEFER_MIN: Duration = Duration::from_millis(900);
+
+/// What is known of a request that has no reply yet.
+#[derive(Debug)]
+pub struct Tracked {
+    /// The kernel's id for the request.
+    pub unique: u64,
+    /// The thread that waits.
+    pub tid: u32,
+    /// The file that the call names, which is the inode that `role` is about.
+    pub file: FileId,
+    pub role: Role,
+    purpose: Purpose,
+}
+
+#[derive(Debug)]
+enum Purpose {
+    /// A step of an `open`, for a descriptor that `reads`, of a file that the kernel has `found`.
+    Open {
+        reads: bool,
+        found: bool,
+    },
+    /// A read that bypasses the cache.
+    Read,
+    /// A read whose bytes the kernel will cache.
+    ReadPages(Call),
+    /// A write, which the kernel believes to end at `end`.
+    Write {
+        call: Call,
+        end: u64,
+    },
+    /// A lookup by the invalidator, with its nonce.
+    InvalidatorLookup(Call, i64),
+    /// An `fsync` or a `stat`. The kernel discards attributes if it has been told anything since it
+    /// asked for them, so its own size must be right by the time of the reply.
+    SyncOrStat,
+    /// Attributes for a seek from the end, which then uses the kernel's own size.
+    Seek,
+    /// A truncation. The kernel makes one by itself when an asynchronous write fails.
+    Truncate {
+        call: Call,
+        may_be_kernels: bool,
+    },
+    /// The size after a truncation that got this answer, and that crossed another change.
+    SizeAfterTruncate(Answer),
+    Other,
+}
+
+/// What the session must do with a request next.
+#[must_use]
+pub enum Next {
+    /// Have the engine make this call.
+    Call(Call),
+    /// Wait for the invalidator's report, and then call [`PageCache::inspected`].
+    Inspecting,
+    /// Keep the answer, and call [`PageCache::retry`] after each tick, at the latest at this time.
+    Defer(Answer, Instant),
+    /// Reply with this answer.
+    Reply(Answer),
+}
+
+impl Tracked {
+    /// For a request that has nothing to do with the page cache.
+    pub const fn plain(unique: u64, tid: u32, file: FileId) -> Self {
+        Self { unique, tid, file, role: Role::Plain, purpose: Purpose::Other }
+    }
+
+    /// For one step of an `open`. `found` says that the kernel has looked the file up already.
+    pub const fn open_step(unique: u64, tid: u32, call: &Call, reads: bool, found: bool) -> Self {
+        let opens = matches!(call.op, Op::Open { .. } | Op::Create(_));
+        let role = if opens { Role::Remember } else { Role::Plain };
+        Self { unique, tid, file: call.file, role, purpose: Purpose::Open { reads, found } }
+    }
+
+    fn expired(&self) -> Next {
+        Next::Reply(Err(EioCause::LeaseExpiring.report(self.file, self.tid)))
+    }
+}
+
+impl PageCache {
+    /// Begins to track a request that is a single call. An error is the request's answer.
+    pub(crate) fn track(
+        &mut self,
+        header: &abi::InHeader,
+        mut args: Arguments,
+        call: &mut Call,
+    ) -> Result<Tracked, Errno> {
+        let (tracker, file) = (&mut self.tracker, call.file);
+        let is_io = matches!(header.opcode, opcode::READ | opcode::WRITE);
+        let io: Option<abi::IoIn> = if is_io { args.take().ok() } else { None };
+        let is_invalidator = tracker.is_invalidator(call.caller.process.pid);
+        let (role, purpose) = match (&call.op, io) {
+            (Op::Read { .. }, Some(io)) if io.io_flags & abi::READ_LOCKOWNER == 0 => {
+                tracker.track(file, true);
+                (Role::Remember, Purpose::ReadPages(call.clone()))
+            }
+            (Op::Read { .. }, _) => (Role::Plain, Purpose::Read),
+            // Writeback sends whole pages, so it would undo any write since the page was read. The
+            // kernel does not ask before it maps a file, so this is the first chance to refuse.
+            (Op::Write(_), Some(io)) if io.io_flags & abi::WRITE_CACHE != 0 => {
+                tracker.invalidate_all(file, 0, false);
+                return Err(EioCause::MappedWrite.report(file, header.pid));
+            }
+            (Op::Write(write), Some(io)) => {
+                let end = io.offset.saturating_add(write.data.len() as u64);
+                let role = if write.offset.is_some() { Role::MayAppend } else { Role::Plain };
+                (role, Purpose::Write { call: call.clone(), end })
+            }
+            (Op::SetAttr(change), _) if change.size.is_some() => {
+                tracker.truncating(file);
+                let may_be_kernels = call.handle.is_some();
+                (Role::Plain, Purpose::Truncate { call: call.clone(), may_be_kernels })
+            }
+            (Op::GetAttr, _) if is_invalidator => (Role::None, Purpose::Other),
+            (Op::GetAttr, _) if call.handle.is_some() => (Role::Plain, Purpose::Seek),
+            (Op::GetAttr | Op::Sync, _) => (Role::Plain, Purpose::SyncOrStat),
+            (Op::Lookup(name), _) if is_invalidator => {
+                // During a truncation the kernel would discard the reply.
+                let wanted = parse_lookup(name.as_bytes());
+                let wanted = wanted.filter(|&(file, _)| !tracker.is_truncating(file));
+                let (file, nonce) = wanted.ok_or(Errno::ENOENT)?;
+                (call.file, call.op) = (file, Op::GetAttr);
+                (Role::None, Purpose::InvalidatorLookup(call.clone(), nonce))
+            }
+            _ => (Role::Plain, Purpose::Other),
+        };
+        Ok(Tracked { unique: header.unique, tid: header.pid, file: call.file, role, purpose })
+    }
+
+    /// Stops a call that rests on a size which the kernel may have wrong.
+    pub(crate) fn check_call(
+        &mut self,
+        id: CallId,
+        request: &mut Tracked,
+        call: Call,
+        watches: &impl Watches,
+    ) -> Next {
+        match (&request.purpose, &call.op) {
+            // The append could be made, but would leave its descriptor with a poisoned offset.
+            (Purpose::Write { end, .. }, Op::Write(write))
+                if *end == POISONED_SIZE + write.data.len() as u64 =>
+            {
+                request.expired()
+            }
+            (_, Op::SetAttr(change)) if change.size == Some(POISONED_SIZE) => request.expired(),
+            (Purpose::Truncate { may_be_kernels: true, .. }, _) => self.inspect(id, request),
+            // The engine can tell a stale size only for a watched file.
+            _ if request.role == Role::MayAppend && !watches.covers(call.file) => {
+                self.inspect(id, request)
+            }
+            _ => Next::Call(call),
+        }
+    }
+
+    /// Finds out which system call is behind a write or a truncation.
+    fn inspect(&mut self, id: CallId, request: &mut Tracked) -> Next {
+        let (tid, syscall) = (request.tid, append_detection::try_inspect(request.tid));
+        if syscall.is_none() && self.tracker.send(Command::Inspect { tid, call: id.0 }) {
+            return Next::Inspecting;
+        }
+        Self::inspected(request, syscall.unwrap_or(PLAIN))
+    }
+
+    /// Turns a write or a truncation into what its system call meant, or refuses it.
+    pub(crate) fn inspected(request: &mut Tracked, syscall: Syscall) -> Next {
+        request.role = Role::Plain;
+        match (&mut request.purpose, syscall.appends) {
+            (Purpose::Truncate { call, may_be_kernels }, _) if !syscall.is_asynchronous => {
+                *may_be_kernels = false;
+                Next::Call(call.clone())
+            }
+            (Purpose::Write { call, .. }, Some(appends)) => {
+                if let Op::Write(write) = &mut call.op {
+                    write.offset.take_if(|_| appends);
+                }
+                Next::Call(call.clone())
+            }
+            _ => Next::Reply(Err(Errno::EAGAIN)),
+        }
+    }
+
+    /// Decides whether the engine's answer can go to the kernel now.
+    pub(crate) fn check_answer(
+        &mut self,
+        id: CallId,
+        request: &mut Tracked,
+        answer: Answer,
+    ) -> Next {
+        let answer = match &request.purpose {
+            _ if answer == Err(Errno::EAGAIN) && request.role == Role::MayAppend => {
+                return self.inspect(id, request);
+            }
+            // Another change was reported meanwhile. It may be older or newer, so ask for the size.
+            Purpose::Truncate { call, .. }
+                if answer.is_ok() && self.tracker.truncating(call.file) =>
+            {
+                let again = Call { op: Op::GetAttr, handle: None, ..call.clone() };
+                (request.purpose, request.role) = (Purpose::SizeAfterTruncate(answer), Role::None);
+                return Next::Call(again);
+            }
+            Purpose::SizeAfterTruncate(first) => answer.or_else(|_| first.clone()),
+            _ => answer,
+        };
+        match self.must_wait(request, &answer) {
+            Some(until) => Next::Defer(answer, until),
+            None => Next::Reply(answer),
+        }
+    }
+
+    /// Decides again about an answer that was deferred `until` some time.
+    pub(crate) fn retry(
+        &mut self,
+        request: &Tracked,
+        answer: Answer,
+        until: Instant,
+        now: Instant,
+    ) -> Next {
+        match (self.must_wait(request, &answer).is_some(), &request.purpose) {
+            (true, _) if now < until => Next::Defer(answer, until),
+            // A change that has been made must not be reported as failed.
+            (true, _) if !matches!(answer, Ok(Reply::Written { .. } | Reply::Done)) => {
+                request.expired()
+            }
+            // The kernel would cache these answers, and the file may have changed meanwhile.
+            (false, Purpose::ReadPages(call) | Purpose::InvalidatorLookup(call, _)) => {
+                Next::Call(call.clone())
+            }
+            _ => Next::Reply(answer),
+        }
+    }
+
+    /// If a poisoned size would make an answer wrong, the time until which the answer may wait.
+    fn must_wait(&mut self, request: &Tracked, answer: &Answer) -> Option<Instant> {
+        let (tracker, &Tracked { unique, file, .. }) = (&mut self.tracker, request);
+        let (file, waits) = match (&request.purpose, answer.as_ref().ok()?) {
+            // The kernel goes on to use its size: for the offset, or to tell data from padding.
+            (Purpose::Seek | Purpose::ReadPages(_), _) if tracker.is_tracked(file) => {
+                let waits = tracker.may_be_poisoned(file) || {
+                    let reply = InFlightReply { file, unique, device: self.device };
+                    tracker.send(Command::Replying(reply));
+                    tracker.may_be_poisoned(file)
+                };
+                (file, waits)
+            }
+            // An open cannot be taken back.
+            (Purpose::Open { .. }, _) => return None,
+            // A caller who has had an answer about an open file must be able to append to it.
+            (Purpose::Write { .. } | Purpose::SyncOrStat | Purpose::Read, _) => {
+                (file, tracker.may_be_poisoned(file))
+            }
+            // The reply would give the kernel a size to cache.
+            (_, &Reply::Found(file, _)) => (file, tracker.expiring(file).is_some()),
+            _ => return None,
+        };
+        let deadline = waits.then(|| tracker.expiring(file).unwrap_or_default())?;
+        Some((deadline + MARGIN + DEFER_PAST_EXPIRY).max(now() + DEFER_MIN))
+    }
+
+    /// Notes what an answer will leave in the kernel's cache, and corrects the size in it if need be.
+    /// If the reply must wait for an invalidation, returns the queue to put it in.
+    pub(crate) fn before_reply(
+        &mut self,
+        request: &Tracked,
+        answer: &mut Answer,
+    ) -> Option<&mut Vec<PendingReply>> {
+        let found = if let Ok(Reply::Found(_, inode)) = answer { Some(inode) } else { None };
+        match (&request.purpose, found) {
+            (Purpose::Truncate { .. } | Purpose::SizeAfterTruncate(_), found) => {
+                self.tracker.truncated(request.file, found);
+            }
+            (&Purpose::InvalidatorLookup(_, nonce), Some(inode)) => {
+                inode.atime.seconds = nonce;
+                self.tracker.limit_lookup(request.file, inode);
+            }
+            (Purpose::Write { .. }, _) => self.tracker.lift_size_limit(request.file),
+            _ => {}
+        }
+        let awaited = self.note_reply(request, answer.as_ref().ok()?)?;
+        self.tracker.held_replies(awaited)
+    }
+
+    /// Tells the kernel of a size that it will not take from the reply itself. Returns the file whose
+    /// invalidation the reply must wait for, if any.
+    fn note_reply(&mut self, request: &Tracked, reply: &Reply) -> Option<FileId> {
+        let (tracker, purpose) = (&mut self.tracker, &request.purpose);
+        if let (Purpose::Open { reads: true, .. }, Role::Remember, &Reply::Found(file, _)) =
+            (purpose, request.role, reply)
+            && file.volume != VolumeId::RESERVED
+        {
+            tracker.track(file, false);
+        }
+        match (purpose, reply) {
+            (
+                &Purpose::ReadPages(Call { file, op: Op::Read { offset, len }, .. }),
+                Reply::Data(data),
+            ) if data.len() < len as usize => tracker.limit_size(file, offset + data.len() as u64),
+            (Purpose::Write { call, end: believed }, &Reply::Written { end })
+                if end > *believed =>
+            {
+                tracker.invalidate_all(call.file, end, false);
+            }
+            (Purpose::Open { found: true, .. }, &Reply::Found(file, inode)) => {
+                tracker.opened(file, inode.size);
+                return Some(file);
+            }
+            // Until the kernel has this reply it writes no page back, and so may be unable to drop one.
+            (Purpose::Truncate { .. } | Purpose::SizeAfterTruncate(_), &Reply::Found(file, _)) => {
+                return (!tracker.has_pages(file)).then_some(file);
+            }
+            (_, &Reply::Found(file, inode)) if inode.kind == Kind::File => {
+                tracker.note_size(file, inode.size);
+                // The kernel would raise its size first, and drop the padded page only afterwards.
+                if matches!(purpose, Purpose::Other) && tracker.has_pages(file) {
+                    return Some(file);
+                }
+            }
+            _ => {}
+        }
+        matches!(purpose, Purpose::SyncOrStat | Purpose::Seek).then_some(request.file)
+    }
+}

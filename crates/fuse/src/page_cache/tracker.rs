@@ -1,0 +1,479 @@
+//! The daemon's record of what the kernel has cached of each open file. It decides what to
+//! invalidate, and sends the commands to the [invalidator](super::invalidator).
+//!
+//! Invariants:
+//! - `i_size` is raised only after the pages that were read at a smaller size are gone. The last of
+//!   them is padded with zeros, which would otherwise pass for data.
+//! - No cached page or size outlives the primary's promise to report the file's changes (R10).
+//! - While a file may be [poisoned](super::poison), no reply is sent that would expose its false
+//!   size.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
+use std::io::{self, Read};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::time::Duration;
+
+use emberfs_types::{CallId, FileId, Inode, Instant, Outdated, Position, Timestamp, VolumeId};
+use rustc_hash::FxHashMap;
+
+use super::append_detection::Syscall;
+use super::cached_files::{CachedFiles, MARGIN};
+use super::invalidator::process::resume;
+use super::protocol::{self, Command, Connection, FRAME, Report};
+use crate::device::PendingReply;
+use crate::sys::now;
+
+/// How often closed files are forgotten, and deadlines extended.
+const ROUND: Duration = Duration::from_millis(200);
+
+/// No reply is held for more rounds than this. Its caller may hold a kernel lock that the
+/// invalidator needs, as an `unlink` in the top directory does.
+const HOLD_ROUNDS: u32 = 5;
+
+/// How many files that nobody waits for are restored at once. More would delay the urgent ones.
+const RESTORING_MAX: usize = 8;
+
+/// Beyond this many sizes, all are forgotten. An open needs only those from just before it.
+const SIZES_MAX: usize = 1 << 12;
+
+/// A volume counts as expiring from this long before its deadline. Replies are held back from then
+/// on, so no caller is still using one, or begins an append, when its file is poisoned.
+const EXPIRING: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub struct Tracker {
+    invalidator: Option<Connection>,
+    /// What the invalidator has been told.
+    cached: CachedFiles,
+    /// The files that may have been poisoned.
+    poisoned: BTreeSet<FileId>,
+    /// The files that are being restored. One that is in both sets has been poisoned again
+    /// meanwhile.
+    restoring: BTreeSet<FileId>,
+    /// The least and the greatest size in the replies since each file was last opened.
+    reported_sizes: FxHashMap<FileId, (u64, u64)>,
+    /// For files with cached pages, the greatest size that the invalidator's lookups may report. A
+    /// limit lasts only while the file is watched without a break, so no change beyond it has been
+    /// acknowledged.
+    size_limits: FxHashMap<FileId, u64>,
+    truncations: FxHashMap<FileId, Truncation>,
+    /// For each file, the invalidation in progress, and at most two that follow it.
+    invalidations: FxHashMap<FileId, Vec<Invalidation>>,
+    pub invalidated: VecDeque<Outdated>,
+    /// The library's appends whose new size the kernel now knows.
+    pub raised: VecDeque<CallId>,
+    /// Whether the invalidator may busy-poll while other machines are writing.
+    pub may_poll: bool,
+    round_at: Instant,
+    /// A deadline must be extended before the next round.
+    is_due: bool,
+}
+
+/// The files whose changes the primaries report to this node.
+pub trait Watches {
+    /// Whether changes to a file are reported.
+    fn covers(&self, file: FileId) -> bool;
+    /// Until when changes to a volume's files are sure to be reported.
+    fn until(&self, volume: VolumeId) -> Instant;
+}
+
+/// A truncation by this kernel. The kernel takes the size in its reply, even if it has been told a
+/// newer one meanwhile.
+#[derive(Debug)]
+enum Truncation {
+    /// It has no reply yet. This holds the size from any change that has been reported since.
+    Asked(Option<u64>),
+    /// It has a reply, which the kernel may not have processed yet. No change has been reported
+    /// since.
+    Answered,
+}
+
+#[derive(Debug)]
+struct Invalidation {
+    outdated: Outdated,
+    follows_truncation: bool,
+    /// The reply to a truncation is among those `held`.
+    holds_truncation: bool,
+    held: Vec<PendingReply>,
+    appends: Vec<CallId>,
+    /// How many rounds it has lasted.
+    rounds: u32,
+}
+
+impl Tracker {
+    pub fn connect(&mut self, runtime_dir: &Path) -> io::Result<BorrowedFd<'_>> {
+        let mut stream = UnixStream::connect(runtime_dir.join(protocol::SOCKET))?;
+        let pid = rustix::net::sockopt::socket_peercred(&stream)?.pid.as_raw_pid().cast_unsigned();
+        resume(pid);
+        let mut frame = [0; FRAME];
+        while let Ok(Report::Inherited(Some((file, has_pages)))) =
+            stream.read_exact(&mut frame).map(|()| postcard::from_bytes(&frame))?
+        {
+            self.cached.files.insert(file, has_pages);
+            self.cached.deadlines.insert(file.volume, Instant::default());
+        }
+        let connection = Connection::new(stream, pid)?;
+        Ok(self.invalidator.insert(connection).stream.as_fd())
+    }
+
+    pub fn is_invalidator(&self, pid: u32) -> bool {
+        self.invalidator.as_ref().is_some_and(|invalidator| invalidator.pid == pid)
+    }
+
+    /// Returns false if there is no invalidator.
+    pub fn send(&mut self, command: Command) -> bool {
+        let Some(invalidator) = &mut self.invalidator else { return false };
+        invalidator.send(command);
+        true
+    }
+
+    /// Notes that the kernel could read a watched file from its cache, or is reading pages of it.
+    pub fn track(&mut self, file: FileId, has_pages: bool) {
+        if self.cached.files.get(&file) >= Some(&has_pages) {
+            return;
+        }
+        if let Entry::Vacant(entry) = self.cached.deadlines.entry(file.volume) {
+            // This first deadline only has to last until the end of this turn.
+            let deadline = *entry.insert(now() + MARGIN);
+            self.send(Command::SetDeadline(file.volume, deadline));
+            self.is_due = true;
+        }
+        self.cached.files.insert(file, has_pages);
+        self.send(Command::Track { file, has_pages });
+    }
+
+    pub fn has_pages(&self, file: FileId) -> bool {
+        self.cached.files.get(&file) == Some(&true)
+    }
+
+    pub fn is_tracked(&self, file: FileId) -> bool {
+        self.cached.files.contains_key(&file)
+    }
+
+    /// The file's deadline, if that is near or has passed.
+    pub fn expiring(&self, file: FileId) -> Option<Instant> {
+        let deadline = *self.cached.deadlines.get(&file.volume)?;
+        (self.invalidator.is_some() && self.is_tracked(file) && deadline - now() < EXPIRING)
+            .then_some(deadline)
+    }
+
+    pub fn may_be_poisoned(&self, file: FileId) -> bool {
+        self.poisoned.contains(&file)
+            || self.restoring.contains(&file)
+            || self.expiring(file).is_some()
+    }
+
+    /// Notes that the kernel may have a page that is padded with zeros from `end` on.
+    pub fn limit_size(&mut self, file: FileId, end: u64) {
+        if self.has_pages(file) {
+            self.size_limits
+                .entry(file)
+                .and_modify(|limit| *limit = end.min(*limit))
+                .or_insert(end);
+        }
+    }
+
+    /// Notes that the kernel has changed the file itself, so no lookup may report an older size.
+    pub fn lift_size_limit(&mut self, file: FileId) {
+        self.size_limits.remove(&file);
+    }
+
+    /// Limits the size in the reply to one of the invalidator's lookups. The kernel takes the size
+    /// before it drops any pages, so the rest of the growth is left to an invalidation.
+    pub fn limit_lookup(&mut self, file: FileId, inode: &mut Inode) {
+        // While a page is locked, restoring works only if two lookups see the same attributes.
+        if self.restoring.contains(&file) && self.has_pages(file) {
+            self.limit_size(file, inode.size);
+            inode.mtime = Timestamp::default();
+        }
+        if let Some(&limit) = self.size_limits.get(&file).filter(|&&limit| limit < inode.size) {
+            self.invalidate_all(file, inode.size, false);
+            inode.size = limit;
+        }
+    }
+
+    /// Notes the size that a reply gives the kernel.
+    pub fn note_size(&mut self, file: FileId, size: u64) {
+        if self.reported_sizes.len() == SIZES_MAX {
+            self.reported_sizes.clear();
+        }
+        let (least, greatest) = self.reported_sizes.entry(file).or_insert((size, size));
+        (*least, *greatest) = (size.min(*least), size.max(*greatest));
+    }
+
+    /// Notes a file's size as it is opened, which is when its watch begins. The kernel got a size a
+    /// moment ago, when it checked permissions. But of two replies that cross, it keeps the first
+    /// to arrive, which may be the older.
+    pub fn opened(&mut self, file: FileId, size: u64) {
+        let reported_sizes = self.reported_sizes.remove(&file);
+        if reported_sizes != Some((size, size)) {
+            self.invalidate_all(
+                file,
+                size,
+                reported_sizes.is_some_and(|(_, greatest)| greatest > size),
+            );
+        }
+    }
+
+    /// Begins an invalidation of a whole file, for which the engine does not wait.
+    pub fn invalidate_all(&mut self, file: FileId, size: u64, shrunk: bool) {
+        let (position, foreign, end) = (Position::default(), false, u64::MAX);
+        self.invalidate(Outdated { file, size, shrunk, foreign, start: 0, end, position });
+    }
+
+    /// Tells the kernel of an append by the library. It appears in [`Self::raised`] afterwards.
+    pub fn raise(&mut self, append: CallId, file: FileId, size: u64) {
+        let (position, shrunk, foreign, end) = (Position::default(), false, true, u64::MAX);
+        self.invalidate(Outdated { file, size, shrunk, foreign, start: 0, end, position });
+        match self.invalidations.get_mut(&file).and_then(|invalidations| invalidations.last_mut()) {
+            Some(invalidation) => invalidation.appends.push(append),
+            None => self.raised.push_back(append),
+        }
+    }
+
+    /// Notes that the kernel is truncating a file. Returns whether a change has been reported since
+    /// this was last called for the same truncation.
+    pub fn truncating(&mut self, file: FileId) -> bool {
+        if self.truncations.len() >= SIZES_MAX {
+            self.truncations.retain(|_, it| matches!(it, Truncation::Asked(_)));
+        }
+        matches!(
+            self.truncations.insert(file, Truncation::Asked(None)),
+            Some(Truncation::Asked(Some(_)))
+        )
+    }
+
+    /// Whether the kernel is waiting for the reply to a truncation, and so keeps no attributes.
+    pub fn is_truncating(&self, file: FileId) -> bool {
+        matches!(self.truncations.get(&file), Some(Truncation::Asked(_)))
+            || self.invalidations.get(&file).into_iter().flatten().any(|it| it.holds_truncation)
+    }
+
+    /// Puts any newer size into the reply to a truncation, and keeps older invalidations from
+    /// undoing it.
+    pub fn truncated(&mut self, file: FileId, result: Option<&mut Inode>) {
+        self.lift_size_limit(file);
+        let asked = self.truncations.insert(file, Truncation::Answered);
+        let Some(inode) = result else { return };
+        if let Some(Truncation::Asked(Some(size))) = asked {
+            inode.size = size;
+        }
+        for Invalidation { outdated, .. } in self.invalidations.get_mut(&file).into_iter().flatten()
+        {
+            outdated.size = outdated.size.min(inode.size);
+        }
+        let is_held = !self.has_pages(file);
+        if let Some(last) = self.invalidations.get_mut(&file).and_then(|it| it.last_mut()) {
+            last.holds_truncation |= is_held;
+        }
+    }
+
+    pub fn invalidate(&mut self, outdated: Outdated) {
+        let file = outdated.file;
+        let is_from_primary = outdated.position != Position::default();
+        let follows_truncation = match self.truncations.get_mut(&file).filter(|_| is_from_primary) {
+            Some(Truncation::Asked(latest)) => {
+                *latest = Some(outdated.size);
+                false
+            }
+            Some(Truncation::Answered) => self.truncations.remove(&file).is_some(),
+            None => false,
+        };
+        let (holds_truncation, held, appends, rounds) = Default::default();
+        let invalidation =
+            Invalidation { outdated, follows_truncation, holds_truncation, held, appends, rounds };
+        match self.invalidations.get_mut(&file).map(Vec::as_mut_slice) {
+            None => self.begin(invalidation),
+            // The last may be holding the reply to the truncation.
+            Some([_, .., last]) if !follows_truncation => {
+                let size = if is_from_primary {
+                    outdated.size
+                } else {
+                    outdated.size.max(last.outdated.size)
+                };
+                last.outdated = Outdated { size, ..last.outdated.followed_by(outdated) };
+            }
+            Some(_) => self.invalidations.entry(file).or_default().push(invalidation),
+        }
+    }
+
+    fn begin(&mut self, invalidation: Invalidation) {
+        let Outdated { file, size, shrunk, foreign, start, end, .. } = invalidation.outdated;
+        // Raising a poisoned file's size does nothing, and an older reply could still restore a
+        // stale one.
+        let look_up = shrunk || self.may_be_poisoned(file);
+        let (start, end) = if self.has_pages(file) { (start, end) } else { (0, 0) };
+        let poll = foreign && self.may_poll;
+        let command = if invalidation.follows_truncation {
+            Command::InvalidateTruncated { file, size, has_pages: start < end }
+        } else {
+            Command::Invalidate { file, size, look_up, start, end, poll }
+        };
+        if self.send(command) {
+            self.invalidations.insert(file, vec![invalidation]);
+        } else {
+            self.end(invalidation);
+        }
+    }
+
+    fn end(&mut self, Invalidation { outdated, held, appends, .. }: Invalidation) {
+        self.size_limits
+            .entry(outdated.file)
+            .and_modify(|limit| *limit = outdated.size.max(*limit));
+        held.into_iter().for_each(PendingReply::deliver);
+        self.raised.extend(appends);
+        self.invalidated.extend((outdated.position != Position::default()).then_some(outdated));
+    }
+
+    /// If the file is being invalidated, the queue in which a reply waits until that is done.
+    pub fn held_replies(&mut self, file: FileId) -> Option<&mut Vec<PendingReply>> {
+        Some(&mut self.invalidations.get_mut(&file)?.last_mut()?.held)
+    }
+
+    /// Handles the invalidator's reports, until one is about a call. Returns that call's id and its
+    /// system call.
+    pub fn poll_invalidator(&mut self) -> Option<(u64, Syscall)> {
+        loop {
+            match self.invalidator.as_mut()?.next_report()? {
+                Report::Inspected { call, syscall } => return Some((call, syscall)),
+                Report::Restored(file, has_size) => {
+                    self.restoring.remove(&file);
+                    self.is_due |= has_size;
+                    self.poisoned.extend((!has_size && self.is_tracked(file)).then_some(file));
+                }
+                Report::Invalidated(file) => {
+                    let invalidations = self.invalidations.remove(&file).expect("it was asked for");
+                    let mut invalidations = invalidations.into_iter();
+                    self.end(invalidations.next().expect("one is being made"));
+                    if let Some(next) = invalidations.next() {
+                        self.begin(next);
+                        self.invalidations.entry(file).or_default().extend(invalidations);
+                    }
+                }
+                Report::Inherited(_) => panic!("the list of files comes only once"),
+            }
+        }
+    }
+
+    /// Extends the deadlines and restores poisoned files, those that are `awaited` first. Returns
+    /// when it must next be called.
+    pub fn tick(&mut self, now: Instant, awaited: &[FileId], watches: &impl Watches) -> Instant {
+        if self.cached.deadlines.is_empty() && self.invalidations.is_empty() {
+            return Instant::NEVER;
+        }
+        let is_round = now >= self.round_at;
+        if is_round {
+            self.round_at = now + ROUND;
+            self.run_round(watches);
+        }
+        if std::mem::take(&mut self.is_due) || is_round || !awaited.is_empty() {
+            for (volume, old) in self.cached.deadlines.clone() {
+                self.extend_deadline(volume, old, watches.until(volume));
+            }
+            self.restore(awaited);
+        }
+        self.round_at
+    }
+
+    fn restore(&mut self, awaited: &[FileId]) {
+        let is_ready =
+            |file: &&FileId| self.poisoned.contains(file) && self.expiring(**file).is_none();
+        let room = RESTORING_MAX.saturating_sub(self.restoring.len());
+        let others = self.poisoned.iter().filter(is_ready).take(room);
+        for file in awaited.iter().filter(is_ready).chain(others).copied().collect::<Vec<_>>() {
+            if self.restoring.insert(file) {
+                self.poisoned.remove(&file);
+                self.send(Command::Restore(file));
+            }
+        }
+    }
+
+    fn run_round(&mut self, watches: &impl Watches) {
+        self.invalidator.iter().for_each(|invalidator| resume(invalidator.pid));
+        for invalidation in self.invalidations.values_mut().flatten() {
+            invalidation.rounds += 1;
+            if invalidation.rounds > HOLD_ROUNDS {
+                invalidation.held.drain(..).for_each(PendingReply::deliver);
+                invalidation.holds_truncation = false;
+                self.raised.extend(invalidation.appends.drain(..));
+            }
+        }
+        let closed = self.cached.files.extract_if(.., |&file, _| !watches.covers(file));
+        for (file, _) in closed.collect::<Vec<_>>() {
+            self.poisoned.remove(&file);
+            self.lift_size_limit(file);
+            self.send(Command::Untrack(file));
+        }
+        let mut deadlines = std::mem::take(&mut self.cached.deadlines);
+        deadlines.retain(|&volume, _| self.cached.files_in(volume).next().is_some());
+        self.cached.deadlines = deadlines;
+    }
+
+    fn extend_deadline(&mut self, volume: VolumeId, old: Instant, until: Instant) {
+        let new = Instant(until.0.saturating_sub(MARGIN.as_nanos() as u64));
+        let is_behind = |this: &mut Self| {
+            this.invalidator.as_mut().is_some_and(|invalidator| !invalidator.flush())
+        };
+        if new == old || is_behind(self) || !self.send(Command::SetDeadline(volume, new)) {
+            return;
+        }
+        self.cached.deadlines.insert(volume, new);
+        // Read the clock only now: this process may have been frozen before it sent the command.
+        if is_behind(self) || now() >= old {
+            self.poisoned.extend(self.cached.files_in(volume).map(|(file, _)| file));
+            self.size_limits.retain(|file, _| file.volume != volume);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use emberfs_types::Kind;
+
+    use super::*;
+
+    /// Whether an open at `size` needs an invalidation, after replies that gave these sizes.
+    fn invalidates(tracker: &mut Tracker, reported_sizes: &[u64], size: u64) -> bool {
+        for &size in reported_sizes {
+            tracker.note_size(FileId::ROOT, size);
+        }
+        tracker.opened(FileId::ROOT, size);
+        tracker.invalidations.drain().count() > 0
+    }
+
+    fn with_invalidator() -> (Tracker, UnixStream) {
+        let (stream, invalidator) = UnixStream::pair().unwrap();
+        let connection = Connection::new(stream, 0).unwrap();
+        (Tracker { invalidator: Some(connection), ..Tracker::default() }, invalidator)
+    }
+
+    /// Otherwise the invalidation would repeat its lookup until the kernel had the reply that it
+    /// holds back.
+    #[test]
+    fn a_truncation_lasts_for_as_long_as_its_reply_is_held() {
+        let ((mut tracker, mut invalidator), file) = (with_invalidator(), FileId::ROOT);
+        tracker.invalidate_all(file, 1, true);
+        tracker.truncating(file);
+        tracker.truncated(file, Some(&mut Inode::empty(Kind::File, 0, Timestamp::default())));
+        assert!(tracker.held_replies(file).is_some() && tracker.is_truncating(file));
+
+        invalidator.write_all(&protocol::frame(&Report::Invalidated(file))).unwrap();
+        tracker.poll_invalidator();
+        assert!(!tracker.is_truncating(file));
+    }
+
+    #[test]
+    fn an_open_corrects_the_size_unless_every_answer_since_the_last_open_gave_it() {
+        let (tracker, _invalidator) = &mut with_invalidator();
+        assert!(!invalidates(tracker, &[1, 1], 1));
+        assert!(!invalidates(tracker, &[2, 2], 2));
+        assert!(invalidates(tracker, &[2, 2], 3));
+        assert!(invalidates(tracker, &[3, 4], 4));
+        assert!(invalidates(tracker, &[4, 0], 0));
+    }
+}

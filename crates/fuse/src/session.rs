@@ -1,0 +1,394 @@
+//! One daemon's turn at serving the mount.
+//!
+//! Every request that is read gets exactly one reply, in any order and however late. If the daemon
+//! dies first, the next one has the kernel send the request again. A kernel before 6.9 cannot, so
+//! there each daemon reads through a descriptor of its own: when that closes, the kernel fails what
+//! was read through it with `ECONNABORTED`, and the mount lives on through the supervisor's.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+
+use emberfs_types::{
+    Answer, Arrival, Call, CallId, Caller, Errno, FileId, Handle, Instant, Name, Op, Role,
+};
+use rustc_hash::FxHashMap;
+use zerocopy::IntoBytes;
+
+use crate::abi::{self, opcode};
+use crate::decode::{Arguments, Decoded, decode};
+use crate::device::{Device, DeviceError, PendingReply};
+use crate::encode::{Shape, encode};
+use crate::opening::Opening;
+use crate::page_cache::{Next, PageCache, Tracked, Watches};
+use crate::{FailStop, Handles, Processes, capabilities, sys};
+
+/// How many requests [`Session::receive`] settles by itself before it lets the core go on.
+const SETTLED_MAX: usize = 64;
+
+/// A longer reply is sent at once, since copying it would cost more than waking its caller.
+const PENDING_MAX: usize = 16 << 10;
+
+/// What the kernel wants. The top bit of a [`CallId`] from here is always clear.
+#[derive(Debug)]
+pub enum Request {
+    /// To be answered with [`Session::answer`].
+    Call(CallId, Call),
+    /// A signal has reached the process that waits for this call, which still needs its answer.
+    Interrupt(CallId),
+    /// To be answered with [`Session::answer_statfs`].
+    StatFs(CallId),
+}
+
+/// What a request says beyond its [`Call`].
+#[derive(Clone, Copy, Debug)]
+pub struct Origin {
+    /// The calling thread.
+    pub thread: u32,
+    /// For a request that opens a file, the access that the descriptor will have.
+    pub access: u8,
+}
+
+/// What `statfs` reports.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Space {
+    /// The size of the file system, in bytes.
+    pub total: u64,
+    /// How many more can be written.
+    pub available: u64,
+}
+
+/// The daemon's end of the mount. As a descriptor, it is readable while requests are waiting.
+#[derive(Debug)]
+pub struct Session {
+    device: Device,
+    request: Box<[u8]>,
+    reply: Vec<u8>,
+    unanswered: Table,
+    page_cache: PageCache,
+    /// Answers that got [`Next::Defer`], each with its deadline.
+    deferred: Vec<(CallId, Answer, Instant)>,
+    /// Replies for [`Self::take_replies`]. Until that is first called, they are sent at once.
+    replies: Option<Vec<PendingReply>>,
+    fail_stop: FailStop,
+}
+
+/// Bounded by the kernel: one for each waiting thread, and its limit on background requests.
+type Table = FxHashMap<CallId, Unanswered>;
+
+#[derive(Debug)]
+struct Unanswered {
+    tracked: Tracked,
+    awaits: Awaits,
+}
+
+#[derive(Debug)]
+enum Awaits {
+    Reply(Shape),
+    Step(Opening, Caller),
+    Space,
+}
+
+impl Session {
+    /// Starts serving, given a copy of the descriptor that [`crate::mount()`] gave. Any earlier
+    /// session must be gone. What it left unanswered comes first, as [`Arrival::Repeated`].
+    pub fn resume(device: OwnedFd) -> io::Result<Self> {
+        let device = Device::new(device)?;
+        if device.resend()? {
+            Ok(Self::reading(device))
+        } else {
+            Self::resume_without_resending(device.as_fd())
+        }
+    }
+
+    /// What [`Self::resume`] does on a kernel before 6.9. Calls that this session leaves
+    /// unanswered fail with `ECONNABORTED` when it ends.
+    pub fn resume_without_resending(device: BorrowedFd) -> io::Result<Self> {
+        let own = Device::open()?;
+        sys::attach(own.as_fd(), device)?;
+        Device::new(own).map(Self::reading)
+    }
+
+    fn reading(device: Device) -> Self {
+        let unanswered = FxHashMap::default();
+        Self {
+            page_cache: PageCache::new(device.as_fd().as_raw_fd()),
+            device,
+            request: Device::buffer(),
+            reply: Vec::new(),
+            unanswered,
+            deferred: Vec::new(),
+            replies: None,
+            fail_stop: FailStop::default(),
+        }
+    }
+
+    /// Has these programs killed in place of giving them `EIO`.
+    #[must_use]
+    pub fn with_fail_stop(self, fail_stop: FailStop) -> Self {
+        Self { fail_stop, ..self }
+    }
+
+    /// The way to tell the kernel of changes that did not come through it.
+    pub const fn page_cache(&mut self) -> &mut PageCache {
+        &mut self.page_cache
+    }
+
+    /// What an unanswered call means for the kernel's cache of its file. That is nothing if the call
+    /// has been redirected to another file than the kernel named.
+    pub fn role(&self, id: CallId, call: &Call) -> Role {
+        let Tracked { file, role, .. } = self.unanswered[&id].tracked;
+        if file == call.file { role } else { Role::None }
+    }
+
+    /// What the kernel's request says beyond its call.
+    pub fn origin(&self, id: CallId) -> Origin {
+        let request = &self.unanswered[&id];
+        let access = match &request.awaits {
+            Awaits::Step(opening, _) => opening.access(),
+            _ => libc::R_OK as u8,
+        };
+        Origin { thread: request.tracked.tid, access }
+    }
+
+    /// Has an open give the kernel a handle that the engine already has on `file`.
+    pub fn adopt(&mut self, id: CallId, file: FileId, handle: Handle) {
+        let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
+        request.tracked.file = file;
+        match &mut request.awaits {
+            Awaits::Step(opening, _) => opening.adopt(handle),
+            awaits => *awaits = Awaits::Reply(Shape::OpenDirectory(handle)),
+        }
+    }
+
+    /// Spares a call its watch, if it opens a file only to write it. Gives its role.
+    pub fn spare_watch(&mut self, id: CallId) -> Role {
+        let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
+        if matches!(&request.awaits, Awaits::Step(opening, _) if !opening.reads()) {
+            request.tracked.role = Role::Plain;
+        }
+        request.tracked.role
+    }
+
+    /// The replies that have been held since the last call. From the first call on, whoever uses
+    /// [`Self::answer`] must deliver them.
+    pub fn take_replies(&mut self) -> impl Iterator<Item = PendingReply> {
+        self.replies.get_or_insert_default().drain(..)
+    }
+
+    /// The next request, without waiting. After `None` the descriptor may still be readable, so it
+    /// must be polled by level and not by edge.
+    pub fn receive(
+        &mut self,
+        processes: &mut Processes,
+        handles: &mut Handles,
+    ) -> Result<Option<Request>, DeviceError> {
+        for _ in 0..SETTLED_MAX {
+            let Some((header, args)) = self.device.read(&mut self.request)? else { break };
+            match admit(
+                &mut self.unanswered,
+                &mut self.page_cache,
+                &header,
+                args,
+                processes,
+                handles,
+            ) {
+                Ok(None) => {}
+                Ok(request) => return Ok(request),
+                Err(errno) => self.device.reply(header.unique, Err(errno)),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Must be shown each call before the engine is. Gives the call to make, unless it has been
+    /// refused or will come from [`Self::poll_invalidator`].
+    pub fn check_call(&mut self, id: CallId, call: Call, watches: &impl Watches) -> Option<Call> {
+        let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
+        let next = self.page_cache.check_call(id, &mut request.tracked, call, watches);
+        self.proceed(id, next)
+    }
+
+    /// Answers a call. If the request needs a further call, gives that instead: it goes by the same
+    /// id, and its answer comes here too.
+    #[must_use = "the caller waits for ever unless the further call is made"]
+    pub fn answer(&mut self, id: CallId, answer: Answer) -> Option<Call> {
+        let request = self.unanswered.get_mut(&id).expect("a request is answered once");
+        let next = self.page_cache.check_answer(id, &mut request.tracked, answer);
+        self.proceed(id, next)
+    }
+
+    /// Handles the invalidator's reports. Gives the next call that was waiting for one.
+    pub fn poll_invalidator(&mut self) -> Option<(CallId, Call)> {
+        loop {
+            let (id, syscall) = self.page_cache.poll_invalidator()?;
+            let request = self.unanswered.get_mut(&id).expect("it waits to be inspected");
+            let next = PageCache::inspected(&mut request.tracked, syscall);
+            if let Some(call) = self.proceed(id, next) {
+                return Some((id, call));
+            }
+        }
+    }
+
+    /// Keeps the page cache's deadlines from passing, and retries the deferred answers. Returns when
+    /// this must next be called, and the calls to make again.
+    pub fn tick(&mut self, now: Instant, watches: &impl Watches) -> (Instant, Vec<(CallId, Call)>) {
+        let files: Vec<_> =
+            self.deferred.iter().map(|it| self.unanswered[&it.0].tracked.file).collect();
+        let (mut due, mut again) = (self.page_cache.tick(now, &files, watches), Vec::new());
+        for (id, answer, until) in std::mem::take(&mut self.deferred) {
+            let next = self.page_cache.retry(&self.unanswered[&id].tracked, answer, until, now);
+            match next {
+                Next::Defer(..) => due = due.min(until),
+                Next::Call(_) => due = now,
+                Next::Inspecting | Next::Reply(_) => {}
+            }
+            let is_reply = matches!(next, Next::Reply(_));
+            again.extend(self.proceed(id, next).map(|call| (id, call)));
+            if is_reply {
+                self.take_replies().for_each(PendingReply::deliver);
+            }
+        }
+        (due, again)
+    }
+
+    fn proceed(&mut self, id: CallId, next: Next) -> Option<Call> {
+        match next {
+            Next::Call(call) => return Some(call),
+            Next::Reply(answer) => return self.reply(id, answer),
+            Next::Defer(answer, until) => self.deferred.push((id, answer, until)),
+            Next::Inspecting => {}
+        }
+        None
+    }
+
+    fn reply(&mut self, id: CallId, mut answer: Answer) -> Option<Call> {
+        let Unanswered { tracked, awaits } = self.take(id);
+        let Tracked { unique, tid, .. } = tracked;
+        let held = self.page_cache.before_reply(&tracked, &mut answer);
+        let (shape, answer) = match awaits {
+            Awaits::Reply(shape) => (shape, answer),
+            Awaits::Step(mut opening, caller) => match opening.advance(answer, caller.uid) {
+                Some(answer) => (opening.shape(), answer),
+                None => return Some(step(&mut self.unanswered, unique, tid, opening, caller)),
+            },
+            Awaits::Space => panic!("request {id} is a statfs, not a call"),
+        };
+        if let Err(errno) = answer {
+            self.fail_stop.before_error(tid, errno);
+        }
+        let body = answer.as_ref().map(|reply| encode(shape, reply, &mut self.reply));
+        let body = body.map_err(|&errno| errno);
+        match held.or(self.replies.as_mut()) {
+            Some(replies) if body.map_or(0, <[u8]>::len) <= PENDING_MAX => {
+                replies.push(self.device.wrap(unique, body));
+            }
+            _ => self.device.reply(unique, body),
+        }
+        None
+    }
+
+    /// Whether any request has been received and not yet answered.
+    pub fn owes_answers(&self) -> bool {
+        !self.unanswered.is_empty()
+    }
+
+    /// Answers a [`Request::StatFs`].
+    pub fn answer_statfs(&mut self, id: CallId, space: Space) {
+        const BLOCK: u32 = 4096;
+        let (blocks, free) = (space.total / u64::from(BLOCK), space.available / u64::from(BLOCK));
+        let figures = abi::StatFsOut {
+            blocks,
+            blocks_free: free,
+            blocks_available: free,
+            // There is no table of inodes to run out of, but some programs check.
+            files: blocks,
+            files_free: free,
+            block_size: BLOCK,
+            fragment_size: BLOCK,
+            name_max: Name::MAX as u32,
+            ..Default::default()
+        };
+        let unique = self.take(id).tracked.unique;
+        self.device.reply(unique, Ok(figures.as_bytes()));
+    }
+
+    fn take(&mut self, id: CallId) -> Unanswered {
+        self.unanswered.remove(&id).expect("a request is answered once")
+    }
+}
+
+impl AsFd for Session {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.device.as_fd()
+    }
+}
+
+/// Takes on the request that has just been read. An error is its answer.
+fn admit(
+    unanswered: &mut Table,
+    page_cache: &mut PageCache,
+    header: &abi::InHeader,
+    mut args: Arguments,
+    processes: &mut Processes,
+    handles: &mut Handles,
+) -> Result<Option<Request>, Errno> {
+    let (unique, tid, file) = (header.unique, header.pid, FileId::from_number(header.node));
+    let id = call_id(unique);
+    let decoded = match header.opcode {
+        opcode::FORGET | opcode::BATCH_FORGET => return Ok(None),
+        // The kernel interrupts only what has been read, so an unknown id has been answered.
+        opcode::INTERRUPT => {
+            let id = call_id(args.take()?);
+            return Ok(unanswered.contains_key(&id).then_some(Request::Interrupt(id)));
+        }
+        opcode::STATFS => {
+            let tracked = Tracked::plain(unique, tid, file);
+            unanswered.insert(id, Unanswered { tracked, awaits: Awaits::Space });
+            return Ok(Some(Request::StatFs(id)));
+        }
+        opcode => decode(opcode, file, Arguments(args.0), handles)?,
+    };
+
+    let process = match (processes.identify(header.pid), header.opcode) {
+        // Closing is never refused, or its locks would stay.
+        (Err(_), opcode::FLUSH | opcode::RELEASE | opcode::RELEASEDIR) => Processes::UNKNOWN,
+        (process, _) => process?,
+    };
+    let caller = Caller { process, uid: header.uid, gid: header.gid, groups: None };
+    let call = match decoded {
+        Decoded::Single(op, handle, shape) => {
+            let mut call = Call { caller, file, handle, op, arrival: arrival(unique) };
+            match &mut call.op {
+                Op::SetAttr(change) if change.size.is_none() && header.uid != 0 => {
+                    call.caller.groups = capabilities::groups_if_unprivileged(tid);
+                }
+                // Unlike a write, this request does not say whether the caller has `CAP_FSETID`.
+                Op::Allocate { drop_setid, .. } => *drop_setid = !capabilities::may_keep_setid(tid),
+                _ => {}
+            }
+            let tracked = page_cache.track(header, args, &mut call)?;
+            unanswered.insert(id, Unanswered { tracked, awaits: Awaits::Reply(shape) });
+            call
+        }
+        Decoded::Opening(opening) => step(unanswered, unique, tid, opening, caller),
+    };
+    Ok(Some(Request::Call(id, call)))
+}
+
+fn step(unanswered: &mut Table, unique: u64, tid: u32, opening: Opening, caller: Caller) -> Call {
+    let (file, handle, op) = opening.call();
+    let call = Call { caller: caller.clone(), file, handle, op, arrival: arrival(unique) };
+    let found = matches!(opening.shape(), Shape::OpenFile(_));
+    let tracked = Tracked::open_step(unique, tid, &call, opening.reads(), found);
+    unanswered
+        .insert(call_id(unique), Unanswered { tracked, awaits: Awaits::Step(opening, caller) });
+    call
+}
+
+const fn call_id(unique: u64) -> CallId {
+    CallId(unique & !abi::RESENT)
+}
+
+const fn arrival(unique: u64) -> Arrival {
+    if unique & abi::RESENT == 0 { Arrival::Waiting } else { Arrival::Repeated }
+}
