@@ -24,6 +24,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Opening a file without the kernel](blanks.md), replaced by [lazy descriptors](lazy-descriptors.md)
 - [Real mail software](mail.md)
 - [What bounds a Maildir delivery, and Dovecot's](deliveries.md)
+- [The three commits of a Dovecot delivery](dovecot-commits.md)
 
 ## Sharing files
 
@@ -42,6 +43,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [The primary's view of a volume](volume-tail.md)
 - [The shared area: where the contents of files live](shared-area.md)
 - [Cleaning segments](cleaning.md)
+- [The worst second of a long run](stalls.md)
 - [Figures for takeover, rejoin and a hot file](takeover-figures.md)
 
 ## The fleet
