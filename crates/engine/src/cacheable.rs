@@ -14,8 +14,6 @@ use emberfs_types::{
 use crate::Engine;
 use crate::primary::Env;
 
-const X_OK: u8 = 1;
-
 impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     /// Lets local processes cache answers, which will be revoked through these counters.
     ///
@@ -51,7 +49,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
 impl<J: Journal, S: SharedArea, L: Ledger> Source for Engine<J, S, L> {
     fn resolve(&mut self, caller: &Caller, dir: FileId, name: &Name) -> Option<(Target, Validity)> {
         if let Some(target) = self.namespace.target(dir, name) {
-            permits(caller, &self.namespace.attributes(dir)?, X_OK).then_some(())?;
+            self.namespace.may_search(caller, dir).then_some(())?;
             return Some((Some((target, Kind::Directory)), self.map_validity()?));
         }
         let (answer, validity) = if self.serves(dir) {

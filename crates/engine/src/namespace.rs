@@ -12,13 +12,16 @@ mod table;
 
 use std::collections::BTreeMap;
 
+use emberfs_fs::permits;
 use emberfs_types::{
-    Answer, Call, Create, Errno, FileId, Inode, InodeId, Kind, Name, Op, Placement, Reply, SetAttr,
-    Timestamp, VolumeId, Waypoint,
+    Answer, Call, Caller, Create, Errno, FileId, Inode, InodeId, Kind, Name, Op, Placement, Reply,
+    SetAttr, Timestamp, VolumeId, Waypoint,
 };
 
 pub(crate) use table::Row;
 use table::Table;
+
+const X_OK: u8 = 1;
 
 /// The node gives its own meaning to lookups of such names in the top directory, so no file may have one.
 const RESERVED_PREFIX: &[u8] = b".emberfs-";
@@ -130,6 +133,11 @@ impl Namespace {
         Some(self.fixed.get(&dir)?.shown)
     }
 
+    /// Whether the caller may look up the names that the map has in a directory.
+    pub fn may_search(&self, caller: &Caller, dir: FileId) -> bool {
+        self.attributes(dir).is_some_and(|shown| permits(caller, &shown, X_OK))
+    }
+
     /// The directory that a name leads to, if the map says so.
     pub fn target(&self, dir: FileId, name: &Name) -> Option<FileId> {
         let junction = self.volumes.beyond(dir, name).map(FileId::root_of);
@@ -151,7 +159,11 @@ impl Namespace {
         let is_fixed = |inode, name| self.target(FileId { inode, ..dir }, name).is_some();
         let refusal = match &call.op {
             Op::Lookup(name) => {
-                (call.file, call.op) = (self.target(dir, name)?, Op::GetAttr);
+                let target = self.target(dir, name)?;
+                if !self.may_search(&call.caller, dir) {
+                    return Some(Err(Errno::EACCES));
+                }
+                (call.file, call.op) = (target, Op::GetAttr);
                 return self.answer(call);
             }
             Op::GetAttr => return Some(Ok(Reply::Found(dir, self.fixed.get(&dir)?.shown))),
