@@ -52,7 +52,7 @@ forward!(descriptor::<2>; epoll_ctl);
 
 forward!(path::<0>;
     fopen fopen64 truncate truncate64 statfs statfs64 statvfs statvfs64 mknod mkfifo realpath
-    __realpath_chk canonicalize_file_name getxattr lgetxattr setxattr lsetxattr listxattr llistxattr
+    __realpath_chk canonicalize_file_name setxattr lsetxattr
     removexattr lremovexattr mkstemp mkstemp64 mkostemp mkostemp64 mkstemps mkstemps64 mkostemps
     mkostemps64 mkdtemp mktemp ftok glob glob64 ftw ftw64 nftw nftw64 setmntent catopen swapon
     swapoff acct utmpname utmpxname updwtmp updwtmpx);

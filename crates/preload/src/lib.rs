@@ -24,3 +24,4 @@ mod process;
 mod stat;
 mod trampoline;
 mod transfer;
+mod xattr;

@@ -175,3 +175,25 @@ fn mounts_that_are_made_later_are_obeyed() {
         });
     });
 }
+
+#[test]
+fn the_extended_attributes_that_ls_asks_for_are_refused_as_the_kernel_refuses_them() {
+    // Kernels differ in which of the two they give for an ACL.
+    let alike = |errno| if errno == libc::ENODATA { libc::EOPNOTSUPP } else { errno };
+    check(|dir, _| {
+        fs::write(dir.join("file"), "").unwrap();
+        for path in [dir.join("file"), dir.into(), dir.join("absent")] {
+            let text = std::ffi::CString::new(path.to_str().unwrap()).unwrap();
+            let (text, none) = (text.as_ptr(), std::ptr::null_mut());
+            let failure = |result| nix::errno::Errno::result(result).unwrap_err() as i32;
+            let raw = |result: rustix::io::Result<usize>| result.unwrap_err().raw_os_error();
+            for name in [c"system.posix_acl_access", c"system.posix_acl_default"] {
+                let get = || failure(unsafe { libc::getxattr(text, name.as_ptr(), none, 0) });
+                let expected = raw(rustix::fs::getxattr(&path, name, &mut [0; 9]));
+                assert_eq!(alike(served(dir, get)), alike(expected));
+            }
+            let list = || failure(unsafe { libc::llistxattr(text, none.cast(), 0) });
+            assert_eq!(served(dir, list), raw(rustix::fs::llistxattr(&path, &mut [0; 9])));
+        }
+    });
+}

@@ -1,0 +1,41 @@
+//! Extended attributes, which emberfs does not have. `ls -l` asks every file for its ACL and its
+//! security label, and through the kernel each refusal would cost a walk of the whole path.
+
+use std::ffi::{c_char, c_void};
+
+use emberfs_client::{Served, calls};
+use emberfs_types::{Errno, Kind};
+use libc::{AT_FDCWD, EOPNOTSUPP};
+
+use crate::hook::{count, here, hook, string};
+
+type Text = *const c_char;
+
+unsafe fn refuse(path: Text, follow: bool, errno: i32) -> Served<usize> {
+    match calls::stat(unsafe { here(path) }?, follow)? {
+        Ok(found) if matches!(found.inode.kind, Kind::File | Kind::Directory) => {
+            Some(Err(Errno(errno)))
+        }
+        Ok(_) => None,
+        Err(errno) => Some(Err(errno)),
+    }
+}
+
+unsafe fn refuse_named(path: Text, name: Text, follow: bool) -> Served<usize> {
+    let errno = match unsafe { string(name) }? {
+        b"system.posix_acl_access" | b"system.posix_acl_default" => libc::ENODATA,
+        b"security.selinux" => EOPNOTSUPP,
+        // The kernel may give another error first, depending on who asks.
+        _ => return None,
+    };
+    unsafe { refuse(path, follow, errno) }
+}
+
+hook!(getxattr(path: Text, name: Text, value: *mut c_void, len: usize) -> isize,
+    needs [(AT_FDCWD, path)], |next| count(|| refuse_named(path, name, true), next));
+hook!(lgetxattr(path: Text, name: Text, value: *mut c_void, len: usize) -> isize,
+    needs [(AT_FDCWD, path)], |next| count(|| refuse_named(path, name, false), next));
+hook!(listxattr(path: Text, list: *mut c_char, len: usize) -> isize,
+    needs [(AT_FDCWD, path)], |next| count(|| refuse(path, true, EOPNOTSUPP), next));
+hook!(llistxattr(path: Text, list: *mut c_char, len: usize) -> isize,
+    needs [(AT_FDCWD, path)], |next| count(|| refuse(path, false, EOPNOTSUPP), next));
