@@ -22,6 +22,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Keeping the kernel's memory true](watches.md)
 - [The client library](client-library.md)
 - [Opening a file without the kernel](blanks.md), replaced by [lazy descriptors](lazy-descriptors.md)
+- [The cache in the process](process-cache.md)
 - [Real mail software](mail.md)
 - [What bounds a Maildir delivery, and Dovecot's](deliveries.md)
 - [The three commits of a Dovecot delivery](dovecot-commits.md)

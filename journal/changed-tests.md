@@ -250,3 +250,13 @@ The library's tests now run twice, with lazy and with real descriptors. Nobody h
 | `library/hostile` | It speaks the new protocol. The attacks on open tokens are now attacks on upgrades: more access, another file, another process's id, and an upgrade that lies in wait for a set-id program. | Open tokens are deleted. |
 | `posix/locks`, `waits_in_kernel` | A thread that sleeps in `futex_waitv` counts as waiting for its lock. | The library now waits by itself, and uses that call for nothing else. |
 | `node/fuzz`, `node/local_users` | They use the new reserved names. | The names changed. |
+
+## The cache in the process
+
+Nobody has checked these changes yet.
+
+| test | change | why |
+| --- | --- | --- |
+| `a_frozen_daemon_answers_nothing…`, `a_fail_stop_program_is_killed…` | The `stat` that must fail beside a frozen daemon is of a name that the process has never looked up. | A cached name is now answered while the lease stands, by design. `library/cache` checks that nothing is answered once another node could have changed it. |
+| `the_library_starts_no_thread_and_maps_little` | Two mounts may take 3.5 MiB of address space, where they could take 2 MiB. | Each mount now also maps 512 KiB of counters and a 324 KiB cache. |
+| `every_planted_bug_is_caught` | It has four more bugs. | They break the cache's rules. |

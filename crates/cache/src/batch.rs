@@ -4,7 +4,7 @@
 //! only the answers to earlier questions would seldom be hit. The reply to a change therefore brings
 //! the new names and attributes, and the reply to an open brings a small file's contents.
 
-use emberfs_types::{Answer, Caller, Create, FileId, Inode, Kind, Name, Op, Reply};
+use emberfs_types::{Caller, Create, FileId, Inode, Kind, Name, Op, Reply};
 
 use crate::entry::{Entry, Key, Value};
 use crate::{Identity, Loggers, Sequence, StatAhead, Target, Validity};
@@ -76,35 +76,39 @@ impl<'a> Batch<'a> {
         self.encoded
     }
 
-    /// Adds what a process is likely to ask next, after a call that was handed in at `since`.
-    pub fn add_after(&mut self, file: FileId, op: &Op, answer: &Answer, since: Sequence) {
-        match (op, answer) {
-            (Op::Lookup(name), _) => _ = self.add_name_and_attributes(file, name),
-            (_, Err(_)) | (Op::Release | Op::List { .. } | Op::Keep(_), _) => {}
-            (&Op::Read { offset, len }, Ok(reply @ Reply::Data(data))) if !data.is_empty() => {
-                if let Some(validity) = self.source.confirm(self.caller, file, (op, reply), since) {
-                    self.push_contents(file, offset, len, data, validity);
-                }
-            }
-            (&Op::Open { access }, _) => {
+    /// Adds what a process is likely to ask next, after a lookup or any call that succeeded.
+    pub fn add_after(&mut self, file: FileId, op: &Op) {
+        match op {
+            Op::Lookup(name) => _ = self.add_name_and_attributes(file, name),
+            Op::Release | Op::Read { .. } | Op::List { .. } | Op::Keep(_) => {}
+            Op::Open { access } => {
                 let inode = self.add_attributes(file);
                 if access & R_OK != 0 && inode.is_some_and(|it| is_small_file(&it)) {
                     self.add_contents(file);
                 }
             }
-            (
-                Op::Create(Create { name, .. }) | Op::Link { name, .. } | Op::Remove { name, .. },
-                _,
-            ) => {
+            Op::Create(Create { name, .. }) | Op::Link { name, .. } | Op::Remove { name, .. } => {
                 self.add_name_and_attributes(file, name);
                 self.add_attributes(file);
             }
-            (Op::Rename { to_dir, to_name, .. }, _) => {
+            Op::Rename { to_dir, to_name, .. } => {
                 let to_dir = FileId { inode: *to_dir, ..file };
                 self.add_name_and_attributes(to_dir, to_name);
                 self.add_attributes(to_dir);
             }
             _ => _ = self.add_attributes(file),
+        }
+    }
+
+    /// Adds the outcome of a read that was handed to the engine at `since`.
+    pub fn add_read(&mut self, file: FileId, exchange: (&Op, &Reply), since: Sequence) {
+        let (&Op::Read { offset, len }, Reply::Data(data)) = exchange else { return };
+        if data.is_empty() {
+            self.add_attributes(file);
+        } else if data.len() < self.limit
+            && let Some(validity) = self.source.confirm(self.caller, file, exchange, since)
+        {
+            self.push_contents(file, offset, len, data, validity);
         }
     }
 
@@ -138,19 +142,21 @@ impl<'a> Batch<'a> {
         Some(inode)
     }
 
-    /// Adds a page of a listing, in whatever encoding the process wants it back.
+    /// Adds a page of a listing, in whatever encoding the process wants it back, with whether
+    /// it is the last.
     pub fn add_listing(
         &mut self,
         dir: FileId,
         exchange @ (op, _): (&Op, &Reply),
         since: Sequence,
-        encoded: &[u8],
+        (encoded, is_last): (&[u8], bool),
     ) {
         if let &Op::List { after, .. } = op
+            && encoded.len() < self.limit
             && let Some(validity) = self.source.confirm(self.caller, dir, exchange, since)
         {
             let key = Key::Listing { dir, after };
-            self.push(Entry { key, value: Value::Listing, validity }, encoded);
+            self.push(Entry { key, value: Value::Listing { is_last }, validity }, encoded);
         }
     }
 

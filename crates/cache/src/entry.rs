@@ -9,6 +9,7 @@
 
 use emberfs_types::{Cookie, FileId, Inode, Instant, Kind};
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::Validity;
 
@@ -17,15 +18,39 @@ const LENGTH_BYTES: usize = size_of::<u16>();
 /// What a name leads to, or `None` if there is no such name.
 pub type Target = Option<(FileId, Kind)>;
 
-/// The credentials with which the node made a call on a path (R16).
+/// What a process can find out about its own credentials without asking the node (R16).
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    FromBytes,
+    Immutable,
+    IntoBytes,
+)]
+#[repr(C)]
+pub struct Credentials {
+    /// The calling thread's effective user.
+    pub uid: u32,
+    /// Its effective group.
+    pub gid: u32,
+    /// Changes whenever the process may have changed its groups, capabilities, root or mounts.
+    pub version: u32,
+}
+
+/// The node's check of a process's credentials, for a call on a path (R16).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
-    /// Stands for the process's users, groups, capabilities, root directory and mounts. If the
-    /// process returns to the same credentials, it gets the same number again.
+    /// Stands for the process's user and groups. A process that switches back to the same ones gets
+    /// the same number again, and so can use the names that it cached then.
     pub number: u64,
-    /// Whether the real user and group are the effective ones, which `access` needs to know.
-    pub is_real: bool,
-    /// When the node must check the credentials again.
+    /// The identity holds only while the process has these.
+    pub credentials: Credentials,
+    /// When the node must check again.
     pub until: Instant,
 }
 
@@ -46,7 +71,9 @@ pub enum Value {
     Contents {
         ends_file: bool,
     },
-    Listing,
+    Listing {
+        is_last: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -61,6 +88,9 @@ impl Entry<'_> {
     /// Appends the entry and its data to a batch, unless that would make it longer than `limit`.
     pub fn append_to(&self, batch: &mut Vec<u8>, data: &[u8], limit: usize) {
         let start = batch.len();
+        if start + data.len() > limit {
+            return;
+        }
         batch.extend([0; LENGTH_BYTES]);
         *batch = postcard::to_extend(self, std::mem::take(batch)).expect("a vector grows");
         let end = batch.len() + data.len();

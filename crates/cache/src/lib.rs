@@ -34,8 +34,8 @@ mod stat_ahead;
 mod table;
 
 pub use batch::{Batch, Source};
-pub use entry::{Identity, Target};
+pub use entry::{Credentials, Identity, Target};
 pub use generations::{COUNTERS, Generations, Sequence, Topic, Validity};
 pub use logged::{Loggers, OwnWrites, WriteCount};
-pub use process::{Cache, Credentials, Validator};
+pub use process::{Cache, Validator};
 pub use stat_ahead::StatAhead;

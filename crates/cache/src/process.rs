@@ -5,23 +5,11 @@ use std::sync::atomic::AtomicU64;
 
 use emberfs_types::{Cookie, Errno, FileId, Inode, Instant, Kind};
 use rustc_hash::FxBuildHasher;
-use zerocopy::{FromBytes, FromZeros, IntoBytes, KnownLayout};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::entry::{self, Key, Value};
 use crate::table::Table;
-use crate::{Identity, OwnWrites, Target, WriteCount};
-
-/// What a process can find out about its own credentials without asking the node (R16).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout)]
-#[repr(C)]
-pub struct Credentials {
-    /// The calling thread's effective user.
-    pub uid: u32,
-    /// Its effective group.
-    pub gid: u32,
-    /// How often the process has changed any of its credentials through the C library.
-    pub changes: u64,
-}
+use crate::{Credentials, Identity, OwnWrites, Target, WriteCount};
 
 /// What entries are validated against.
 #[derive(Clone, Copy)]
@@ -34,21 +22,20 @@ pub struct Validator<'a> {
     pub now: Instant,
 }
 
-/// The node's last check of the process's credentials.
-#[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout)]
-#[repr(C)]
+/// The last [`Identity`] that the node sent.
+#[derive(Clone, Copy, FromBytes, Immutable, IntoBytes)]
+#[repr(C, packed)]
 struct LastCheck {
-    credentials: Credentials,
     number: u64,
-    is_real: u64,
     until: u64,
+    credentials: Credentials,
 }
 
 /// The entries that one node has given one process. All zeros is an empty cache.
 ///
 /// Every method that answers gives `None` for a miss. File contents have a table of their own, so
 /// that reading files does not evict the attributes that were fetched ahead for the next ones.
-#[derive(FromBytes, IntoBytes, KnownLayout)]
+#[derive(FromBytes, Immutable, IntoBytes, KnownLayout)]
 #[repr(C)]
 pub struct Cache {
     last_check: LastCheck,
@@ -63,17 +50,20 @@ impl Cache {
     }
 
     /// The cache in `size_of::<Cache>()` bytes, which were all zero at first.
-    pub fn in_memory(memory: &mut [u8]) -> &mut Self {
+    pub fn in_memory(memory: &[u8]) -> &Self {
+        Self::ref_from_bytes(memory).expect("the memory is of the right size")
+    }
+
+    /// The same, to be filled.
+    pub fn in_memory_mut(memory: &mut [u8]) -> &mut Self {
         Self::mut_from_bytes(memory).expect("the memory is of the right size")
     }
 
-    /// Stores a reply's [`Batch`](crate::Batch). The other arguments describe the process before it
-    /// published the request.
-    pub fn insert(&mut self, batch: &[u8], credentials: Credentials, writes: WriteCount) {
+    /// Stores a reply's [`Batch`](crate::Batch). `writes` was read before the request was published.
+    pub fn insert(&mut self, batch: &[u8], writes: WriteCount) {
         let Ok((identity, mut batch)) = postcard::take_from_bytes(batch) else { return };
-        if let Some(Identity { number, is_real, until }) = identity {
-            self.last_check =
-                LastCheck { credentials, number, is_real: is_real.into(), until: until.0 };
+        if let Some(Identity { number, credentials, until }) = identity {
+            self.last_check = LastCheck { number, credentials, until: until.0 };
         }
         while let Some(encoded) = entry::split_first(&mut batch)
             && let Ok((key, _)) = postcard::take_from_bytes::<Key>(encoded)
@@ -90,11 +80,11 @@ impl Cache {
         }
     }
 
-    /// Who the process is, if the node has checked that recently and nothing has changed since.
-    pub fn identity(&self, credentials: Credentials, now: Instant) -> Option<Identity> {
-        let LastCheck { credentials: checked, number, is_real, until } = self.last_check;
-        let identity = Identity { number, is_real: is_real != 0, until: Instant(until) };
-        (checked == credentials && now < identity.until).then_some(identity)
+    /// The node's last check of the process, if that is recent enough. Whoever answers from names
+    /// must also make sure that the process still has its [`Identity::credentials`].
+    pub fn identity(&self, now: Instant) -> Option<Identity> {
+        let LastCheck { number, credentials, until } = self.last_check;
+        Some(Identity { number, credentials, until: Instant(until) }).filter(|it| now < it.until)
     }
 
     /// Looks up one name.
@@ -183,9 +173,17 @@ impl Cache {
     }
 
     /// A page of a listing, as it was encoded for [`Batch::add_listing`](crate::Batch::add_listing).
-    /// The caller must have the directory open.
-    pub fn listing(&self, validator: Validator<'_>, dir: FileId, after: Cookie) -> Option<&[u8]> {
-        Some(self.get(validator, Key::Listing { dir, after })?.1)
+    /// It comes with whether it is the last. The caller must have the directory open.
+    pub fn listing(
+        &self,
+        validator: Validator<'_>,
+        dir: FileId,
+        after: Cookie,
+    ) -> Option<(&[u8], bool)> {
+        match self.get(validator, Key::Listing { dir, after })? {
+            (Value::Listing { is_last }, page) => Some((page, is_last)),
+            _ => None,
+        }
     }
 
     fn get(&self, validator: Validator<'_>, key: Key<'_>) -> Option<(Value, &[u8])> {

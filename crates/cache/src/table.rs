@@ -3,11 +3,11 @@
 //! Values are appended to a ring, so the oldest are evicted first, and a set-associative index
 //! points into the ring. General-purpose caches allocate, which a signal handler must not do.
 
-use zerocopy::{FromBytes, IntoBytes, KnownLayout, Unalign};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
 
 const WAYS: usize = 4;
 
-#[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout)]
+#[derive(Clone, Copy, FromBytes, Immutable, IntoBytes, KnownLayout)]
 #[repr(C)]
 struct Way {
     hash: u64,
@@ -18,7 +18,7 @@ struct Way {
     note: u64,
 }
 
-#[derive(FromBytes, IntoBytes, KnownLayout)]
+#[derive(FromBytes, Immutable, IntoBytes, KnownLayout)]
 #[repr(C)]
 pub struct Table<const SETS: usize, const BYTES: usize> {
     written: Unalign<u64>,

@@ -12,7 +12,11 @@ const DIR: FileId = FileId::from_number(2);
 const FILE: FileId = FileId::from_number(3);
 const CONTENTS: &[u8] = b"0123456789";
 const LEASE_END: Instant = Instant(1000);
-const OWNER: Identity = Identity { number: 7, is_real: true, until: Instant(10) };
+const OWNER: Identity = Identity {
+    number: 7,
+    credentials: Credentials { uid: 1, gid: 2, version: 3 },
+    until: Instant(10),
+};
 
 /// Holds `/dir/file`, which may be read and not written.
 struct Tree(Generations);
@@ -71,7 +75,8 @@ impl Rig {
         let caller = Caller::default();
         let mut batch = Batch::new(&mut self.tree, &self.loggers, &caller, Some(OWNER), 1024);
         for (file, op, reply) in calls {
-            batch.add_after(*file, op, &Ok(reply.clone()), since);
+            batch.add_after(*file, op);
+            batch.add_read(*file, (op, reply), since);
         }
         batch.finish()
     }
@@ -81,7 +86,7 @@ impl Rig {
         let open = (FILE, Op::Open { access: 4 }, Reply::Done);
         let calls = [lookup(FileId::ROOT, "dir"), lookup(DIR, "file"), lookup(DIR, "gone"), open];
         let entries = self.batch(&calls, self.tree.0.latest());
-        self.cache.insert(&entries, Credentials::default(), self.own_writes.count());
+        self.cache.insert(&entries, self.own_writes.count());
     }
 
     fn validator(&self) -> Validator<'_> {
@@ -171,7 +176,7 @@ fn a_read_is_short_only_at_the_end_of_the_file() {
     let mut rig = Rig::new();
     let read = (FILE, Op::Read { offset: 2, len: 3 }, Reply::Data(b"234"[..].into()));
     let entries = rig.batch(&[read], rig.tree.0.latest());
-    rig.cache.insert(&entries, Credentials::default(), rig.own_writes.count());
+    rig.cache.insert(&entries, rig.own_writes.count());
     assert_eq!([rig.read(2, 2), rig.read(2, 4), rig.read(0, 3)], [Some(&b"23"[..]), None, None]);
 }
 
@@ -187,7 +192,7 @@ fn a_reply_that_a_write_has_overtaken_is_not_used() {
             rig.tree.0.revoke(Topic::File(FILE));
         }
         let entries = rig.batch(&read, since);
-        rig.cache.insert(&entries, Credentials::default(), writes);
+        rig.cache.insert(&entries, writes);
         assert_eq!(rig.read(0, 1), None);
     }
 }
@@ -215,15 +220,7 @@ fn names_and_permissions_belong_to_one_identity() {
     let grants = |identity, mask| rig.cache.grants(rig.validator(), identity, FILE, mask);
     assert_eq!([grants(OWNER, 4), grants(OWNER, 6), grants(other, 4)], [true, false, false]);
 
-    let checked = Credentials::default();
-    assert_eq!(Cache::boxed().identity(checked, Instant(0)), None);
-    assert_eq!(rig.cache.identity(checked, Instant(9)), Some(OWNER));
-    assert_eq!(rig.cache.identity(checked, OWNER.until), None);
-    for changed in [
-        Credentials { uid: 1, ..checked },
-        Credentials { gid: 1, ..checked },
-        Credentials { changes: 1, ..checked },
-    ] {
-        assert_eq!(rig.cache.identity(changed, Instant(0)), None);
-    }
+    assert_eq!(Cache::boxed().identity(Instant(0)), None);
+    assert_eq!(rig.cache.identity(Instant(9)), Some(OWNER));
+    assert_eq!(rig.cache.identity(OWNER.until), None);
 }

@@ -6,14 +6,17 @@
 //!   64 │ heartbeat 8 │
 //!  128 │ a robust mutex that the daemon holds for as long as it lives │
 //! 4096 │ 1024 × permit: volume 8, epoch 8, until 8, spare 8
+//!      │ 65,536 × generation counter 8, for the processes' caches
 //! ```
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
+use emberfs_cache::{COUNTERS, Generations};
 use emberfs_types::{Epoch, Instant, VolumeId};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags};
@@ -31,7 +34,8 @@ const HEARTBEAT: usize = 64;
 const LIVENESS: usize = 128;
 const PERMITS_START: usize = 4096;
 const PERMITS: usize = 1024;
-const BYTES: usize = PERMITS_START + PERMITS * 32;
+const COUNTERS_START: usize = PERMITS_START + PERMITS * 32;
+const BYTES: usize = COUNTERS_START + COUNTERS * 8;
 
 fn permit(memory: &Memory, volume: VolumeId) -> [&AtomicU64; 3] {
     [0, 8, 16].map(|field| memory.u64(PERMITS_START + ControlPage::place(volume) * 32 + field))
@@ -40,8 +44,17 @@ fn permit(memory: &Memory, volume: VolumeId) -> [&AtomicU64; 3] {
 /// The node's end.
 #[derive(Debug)]
 pub struct ControlPage {
-    memory: Memory,
+    memory: Arc<Memory>,
     file: OwnedFd,
+}
+
+/// The part of a control page that holds the generation counters.
+struct Counters(Arc<Memory>);
+
+impl AsRef<[AtomicU64]> for Counters {
+    fn as_ref(&self) -> &[AtomicU64] {
+        self.0.u64s(COUNTERS_START, COUNTERS)
+    }
 }
 
 impl ControlPage {
@@ -60,9 +73,14 @@ impl ControlPage {
         )?;
         let seals = SealFlags::SHRINK | SealFlags::GROW | SealFlags::FUTURE_WRITE | SealFlags::SEAL;
         fcntl_add_seals(&file, seals)?;
-        let page = Self { memory, file };
+        let page = Self { memory: memory.into(), file };
         page.set_spin(spin);
         Ok(page)
+    }
+
+    /// The generation counters, with a secret key that decides which stands for what.
+    pub fn generations(&self, key: &[u8; 16]) -> Generations {
+        Generations::new(Arc::new(Counters(self.memory.clone())), key)
     }
 
     /// Tells waiters how long to poll before they sleep.
@@ -138,6 +156,11 @@ impl ControlView {
         let (before, until, after) = (name(), until.load(SeqCst), name());
         (before == after && before.0 == u64::from(volume.0) && now.0 < until)
             .then_some(Epoch(before.1))
+    }
+
+    /// The generation counters.
+    pub fn generations(&self) -> &[AtomicU64] {
+        self.0.u64s(COUNTERS_START, COUNTERS)
     }
 
     /// Whether the doorbell must be rung. Ask after publishing.

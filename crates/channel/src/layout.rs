@@ -30,11 +30,11 @@ const COUNTERS_START: usize = 128;
 /// What a process counts for the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Counter {
-    /// Calls that the node served through the ring.
-    Ring,
+    /// Calls that the library served, through the ring or inside the process.
+    Served,
     /// Calls that the library saw, and passed to the kernel.
     Passed,
-    /// Calls that were answered inside the process.
+    /// Those served calls that were answered inside the process.
     InProcess,
 }
 
@@ -89,6 +89,11 @@ impl Slot {
 
     pub(crate) const fn state(self) -> usize {
         SLOTS_START + self.index() * SLOT_BYTES
+    }
+
+    /// The length of the batch of cache entries, which lies at the end of the slot's data.
+    pub(crate) const fn batch_len(self) -> usize {
+        self.state() + 4
     }
 
     pub(crate) const fn outcome(self) -> usize {

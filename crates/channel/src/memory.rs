@@ -61,6 +61,12 @@ impl Memory {
         unsafe { AtomicU64::from_ptr(self.at(offset, 8).cast()) }
     }
 
+    pub fn u64s(&self, offset: usize, count: usize) -> &[AtomicU64] {
+        assert!(offset.is_multiple_of(8));
+        // SAFETY: in bounds and aligned, and any bits are valid integers.
+        unsafe { std::slice::from_raw_parts(self.at(offset, 8 * count).cast(), count) }
+    }
+
     pub fn write(&self, offset: usize, bytes: &[u8]) {
         // SAFETY: in bounds; and `bytes` is elsewhere, as no slice of this memory exists.
         unsafe {

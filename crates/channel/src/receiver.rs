@@ -66,6 +66,8 @@ pub struct Receiver {
     /// The places of the logged writes that have no answer yet, in order.
     unsettled: VecDeque<u64>,
     waiting: [bool; SLOTS],
+    /// The length of the batch of cache entries that the next answer in each slot is to carry.
+    attached: [usize; SLOTS],
 }
 
 impl Receiver {
@@ -82,6 +84,7 @@ impl Receiver {
             last_stamp: Instant(0),
             unsettled: VecDeque::new(),
             waiting: [false; SLOTS],
+            attached: [0; SLOTS],
         })
     }
 
@@ -163,6 +166,13 @@ impl Receiver {
         self.memory.u64(FREED).store(self.freed(), Release);
     }
 
+    /// Adds a batch of at most [`READ_MAX`] bytes of cache entries to the next answer in `slot`. It
+    /// is dropped if that answer's own data needs the room.
+    pub fn attach(&mut self, slot: Slot, batch: &[u8]) {
+        self.memory.write(slot.data() + (READ_MAX - batch.len()), batch);
+        self.attached[slot.index()] = batch.len();
+    }
+
     /// Answers the request that waits in `slot`, with at most [`READ_MAX`] bytes of data.
     #[must_use = "the process sleeps on unless it is woken"]
     pub fn answer(&mut self, slot: Slot, outcome: &Outcome, data: &[u8]) -> Option<Wakeup> {
@@ -170,6 +180,9 @@ impl Receiver {
         assert!(data.len() <= READ_MAX);
         let mut encoded = [0; OUTCOME_MAX];
         let encoded = postcard::to_slice(outcome, &mut encoded).expect("every outcome fits");
+        let attached = std::mem::take(&mut self.attached[slot.index()]);
+        let attached = if data.len() + attached <= READ_MAX { attached } else { 0 };
+        self.memory.u32(slot.batch_len()).store(attached as u32, Relaxed);
         self.memory.write(slot.data(), data);
         self.memory.write(slot.outcome(), encoded);
         let asleep = self.memory.u32(slot.state()).swap(Slot::ANSWERED, AcqRel) == Slot::ASLEEP;

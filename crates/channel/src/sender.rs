@@ -11,8 +11,8 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex::{self, Timespec};
 
 use crate::layout::{
-    self, Counter, FREED, GENERATION, Generation, Header, LOG_BYTES, OUTCOME_MAX, REQUEST_MAX,
-    RING_BYTES, SLOTS, Slot, TAIL, TAKEN, Tail, WRITE_MAX,
+    self, Counter, FREED, GENERATION, Generation, Header, LOG_BYTES, OUTCOME_MAX, READ_MAX,
+    REQUEST_MAX, RING_BYTES, SLOTS, Slot, TAIL, TAKEN, Tail, WRITE_MAX,
 };
 use crate::memory::Memory;
 use crate::{ControlView, Outcome, Request, liveness};
@@ -252,6 +252,23 @@ impl Waiter<'_> {
     /// Whether the node may have acted on the request.
     pub fn was_taken(&self) -> bool {
         self.claim.sender.memory.u64(TAKEN).load(Acquire) > self.published.place
+    }
+
+    /// Whether the node has answered, and has sent entries for the process's cache.
+    pub fn has_batch(&self) -> bool {
+        self.claim.state().load(Acquire) == Slot::ANSWERED && self.batch_len() > 0
+    }
+
+    /// Copies those entries into a buffer of [`READ_MAX`] bytes.
+    pub fn read_batch<'b>(&self, buffer: &'b mut [u8]) -> &'b [u8] {
+        let batch = &mut buffer[..self.batch_len()];
+        self.read(READ_MAX - batch.len(), batch);
+        batch
+    }
+
+    fn batch_len(&self) -> usize {
+        READ_MAX
+            .min(self.claim.sender.memory.u32(self.claim.slot.batch_len()).load(Relaxed) as usize)
     }
 
     /// Copies out part of an [`Outcome::Data`].

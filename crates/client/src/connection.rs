@@ -24,6 +24,7 @@ use rustix::process::{Signal, geteuid, kill_process};
 use rustix::thread::sched_yield;
 
 use crate::Served;
+use crate::cache::ProcessCache;
 use crate::mounts::{MOUNTS_MAX, MountId};
 use crate::process::Process;
 use crate::sys::{self, Hidden, put_aside};
@@ -89,6 +90,7 @@ impl Nodes {
 pub struct Connection {
     pub sender: Sender,
     pub control: ControlView,
+    pub cache: ProcessCache,
     /// Tells this connection from the process's others. It is never zero.
     pub serial: u32,
     pub key: ChannelKey,
@@ -172,7 +174,11 @@ impl Process {
                 let _ = rustix::io::write(rustix::stdio::stderr(), LAST_WORDS);
                 let _ = kill_process(self.pid, Signal::KILL);
             }
-            connection.sender.count(if served.is_some() { Counter::Ring } else { Counter::Passed });
+            connection.sender.count(if served.is_some() {
+                Counter::Served
+            } else {
+                Counter::Passed
+            });
             served
         })
     }
@@ -217,6 +223,7 @@ impl Connection {
         Some(Self {
             sender: Sender::map(log.as_fd()).ok()?,
             control: ControlView::map(control.as_fd()).ok()?,
+            cache: ProcessCache::new()?,
             serial: SERIAL.fetch_add(1, Relaxed),
             key,
             channel: handshake.channel,
@@ -245,8 +252,11 @@ impl Connection {
 
     /// Makes a request and waits for its outcome. `None` if nothing has been done.
     pub fn ask(&self, request: &Request, payload: &[IoSlice], retry: Retry) -> Option<Reply<'_>> {
+        let writes = self.cache.own_writes.count();
         let waiter = retry.publish(|| self.sender.ask(request, payload))?;
-        Some(Reply { outcome: self.wait(&waiter, request), waiter })
+        let outcome = self.wait(&waiter, request);
+        self.cache.insert(&waiter, writes);
+        Some(Reply { outcome, waiter })
     }
 
     /// Makes a further request in the slot of a reply.

@@ -25,12 +25,20 @@ const EMPTY_DIRECTORY: &CStr = c"/proc/tty/ldisc";
 pub fn read_entries(fd: BorrowedFd, buffer: &mut [u8]) -> Served<(usize, bool)> {
     serve(fd, |open| {
         matches!(open.backing, Backing::Lazy(lazy) if lazy.is_directory()).then_some(())?;
-        let reply = open.ask(FileCall::List { after: open.tell()? }, &[])?;
-        let Outcome::Listed { len, is_last } = reply.outcome else {
-            return conclude(reply.outcome, |_| None);
-        };
-        let copied = buffer.len().min(len as usize);
-        reply.waiter.read(0, &mut buffer[..copied]);
+        let after = open.tell()?;
+        let (len, is_last) =
+            if let Some(page) = open.connection.cached_listing(open.file, after, buffer) {
+                page
+            } else {
+                let reply = open.ask(FileCall::List { after }, &[])?;
+                let Outcome::Listed { len, is_last } = reply.outcome else {
+                    return conclude(reply.outcome, |_| None);
+                };
+                let copied = buffer.len().min(len as usize);
+                reply.waiter.read(0, &mut buffer[..copied]);
+                (len as usize, is_last)
+            };
+        let copied = buffer.len().min(len);
         let mut whole = (0, None);
         while let Some((len, cookie)) = first_entry(&buffer[whole.0..copied]) {
             whole = (whole.0 + len, Some(cookie));
@@ -40,7 +48,7 @@ pub fn read_entries(fd: BorrowedFd, buffer: &mut [u8]) -> Served<(usize, bool)> 
             (_, Some(cookie)) => _ = open.seek(SeekFrom::Start(cookie)),
             _ => {}
         }
-        Some(Ok((whole.0, is_last && whole.0 == len as usize)))
+        Some(Ok((whole.0, is_last && whole.0 == len)))
     })
 }
 

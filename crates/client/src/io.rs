@@ -39,7 +39,11 @@ impl OpenFile<'_> {
 
     pub(crate) fn stat(&self) -> Served<Stat> {
         let device = self.connection.key.mount.device;
-        match (self.ask(FileCall::Stat, &[])?.outcome, self.backing) {
+        let outcome = match self.id().and_then(|_| self.connection.cached_attributes(self.file)) {
+            Some(inode) => Outcome::Found(self.file, inode),
+            None => self.ask(FileCall::Stat, &[])?.outcome,
+        };
+        match (outcome, self.backing) {
             // If the kernel shows another owner, it may be mapping it for this process.
             (Outcome::Found(_, inode), Backing::Real(_, cached))
                 if (inode.uid, inode.gid) != (cached.stx_uid, cached.stx_gid) =>
@@ -108,6 +112,7 @@ impl OpenFile<'_> {
                 generation,
             )
         {
+            connection.cache.own_writes.note(file);
             return Some(Ok(len));
         }
         Some(self.write_and_wait(data, len, Some(offset), sync)?.map(|_| len))
@@ -179,6 +184,17 @@ impl OpenFile<'_> {
         offset: u64,
         len: usize,
     ) -> Served<usize> {
+        let copy = |data: &[u8]| {
+            scatter(buffers, skip, data.len(), |at, into| {
+                into.copy_from_slice(&data[at..][..into.len()]);
+            });
+        };
+        // A real descriptor that the node has not been shown may not be open for reading.
+        if let Some(found) =
+            self.id().and_then(|_| self.connection.cached_read(self.file, (offset, len), copy))
+        {
+            return Some(Ok(found));
+        }
         let mut reply = self.ask(FileCall::Read { offset, len: len as u32 }, &[])?;
         let Outcome::Data(found) = reply.outcome else { return conclude(reply.outcome, |_| None) };
         let (found, mut done) = (len.min(found as usize), 0);

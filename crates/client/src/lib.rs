@@ -22,6 +22,7 @@
 //! - [`calls`] never allocates, starts no thread and leaves `errno` alone. It waits without limit for
 //!   no other thread, except one that is in an upgrade and has its signals blocked.
 
+mod cache;
 mod connection;
 mod descriptors;
 mod directory;

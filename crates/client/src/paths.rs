@@ -7,6 +7,7 @@ use emberfs_channel::{Attributes, Outcome, PathCall, Probe, Request, Start};
 use emberfs_types::{FileId, Kind};
 use rustix::fs::OFlags;
 
+use crate::cache::CachedPath;
 use crate::connection::{ChannelKey, Connection, Reply, Retry, conclude, done};
 use crate::open_file::look;
 use crate::process::Process;
@@ -41,6 +42,8 @@ pub struct Place<'a> {
     key: ChannelKey,
     start: Start,
     path: &'a [u8],
+    /// The id of the mount that a real start is on.
+    start_mount: Option<u64>,
     /// Keeps a lazy start open.
     lazy: Option<Lazy>,
 }
@@ -53,19 +56,34 @@ impl<'a> Place<'a> {
         if path.starts_with(b"/") {
             let (mount, path) = process.mounts.by_path(path)?;
             let key = ChannelKey::of(mount, FileId::ROOT.volume);
-            return Some(Self { process, key, start: Start::Mount, path, lazy: None });
+            return Some(Self {
+                process,
+                key,
+                start: Start::Mount,
+                path,
+                start_mount: None,
+                lazy: None,
+            });
         }
         if let Some(lazy) = descriptors::lazy(dir.as_raw_fd()) {
             let (key, start) = (lazy.key(), Start::Open(lazy.open(), lazy.file()));
             let is_usable = lazy.is_directory() || path.is_empty();
-            return is_usable.then_some(Self { process, key, start, path, lazy: Some(lazy) });
+            return is_usable.then_some(Self {
+                process,
+                key,
+                start,
+                path,
+                start_mount: None,
+                lazy: Some(lazy),
+            });
         }
         let (_, mount, cached) =
             (!path.is_empty() && process.mounts.any()).then(|| look(dir))??;
         let file = FileId::from_number(cached.stx_ino);
         let start = u32::try_from(dir.as_raw_fd())
             .map_or(Start::WorkingDirectory(file), |fd| Start::Descriptor(fd, file));
-        Some(Self { process, key: ChannelKey::of(mount, file.volume), start, path, lazy: None })
+        let (key, start_mount) = (ChannelKey::of(mount, file.volume), Some(cached.stx_mnt_id));
+        Some(Self { process, key, start, path, start_mount, lazy: None })
     }
 
     fn serve<T>(
@@ -74,7 +92,32 @@ impl<'a> Place<'a> {
         second: &[u8],
         finish: impl FnOnce(&Connection, Reply) -> Served<T>,
     ) -> Served<T> {
-        self.process.serve(self.key, |it| finish(it, self.ask(it, call, second)?))
+        self.serve_unless_cached(|_| None, (call, second), finish)
+    }
+
+    fn serve_unless_cached<T>(
+        &self,
+        cached: impl FnOnce(&Connection) -> Served<T>,
+        (call, second): (PathCall, &[u8]),
+        finish: impl FnOnce(&Connection, Reply) -> Served<T>,
+    ) -> Served<T> {
+        self.process.serve(self.key, |connection| {
+            cached(connection).or_else(|| {
+                let served = finish(connection, self.ask(connection, call, second)?)?;
+                self.start_mount.inspect(|&id| connection.cache.accept_mount(id));
+                Some(served)
+            })
+        })
+    }
+
+    const fn cached_path(&self, follow: bool) -> CachedPath<'a> {
+        let start = match self.start {
+            Start::Mount => FileId::ROOT,
+            Start::WorkingDirectory(file) | Start::Descriptor(_, file) | Start::Open(_, file) => {
+                file
+            }
+        };
+        CachedPath { start, mount: self.start_mount, path: self.path, follow }
     }
 
     /// Makes a call, after a probe if the node does not know the process's present credentials.
@@ -112,7 +155,11 @@ impl<'a> Place<'a> {
 
     /// Has the node open a file, which `keep` must find a place for.
     pub fn open(&self, call: PathCall, keep: impl FnOnce(Opened) -> Option<Lazy>) -> Served<Lazy> {
-        self.serve(call, b"", |connection, reply| {
+        let creates = matches!(call, PathCall::Open { flags, .. } if flags & libc::O_CREAT != 0);
+        let absent = |it: &Connection| {
+            (!creates).then(|| it.cached_absence(self.cached_path(true)))?.map(Err)
+        };
+        self.serve_unless_cached(absent, (call, b""), |connection, reply| {
             let Outcome::Opened { file, inode, open, token } = reply.outcome else {
                 return conclude(reply.outcome, |_| None);
             };
@@ -138,18 +185,24 @@ impl<'a> At<'a> {
 
 /// `stat`, or unless `follow`, `lstat`.
 pub fn stat(at: At, follow: bool) -> Served<Stat> {
-    at.place()?.serve(PathCall::Stat { follow }, b"", |connection, reply| {
-        conclude(reply.outcome, |outcome| {
-            let Outcome::Found(file, inode) = outcome else { return None };
-            Some(Stat { device: connection.key.mount.device, file, inode })
-        })
-    })
+    let place = at.place()?;
+    let cached = |connection: &Connection| connection.cached_stat(place.cached_path(follow));
+    let found =
+        place.serve_unless_cached(cached, (PathCall::Stat { follow }, b""), |_, reply| {
+            conclude(reply.outcome, |outcome| {
+                let Outcome::Found(file, inode) = outcome else { return None };
+                Some((file, inode))
+            })
+        })?;
+    Some(found.map(|(file, inode)| Stat { device: place.key.mount.device, file, inode }))
 }
 
 /// `faccessat`.
 pub fn access(at: At, mask: i32, follow: bool, effective: bool) -> Served<()> {
     let mask = u8::try_from(mask).ok().filter(|&mask| mask <= 0o7)?;
-    at.place()?.change(PathCall::Access { mask, follow, effective }, b"")
+    let (place, call) = (at.place()?, PathCall::Access { mask, follow, effective });
+    let cached = |it: &Connection| it.cached_access(place.cached_path(follow), mask, effective);
+    place.serve_unless_cached(cached, (call, b""), |_, reply| done(reply.outcome))
 }
 
 /// `readlinkat`.

@@ -5,11 +5,13 @@
 
 use std::ffi::{c_int, c_long};
 use std::mem::{self, ManuallyDrop};
+use std::ops::{Deref, DerefMut};
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::ptr;
 
 use rustix::fs::{AtFlags, StatxFlags, fstat, statx};
 use rustix::io::{DupFlags, fcntl_dupfd_cloexec};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use rustix::process::{Resource, getrlimit};
 
 /// The library's own descriptors are kept out of the way of the numbers that programs choose by hand.
@@ -167,5 +169,42 @@ impl Hidden {
             number: (bits as u32).checked_sub(1)?.cast_signed(),
             inode: (bits >> 32) as u32,
         })
+    }
+}
+
+/// Memory that starts as zeros, belongs to this process, and is not inherited by a forked child.
+pub struct PrivateMemory(&'static mut [u8]);
+
+impl PrivateMemory {
+    pub fn new(len: usize) -> Option<Self> {
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the mapping is new, so nothing else refers to it, and it lasts until the drop.
+        unsafe {
+            let base = mmap_anonymous(std::ptr::null_mut(), len, access, MapFlags::PRIVATE).ok()?;
+            let memory = Self(std::slice::from_raw_parts_mut(base.cast(), len));
+            madvise(base, len, Advice::LinuxDontFork).ok().map(|()| memory)
+        }
+    }
+}
+
+impl Deref for PrivateMemory {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        self.0
+    }
+}
+
+impl DerefMut for PrivateMemory {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        self.0
+    }
+}
+
+impl Drop for PrivateMemory {
+    fn drop(&mut self) {
+        let memory = std::mem::take(&mut self.0);
+        // SAFETY: this is the whole mapping, and whatever borrowed from it is gone.
+        let _ = unsafe { munmap(memory.as_mut_ptr().cast(), memory.len()) };
     }
 }

@@ -162,16 +162,18 @@ impl Report {
         if programs.is_empty() {
             return "\nNo process has used the client library: see `emberfs exec`.".into();
         }
-        let total = |it: &Counts| {
-            it.in_process.saturating_add(it.served).saturating_add(it.kernel_requests)
-        };
+        let total = |it: &Counts| it.served.saturating_add(it.kernel_requests);
         programs.sort_by_key(|(_, counts)| Reverse(total(counts)));
         let mut text =
             String::from("\ncalls       in process  ring    FUSE    upgrades  program\n");
         for (program, counts) in programs.iter().take(PROGRAMS_MAX) {
             let (calls, upgrades) = (total(counts), counts.upgrades);
-            let [cached, ring, fuse] = [counts.in_process, counts.served, counts.kernel_requests]
-                .map(|count| format!("{:.1}%", count as f64 * 100.0 / calls.max(1) as f64));
+            let [cached, ring, fuse] = [
+                counts.in_process,
+                counts.served.saturating_sub(counts.in_process),
+                counts.kernel_requests,
+            ]
+            .map(|count| format!("{:.1}%", count as f64 * 100.0 / calls.max(1) as f64));
             let _ = writeln!(
                 text,
                 "{calls:<10}  {cached:<10}  {ring:<6}  {fuse:<6}  {upgrades:<8}  {program}"

@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 
 use bytes::Bytes;
+use emberfs_cache::StatAhead;
 use emberfs_channel::{Counter, Received, SLOTS};
 use emberfs_types::{CallId, Instant, LockOwner, ProcessId};
 use rustix::rand::{GetRandomFlags, getrandom};
@@ -54,6 +55,7 @@ pub struct Channel {
     pub authenticator: Option<Authenticator>,
     /// A call on a path has the cache for as long as it runs.
     pub dentries: Dentries,
+    pub stat_ahead: StatAhead,
     /// The FUSE requests that the kernel has sent on the process's behalf.
     pub kernel_requests: u64,
     pub upgrades: u64,
@@ -76,6 +78,7 @@ impl Channel {
             lock_owner: None,
             authenticator: None,
             dentries: Dentries::default(),
+            stat_ahead: StatAhead::default(),
             kernel_requests: 0,
             upgrades: 0,
         }
@@ -114,7 +117,7 @@ impl Channel {
         let count = |counter| self.log.receiver.count(counter);
         Counts {
             in_process: count(Counter::InProcess),
-            served: count(Counter::Ring),
+            served: count(Counter::Served),
             passed: count(Counter::Passed),
             kernel_requests: self.kernel_requests,
             upgrades: self.upgrades,

@@ -124,6 +124,9 @@ pub struct Credentials {
     pub umask: u16,
     /// Where absolute paths enter the mount.
     pub point: Option<Arc<[u8]>>,
+    /// The [`Hints::version`] that they were checked for, and when they must be checked again.
+    pub version: u32,
+    pub until: Instant,
 }
 
 /// Credentials with which the process has reached the mount.
@@ -203,6 +206,8 @@ impl Authenticator {
             is_real: (ids[0], ids[4]) == (uid, gid),
             umask: hints.umask.unwrap_or(*umask),
             point: view.point.clone(),
+            version: hints.version,
+            until: self.probed[index].until,
         })
     }
 

@@ -46,6 +46,11 @@ impl Dentries {
         (*from == dir && known.as_bytes() == name).then_some(*to)
     }
 
+    /// Each name, with the directory that it is in.
+    pub fn names(&self) -> impl Iterator<Item = (FileId, &Name)> {
+        self.steps.iter().map(|(dir, name, _)| (*dir, name))
+    }
+
     /// Notes a step, if it goes on from the one before.
     pub fn extend(&mut self, depth: usize, dir: FileId, name: &[u8], to: FileId) {
         let joins = |before: usize| self.steps.get(before).is_some_and(|&(.., end)| end == dir);

@@ -7,7 +7,7 @@
 use std::hash::BuildHasher;
 use std::sync::{Mutex, MutexGuard};
 
-use emberfs_channel::{Outcome, READ_MAX};
+use emberfs_channel::READ_MAX;
 use emberfs_types::{Cookie, Entry, Errno, FileId, InodeId, Kind, Name, Op, Reply};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -108,14 +108,19 @@ impl Walker {
     }
 }
 
+/// Asks for the page of a listing that follows a cookie.
+pub const fn list(after: u64) -> Op {
+    Op::List { after: Cookie(after), limit: PAGE }
+}
+
 /// Lays out a page of a listing as `getdents64` would. The offsets are the cookies that the mount
-/// gives, so a listing can go on through a real descriptor.
+/// gives, so a listing can go on through a real descriptor. Also returns whether it is the last page.
 pub fn encode_listing(
     dir: FileId,
     after: Cookie,
     parent: InodeId,
     entries: &[(Name, Entry)],
-) -> (Outcome, Vec<u8>) {
+) -> (Vec<u8>, bool) {
     const HEADER: usize = std::mem::offset_of!(libc::dirent64, d_name);
     let directory = |inode| Entry { inode, kind: Kind::Directory };
     let dots = [
@@ -139,5 +144,5 @@ pub fn encode_listing(
         out.extend(name);
         out.resize(end, 0);
     }
-    (Outcome::Listed { len: out.len() as u32, is_last }, out)
+    (out, is_last)
 }

@@ -1,6 +1,7 @@
 //! Calls on open files. The right to make them was checked when the file was opened.
 
 use bytes::Bytes;
+use emberfs_cache::{Sequence, Source};
 use emberfs_channel::{FileCall, OpenId, Outcome, READ_MAX, Slot, WriteToken};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Cookie, Epoch, Errno, FileId, Handle, IO_MAX, Lock,
@@ -11,7 +12,7 @@ use tracing::warn;
 use crate::channel::{Channel, ChannelId};
 use crate::credentials::Credentials;
 use crate::dentries::Dentries;
-use crate::directories::{PAGE, encode_listing};
+use crate::directories::{encode_listing, list};
 use crate::open_files::{Entry, State};
 use crate::walk::Job;
 use crate::{Awaited, Server, Tree};
@@ -24,10 +25,12 @@ pub struct FileRequest {
     pub file: FileId,
     pub open: OpenId,
     pub call: FileCall,
+    /// The last revocation before the call began.
+    pub since: Sequence,
 }
 
 /// A caller whose rights need no further check.
-const fn checked(process: ProcessId) -> Caller {
+pub const fn checked(process: ProcessId) -> Caller {
     Caller { process, uid: u32::MAX, gid: u32::MAX, groups: None }
 }
 
@@ -58,10 +61,13 @@ impl Server {
         file: FileId,
         open: OpenId,
     ) -> WriteToken {
-        if let Some(entry) = self.open_file(id, (file, open), 0) {
-            entry.may_log = true;
+        let process = self.channels[&id].process;
+        if let Some(entry) = self.open_file(id, (file, open), 0)
+            && !std::mem::replace(&mut entry.may_log, true)
+        {
+            self.open_files.loggers.add(file, process, &self.generations);
         }
-        self.logs.write_token(self.channels[&id].process, file)
+        self.logs.write_token(process, file)
     }
 
     /// Begins a write that the process believes to be done. If the file is no longer open, the write
@@ -113,7 +119,7 @@ impl Server {
         payload: Bytes,
         tree: Tree,
     ) -> Result<(), Outcome> {
-        let FileRequest { channel: id, slot, file, open, call } = request;
+        let FileRequest { channel: id, slot, file, open, call, .. } = request;
         let entry = self.open_file(id, (file, open), call.needs());
         let entry = entry.filter(|it| !matches!(it.state, State::Closed(_)));
         let entry = entry.ok_or(Outcome::Unproven)?;
@@ -164,17 +170,36 @@ impl Server {
     }
 
     /// Replies to a call on an open file.
-    pub(crate) fn end_file_call(&mut self, call_id: CallId, request: FileRequest, answer: Answer) {
-        let FileRequest { channel: id, slot, file, open, call } = request;
+    pub(crate) fn end_file_call(
+        &mut self,
+        call_id: CallId,
+        request: FileRequest,
+        answer: Answer,
+        source: &mut dyn Source,
+    ) {
+        let FileRequest { channel: id, slot, file, open, call, .. } = request;
         self.channel(id).lock_waits[slot.index()] = None;
+        // This revokes the file's cache entries, so it comes before new ones are made.
+        let token =
+            matches!(answer, Ok(Reply::Written { .. })).then(|| self.allow_logging(id, file, open));
+        if let (Ok(reply @ Reply::Listing { parent, entries }), FileCall::List { after }) =
+            (&answer, call)
+        {
+            let (data, is_last) = encode_listing(file, Cookie(after), *parent, entries);
+            self.attach_for_file(request, reply, (&data, is_last), source);
+            return self.reply(
+                id,
+                slot,
+                &Outcome::Listed { len: data.len() as u32, is_last },
+                &data,
+            );
+        } else if let Ok(reply) = &answer {
+            self.attach_for_file(request, reply, (&[], false), source);
+        }
         let outcome = match (answer, call) {
             (Ok(Reply::Data(data)), _) => return self.reply_with_data(id, slot, data),
-            (Ok(Reply::Listing { parent, entries }), FileCall::List { after }) => {
-                let (outcome, data) = encode_listing(file, Cookie(after), parent, &entries);
-                return self.reply(id, slot, &outcome, &data);
-            }
             (Ok(Reply::Written { end }), _) => {
-                let outcome = Outcome::Written { end, token: self.allow_logging(id, file, open) };
+                let outcome = Outcome::Written { end, token: token.unwrap_or_default() };
                 // The kernel counts the offset after a raw append from the size that it knows (R15).
                 if matches!(call, FileCall::Write { offset: None, .. })
                     && !self.open_file(id, (file, open), 0).is_some_and(|entry| entry.is_lazy())
@@ -250,7 +275,7 @@ impl Channel {
             FileCall::Read { offset, len } if offset <= Lock::END && len as usize <= IO_MAX => {
                 Op::Read { offset, len }
             }
-            FileCall::List { after } => Op::List { after: Cookie(after), limit: PAGE },
+            FileCall::List { after } => list(after),
             FileCall::Sync => Op::Sync,
             FileCall::Stat => Op::GetAttr,
             FileCall::Truncate { size } => Op::SetAttr(truncation(size)),

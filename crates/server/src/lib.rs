@@ -13,6 +13,7 @@
 
 #![expect(clippy::result_large_err, reason = "an early outcome goes straight into its reply")]
 
+mod caching;
 mod channel;
 mod credentials;
 mod dentries;
@@ -36,10 +37,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use emberfs_cache::{Generations, Source};
 use emberfs_channel::{ControlPage, Outcome, Received, Request, Slot, Wakeup};
 use emberfs_fuse::{FailStop, Handles};
 use emberfs_types::{Answer, Call, CallId, Epoch, FileId, Instant, ProcessId, VolumeId};
 use rustc_hash::FxHashMap;
+use rustix::rand::{GetRandomFlags, getrandom};
 
 use channel::{Channel, ChannelId};
 use credentials::Host;
@@ -87,6 +90,7 @@ pub struct Server {
     sockets: Sockets,
     logs: Logs,
     control: ControlPage,
+    generations: Generations,
     spin: Duration,
     busy_poll: Duration,
     fail_stop: FailStop,
@@ -128,10 +132,13 @@ impl Server {
         spin: Duration,
         fail_stop: FailStop,
     ) -> io::Result<Self> {
+        let (control, mut key) = (ControlPage::new(spin)?, [0; 16]);
+        getrandom(&mut key, GetRandomFlags::empty())?;
         let mut server = Self {
             logs: Logs::open(runtime_dir)?,
             sockets: Sockets::listen(runtime_dir)?,
-            control: ControlPage::new(spin)?,
+            generations: control.generations(&key),
+            control,
             spin,
             busy_poll: Duration::ZERO,
             fail_stop,
@@ -164,6 +171,12 @@ impl Server {
             server.close(id);
         }
         Ok(server)
+    }
+
+    /// The counters through which the engine revokes what processes have cached. No process trusts
+    /// those of an earlier daemon any more, since its logs have been closed.
+    pub fn generations(&self) -> Generations {
+        self.generations.clone()
     }
 
     /// Lets processes poll for so long without yielding. At first they may not.
@@ -253,7 +266,8 @@ impl Server {
             // The process finds out by itself that its daemon is gone.
             (_, Some(_)) if self.channel(id).is_leftover() => Err(Outcome::Declined),
             (Request::File { file, open, call }, Some(slot)) => {
-                let request = FileRequest { channel: id, slot, file, open, call };
+                let since = self.generations.latest();
+                let request = FileRequest { channel: id, slot, file, open, call, since };
                 self.begin_file_call(request, payload, tree)
             }
             (Request::Path { start, call, hints }, Some(slot)) => self
@@ -303,7 +317,7 @@ impl Server {
     }
 
     /// Takes the answer to a call from here. There may be a further call afterwards.
-    pub fn handle_answer(&mut self, call: CallId, answer: Answer) {
+    pub fn handle_answer(&mut self, call: CallId, answer: Answer, source: &mut dyn Source) {
         match self.awaited.remove(&call).expect("a call is answered once") {
             Awaited::Logged(id, place) => {
                 let receiver = &mut self.channel(id).log.receiver;
@@ -313,8 +327,8 @@ impl Server {
                     receiver.revoke();
                 }
             }
-            Awaited::File(request) => self.end_file_call(call, request, answer),
-            Awaited::Path(id, slot, job) => self.advance(id, slot, job, Some(answer)),
+            Awaited::File(request) => self.end_file_call(call, request, answer, source),
+            Awaited::Path(id, slot, job) => self.advance(id, slot, job, Some((answer, source))),
             Awaited::Nobody => {}
         }
     }

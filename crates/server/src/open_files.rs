@@ -10,6 +10,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::path::Path;
 
+use emberfs_cache::Loggers;
 use emberfs_channel::OpenId;
 use emberfs_log::{MappedLedger, OpenError};
 use emberfs_types::{FileId, Handle, LEDGER_ENTRY_MAX, Ledger, ProcessId};
@@ -81,6 +82,8 @@ pub struct OpenFiles {
     ledger: MappedLedger,
     free: Vec<u32>,
     secret: RandomState,
+    /// Counts the entries whose `may_log` is set.
+    pub loggers: Loggers,
 }
 
 impl OpenFiles {
@@ -88,8 +91,8 @@ impl OpenFiles {
     pub fn recover(runtime_dir: &Path) -> io::Result<Self> {
         let ledger = MappedLedger::with_slots(&runtime_dir.join(DIRECTORY), LEDGER_SLOTS);
         let ledger = ledger.map_err(io::Error::other)?;
-        let (entries, by_process, by_handle, free, secret) = Default::default();
-        let mut this = Self { entries, by_process, by_handle, ledger, free, secret };
+        let (entries, by_process, by_handle, free, secret, loggers) = Default::default();
+        let mut this = Self { entries, by_process, by_handle, ledger, free, secret, loggers };
         for slot in (0..LEDGER_SLOTS).rev() {
             match this.ledger.get(slot) {
                 Some(entry) => {
@@ -186,7 +189,10 @@ impl OpenFiles {
 
     /// Forgets an open file. Gives it back if it is lazy, since the engine must then be told.
     pub fn remove(&mut self, id: OpenId) -> Option<OpenFile> {
-        let Entry { open, state, .. } = self.entries.remove(&id)?;
+        let Entry { open, state, may_log } = self.entries.remove(&id)?;
+        if may_log {
+            self.loggers.remove(open.file, open.process);
+        }
         let own = self.by_process.get_mut(&open.process).expect("every open file is listed");
         own.remove(&id);
         if own.is_empty() {

@@ -1,6 +1,7 @@
 //! Calls on paths.
 
 use bytes::Bytes;
+use emberfs_cache::Source;
 use emberfs_channel::{Attributes, Hints, Outcome, PathCall, Slot, Start};
 use emberfs_fuse::Handles;
 use emberfs_types::{
@@ -76,8 +77,9 @@ impl Server {
         id: ChannelId,
         slot: Slot,
         mut job: Job,
-        answer: Option<Answer>,
+        answer: Option<(Answer, &mut dyn Source)>,
     ) {
+        let (answer, source) = answer.unzip();
         let (process, exited) = (self.channel(id).process, self.channel(id).exited);
         let conclusion = match job.advance(answer) {
             // The engine has forgotten the process, and would never forget it a second time.
@@ -89,11 +91,19 @@ impl Server {
             Progress::Done(conclusion) => conclusion,
         };
         let opened = job.opened();
-        self.channel(id).dentries = job.into_dentries();
+        self.channel(id).dentries = job.take_dentries();
+        let attach = |server: &mut Self| {
+            if let Some(source) = source {
+                server.attach_for_path((id, slot), job.credentials(), &job.steps, source);
+            }
+        };
         match conclusion {
             Conclusion::Outcome(outcome) => {
                 if let Some((file, handle)) = opened {
                     self.release(process, file, handle);
+                }
+                if outcome != Outcome::Declined {
+                    attach(self);
                 }
                 self.reply(id, slot, &outcome, &[]);
             }
@@ -108,6 +118,7 @@ impl Server {
                     self.permits.want(file.volume, self.now);
                     self.allow_logging(id, file, open)
                 });
+                attach(self);
                 self.reply(id, slot, &Outcome::Opened { file, inode, open, token }, &[]);
             }
         }

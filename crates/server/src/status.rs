@@ -16,7 +16,7 @@ const OTHER_PROGRAMS: &str = "(others)";
 pub struct Counts {
     /// Calls that were answered inside the process.
     pub in_process: u64,
-    /// Calls that went through the process log.
+    /// Calls that the library served: those, and the ones that went through the process log.
     pub served: u64,
     /// Calls that the library saw, and passed to the kernel.
     pub passed: u64,

@@ -80,6 +80,8 @@ pub enum Progress {
 pub struct Job {
     future: Pin<Box<dyn Future<Output = Result<Conclusion, Stop>> + Send>>,
     walker: Arc<Walker>,
+    /// Its lookups, and its other calls that have not failed.
+    pub steps: Vec<(FileId, Op)>,
 }
 
 impl Job {
@@ -94,7 +96,7 @@ impl Job {
     {
         let state = State { dentries, ..State::default() }.into();
         let walker = Arc::new(Walker { credentials, directories, state });
-        Self { future: Box::pin(run(walker.clone())), walker }
+        Self { future: Box::pin(run(walker.clone())), walker, steps: Vec::new() }
     }
 
     /// The file that the engine has opened for the job, which must be released or handed over.
@@ -102,13 +104,18 @@ impl Job {
         self.walker.state().opened
     }
 
-    /// Ends the job, and gives back its dentry cache.
-    pub fn into_dentries(self) -> Dentries {
+    pub fn credentials(&self) -> &Credentials {
+        &self.walker.credentials
+    }
+
+    /// Gives back the dentry cache of a job that has ended.
+    pub fn take_dentries(&self) -> Dentries {
         std::mem::take(&mut self.walker.state().dentries)
     }
 
     /// Starts the job, or gives it the answer to its last call.
     pub fn advance(&mut self, answer: Option<Answer>) -> Progress {
+        self.steps.pop_if(|(_, op)| matches!(answer, Some(Err(_))) && !matches!(op, Op::Lookup(_)));
         self.walker.state().answer = answer;
         let outcome = match self.future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(Ok(conclusion)) => return Progress::Done(conclusion),
@@ -117,6 +124,7 @@ impl Job {
             Poll::Pending => {
                 let (file, handle, op) =
                     self.walker.state().question.take().expect("a job yields only to ask");
+                self.steps.push((file, op.clone()));
                 let caller = self.walker.credentials.caller.clone();
                 return Progress::Ask(Call { caller, file, handle, op, arrival: Arrival::Waiting });
             }
@@ -214,12 +222,7 @@ impl Walker {
     }
 
     pub async fn lookup(&self, dir: Reached, name: &Name) -> Result<(FileId, Inode), Stop> {
-        let (file, inode) = self.find(dir.file, Op::Lookup(name.clone())).await?;
-        // A junction is crossed by the map alone, which knows no modes.
-        if file.volume != dir.file.volume && self.credentials.caller.uid != 0 {
-            self.search(dir).await?;
-        }
-        Ok((file, inode))
+        self.find(dir.file, Op::Lookup(name.clone())).await
     }
 
     /// Whether the kernel may want to protect the caller from a file that another user has planted.

@@ -7,8 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use emberfs_cache::{
-    Batch, Cache, Credentials, Generations, Identity, Loggers, OwnWrites, Sequence, StatAhead,
-    Validator,
+    Batch, Cache, Generations, Identity, Loggers, OwnWrites, Sequence, StatAhead, Validator,
 };
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Errno, FileId, Handle, NodeId, Op, ProcessId, Reply,
@@ -78,7 +77,9 @@ impl NodeCaching {
         }
         let identity = Some(Identity::default());
         let mut batch = Batch::new(engine, &self.loggers, &caller, identity, BATCH_BYTES);
-        batch.add_after(file, &op, answer, since);
+        if answer.is_ok() || matches!(op, Op::Lookup(_)) {
+            batch.add_after(file, &op);
+        }
         match (&op, answer) {
             (Op::Lookup(name), _) => {
                 // The workload never looks up names in the order of a listing, so this is made up.
@@ -86,9 +87,10 @@ impl NodeCaching {
                 stat_ahead.note_listing(file, name.cookie());
                 batch.add_following(&mut stat_ahead, file, name);
             }
+            (Op::Read { .. }, Ok(reply)) => batch.add_read(file, (&op, reply), since),
             (Op::List { .. }, Ok(reply)) => {
                 let page = postcard::to_stdvec(reply).expect("a vector grows");
-                batch.add_listing(file, (&op, reply), since, &page);
+                batch.add_listing(file, (&op, reply), since, (&page, false));
             }
             _ => {}
         }
@@ -118,7 +120,7 @@ impl World {
             logging: BTreeSet::new(),
         });
         // The process has one thread, so it has logged nothing since it made the call.
-        cache.cache.insert(&encoded, Credentials::default(), cache.own_writes.count());
+        cache.cache.insert(&encoded, cache.own_writes.count());
         cache.logging.extend(may_log);
     }
 
@@ -149,7 +151,7 @@ impl World {
                 Reply::Data(Bytes::copy_from_slice(data))
             }
             Op::List { after, .. } => {
-                postcard::from_bytes(cache.listing(validator, call.file, after)?)
+                postcard::from_bytes(cache.listing(validator, call.file, after)?.0)
                     .expect("a page is cached as it was encoded")
             }
             _ => return None,

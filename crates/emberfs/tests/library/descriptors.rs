@@ -439,7 +439,7 @@ fn the_library_starts_no_thread_and_maps_little() {
             served(dir, || (0..500).for_each(|_| (&file).write_all(&[1; 8000]).unwrap()));
         }
         assert_eq!(status("Threads:"), threads);
-        assert!(status("VmSize:") - before < 2048, "kilobytes");
+        assert!(status("VmSize:") - before < 3584, "kilobytes");
     });
 }
 

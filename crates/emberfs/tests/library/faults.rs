@@ -22,14 +22,14 @@ use crate::{
 };
 
 /// A file whose next write is logged without waiting, if the node has a permit out.
-fn primed(path: &Path) -> File {
+pub fn primed(path: &Path) -> File {
     let mut file = create(path);
     file.write_all(b"synced").and_then(|()| file.sync_all()).unwrap();
     file
 }
 
 /// A node gives no permit for a while after others have written, as they do when a cluster starts.
-fn wait_for_permit(cluster: &Cluster) {
+pub fn wait_for_permit(cluster: &Cluster) {
     let config = emberfs_node::Config::load(&cluster.node_dir(1).join("config.toml")).unwrap();
     let socket = UnixStream::connect(config.runtime_dir().join(SOCKET)).unwrap();
     let (.., control) = wait_for("a handshake", || Handshake::receive(socket.as_fd())).unwrap();
@@ -40,7 +40,7 @@ fn wait_for_permit(cluster: &Cluster) {
 }
 
 /// Starts no process, whose `exec` would close files on the mount and wait for the daemon.
-fn signal(daemon: u32, signal: Signal) {
+pub fn signal(daemon: u32, signal: Signal) {
     send_signal(daemon, signal).unwrap();
     let state = || fs::read_to_string(format!("/proc/{daemon}/stat")).unwrap();
     if signal == Signal::STOP {
@@ -146,7 +146,7 @@ fn a_frozen_daemon_answers_nothing_and_calls_fail_in_the_end() {
         signal(daemon, Signal::STOP);
         let outcomes = thread::scope(|scope| {
             let read = scope.spawn(|| file.read_at(&mut [0; 6], 0).map(drop));
-            let stat = scope.spawn(|| fs::metadata(dir.join("file")).map(drop));
+            let stat = scope.spawn(|| fs::metadata(dir.join("uncached")).map(drop));
             [file.sync_all(), read.join().unwrap(), stat.join().unwrap()]
         });
         signal(daemon, Signal::CONT);
@@ -173,7 +173,7 @@ fn a_fail_stop_program_is_killed_whether_the_library_the_supervisor_or_the_daemo
         let through_library = Child::fork(|| {
             assert_eq!(errno(fs::metadata(path.join("none"))), libc::ENOTDIR);
             signal(daemon, Signal::STOP);
-            _ = fs::metadata(&path);
+            _ = fs::metadata(path.with_file_name("uncached"));
         });
         through_library.wait_for_kill();
         cluster.kill(1).unwrap();

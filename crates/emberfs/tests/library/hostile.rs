@@ -1,5 +1,7 @@
 //! A process that speaks to its node by itself, and lies.
 
+mod cache;
+
 use std::fs::{self, File};
 use std::io::{self, IoSlice, Read, Write};
 use std::os::fd::{AsFd, AsRawFd};
@@ -14,7 +16,7 @@ use std::{env, ffi, thread};
 
 use emberfs_channel::{
     Attributes, ExecCookie, FileCall, Generation, Handshake, Hints, LockProbe, OpenId, Outcome,
-    PathCall, Probe, Request, SOCKET, Sender, Start, WriteToken, fd_passing,
+    PathCall, Probe, READ_MAX, Request, SOCKET, Sender, Start, WriteToken, fd_passing,
 };
 use emberfs_harness::{Cluster, wait_for};
 use emberfs_types::{Epoch, FileId, LockMode};
@@ -76,6 +78,11 @@ impl Liar {
     }
 
     fn ask(&self, request: Request, payload: &[u8]) -> Outcome {
+        self.ask_for_batch(request, payload).0
+    }
+
+    /// Also returns the cache entries that came with the answer.
+    fn ask_for_batch(&self, request: Request, payload: &[u8]) -> (Outcome, Vec<u8>) {
         let waiter = self.sender.ask(&request, &[IoSlice::new(payload)]).unwrap();
         self.ring();
         // The wake-up for the slot's last answer can end a sleep early.
@@ -83,7 +90,7 @@ impl Liar {
             waiter.sleep(Duration::from_secs(1));
             waiter.outcome()
         };
-        wait_for("an answer", answered).unwrap()
+        (wait_for("an answer", answered).unwrap(), waiter.read_batch(&mut vec![0; READ_MAX]).into())
     }
 
     fn open(&self, path: &str, flags: i32) -> Option<(FileId, OpenId)> {

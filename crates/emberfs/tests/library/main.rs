@@ -6,6 +6,7 @@
 
 #![allow(unsafe_code, clippy::undocumented_unsafe_blocks)]
 
+mod cache;
 mod descriptors;
 mod faults;
 mod greedy;

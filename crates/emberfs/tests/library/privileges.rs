@@ -26,7 +26,7 @@ pub fn become_nobody() {
     set_thread_res_uid(uid, uid, uid).unwrap();
 }
 
-fn switch_to(uid: u32) {
+pub fn switch_to(uid: u32) {
     set_thread_res_uid(None, Uid::from_raw(uid), None).unwrap();
 }
 

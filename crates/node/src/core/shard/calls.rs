@@ -83,7 +83,7 @@ impl Shard {
     pub(super) fn answer(&mut self, id: CallId, answer: Answer) -> bool {
         self.activity.end(id, answer.is_err(), now);
         if Server::owns(id) {
-            self.library.handle_answer(id, answer);
+            self.library.handle_answer(id, answer, &mut self.engine);
             false
         } else if VolumeAdmin::owns(id) {
             self.engine.handle_exit(self.volume_admin.finish(id, answer));

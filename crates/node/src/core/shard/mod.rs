@@ -110,6 +110,7 @@ impl Shard {
         let spin = polling::waiters_poll_for(config.polling);
         let runtime_dir = config.runtime_dir();
         let mut library = Server::start(&runtime_dir, &config.mount, spin, config.fail_stop())?;
+        engine.allow_caching(library.generations());
         if !spin.is_zero() {
             library.allow_busy_polling(polling::tight(engine.journal_mut().is_volatile()));
         }
