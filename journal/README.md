@@ -39,6 +39,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Replication: one way for an epoch to begin](replication.md)
 - [Five seconds, for a call whose beginning cannot be seen](deadlines.md)
 - [Imports: never give up a state before the next is whole](imports.md)
+- [Damage: never restart empty, and repair by the block](damage.md)
 - [Full journals: no deadlock, and no node left waiting](full-journals.md)
 - [Full and slow disks: carry on without them](sick-disks.md)
 - [The primary's view of a volume](volume-tail.md)

@@ -207,6 +207,14 @@ Recovery after two copies have lost data now waits for the operator, and damage 
 | `a_replica_that_is_given_up_between…`, `a_node_that_was_given_up_and_returns…`, `a_fork_that_two_lost_disks…`, `a_snapshot_from_before_a_volumes_first_start…` | They also require that the volume waits for `accept-loss`, and then give that command. | Each has two copies without data. They used to go on without being told to. |
 | Replication's random faults | The operator accepts a loss, but only for a volume that lost a disk while another copy had never caught up. No record may be lost even then. | Such a copy cannot be told from a second lost disk. 3 of 300 seeds need it. |
 | `a_copy_that_cannot_be_read_passes_on…` | It waits until the fake disk's hang is over, where it waited 16 s. | The test was wrong: the fake disk delays a report by up to 24 s, and the old seed drew less. |
+| `a_copy_that_cannot_be_read_passes_on…` again | Its copy is unreadable because it is catching up, and no longer because of a repair. | A repair no longer makes a copy unreadable. The assertions are the same. |
+| `a_file_with_no_sound_copy_left…` | It demands commits while the third node is away, where it demanded that the import wait. | The rule changed: damage is inherited and repaired later. `a_copy_that_was_away_repairs…` is new, and covers the later repair. |
+| `a_large_repair_waits_for_room` | Now `a_repair_waits_for_room`, on a full disk and not a low one. | A repair stages nothing now, so only a full disk holds it back. |
+| `a_repair_leaves_a_source…`, `two_copies_that_are_importing…`, the simulator's `LossAmidImports` | They strike during a repair by patch, where a repair used to be an import. | Same faults, limits and assertions. |
+| The store's and RocksDB's tests of damaged files and tables | They expect one block to fail, where a file or the store did, and repair by patch. Counts of rows are one higher, for the spare row. | Stricter. |
+| `a_store_with_a_broken_skeleton…`, `a_ruined_index_is_set_aside…` | They first remove the spare copies of the tables. | Otherwise the damage is repaired. `a_small_table_is_restored…` is new, and covers that. |
+| `a_damaged_file_is_named_and_repaired` | It expects the path, where it expected the inode number. | Stricter. |
+| The simulator's `Scenario::random`, and `emberfs check` | They draw five and four more kinds of damage, so a seed's faults have changed. `is_repaired` reads every block of the copy. | Stricter. |
 | `damage_to_confirmed_entries_shortens_the_log…` | Renamed. It expects the entries after the damaged one to survive. | Stricter. |
 
 # Writable shared mappings are no longer offered

@@ -13,6 +13,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
+use crate::bit_rot;
 use crate::client::Role;
 use crate::clock::Clock;
 use crate::crew::Machine;
@@ -161,6 +162,20 @@ impl<'a> Injector<'a> {
                 let faults: Vec<_> = nodes.into_iter().map(sicken).collect();
                 faults.into_iter().try_for_each(|fault| fault.join().expect("it does not panic"))
             }),
+            Kind::DamagedSegments => self.damage_segments([node, other], lasts, &mut rng),
+            Kind::DamagedIndexes => self.restart(&all, lasts, || {
+                all.iter().try_for_each(|&it| {
+                    let (store, is_spared) = (self.store_dir(it), it != node && it != other);
+                    Ok(bit_rot::damage_index(&store, is_spared, &mut rng)?)
+                })
+            }),
+            Kind::DamagedJournals => self.restart(&all, lasts, || {
+                let dirs: Vec<_> =
+                    all.iter().map(|&it| cluster.node_dir(it).join("data/log")).collect();
+                eprintln!("{} records are damaged", emberfs_log::damage_records(&dirs, 3, seed)?);
+                Ok(())
+            }),
+            Kind::MissingDisks => self.hide_disks(rng.random::<bool>().then_some(other), lasts),
             Kind::Moves => {
                 // Other spells may refuse a move, and that breaks no promise.
                 let start = Instant::now();
@@ -170,6 +185,47 @@ impl<'a> Injector<'a> {
                 Ok(())
             }
         }
+    }
+
+    fn store_dir(&self, node: u32) -> PathBuf {
+        self.cluster.node_dir(node).join("data/store")
+    }
+
+    /// Damages every node's segments. Only on the `victims` does the damage outlast the fault.
+    fn damage_segments(
+        &self,
+        victims: [u32; 2],
+        lasts: Duration,
+        rng: &mut SmallRng,
+    ) -> Result<()> {
+        let all: Vec<u32> = self.cluster.nodes().collect();
+        self.during(&all, FaultKind::Disk, || {
+            let mut passing = Vec::new();
+            for &node in &all {
+                let flips = bit_rot::damage_segments(&self.store_dir(node), rng)?;
+                passing.extend(flips.into_iter().filter(|_| !victims.contains(&node)));
+            }
+            thread::sleep(lasts);
+            Ok(passing.iter().try_for_each(bit_rot::Flips::toggle)?)
+        })
+    }
+
+    /// Restarts every node, and all but the one that is `spared` without its disk, for a while.
+    fn hide_disks(&self, spared: Option<u32>, lasts: Duration) -> Result<()> {
+        let (cluster, all) = (self.cluster, self.cluster.nodes().collect::<Vec<_>>());
+        self.during(&all, FaultKind::Disk, || {
+            let mut disks = Vec::new();
+            self.restart(&all, Duration::ZERO, || {
+                cluster.nodes().filter(|&node| Some(node) != spared).try_for_each(|node| {
+                    disks.push((node, cluster.save_disk(node)?));
+                    cluster.wipe_disk(node)
+                })
+            })?;
+            thread::sleep(lasts);
+            self.restart(&all, Duration::ZERO, || {
+                disks.iter().try_for_each(|(node, disk)| cluster.restore_disk(*node, disk))
+            })
+        })
     }
 
     /// Makes a node's disk full, or else very slow, for a while.
@@ -208,7 +264,7 @@ impl<'a> Injector<'a> {
         &self,
         nodes: &[u32],
         after: Duration,
-        tamper: impl Fn() -> Result<()>,
+        tamper: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
         self.during(nodes, FaultKind::Stopped, || {
             self.alone(|| self.cluster.kill_together(nodes))?;

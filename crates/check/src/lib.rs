@@ -17,6 +17,7 @@
 #![forbid(unsafe_code)]
 
 mod apart;
+mod bit_rot;
 mod client;
 mod clock;
 mod crew;

@@ -162,6 +162,12 @@ fn torment(
         may_lack_a_copy |= loses_disk;
         thread::sleep(Duration::from_millis(rng.random_range(200..1000)));
         injector.play(round)?;
+        if round[0].kind.damages_several() {
+            for mount in cluster.nodes().map(|node| cluster.mount(node)) {
+                let agree = || cluster.emberfs(&[&"fsck", &"--all", &mount]).ok();
+                wait_for("every copy to be repaired", agree)?;
+            }
+        }
     }
     cluster.wait_until_healthy()?;
     thread::sleep(Duration::from_millis(500));

@@ -49,6 +49,14 @@ pub enum Kind {
     CrawlingDisk,
     /// Any number of disks are each full or very slow
     SickDisks,
+    /// Blocks are damaged on every node: on two for good, and on the others for a while
+    DamagedSegments,
+    /// Every node is killed, and finds damage in its index
+    DamagedIndexes,
+    /// Every node is killed, and finds other records damaged in its journal
+    DamagedJournals,
+    /// All nodes, or all but one, restart with empty disks, and later with their own again
+    MissingDisks,
     /// Volumes are handed from node to node
     Moves,
 }
@@ -60,7 +68,18 @@ impl Kind {
 
     /// Whether it has a round to itself, which begins with a healthy cluster.
     pub const fn is_solitary(self) -> bool {
-        matches!(self, Self::FullDisk | Self::CrawlingDisk)
+        matches!(self, Self::FullDisk | Self::CrawlingDisk) || self.damages_several()
+    }
+
+    /// Whether it harms several copies at once. All must heal before the next round.
+    pub const fn damages_several(self) -> bool {
+        matches!(
+            self,
+            Self::DamagedSegments
+                | Self::DamagedIndexes
+                | Self::DamagedJournals
+                | Self::MissingDisks
+        )
     }
 
     /// How many of `nodes` daemons it stops. No two spells of a round stop the same.
@@ -107,6 +126,7 @@ pub fn deal(seed: u64, kinds: &[Kind], repeats: usize, at_once: usize, nodes: us
             let after = if round.is_empty() { 0.0 } else { rng.random_range(0.0..3.0) };
             let lasts = match rng.random_range(0..10) {
                 _ if kind.stops(nodes) == nodes => rng.random_range(0.0..1.0),
+                _ if matches!(kind, Kind::DamagedIndexes | Kind::DamagedJournals) => 0.0,
                 // Long enough for a journal to fill, and then for a call to meet its deadline.
                 _ if kind.is_solitary() => 8.0,
                 0 | 1 => rng.random_range(0.0..2.0),

@@ -13,8 +13,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use clap::Args;
 use emberfs_node::admin::{self, Difference, Finding, Request, Response, Survey};
-use emberfs_types::{FileId, InodeId, NodeId, Placement};
+use emberfs_types::{Block, FileId, InodeId, NodeId, Placement};
 
+use crate::paths::Paths;
 use crate::{list, print, show, status};
 
 const POLL: Duration = Duration::from_millis(50);
@@ -64,7 +65,9 @@ fn check(Arguments { path, all, rate_mb }: &Arguments) -> Result<Verdict> {
     let mut worst = Verdict::Agree;
     for path in if *all { tops.collect() } else { vec![path] } {
         let (placement, findings) = survey(&path, *rate_mb)?;
-        let (verdict, report) = judge(&placement, &findings, &node.mount);
+        let (verdict, report) = judge(&placement, &findings, |inodes| {
+            Paths::find(&node.mount, &placement, inodes, Duration::MAX)
+        });
         print(&report);
         if worst != Verdict::Differ && verdict != Verdict::Agree {
             worst = verdict;
@@ -112,12 +115,13 @@ fn follow(path: &Path, id: u64, placement: &Placement) -> Result<Findings> {
     Ok(known)
 }
 
-fn judge(placement: &Placement, findings: &Findings, mount: &Path) -> (Verdict, String) {
+/// `find_paths` is asked for the files that the report names.
+fn judge(
+    placement: &Placement,
+    findings: &Findings,
+    find_paths: impl FnOnce(BTreeSet<InodeId>) -> Paths,
+) -> (Verdict, String) {
     let (mut surveys, mut unknown, mut faults) = (Vec::new(), Vec::new(), Vec::new());
-    let numbers = |inodes: &[InodeId]| {
-        let number = |&inode| FileId { volume: placement.volume, inode }.number();
-        list(inodes.iter().take(NAMED_MAX).map(number))
-    };
     for &node in &placement.copies {
         let problem = match findings.get(&node) {
             Some(Finding::Done(survey)) => {
@@ -125,7 +129,7 @@ fn judge(placement: &Placement, findings: &Findings, mount: &Path) -> (Verdict, 
                 continue;
             }
             Some(Finding::Ruined) => {
-                faults.push(format!("Node {node}'s index is damaged, so it is rebuilding its copies. Check its disk."));
+                faults.push(format!("Node {node}'s index is damaged, and is being repaired from its peers. Check its disk, and see `emberfs status` there."));
                 continue;
             }
             Some(Finding::Missed) => {
@@ -142,14 +146,29 @@ fn judge(placement: &Placement, findings: &Findings, mount: &Path) -> (Verdict, 
         unknown.push("A takeover came in between. Try again.".into());
         surveys.clear();
     }
-    let damaged: BTreeSet<_> = surveys.iter().flat_map(|(_, it)| it.damaged.clone()).collect();
-    for (node, Survey { damaged_files, damaged, .. }) in
-        surveys.iter().filter(|it| it.1.damaged_files > 0)
+    let blocks = || surveys.iter().flat_map(|(_, survey)| &survey.damaged);
+    let damaged: BTreeSet<_> = blocks().map(|block| block.inode).collect();
+    let differences = surveys.iter().flat_map(|(_, it)| it.differences(surveys[0].1));
+    let differing = differences
+        .filter_map(|it| if let Difference::File(inode) = it { Some(inode) } else { None });
+    let paths = find_paths(differing.chain(damaged.iter().copied()).collect());
+    let name_file = |inode| paths.name(FileId { volume: placement.volume, inode });
+    let name_block =
+        |it: &Block| format!("{} (bytes {} to {})", name_file(it.inode), it.start, it.end);
+    for (node, Survey { damaged_blocks, damaged, .. }) in
+        surveys.iter().filter(|it| it.1.damaged_blocks > 0)
     {
+        let is_everywhere = |block: &Block| {
+            surveys.iter().all(|(_, it)| it.damaged.iter().any(|other| other.overlaps(block)))
+        };
+        let outlook = if damaged.iter().any(is_everywhere) {
+            "Some are damaged on every copy that answered: see \"Damaged blocks\" in the runbook"
+        } else {
+            "They are being repaired from a peer. Check its disk, and run this again"
+        };
+        let named = list(damaged.iter().take(NAMED_MAX).map(name_block));
         faults.push(format!(
-            "Node {node} has damaged files: {damaged_files} (inode {}). They are being repaired \
-             from a peer. Check its disk, and run this again.",
-            numbers(damaged)
+            "Node {node} has damaged blocks: {damaged_blocks}, in {named}. {outlook}."
         ));
     }
     // A damaged file differs too, and has been spoken of.
@@ -159,7 +178,7 @@ fn judge(placement: &Placement, findings: &Findings, mount: &Path) -> (Verdict, 
     for (at, (node, survey)) in surveys.iter().enumerate() {
         for (other, theirs) in &surveys[at + 1..] {
             let name = |difference| match difference {
-                Difference::File(inode) => format!("inode {}", numbers(&[inode])),
+                Difference::File(inode) => name_file(inode),
                 Difference::Notes => "the volume's own notes".into(),
                 Difference::Several => "files that cannot be told apart".into(),
             };
@@ -187,9 +206,6 @@ fn judge(placement: &Placement, findings: &Findings, mount: &Path) -> (Verdict, 
     for line in faults.iter().chain(&unknown) {
         let _ = write!(text, "\n  - {line}");
     }
-    if verdict == Verdict::Differ {
-        let _ = write!(text, "\n  To name a file: find {} -inum INODE", mount.display());
-    }
     (verdict, text)
 }
 
@@ -203,7 +219,7 @@ mod tests {
     fn done(index: u64, hash: u64) -> Finding {
         let survey = json!({
             "position": {"epoch": 1, "index": index}, "inodes": 1, "bytes": 0,
-            "damaged_files": 0, "damaged": [], "sums": [[0, 0], [hash, hash]],
+            "damaged_blocks": 0, "damaged": [], "sums": [[0, 0], [hash, hash]],
         });
         Finding::Done(serde_json::from_value(survey).unwrap())
     }
@@ -220,7 +236,7 @@ mod tests {
         ];
         for (third, expected, phrase) in cases {
             let findings = (1..).map(NodeId).zip([done(5, 7), done(5, 7), third]).collect();
-            let (verdict, report) = judge(&placement, &findings, Path::new("/mnt"));
+            let (verdict, report) = judge(&placement, &findings, |_| Paths::default());
             assert!(verdict == expected && report.contains(phrase), "{report}");
         }
     }

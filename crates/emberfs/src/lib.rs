@@ -17,6 +17,7 @@ mod fleet;
 mod fsck;
 mod lab;
 mod manual;
+mod paths;
 mod presence;
 mod restore;
 mod setup;

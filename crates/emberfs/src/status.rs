@@ -1,12 +1,13 @@
 //! `emberfs status`: is the mail safe, and what needs me?
 //!
-//! It speaks for the volumes that one node holds or uses, as that node sees them. It never touches
-//! the mount, so it answers whatever state that is in.
+//! It speaks for the volumes that one node holds or uses, as that node sees them. It answers
+//! whatever state the mount is in: it reads that only to name damaged files, and then for a limited time.
 
 use std::cmp::Reverse;
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use clap::Args;
@@ -15,13 +16,17 @@ use emberfs_node::health::{Health, Problem};
 use emberfs_node::{Config, mounts};
 use emberfs_replication::{RoleName, VolumeStatus};
 use emberfs_server::Counts;
+use emberfs_types::FileId;
 use serde::Serialize;
 
+use crate::paths::Paths;
 use crate::{PACKAGED_CONFIG, list, print, show};
 
 /// So that it fits one screen. The volumes that are worst off come first.
 const ROWS_MAX: usize = 12;
 const PROGRAMS_MAX: usize = 5;
+/// How long to look for the paths of damaged files. `fsck` looks for as long as it takes.
+const NAMING_TIME: Duration = Duration::from_secs(3);
 const NO_ANSWER: u8 = 3;
 
 #[derive(Args)]
@@ -39,6 +44,8 @@ pub struct Arguments {
 struct Report {
     health: Health,
     problems: Vec<Problem>,
+    /// The first files whose damage no reachable copy can repair.
+    unreadable_files: Vec<String>,
     #[serde(flatten)]
     node: admin::Status,
 }
@@ -46,7 +53,9 @@ struct Report {
 pub fn run(Arguments { mount, json }: &Arguments) -> Result<ExitCode> {
     match or_only_mount(mount.as_deref()).and_then(|mount| ask(&mount)) {
         Ok(node) => {
-            let report = Report { health: node.health(), problems: node.problems(), node };
+            let (health, problems) = (node.health(), node.problems());
+            let report =
+                Report { health, problems, unreadable_files: unreadable_files(&node), node };
             print(&if *json { serde_json::to_string(&report)? } else { report.screen() });
             Ok(ExitCode::from(report.health as u8))
         }
@@ -55,6 +64,18 @@ pub fn run(Arguments { mount, json }: &Arguments) -> Result<ExitCode> {
             Ok(ExitCode::from(NO_ANSWER))
         }
     }
+}
+
+fn unreadable_files(node: &admin::Status) -> Vec<String> {
+    let (began, mut names) = (Instant::now(), Vec::new());
+    for copy in &node.engine.replication.volumes {
+        let placement = node.placements.iter().find(|it| it.volume == copy.volume);
+        let Some((inodes, placement)) = copy.unrepairable.as_ref().zip(placement) else { continue };
+        let left = NAMING_TIME.saturating_sub(began.elapsed());
+        let paths = Paths::find(&node.mount, placement, inodes.iter().copied().collect(), left);
+        names.extend(inodes.iter().map(|&inode| paths.name(FileId { volume: copy.volume, inode })));
+    }
+    names
 }
 
 /// The path that was given, or else the mount of this machine's configured or only node.
@@ -126,6 +147,9 @@ impl Report {
         let mut text = format!("{verdict}\n");
         for problem in self.problems.iter().take(ROWS_MAX) {
             let _ = writeln!(text, "  - {}", describe(&self.node, problem));
+        }
+        for file in self.unreadable_files.iter().take(ROWS_MAX) {
+            let _ = writeln!(text, "    damaged: {file}");
         }
         text + &self.vitals() + &self.copies() + &self.library()
     }

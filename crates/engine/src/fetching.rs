@@ -36,7 +36,11 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         let notes = match notes {
             Ok(Reading::Notes(notes)) => notes,
             Ok(other) => unreachable!("{other:?} in place of notes"),
-            Err(damage) => return env.report(damage),
+            Err(damage) => {
+                env.report(damage);
+                self.promotions.insert(volume, promotion);
+                return;
+            }
         };
         let epoch = promotion.epoch;
         self.primaries.insert(volume, Primary::load(volume, promotion, notes, cache, env));
@@ -58,6 +62,14 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             // What has met damage is not tried again before the next tick.
             self.fetched.extend(found.is_ok().then_some(volume));
             self.with_primary(volume, |primary, env| primary.handle_fetched(query, found, env));
+        }
+    }
+
+    /// Tries again whatever was waiting for a repair of the volume.
+    pub(crate) fn handle_repaired(&mut self, volume: VolumeId) {
+        match self.promotions.remove(&volume) {
+            Some(promotion) => self.promote(volume, promotion),
+            None => drop(self.fetched.insert(volume)),
         }
     }
 

@@ -371,6 +371,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             Event::Store(StoreEvent::Fetched(fetch, found)) => {
                 self.handle_fetched(fetch, (**found).clone());
             }
+            &Event::Store(StoreEvent::Inspected(volume, _)) => self.handle_repaired(volume),
             Event::Store(StoreEvent::Damaged(Damage::Store)) => {
                 self.shared.outputs.push_back(Output::StoreDamaged);
             }

@@ -261,7 +261,7 @@ impl Node {
             StoreJob::Import(volume, Chunk { snapshot, .. }) => {
                 self.digested.insert(volume, snapshot);
                 let staged = Some(Staged::Whole);
-                let stored = StoredCopy { digested: snapshot, incomplete: None, staged };
+                let stored = StoredCopy { digested: snapshot, staged, ..StoredCopy::default() };
                 StoreEvent::Imported(volume, stored)
             }
             StoreJob::Unstage(volume) => StoreEvent::Unstaged(volume, None),
@@ -269,7 +269,9 @@ impl Node {
             StoreJob::EndExport(_)
             | StoreJob::Forfeit(_)
             | StoreJob::Fetch(_)
-            | StoreJob::Warm(..) => return None,
+            | StoreJob::Warm(..)
+            | StoreJob::Repair(..)
+            | StoreJob::ReadPatch(..) => return None,
         })
     }
 }

@@ -35,7 +35,7 @@ struct Fetch {
     /// What had been reported as digested when it began, or `None` if it has lapsed.
     since: Option<Index>,
     lapses_at: u64,
-    found: Option<Reading>,
+    found: Option<Result<Reading, Damage>>,
     used: Cell<bool>,
 }
 
@@ -56,9 +56,9 @@ impl Fetches {
     }
 
     /// Says whether what was found is of use.
-    pub fn end(&mut self, query: &Query, found: Option<Reading>) -> bool {
+    pub fn end(&mut self, query: &Query, found: Result<Reading, Damage>) -> bool {
         match self.all.get_mut(query) {
-            Some(fetch) if fetch.since.is_some() && found.is_some() => fetch.found = found,
+            Some(fetch) if fetch.since.is_some() => fetch.found = Some(found),
             _ => drop(self.all.remove(query)),
         }
         self.all.contains_key(query)
@@ -68,7 +68,7 @@ impl Fetches {
     pub fn get(&self, query: &Query) -> Option<Result<Reading, Miss>> {
         let fetch = self.all.get(query)?;
         fetch.used.set(true);
-        Some(fetch.found.clone().ok_or_else(|| Miss::Cold(query.clone())))
+        Some(fetch.found.clone().map_or_else(|| Err(Miss::Cold(query.clone())), |found| Ok(found?)))
     }
 
     /// Counts it as used, if it has been fetched.
@@ -79,8 +79,12 @@ impl Fetches {
     }
 
     /// Forgets what was found and has not been used since the last time, or everything found.
+    /// Damage is always forgotten, since it may be repaired at any time.
     pub fn sweep(&mut self, keep_used: bool) {
-        self.all.retain(|_, fetch| (fetch.used.take() && keep_used) || fetch.found.is_none());
+        self.all.retain(|_, fetch| {
+            let is_wanted = fetch.used.take() && keep_used;
+            fetch.found.as_ref().is_none_or(|found| is_wanted && found.is_ok())
+        });
     }
 
     pub fn note_applied(&mut self, bytes: usize) {

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Change, Edit, Errno, FileId, Index, Inode, InodeId, Kind, Name, NoteKey, Op, Pieces, Query,
-    Reading, Record, Reply, SharedArea, Timestamp, VolumeId, read_note,
+    Change, Damage, Edit, Errno, FileId, Index, Inode, InodeId, Kind, Name, NoteKey, Op, Pieces,
+    Query, Reading, Record, Reply, SharedArea, Timestamp, VolumeId, read_note,
 };
 
 use crate::cache::{Cache, Section};
@@ -186,10 +186,10 @@ impl Volume {
         self.fetches.begin(query, self.digested)
     }
 
-    /// Takes what a fetch found, or `None` if it failed.
-    pub fn end_fetch(&mut self, query: &Query, found: Option<Reading>) {
+    /// Takes what a fetch found.
+    pub fn end_fetch(&mut self, query: &Query, found: Result<Reading, Damage>) {
         let inode = match (query, &found) {
-            (&Query::Inode(id), &Some(Reading::Inode(inode))) => Some((id, inode)),
+            (&Query::Inode(id), &Ok(Reading::Inode(inode))) => Some((id, inode)),
             _ => None,
         };
         if self.fetches.end(query, found)

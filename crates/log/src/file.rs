@@ -20,7 +20,7 @@ use crate::medium::SECTOR;
 use crate::recover::{self, Start};
 use crate::{Damaged, Flush, Log, Medium, OpenError, PAGE, Recovery};
 
-const JOURNAL: &str = "journal";
+pub(crate) const JOURNAL: &str = "journal";
 /// A journal that is not yet fit to take the place of [`JOURNAL`].
 const DRAFT: &str = "journal.new";
 /// The address up to which the journal is flushed, for [`lose_unflushed`] alone.

@@ -25,4 +25,4 @@ pub use ledger::{MappedLedger, MemoryLedger};
 pub use log::{Flush, Log};
 pub use medium::{Medium, SimMedium};
 pub use recover::{Damaged, OpenError, Recovery};
-pub use salvage::{RecordPlace, record_places};
+pub use salvage::{RecordPlace, damage_records, record_places};

@@ -5,10 +5,18 @@
 //! Otherwise nobody knows what was there, and only a later record shows where a volume's log ended.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
 use emberfs_types::{Position, VolumeId};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 
+use crate::file::{JOURNAL, read_write};
 use crate::format::{Anchor, HEADER, Header, Ring, kind};
+use crate::mapping::Mapping;
 use crate::recover::{Replay, Start, chain, find_start};
 use crate::{Damaged, Medium, PAGE, Recovery};
 
@@ -50,6 +58,17 @@ pub(crate) fn salvage(
     let position_at = |address| {
         replay.bodies.get(&address).map_or_else(|| damaged[&address], |record| record.position)
     };
+    let mut epoch_ends = BTreeMap::<VolumeId, Vec<Position>>::new();
+    for (volume, _, records) in replay.live.volumes() {
+        let records: Vec<u64> = records.collect();
+        for pair in records.windows(2).filter(|pair| damaged.contains_key(&pair[0])) {
+            let (end, next) = (position_at(pair[0]), position_at(pair[1]));
+            // After an unknown entry, the two may never have been neighbours.
+            if end.epoch != next.epoch && resumed.is_none() {
+                epoch_ends.entry(volume).or_default().push(end);
+            }
+        }
+    }
     let ends = replay.live.volumes().map(|(id, _, records)| (id, records.last().map(position_at)));
     let ends: BTreeMap<VolumeId, Option<Position>> = ends.collect();
     let mut copies = replay.into_copies();
@@ -63,6 +82,8 @@ pub(crate) fn salvage(
         let integrity = &mut charter.integrity;
         integrity.is_complete &= resumed.as_ref().is_none_or(|it| it.contains(volume));
         integrity.damaged_through = integrity.damaged_through.max(ends[volume]);
+        let mut epoch_ends = epoch_ends.remove(volume).into_iter().flatten();
+        integrity.damaged_epoch_ends = std::array::from_fn(|_| epoch_ends.next());
     }
     Recovery { copies, damage: Some(Damaged::Entries(places)) }
 }
@@ -123,4 +144,32 @@ pub fn record_places(medium: impl Medium) -> Vec<RecordPlace> {
         .filter(|it| [kind::RECORD, kind::COPY].contains(&it.kind.get()))
         .map(place)
         .collect()
+}
+
+/// Damages up to `count` records in each of the journals in `dirs`, whose daemons are dead. Each of
+/// those records stays sound in another of the journals. Returns how many there were in all.
+pub fn damage_records(dirs: &[PathBuf], count: usize, seed: u64) -> io::Result<usize> {
+    let open = |dir: &PathBuf| read_write().open(dir.join(JOURNAL));
+    let list = |dir| Ok(record_places(Mapping::of(open(dir)?)?));
+    let journals: Vec<_> = dirs.iter().map(list).collect::<io::Result<_>>()?;
+    let id = |place: &RecordPlace| (place.volume, place.position);
+    let held: Vec<BTreeSet<_>> =
+        journals.iter().map(|places| places.iter().map(id).collect()).collect();
+    let (mut rng, mut damaged) = (SmallRng::seed_from_u64(seed), BTreeSet::new());
+    for (dir, places) in dirs.iter().zip(&journals) {
+        let file = open(dir)?;
+        for place in places.choose_multiple(&mut rng, count) {
+            let holders = held.iter().filter(|records| records.contains(&id(place))).count();
+            if let Some(offset) = place.body_offset
+                && holders > 1
+                && damaged.insert(id(place))
+            {
+                let mut byte = [0];
+                file.read_exact_at(&mut byte, offset)?;
+                file.write_all_at(&[!byte[0]], offset)?;
+            }
+        }
+        file.sync_data()?;
+    }
+    Ok(damaged.len())
 }

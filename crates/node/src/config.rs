@@ -301,6 +301,11 @@ impl Config {
         self.data_dir.join("store")
     }
 
+    /// Whether a daemon has ended so that the next one can rebuild the shared area's index.
+    pub fn awaits_index_rebuild(&self) -> bool {
+        emberfs_rocks::is_rebuild_requested(&self.store_dir())
+    }
+
     /// The size of the journal, in bytes.
     pub const fn journal_bytes(&self) -> usize {
         self.journal_mb * MB

@@ -78,8 +78,8 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
     open(&config, path).map_err(cannot_start)?.run().map_err(|error| match error {
         Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
         Error::StoreHasRoom => (Exit::StartAgain, error),
-        Error::StoreDamaged => match emberfs_rocks::set_aside(&config.store_dir()) {
-            Ok(_) => (Exit::StartAgain, error),
+        Error::StoreDamaged => match emberfs_rocks::request_rebuild(&config.store_dir()) {
+            Ok(()) => (Exit::StartAgain, error),
             Err(error) => (Exit::Failed, Error::File(config.store_dir(), error)),
         },
         _ => (Exit::Failed, error),

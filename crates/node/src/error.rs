@@ -44,7 +44,7 @@ pub enum Error {
     Flush(io::Error),
     #[error(transparent)]
     Store(#[from] emberfs_rocks::OpenError),
-    #[error("the shared area is damaged: starting again with an empty one, to fill from the peers")]
+    #[error("the index of the shared area cannot be read: starting again, to rebuild it")]
     StoreDamaged,
     #[error("the disk has room again: starting again, to open the shared area for writing")]
     StoreHasRoom,

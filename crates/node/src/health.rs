@@ -14,6 +14,9 @@ use crate::admin::Status;
 /// Above this, writers are being paced noticeably.
 const JOURNAL_HIGH: f64 = 0.8;
 
+const UNREPAIRABLE: &str = "Some blocks are damaged on every copy that can be reached, and give EIO. \
+    Bring back any node that is down. Otherwise see \"Damaged blocks\" in the runbook.";
+
 /// From best to worst. The values are exit codes, and those that monitoring systems expect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -45,7 +48,8 @@ impl Status {
         found.extend(self.own_problems().map(|problem| (problem, Vec::new())));
         for copy in &self.engine.replication.volumes {
             let outage = copy.waiting_for.iter().map(|cause| self.outage(copy, cause));
-            let outage = outage.map(|what| (Health::Unavailable, what));
+            let lost = copy.unrepairable.iter().map(|_| UNREPAIRABLE.into());
+            let outage = outage.chain(lost).map(|what| (Health::Unavailable, what));
             let risks = self.risks(copy).into_iter().map(|what| (Health::Degraded, what));
             for problem in outage.chain(risks) {
                 found.entry(problem).or_default().push(copy.volume);
@@ -178,9 +182,9 @@ impl Status {
         } else if is_behind && copy.waiting_for.is_none() {
             risks.push("This node's copy is catching up by itself.".into());
         }
-        if copy.damaged_files > 0 {
+        if (copy.damaged_files > 0 || copy.has_lost_rows) && copy.unrepairable.is_none() {
             risks.push(
-                "Damaged files are being repaired from a peer. Check this node's disk.".into(),
+                "Damaged blocks are being repaired from a peer. Check this node's disk.".into(),
             );
         }
         if copy.out_of_space {

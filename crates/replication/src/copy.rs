@@ -25,7 +25,8 @@ use crate::import::Imports;
 use crate::lead::Leading;
 use crate::log::Log;
 use crate::map::MapReads;
-use crate::message::{Condition, Excuse, Topic, Trust};
+use crate::message::{Condition, Topic, Trust};
+use crate::repair::Repairs;
 use crate::takeover::Takeover;
 use crate::transitions::Logged;
 use crate::{Notice, Output, integrity};
@@ -73,6 +74,7 @@ pub(crate) struct VolumeCopy {
     pub logged: Logged,
     pub imports: Imports,
     pub exports: Exports,
+    pub repairs: Repairs,
     pub erasure: Erasure,
     /// Whether it is listed to be advanced in the next turn.
     pub is_stirred: bool,
@@ -119,6 +121,7 @@ impl VolumeCopy {
             logged: Logged::default(),
             imports: Imports::default(),
             exports: Exports::default(),
+            repairs: Repairs::new(stored.has_lost_rows),
             erasure: Erasure::None,
             is_stirred: false,
             deadline: now,
@@ -158,10 +161,10 @@ impl VolumeCopy {
     pub fn condition(&self) -> Condition {
         if !self.area.is_readable() {
             Condition::Incomplete
-        } else if self.imports.damaged.is_empty() {
-            Condition::Sound
-        } else {
+        } else if self.repairs.is_needed() {
             Condition::Damaged
+        } else {
+            Condition::Sound
         }
     }
 
@@ -192,6 +195,8 @@ impl VolumeCopy {
         }
         deadline = deadline.min(self.map.advance(cx, self.volume));
         self.deadline = deadline.min(self.import(cx)).min(self.export(cx)).min(self.digest(cx));
+        self.deadline = self.deadline.min(self.repair(cx));
+        self.serve_repairs(cx);
         self.unstage(cx);
         self.log_transitions();
         if std::mem::take(&mut self.is_kept_news) {
@@ -222,14 +227,14 @@ impl VolumeCopy {
             Topic::Vote(standing) => self.handle_vote(cx, from, *standing),
             Topic::LostRecords(after, records) => self.handle_lost_records(cx, after, records),
             Topic::Roster(roster) => self.learn_roster(cx, &roster),
-            Topic::Fetch(fetch) => self.handle_fetch(cx, from, *fetch),
+            Topic::Fetch(fetch) => self.handle_fetch(cx, from, &fetch),
             Topic::Piece(piece) if self.is_abandoned(piece.chunk.snapshot) => {
-                self.imports.handle_refusal(cx.now, piece.transfer, Excuse::Lacking);
+                self.imports.handle_refusal(cx.now, piece.transfer);
             }
             Topic::Piece(piece) => self.handle_piece(cx, from, piece),
-            Topic::NoExport(transfer, excuse) => {
-                self.imports.handle_refusal(cx.now, transfer, excuse);
-            }
+            Topic::NoExport(transfer) => self.imports.handle_refusal(cx.now, transfer),
+            Topic::PatchRequest(request) => self.repairs.handle_request(from, request),
+            Topic::Patch(transfer, patch) => self.repairs.handle_patch(from, transfer, patch),
             Topic::Farewell(farewell) => self.handle_farewell(cx, from, farewell),
             Topic::Verdict(serial, verdict) => self.handle_verdict(serial, verdict),
             Topic::Warm(ranges) if self.area.is_readable() => {

@@ -39,7 +39,7 @@ pub(crate) struct Area {
 
 impl Area {
     pub fn new(stored: StoredCopy) -> Self {
-        let StoredCopy { digested: Position { index, .. }, incomplete, staged } = stored;
+        let StoredCopy { digested: Position { index, .. }, incomplete, staged, .. } = stored;
         Self { offered: index, digested: index, durable: index, incomplete, staged, history: 0 }
     }
 
@@ -65,25 +65,28 @@ impl VolumeCopy {
         if self.area.is_digesting() || self.imports.is_active() || !self.area.is_readable() {
             return Instant::NEVER;
         }
-        let (after, through) = (self.area.offered, self.committed);
+        let after = self.area.offered;
+        let limit = self.repairs.digest_limit(after);
+        let through = limit.map_or(self.committed, |limit| limit.min(self.committed));
         let enough = DIGEST_WEIGHT.min(cx.config.log_bytes as u64 / 16).max(1);
         let weight = self.log.weight(after, through);
-        self.area.offered = if let Some(end) = self.bypass().filter(|_| weight < 2 * enough) {
-            end
-        } else if through > after {
-            let arrived = self.log.arrival(after.next()).expect("undigested records are held");
-            if cx.now < arrived + DIGEST_DELAY && weight < enough {
-                return arrived + DIGEST_DELAY;
-            }
-            let through = self.log.stop_by(through);
-            if through <= after {
+        self.area.offered =
+            if let Some(end) = self.bypass().filter(|_| limit.is_none() && weight < 2 * enough) {
+                end
+            } else if through > after {
+                let arrived = self.log.arrival(after.next()).expect("undigested records are held");
+                if cx.now < arrived + DIGEST_DELAY && weight < enough && limit.is_none() {
+                    return arrived + DIGEST_DELAY;
+                }
+                let through = self.log.stop_by(through);
+                if through <= after {
+                    return Instant::NEVER;
+                }
+                let count = self.log.batch(after, through, 2 * enough).count();
+                self.log.stop_from(Index(after.0 + count as u64))
+            } else {
                 return Instant::NEVER;
-            }
-            let count = self.log.batch(after, through, 2 * enough).count();
-            self.log.stop_from(Index(after.0 + count as u64))
-        } else {
-            return Instant::NEVER;
-        };
+            };
         let records = self.log.batch(after, self.area.offered, u64::MAX).collect();
         cx.checkpoints.jobs.begin(cx.now);
         cx.store(StoreJob::Digest(self.volume, records));

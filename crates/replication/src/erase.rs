@@ -20,6 +20,7 @@ use crate::handover::is_fit;
 use crate::import::Imports;
 use crate::lead::Leading;
 use crate::message::{Condition, Farewell, Topic, Trust, Verdict};
+use crate::repair::Repairs;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
 
@@ -110,6 +111,7 @@ impl VolumeCopy {
         self.area = Area::new(StoredCopy { incomplete: Some(holds), ..StoredCopy::default() });
         (self.committed, self.everywhere) = (Index(0), Index(0));
         (self.trust, self.imports) = (Trust::Unproven, Imports::default());
+        self.repairs = Repairs::default();
         cx.store(StoreJob::Erase(self.volume, holds, InodeId(0)));
         Erasure::Erasing
     }

@@ -10,7 +10,7 @@ use emberfs_types::{Chunk, ExportId, Instant, NodeId, StoreJob};
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
-use crate::message::{Excuse, Fetch, Piece, Topic, TransferId};
+use crate::message::{Fetch, Piece, Topic, TransferId};
 
 pub(crate) const PIECES_IN_FLIGHT: u32 = 4;
 
@@ -56,15 +56,14 @@ fn release_snapshot(cx: &mut Cx<'_>, id: ExportId) {
 }
 
 impl VolumeCopy {
-    pub fn handle_fetch(&mut self, cx: &mut Cx<'_>, from: NodeId, fetch: Fetch) {
-        let Fetch { transfer, .. } = fetch;
+    pub fn handle_fetch(&mut self, cx: &mut Cx<'_>, from: NodeId, fetch: &Fetch) {
+        let transfer = fetch.transfer;
         // A new primary may have forgotten that it once digested this far, and be unable to commit
         // again until the importer has its snapshot. The importer's need is proof enough.
         self.learn_epoch(cx, fetch.epoch);
         if matches!(&self.role, Role::Leading(leading) if !leading.is_serving) {
             self.committed = self.committed.max(self.log.stop_from(fetch.at_least));
         }
-        let excuse = if self.must_import() { Excuse::Lacking } else { Excuse::NotNow };
         let is_source = self.area.is_readable() && !self.is_ahead_of_commit();
         match self.exports.running.get_mut(&from) {
             Some(export) if export.transfer > transfer => {}
@@ -87,18 +86,18 @@ impl VolumeCopy {
                 }
             }
             _ if fetch.export.is_some() || !is_source || self.committed < fetch.at_least => {
-                cx.send(from, self.volume, Topic::NoExport(transfer, excuse));
+                cx.send(from, self.volume, Topic::NoExport(transfer));
             }
             // It soon will have been digested, and the importer will ask again.
             _ if self.area.offered < fetch.at_least && !self.imports.is_active() => {}
             _ if self.area.offered < fetch.at_least => {
-                cx.send(from, self.volume, Topic::NoExport(transfer, excuse));
+                cx.send(from, self.volume, Topic::NoExport(transfer));
             }
             _ => self.begin_export(cx, from, fetch),
         }
     }
 
-    fn begin_export(&mut self, cx: &mut Cx<'_>, importer: NodeId, fetch: Fetch) {
+    fn begin_export(&mut self, cx: &mut Cx<'_>, importer: NodeId, fetch: &Fetch) {
         self.exports.forget(cx, importer);
         let id = ExportId(cx.serial());
         cx.exports.insert(id, self.volume);
@@ -122,7 +121,7 @@ impl VolumeCopy {
         let Some((&importer, export)) = found else { return };
         let transfer = export.transfer;
         let Some(chunk) = chunk else {
-            cx.send(importer, self.volume, Topic::NoExport(transfer, Excuse::Lacking));
+            cx.send(importer, self.volume, Topic::NoExport(transfer));
             return self.exports.forget(cx, importer);
         };
         (export.is_reading, export.is_whole) = (false, chunk.last);

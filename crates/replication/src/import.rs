@@ -1,5 +1,5 @@
 //! Fetching a snapshot's differences from another copy (R14): to catch up beyond the reach of the
-//! primary's log, to finish an import that was cut short, or to repair damaged files.
+//! primary's log, or to finish an import that was cut short.
 //!
 //! The importer drives, and any complete copy can be its source, since a shared area holds only
 //! what is committed. The log is left alone until the import has durably ended. So the copy goes
@@ -13,23 +13,20 @@
 //! A copy whose disk is full imports no data (R19). Once the others have gone on without it, it imports
 //! only the removal of files, from time to time, and forfeits its old state to do so.
 //!
-//! Damage is not copied, while any copy that might be sound has yet to answer. Once all have said
-//! that they are not, a copy that must catch up *salvages*: it takes damaged bytes as damaged, so
-//! that one bad block costs one file and not the volume.
+//! What is damaged at the source arrives as damaged, and is then repaired like any other damage. So
+//! one bad block never keeps a copy from catching up.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use emberfs_types::{
-    Chunk, Epoch, ExportId, Index, InodeId, Instant, NodeId, Position, Staged, StoreJob,
-    StoredCopy, Wanted,
+    Chunk, Epoch, ExportId, Index, Instant, NodeId, Position, Staged, StoreJob, StoredCopy, Wanted,
 };
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 use crate::export::PIECES_IN_FLIGHT;
-use crate::message::{Excuse, Fetch, Piece, Topic, TransferId};
-use crate::pacing::FILL_EASY;
+use crate::message::{Fetch, Piece, Topic, TransferId};
 
 /// How long to wait for a piece before asking again.
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,10 +34,8 @@ const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// A source that answers heartbeats but has sent nothing for this long is given up.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The wait after a failed attempt. For a repair, which may never succeed, each failure doubles it
-/// up to the maximum. A copy that cannot digest until it has imported does not wait longer.
-const RETRY_MIN: Duration = Duration::from_millis(25);
-const RETRY_MAX: Duration = Duration::from_secs(4);
+/// The wait after a failed attempt.
+const RETRY: Duration = Duration::from_millis(25);
 
 /// Bytes a second for all the copies that are not yet one of their volume's three. Each piece takes up the source's core
 /// for a moment, and that of this node, and both have mail to serve.
@@ -51,14 +46,10 @@ const JOINING_RATE: f64 = 32e6;
 const REMOVALS_INTERVAL_MIN: Duration = Duration::from_secs(5);
 const REMOVALS_INTERVAL_MAX: Duration = Duration::from_mins(10);
 
-/// More damaged files than this are forgotten, and found again by the next read or scrub.
-const DAMAGED_MAX: usize = 1024;
-
 #[derive(Default)]
 pub(crate) struct Imports {
     /// The primary's log begins after this index, which this copy has not reached.
     pub behind: Option<Index>,
-    pub damaged: BTreeSet<InodeId>,
     current: Option<Import>,
     /// Chunks that the shared area has not reported.
     jobs: u32,
@@ -66,8 +57,6 @@ pub(crate) struct Imports {
     ended: Option<Position>,
     /// Whether it has been given a step of unstaging, and has not reported that.
     is_unstaging: bool,
-    /// The sources whose last word was that they lack what this copy must have.
-    lacking: BTreeSet<NodeId>,
     failures: usize,
     failed: Instant,
     /// When an import of removals was last begun.
@@ -81,13 +70,9 @@ struct Import {
     export: Option<ExportId>,
     wanted: Wanted,
     at_least: Index,
-    /// How far the stream was committed when it began.
-    committed: Index,
     /// How many pieces have come without a gap, and those that came before their turn.
     received: u32,
     early: BTreeMap<u32, Chunk>,
-    /// The size of those that have gone to the shared area.
-    staged_bytes: usize,
     /// The last piece has gone to the shared area, so the source is no longer needed.
     is_whole: bool,
     /// What the source was last told had been applied.
@@ -107,26 +92,11 @@ impl Imports {
         self.current.as_ref().map(|import| import.source)
     }
 
-    pub fn note_damage(&mut self, inode: InodeId) {
-        if self.damaged.len() < DAMAGED_MAX {
-            self.damaged.insert(inode);
-        }
-    }
-
-    pub fn handle_refusal(&mut self, now: Instant, transfer: TransferId, excuse: Excuse) {
-        let Some(import) = self.current.as_ref().filter(|it| it.transfer == transfer) else {
-            return;
-        };
-        if excuse == Excuse::Lacking && import.wanted.damaged.is_empty() {
-            self.lacking.insert(import.source);
-        } else {
-            self.lacking.remove(&import.source);
-        }
-        self.fail_if(now, |_| true);
+    pub fn handle_refusal(&mut self, now: Instant, transfer: TransferId) {
+        self.fail_if(now, |import| import.transfer == transfer);
     }
 
     pub fn forget(&mut self, now: Instant, node: NodeId) {
-        self.lacking.remove(&node);
         self.fail_if(now, |import| import.source == node);
     }
 
@@ -134,17 +104,6 @@ impl Imports {
         if self.current.take_if(|import| !import.is_whole && has_failed(import)).is_some() {
             self.failed = now;
             self.failures += 1;
-        }
-    }
-
-    /// The files to ask for in the given round of attempts. An export fails on any file that the
-    /// source has damaged too, so after a failure they are tried singly, and then not at all.
-    fn files_to_ask(&self, round: usize, is_urgent: bool) -> Vec<InodeId> {
-        let mut files = self.damaged.iter().copied();
-        match round {
-            0 => files.collect(),
-            _ if is_urgent => Vec::new(),
-            _ => files.nth(round % self.damaged.len().max(1)).into_iter().collect(),
         }
     }
 }
@@ -156,21 +115,19 @@ impl VolumeCopy {
 
     /// Whether the shared area must be left to finish something, before an import or an erasure.
     pub fn is_area_busy(&self) -> bool {
-        self.imports.is_active() || self.area.is_digesting() || self.is_ahead_of_commit()
+        self.imports.is_active()
+            || self.area.is_digesting()
+            || self.is_ahead_of_commit()
+            || self.repairs.is_inspecting()
     }
 
     /// Begins, continues or abandons an import. Returns when there is next something to do.
     pub fn import(&mut self, cx: &mut Cx<'_>) -> Instant {
         let is_full = cx.disk.full_since().is_some();
-        let is_urgent = self.must_import() || (is_full && self.committed_elsewhere().is_some());
-        if !is_urgent {
-            self.imports.lacking.clear();
-        }
+        let is_needed = self.must_import() || (is_full && self.committed_elsewhere().is_some());
         let is_unsuited = |it: &Import| it.wanted.removals_only != is_full;
         self.imports.current.take_if(|import| !import.is_whole && is_unsuited(import));
-        // An import stops digestion, and then reads, so a primary hands over before it repairs.
-        let can_repair = matches!(self.role, Role::Following(_)) && !is_full;
-        if self.has_left(cx) || (!is_urgent && (!can_repair || self.imports.damaged.is_empty())) {
+        if self.has_left(cx) || !is_needed {
             self.imports.current.take_if(|import| !import.is_whole);
             return Instant::NEVER;
         }
@@ -178,9 +135,6 @@ impl VolumeCopy {
         self.imports.fail_if(now, |import| {
             !cx.is_live(import.source) || now - import.heard > SOURCE_TIMEOUT
         });
-        if !is_urgent && self.is_repair_in_the_way(cx) {
-            self.imports.fail_if(now, |_| true);
-        }
         // The first choice is left if its disk crawls, but is taken after all if the others fail too.
         let is_slow = |node| cx.health_of(node).slow || cx.health_of(node).stalled;
         if self.imports.failures == 0 {
@@ -193,13 +147,11 @@ impl VolumeCopy {
             self.imports.current.take_if(|it| it.received == 0 && Some(it.source) != primary);
         }
         if !self.is_area_busy() && self.area.staged.is_none() && self.has_read_map {
-            let doublings = if is_urgent { 0 } else { self.imports.failures.min(16) };
-            let retry_at = self.imports.failed + (RETRY_MIN * (1 << doublings)).min(RETRY_MAX);
-            let retry_at = retry_at.max(self.removals_due(cx));
+            let retry_at = (self.imports.failed + RETRY).max(self.removals_due(cx));
             if now < retry_at {
                 return retry_at;
             }
-            if !self.begin_import(cx, is_urgent) {
+            if !self.begin_import(cx) {
                 return now + ASK_INTERVAL;
             }
         }
@@ -231,26 +183,14 @@ impl VolumeCopy {
         last + ((last - since) / 2).clamp(REMOVALS_INTERVAL_MIN, REMOVALS_INTERVAL_MAX)
     }
 
-    /// A repair can wait, and the node's other work cannot. It must fill neither the disk with what
-    /// it stages, nor the journal with what it keeps from being digested.
-    fn is_repair_in_the_way(&self, cx: &Cx<'_>) -> bool {
-        let Some(import) = &self.imports.current else { return false };
-        let much = cx.config.log_bytes / 4;
-        let held_up = self.log.weight(import.committed, self.committed) as usize;
-        (cx.disk.is_space_low() && import.staged_bytes > much)
-            || (cx.journal.fill() >= FILL_EASY && held_up > much)
-    }
-
     /// False if no other copy can be reached.
-    fn begin_import(&mut self, cx: &mut Cx<'_>, is_urgent: bool) -> bool {
+    fn begin_import(&mut self, cx: &mut Cx<'_>) -> bool {
         let mut sources: Vec<_> = self.others(cx.config.node).filter(|&n| cx.is_live(n)).collect();
         if sources.is_empty() {
             return false;
         }
         // The primary first: only its snapshot is sure to be within reach of its log.
         sources.sort_by_key(|&node| self.reign.is_none_or(|(_, primary)| node != primary));
-        let is_no_help = |node| self.imports.lacking.contains(&node) || cx.given_up.contains(&node);
-        let salvages = is_urgent && self.others(cx.config.node).all(is_no_help);
         let is_gentle = !self.is_member(cx);
         let removals_only = cx.disk.full_since().is_some();
         // Only a snapshot beyond this copy's log shows that two other copies have all that it has.
@@ -262,17 +202,14 @@ impl VolumeCopy {
         let since = self.area.digested;
         let needed = self.area.incomplete.max(imports.behind).max(beyond_log);
         let at_least = since.max(needed.unwrap_or_default());
-        let damaged = imports.files_to_ask(imports.failures / sources.len(), is_urgent);
         imports.current = Some(Import {
             transfer: TransferId(cx.serial()),
             source: sources[imports.failures % sources.len()],
             export: None,
-            wanted: Wanted { since, damaged, salvages, is_gentle, removals_only },
+            wanted: Wanted { since, is_gentle, removals_only },
             at_least,
-            committed: self.committed,
             received: 0,
             early: BTreeMap::new(),
-            staged_bytes: 0,
             is_whole: false,
             reported: 0,
             held_until: VecDeque::new(),
@@ -310,15 +247,13 @@ impl VolumeCopy {
             }
             import.ask_at = *import.held_until.back().unwrap_or(&cx.now) + ASK_INTERVAL;
             self.imports.bytes += chunk.body.len() as u64;
-            let room = DAMAGED_MAX.saturating_sub(self.imports.damaged.len());
-            self.imports.damaged.extend(chunk.damaged.iter().take(room));
+            chunk.damaged.iter().for_each(|&damage| self.repairs.note(damage));
             let index = chunk.snapshot.index;
             if cx.disk.is_space_low() && is_urgent && self.area.staged.is_some() {
                 self.area.incomplete = Some(index);
                 cx.store(StoreJob::Forfeit(self.volume));
             }
             self.area.staged = Some(if chunk.last { Staged::Whole } else { Staged::Part(index) });
-            import.staged_bytes += chunk.body.len();
             self.imports.jobs += 1;
             cx.store(StoreJob::Import(self.volume, chunk));
             if import.wanted.removals_only {
@@ -351,7 +286,6 @@ impl VolumeCopy {
         let Some(snapshot) = imports.ended.take_if(|_| imports.jobs == 0) else { return };
         let import = imports.current.take().expect("a whole import is never abandoned");
         cx.send(import.source, self.volume, import.fetch(self.epoch, import.received, false));
-        imports.damaged.retain(|inode| !import.wanted.damaged.contains(inode));
         (imports.behind, imports.failures) = (None, 0);
 
         let index = snapshot.index;
@@ -382,7 +316,7 @@ impl Import {
     fn fetch(&self, epoch: Epoch, applied: u32, again: bool) -> Topic {
         Topic::Fetch(Box::new(Fetch {
             transfer: self.transfer,
-            wanted: self.wanted.clone(),
+            wanted: self.wanted,
             at_least: self.at_least,
             epoch,
             export: self.export,

@@ -47,7 +47,7 @@ impl VolumeCopy {
     pub fn mark_complete(&mut self) {
         self.log.drop_detached();
         let has_checkpoint = self.area.durable > Index(0);
-        self.set_integrity(Integrity { is_complete: true, has_checkpoint, damaged_through: None });
+        self.set_integrity(Integrity { is_complete: true, has_checkpoint, ..Integrity::default() });
     }
 
     /// The last position that this copy may ever have acknowledged, if it can tell.
@@ -76,7 +76,7 @@ impl VolumeCopy {
     /// Sends a copy that is seeking a primary the next records that it may have lost.
     pub fn offer_records(&self, cx: &mut Cx<'_>, node: NodeId, standing: &Standing) {
         if standing.high_water_mark > Some(standing.last) {
-            let records = self.log.continuation(standing.last, BATCH);
+            let records = self.log.continuation(standing.last, &self.integrity, BATCH);
             if !records.is_empty() {
                 cx.send(node, self.volume, Topic::LostRecords(standing.last, records));
             }
@@ -92,7 +92,7 @@ impl VolumeCopy {
             for record in records.into_iter().take_while(|record| record.position <= end) {
                 self.log.push(record, cx.now);
             }
-            records = self.log.continuation(self.log.last(), u64::MAX);
+            records = self.log.continuation(self.log.last(), &self.integrity, u64::MAX);
             records.retain(|record| record.position <= end);
         }
     }

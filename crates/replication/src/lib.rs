@@ -18,7 +18,8 @@
 //! | `erase` | freeing the space of a copy that has left | R14 |
 //! | `digest` | folding records into the shared area, and freeing the journal | R4 |
 //! | `bypass` | deciding records when the journals have no room for them | R1, R4 |
-//! | `import`, `export` | catching up beyond the log's reach, and repair | R14 |
+//! | `import`, `export` | catching up beyond the log's reach | R14 |
+//! | `repair` | replacing damaged blocks and rows from other copies | R18 |
 //! | `disk_health` | carrying on without a full or slow disk | R19 |
 //! | `pacing` | how hard writers should be held back | |
 //!
@@ -48,6 +49,7 @@ mod map;
 mod membership;
 mod message;
 mod pacing;
+mod repair;
 mod replicator;
 mod roster;
 mod ship;

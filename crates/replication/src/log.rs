@@ -15,8 +15,8 @@ use std::collections::VecDeque;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Charter, Epoch, Index, Instant, JournalCopy, JournalEntry, JournalFull, Position, Record,
-    VolumeId,
+    Charter, Epoch, Index, Instant, Integrity, JournalCopy, JournalEntry, JournalFull, Position,
+    Record, VolumeId,
 };
 
 use crate::context::{Cx, Unflushed};
@@ -136,7 +136,7 @@ impl Log {
 
     /// Records, detached or not, that continue a log which ends at `after`. They weigh about `limit`
     /// at most.
-    pub fn continuation(&self, after: Position, limit: u64) -> Vec<Record> {
+    pub fn continuation(&self, after: Position, integrity: &Integrity, limit: u64) -> Vec<Record> {
         if self.holds(after) && after != self.last() {
             return self.batch(after.index, self.last().index, limit).collect();
         }
@@ -145,6 +145,7 @@ impl Log {
             .split_at(self.detached.partition_point(|it| it.position.index <= after.index));
         // One primary makes one record for each index, so neighbours of one epoch belong together.
         let connects = before.last().is_some_and(|record| record.position == after)
+            || integrity.damaged_epoch_ends.contains(&Some(after))
             || rest.first().is_some_and(|record| record.position.epoch == after.epoch);
         let (mut last, mut weight) = (after, 0);
         let continues = |record: &&Record| {

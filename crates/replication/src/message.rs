@@ -1,7 +1,8 @@
 //! What nodes say to each other. Any message may be lost, repeated or overtaken.
 
+use bytes::Bytes;
 use emberfs_types::{
-    Chunk, Edition, Epoch, ExportId, Incarnation, Index, InodeId, Instant, NodeId, Position,
+    Chunk, Edition, Epoch, ExportId, Incarnation, Index, InodeId, Instant, NodeId, Patch, Position,
     Record, Roster, SpaceLevel, VolumeId, Wanted,
 };
 use serde::{Deserialize, Serialize};
@@ -57,7 +58,9 @@ pub(crate) enum Topic {
     Fetch(Box<Fetch>),
     Piece(Piece),
     /// The sender cannot serve this transfer.
-    NoExport(TransferId, Excuse),
+    NoExport(TransferId),
+    PatchRequest(PatchRequest),
+    Patch(TransferId, Patch),
     Farewell(Farewell),
     /// The primary's answer to the farewell with this serial number.
     Verdict(u64, Verdict),
@@ -176,7 +179,7 @@ pub(crate) struct Mismatch {
 pub(crate) enum Condition {
     /// Not readable at all, until an import has been put in place (R14).
     Incomplete,
-    /// Some files are waiting for repair.
+    /// Some blocks or rows are waiting for repair.
     Damaged,
     Sound,
 }
@@ -248,17 +251,18 @@ pub(crate) enum Verdict {
     Keep,
 }
 
-/// Names one attempt at an import. Later attempts of one incarnation have greater ids.
+/// Names one attempt at an import or a repair. Later attempts of one incarnation have greater ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct TransferId(pub u64);
 
-/// Why a copy cannot be a source.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Excuse {
-    /// That may soon change by itself.
-    NotNow,
-    /// It lacks what is asked for, or that is damaged, so it needs a source itself.
-    Lacking,
+/// Asks for the blocks and rows that the sender's copy has lost to damage.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct PatchRequest {
+    pub transfer: TransferId,
+    /// The sender has digested this far, so an older snapshot is of no use.
+    pub at_least: Index,
+    /// As in [`DamageReport::request`](emberfs_types::DamageReport::request).
+    pub wanted: Bytes,
 }
 
 /// Asks for a snapshot, and acknowledges the pieces of it that have come.

@@ -13,7 +13,7 @@ use crate::copy::{Role, VolumeCopy};
 use crate::digest::checkpoint;
 use crate::heartbeat::{HEARTBEAT_INTERVAL, Link};
 use crate::lead::Leading;
-use crate::message::{Body, Excuse, Heartbeat, Promises, Topic};
+use crate::message::{Body, Heartbeat, Promises, Topic};
 use crate::pacing::FILL_STOP;
 use crate::{Config, Message, Output, Refusal, Status};
 
@@ -101,7 +101,7 @@ impl<J: Journal> Replicator<J> {
             Body::About(volume, topic) => match (self.copies.stir(volume), topic) {
                 (Some(copy), topic) => copy.handle_topic(&mut self.cx, from, topic),
                 (None, Topic::Fetch(fetch)) => {
-                    self.cx.send(from, volume, Topic::NoExport(fetch.transfer, Excuse::NotNow));
+                    self.cx.send(from, volume, Topic::NoExport(fetch.transfer));
                 }
                 // Its disk has lost the copy, and the map does not name it.
                 (None, Topic::Seeking(..)) => self.look_up(volume),
@@ -215,6 +215,16 @@ impl<J: Journal> Replicator<J> {
                 cx.disk.handle_read(cx.now, cx.fetches.silence(cx.now));
                 cx.fetches.end(cx.now);
             }
+            StoreEvent::Inspected(volume, report) => {
+                if let Some(copy) = copies.stir(volume) {
+                    copy.handle_inspected(cx, *report);
+                }
+            }
+            StoreEvent::PatchRead(volume, id, patch) => {
+                if let Some(copy) = copies.stir(volume) {
+                    copy.handle_patch_read(cx, id, patch);
+                }
+            }
             StoreEvent::Damaged(damage) => self.handle_damage(self.cx.now, damage),
             StoreEvent::Space(level) => {
                 cx.disk.handle_space(cx.now, level);
@@ -254,15 +264,19 @@ impl<J: Journal> Replicator<J> {
         self.copies.all.insert(volume, copy);
     }
 
-    /// Takes damage that a read has met. A damaged file is fetched again from another copy. A
-    /// damaged store is beyond this crate: the node must start again with an empty one.
+    /// Takes damage that a read has met. Blocks and rows are fetched from another copy. A damaged
+    /// store is beyond this crate: the node must start again and rebuild its index.
     pub fn handle_damage(&mut self, now: Instant, damage: Damage) {
         self.cx.set_time(now);
-        if let Damage::File(volume, inode) = damage
-            && let Some(copy) = self.copies.stir(volume)
-        {
-            copy.imports.note_damage(inode);
+        if let Some(copy) = damage.volume().and_then(|volume| self.copies.stir(volume)) {
+            copy.repairs.note(damage);
         }
+    }
+
+    /// Whether the copies that can be reached have all said that they lack this too (R18).
+    pub fn is_unrepairable(&self, damage: Damage) -> bool {
+        let copy = damage.volume().and_then(|volume| self.copies.all.get(&volume));
+        copy.is_some_and(|copy| copy.repairs.is_unrepairable(damage))
     }
 
     /// Starts a read. It goes through here so that a primary whose reads hang is replaced (R7).

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use emberfs_types::{Epoch, Index, Instant, NodeId, Position, SpaceLevel, VolumeId};
+use emberfs_types::{Epoch, Index, InodeId, Instant, NodeId, Position, SpaceLevel, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Loss;
@@ -73,6 +73,10 @@ pub struct VolumeStatus {
     pub stranded: bool,
     /// How many of its files are waiting for repair.
     pub damaged_files: usize,
+    /// Whether rows of its index are waiting for repair.
+    pub has_lost_rows: bool,
+    /// Set if some of its damage is on every copy that can be reached. It lists the first files affected.
+    pub unrepairable: Option<Vec<InodeId>>,
     /// The copy that it is importing from.
     pub importing_from: Option<NodeId>,
     /// Bytes of snapshots taken in, since the node started.
@@ -196,7 +200,9 @@ impl VolumeCopy {
             durable: self.area.durable,
             incomplete: !self.area.is_readable(),
             stranded: self.is_stranded(),
-            damaged_files: self.imports.damaged.len(),
+            damaged_files: self.repairs.damaged_files(),
+            has_lost_rows: self.repairs.has_lost_rows(),
+            unrepairable: self.repairs.unrepairable().map(|report| report.files.clone()),
             importing_from: self.imports.source(),
             bytes_imported: self.imports.bytes,
             bytes_exported: self.exports.bytes,

@@ -24,7 +24,10 @@ use crate::config::{Config, Sizes, index_options};
 use crate::freeing::HeldTables;
 use crate::glance::InMemory;
 use crate::segments::{Pin, Segments, Usage};
-use crate::{OpenError, lock, summary, sys};
+use crate::{OpenError, lock, spare_tables, summary, sys};
+
+/// The directory of the index, within that of the store.
+pub const INDEX: &str = "index";
 
 /// So many tombstones cost a scan some hundreds of microseconds.
 const CLUTTER: u64 = 1024;
@@ -61,10 +64,15 @@ impl Table {
 }
 
 impl Disk {
-    pub(crate) fn open(dir: &Path, config: &Config, sizes: Sizes) -> Result<Self, OpenError> {
+    pub(crate) fn open(
+        dir: &Path,
+        index: &str,
+        config: &Config,
+        sizes: Sizes,
+    ) -> Result<Self, OpenError> {
         let segments = Segments::open(&dir.join("segments"))?;
         let found = segments.list()?;
-        let index = dir.join("index");
+        let index = dir.join(index);
         if !found.is_empty() && !index.join("CURRENT").exists() {
             return Err(OpenError::Damaged("its index is missing".into()));
         }
@@ -79,13 +87,7 @@ impl Disk {
             tracing::warn!("the disk is full, so the shared area is read-only until it has room");
             opened = DB::open_for_read_only(&options, &index, false);
         }
-        let index = opened.map_err(|error| {
-            if is_damage(&error) {
-                OpenError::Damaged(error.into_string())
-            } else {
-                io::Error::other(error).into()
-            }
-        })?;
+        let index = opened.map_err(open_error)?;
         crate::sync_parent(index.path())?;
 
         let usage = read_usage(&index).map_err(emberfs_store::OpenError::from)?;
@@ -120,6 +122,15 @@ impl Disk {
 
     pub(crate) fn is_read_only(&self) -> bool {
         self.0.is_read_only
+    }
+
+    /// Brings the spare copies up to date after a flush or a compaction, as far as it can.
+    pub(crate) fn refresh_spare_tables(&self) {
+        // 256 KiB, but for a very small disk.
+        let bytes_min = self.0.segment_bytes as usize / 256;
+        if let Err(error) = spare_tables::refresh(&self.0.index, bytes_min) {
+            tracing::debug!(%error, "cannot copy a table of the index");
+        }
     }
 
     pub(crate) fn segments(&self) -> &Segments {
@@ -159,6 +170,14 @@ impl Disk {
 
 fn usage_key(segment: u64) -> Vec<u8> {
     [&[MEDIUM_KEYS][..], &segment.to_be_bytes()].concat()
+}
+
+pub fn put_usage(rows: &mut WriteBatch, segment: u64, usage: Usage) {
+    if usage.used == 0 {
+        rows.delete(usage_key(segment));
+    } else {
+        rows.put(usage_key(segment), postcard::to_stdvec(&usage).expect("a vector grows"));
+    }
 }
 
 fn read_usage(index: &DB) -> Result<BTreeMap<u64, Usage>, Damage> {
@@ -201,6 +220,7 @@ impl Medium for Disk {
         // one comes first, even if it is empty.
         self.0.write(summary::deletion(&self.0.index, &empty)?)?;
         self.0.index.flush().map_err(|error| fault(&error))?;
+        self.refresh_spare_tables();
         let mut table = lock(&self.0.table);
         let empty = empty.into_iter().filter_map(|id| table.usage.remove(&id).map(|_| id));
         self.0.segments.retire(empty.collect());
@@ -379,12 +399,7 @@ impl Batch for Draft<'_> {
         summary::add(&mut self.rows, self.start, &self.owners);
         let changed = self.changed_usage()?;
         for (&segment, usage) in &changed {
-            if usage.used == 0 {
-                self.rows.delete(usage_key(segment));
-            } else {
-                let value = postcard::to_stdvec(usage).expect("a vector grows");
-                self.rows.put(usage_key(segment), value);
-            }
+            put_usage(&mut self.rows, segment, *usage);
         }
         self.open.write(self.rows)?;
 
@@ -441,17 +456,25 @@ fn is_full(error: &rocksdb::Error) -> bool {
     says(error, ["No space left on device", "Disk quota exceeded"])
 }
 
-fn is_damage(error: &rocksdb::Error) -> bool {
+pub fn open_error(error: rocksdb::Error) -> OpenError {
+    if is_damage(&error) {
+        OpenError::Damaged(error.into_string())
+    } else {
+        io::Error::other(error).into()
+    }
+}
+
+pub fn is_damage(error: &rocksdb::Error) -> bool {
     matches!(error.kind(), ErrorKind::Corruption | ErrorKind::NotFound)
         || says(error, ["Input/output error", "No such file or directory"])
 }
 
 pub fn damage(error: &rocksdb::Error) -> Damage {
-    tracing::error!(%error, "the index of the shared area is damaged");
+    tracing::error!(%error, "cannot read the index of the shared area");
     Damage::Store
 }
 
-/// Damage costs the node all its copies, so a mere shortage must not be taken for it.
+/// Damage costs the node a restart, so a mere shortage must not be taken for it.
 fn fault(error: &rocksdb::Error) -> Fault {
     if is_full(error) {
         return Fault::Full;

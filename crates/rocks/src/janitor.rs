@@ -57,6 +57,9 @@ pub fn keep_house(shared: &Shared) -> bool {
     count_reclaimable(shared);
     let usage = disk.usage();
     let index = disk.figure(properties::TOTAL_SST_FILES_SIZE);
+    if index != lock(&shared.counters).index_bytes {
+        disk.refresh_spare_tables();
+    }
     let cache =
         disk.figure(properties::BLOCK_CACHE_USAGE) + disk.figure(properties::SIZE_ALL_MEM_TABLES);
     let mut counters = lock(&shared.counters);

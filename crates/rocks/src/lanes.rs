@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
-use emberfs_store::{Exports, Fault, INLINE_MAX, Medium};
+use bytes::Bytes;
+use emberfs_store::{Exports, Fault, INLINE_MAX, Medium, read_patch};
 use emberfs_types::{Damage, ExportId, Fetch, Record, StoreEvent, StoreJob, VolumeId, Wanted};
 
 use crate::disk::Snapshot;
@@ -28,6 +29,7 @@ pub enum ExportJob {
     Begin(ExportId, Snapshot, VolumeId, Wanted),
     Next(ExportId),
     End(ExportId),
+    Patch(Snapshot, VolumeId, ExportId, Bytes),
 }
 
 /// The service is stopping, and a job could not be finished. Later ones must not be started.
@@ -89,6 +91,16 @@ pub fn digest(
                 let erase = || lock(&shared.writer).erase(volume, held, first);
                 shared.report(with_room(shared, 0, erase)?.unwrap_or_else(StoreEvent::Damaged));
             }
+            StoreJob::Repair(volume, suspects, patch) => {
+                let bytes = patch.as_ref().map_or(0, |patch| patch.body.len() as u64);
+                let repair = || lock(&shared.writer).repair(volume, &suspects, patch.as_ref());
+                let event = with_room(shared, bytes, repair)?.unwrap_or_else(StoreEvent::Damaged);
+                lock(&shared.counters).imported_bytes += bytes;
+                if patch.is_some() { hand(once_durable, event)? } else { shared.report(event) }
+            }
+            StoreJob::ReadPatch(volume, id, request) => {
+                hand(exports, ExportJob::Patch(shared.disk.snapshot(), volume, id, request))?;
+            }
             StoreJob::Checkpoint => {
                 hand(once_durable, StoreEvent::Checkpointed(lock(&shared.writer).digested()))?;
             }
@@ -144,6 +156,11 @@ pub fn export(shared: &Shared, jobs: &Receiver<ExportJob>) {
                 }
             }
             ExportJob::End(id) => exports.end(id),
+            ExportJob::Patch(snapshot, volume, id, request) => {
+                for event in read_patch(&snapshot, volume, id, &request) {
+                    shared.report(event);
+                }
+            }
         }
     }
 }

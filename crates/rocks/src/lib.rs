@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! index/       RocksDB: inodes, names, notes and extent maps. No write-ahead log: the journal is that
+//! index/spare/ a second copy of the end of each of its tables
 //! segments/    the contents of files, appended once and never compacted with the index
 //! ballast      room held back for when the disk is full
 //! ```
@@ -16,9 +17,11 @@ mod freeing;
 mod glance;
 mod janitor;
 mod lanes;
+mod rebuild;
 mod segments;
 mod service;
 mod space;
+mod spare_tables;
 mod summary;
 mod surveys;
 mod sys;
@@ -31,6 +34,7 @@ use std::{fs, io};
 pub use config::Config;
 pub use disk::Disk;
 pub use emberfs_store::{Difference, Survey};
+pub use rebuild::{is_rebuild_requested, request_rebuild};
 pub use service::{Counters, Service};
 pub use space::Space;
 pub use surveys::{Finding, SurveyOrder};
@@ -41,7 +45,7 @@ pub type Reader = emberfs_store::Reader<Disk>;
 /// Why the shared area did not open.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    /// Its structure is damaged. See [`set_aside`].
+    /// Its index is too damaged to be rebuilt. See [`set_aside`].
     #[error("the shared area is damaged: {0}")]
     Damaged(String),
     /// Another version of emberfs wrote it.
@@ -72,15 +76,17 @@ impl From<emberfs_store::OpenError> for OpenError {
 ///
 /// It is not deleted, since it may be the last trace of something: that is for the operator to do.
 pub fn set_aside(dir: &Path) -> io::Result<PathBuf> {
-    let mut number = 1;
-    while dir.with_extension(format!("damaged-{number}")).exists() {
-        number += 1;
-    }
-    let aside = dir.with_extension(format!("damaged-{number}"));
+    let aside = next_aside(dir);
     space::release_ballast(dir);
     fs::rename(dir, &aside)?;
     sync_parent(&aside)?;
     Ok(aside)
+}
+
+/// An unused name beside the store in `dir`, for something that is damaged.
+fn next_aside(dir: &Path) -> PathBuf {
+    let mut names = (1..u32::MAX).map(|number| dir.with_extension(format!("damaged-{number}")));
+    names.find(|name| !name.exists()).expect("a directory holds fewer names than that")
 }
 
 /// Makes the name of a file or directory durable.

@@ -119,6 +119,14 @@ impl Segments {
         Ok(())
     }
 
+    /// The length of a segment's file. One that is missing has none.
+    pub fn len_of(&self, segment: u64) -> io::Result<u64> {
+        match fs::metadata(self.path(segment)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+            found => Ok(found?.len()),
+        }
+    }
+
     pub fn read(&self, address: Address, into: &mut [u8]) -> io::Result<()> {
         let open = || File::open(self.path(address.segment)).map(for_reading);
         self.open.get_or_insert_with(&address.segment, open)?.read_exact_at(into, address.offset)

@@ -26,10 +26,11 @@ use emberfs_store::Writer;
 use emberfs_types::{Fetch, SpaceLevel, StoreEvent, StoreJob, StoredCopy, VolumeId};
 use serde::{Deserialize, Serialize};
 
+use crate::disk::INDEX;
 use crate::lanes::DigestJob;
 use crate::space::Gauge;
 use crate::surveys::{self, Awaited, Finding, SurveyOrder};
-use crate::{Config, Disk, OpenError, Reader, Space, janitor, lanes, lock};
+use crate::{Config, Disk, OpenError, Reader, Space, janitor, lanes, lock, rebuild};
 
 /// How many reads the disk may be given at once.
 const FETCHERS: usize = 16;
@@ -119,8 +120,17 @@ impl Service {
         let mut gauge = Gauge::new(dir, &config)?;
         // Opening needs a little room too.
         gauge.look();
-        let disk = Disk::open(dir, &config, gauge.sizes)?;
-        let writer = Writer::open(disk.clone())?;
+        let open = || {
+            let disk = Disk::open(dir, INDEX, &config, gauge.sizes)?;
+            Ok::<_, OpenError>((Writer::open(disk.clone())?, disk))
+        };
+        let (writer, disk) = match (!rebuild::is_rebuild_requested(dir)).then(open) {
+            None | Some(Err(OpenError::Damaged(_))) => {
+                rebuild::rebuild(dir, &config, gauge.sizes)?;
+                open()?
+            }
+            Some(opened) => opened?,
+        };
         disk.tidy()?;
         let (reader, stored) = (writer.reader(), writer.stored());
 

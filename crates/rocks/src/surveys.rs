@@ -45,7 +45,7 @@ pub enum Finding {
     Missed,
     /// Another survey has taken its place.
     Superseded,
-    /// The shared area's own structure is damaged.
+    /// The copy's index is damaged.
     Ruined,
 }
 
@@ -122,8 +122,8 @@ pub fn read(shared: &Shared, snapshots: &Receiver<(SurveyOrder, Snapshot)>) {
         };
         let finding = match Survey::take(&snapshot, order.volume, go_on) {
             Ok(Some(survey)) => {
-                for &inode in &survey.damaged {
-                    shared.report(StoreEvent::Damaged(Damage::File(order.volume, inode)));
+                for &block in &survey.damaged {
+                    shared.report(StoreEvent::Damaged(Damage::Block(order.volume, block)));
                 }
                 Finding::Done(survey)
             }

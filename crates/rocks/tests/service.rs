@@ -3,14 +3,15 @@
 mod rig;
 
 use std::fs::{self, File};
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
-use emberfs_rocks::{Finding, SurveyOrder, set_aside};
+use emberfs_rocks::{Finding, SurveyOrder, request_rebuild, set_aside};
 use emberfs_types::{
-    Change, Damage, Edit, Epoch, ExportId, Fetch, Index, InodeId, Kind, Position, Query, Record,
-    SharedArea, Stage, StoreEvent, StoreJob, Wanted,
+    Block, Change, Damage, Edit, Epoch, ExportId, Fetch, Index, InodeId, Kind, Position, Query,
+    Record, SharedArea, Stage, StoreEvent, StoreJob, Wanted,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -286,7 +287,7 @@ fn an_export_keeps_the_segments_that_its_snapshot_needs() {
 }
 
 #[test]
-fn a_flipped_byte_in_a_segment_costs_one_file_until_it_is_imported() {
+fn a_flipped_byte_in_a_segment_costs_one_block_until_it_is_repaired() {
     let (disk, other) = (Mounted::tmpfs(128 * MIB), tempfile::tempdir().unwrap());
     let (mut store, mut source) = (Store::start(&disk.path()), Store::start(other.path()));
     let (mut history, boxes) = mailboxes(100, 50_000);
@@ -294,8 +295,10 @@ fn a_flipped_byte_in_a_segment_costs_one_file_until_it_is_imported() {
     let segment = files(&disk.path(), "segments", "").remove(0);
     flip(&segment, 10);
 
-    let damage = Damage::File(VOLUME, boxes[0]);
-    assert_eq!(store.reader.read(VOLUME, boxes[0], 40_000, &mut [0]), Err(damage));
+    let block = Block { inode: boxes[0], start: 0, end: 4096 };
+    let damage = Damage::Block(VOLUME, block);
+    assert_eq!(store.reader.read(VOLUME, boxes[0], 0, &mut [0; 5000]), Err(damage));
+    assert_eq!(store.reader.read(VOLUME, boxes[0], 4096, &mut [0; 5000]), Ok(()));
     store.wait_for(&StoreEvent::Damaged(damage));
 
     // Cleaning moves its neighbours, and leaves the damaged bytes where they are.
@@ -305,29 +308,88 @@ fn a_flipped_byte_in_a_segment_costs_one_file_until_it_is_imported() {
     store.digest(&history);
     source.digest(&history);
     eventually(|| files(&disk.path(), "segments", "").len() <= 3);
-    assert_eq!(store.reader.read(VOLUME, boxes[0], 0, &mut [0]), Err(damage));
+    assert_eq!(store.reader.read(VOLUME, boxes[0], 0, &mut [0; 5000]), Err(damage));
 
-    store.import_from(
-        &mut source,
-        Wanted { since: history.end(), damaged: vec![boxes[0]], ..Wanted::default() },
-    );
+    assert!(store.repair_from(&mut source, &[block]) < 5000);
     store.check(&history);
     eventually(|| !segment.exists());
 }
 
-#[test]
-fn a_flipped_byte_in_a_table_is_damage_to_the_store() {
-    let dir = tempfile::tempdir().unwrap();
-    let (mut store, (history, boxes)) = (Store::start(dir.path()), mailboxes(500, 10));
-    store.digest(&history);
+/// A closed store with one table, too large to have a spare copy of all of it, and that table.
+fn one_large_table(dir: &Path, history: &History) -> PathBuf {
+    let mut store = Store::with_cache(dir, 256 * MIB).unwrap();
+    store.digest(history);
     store.checkpoint();
-    drop(store);
-    flip(&files(dir.path(), "index", ".sst")[0], 20_000);
+    let [table] = files(dir, "index", ".sst").try_into().unwrap();
+    table
+}
 
+#[test]
+fn a_flipped_byte_in_a_table_costs_only_its_block_until_that_is_repaired() {
+    let (history, boxes) = mailboxes(5000, 600);
+    let other = tempfile::tempdir().unwrap();
+    let mut source = Store::start(other.path());
+    source.digest(&history);
+    // From the first block to the last, and then among the filters and the table's own index.
+    for percents in [&[0][..], &[15], &[40, 41, 70], &[55], &[96], &[98], &[99]] {
+        let dir = tempfile::tempdir().unwrap();
+        let table = one_large_table(dir.path(), &history);
+        for percent in percents {
+            flip(&table, 10 + fs::metadata(&table).unwrap().len() * percent / 100);
+        }
+        request_rebuild(&dir.path().join("shared")).unwrap();
+
+        let mut store = Store::start(dir.path());
+        let is_readable = |&file: &InodeId| {
+            let (inode, mut byte) = (store.reader.inode(VOLUME, file), [0]);
+            let read = store.reader.read(VOLUME, file, 0, &mut byte);
+            assert!(inode != Ok(None) && (read.is_err() || byte != [0]), "{file} seems absent");
+            inode.is_ok() && read.is_ok()
+        };
+        let lost = boxes.len() - boxes.iter().filter(|file| is_readable(file)).count();
+        assert!(lost < 200 * percents.len(), "{lost} files are lost at {percents:?}");
+        assert!(store.repair_from(&mut source, &[]) < 300_000);
+        store.check(&history);
+    }
+}
+
+#[test]
+fn an_error_in_reading_the_index_that_passes_costs_nothing() {
+    let (dir, (history, boxes)) = (tempfile::tempdir().unwrap(), mailboxes(5000, 10));
+    let table = one_large_table(dir.path(), &history);
+    flip(&table, 20_000);
     let mut store = Store::start(dir.path());
     store.wait_for(&StoreEvent::Damaged(Damage::Store));
     assert!(boxes.iter().any(|&file| store.reader.inode(VOLUME, file) == Err(Damage::Store)));
     assert!(boxes.iter().all(|&file| store.reader.inode(VOLUME, file) != Ok(None)));
+    drop(store);
+
+    flip(&table, 20_000);
+    request_rebuild(&dir.path().join("shared")).unwrap();
+    let store = Store::start(dir.path());
+    assert!(!store.stored[&VOLUME].has_lost_rows && !dir.path().join("shared.damaged-1").exists());
+    store.check(&history);
+}
+
+#[test]
+fn a_small_table_is_restored_from_its_spare_copy() {
+    let harms: [&dyn Fn(&Path); 3] = [
+        &|table| flip(table, 30),
+        &|table| flip(table, fs::metadata(table).unwrap().len() - 3),
+        &|table| fs::remove_file(table).unwrap(),
+    ];
+    for harm in harms {
+        let (dir, history) = (tempfile::tempdir().unwrap(), mailboxes(3, 5000).0);
+        let mut store = Store::start(dir.path());
+        store.digest(&history);
+        store.checkpoint();
+        drop(store);
+
+        harm(&files(dir.path(), "index", ".sst")[0]);
+        let store = Store::start(dir.path());
+        assert_eq!(store.stored[&VOLUME].digested.index, history.end());
+        store.check(&history);
+    }
 }
 
 #[test]
@@ -347,6 +409,7 @@ fn a_store_with_a_broken_skeleton_is_refused_and_can_be_set_aside() {
         store.checkpoint();
         drop(store);
 
+        fs::remove_dir_all(find("spare")).unwrap();
         harm();
         let error = Store::try_start(dir.path()).err().unwrap();
         assert!(error.is_damage(), "{error}");

@@ -420,12 +420,15 @@ impl World {
         if let StoreJob::Digest(_, records) = &job {
             daemon.digested_bytes += records.iter().map(|it| it.body.len()).sum::<usize>();
         }
-        let is_import = matches!(job, StoreJob::Import(..) | StoreJob::Unstage(_));
+        let is_import =
+            matches!(job, StoreJob::Import(..) | StoreJob::Unstage(_) | StoreJob::Repair(..));
         let ends_import = matches!(&job, StoreJob::Import(_, chunk) if chunk.last);
+        let is_patch = matches!(job, StoreJob::Repair(_, _, Some(_)));
         let events = daemon.worker.run(job);
         if !daemon.jobs.is_empty() {
             self.begin_job(life);
         }
+        self.coverage[Path::Patches] += u64::from(is_patch);
         self.coverage[Path::Imports] += u64::from(ends_import);
         self.report(life, events);
         if is_import {
@@ -437,7 +440,10 @@ impl World {
     fn report(&mut self, life: Life, events: Vec<StoreEvent>) {
         for event in events {
             let delay = match event {
-                StoreEvent::Checkpointed(_) | StoreEvent::Exported(..) => self.about(2 * JOB),
+                StoreEvent::Checkpointed(_)
+                | StoreEvent::Exported(..)
+                | StoreEvent::Inspected(..)
+                | StoreEvent::PatchRead(..) => self.about(2 * JOB),
                 _ => JOB / 4,
             };
             self.agenda.after(delay, Event::Input(life, Input::News(News::Store(event))));
@@ -446,8 +452,8 @@ impl World {
 
     /// Only a store that has been damaged is scrubbed: any other would cost time and find nothing.
     pub fn scrub(&mut self, life: Life) {
-        let is_suspect =
-            self.machine(life.node).is_wounded || !self.machine(life.node).damaged.is_empty();
+        let is_suspect = self.machine(life.node).is_wounded
+            || self.machines.iter().any(|it| !it.damaged.is_empty());
         let Some(daemon) = self.daemon(life) else { return };
         let events = if is_suspect { daemon.worker.scrub() } else { Vec::new() };
         self.report(life, events);

@@ -1,12 +1,13 @@
 //! What outlives a daemon: the machine's clock, its disks and its ledger.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use emberfs_log::{MemoryLedger, SimMedium};
 use emberfs_store::{Memory, Reader};
-use emberfs_types::{Damage, InodeId, Instant, Ledger, Query, Reading, SharedArea, VolumeId};
+use emberfs_types::{Damage, Instant, Ledger, Query, Reading, SharedArea, VolumeId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -23,8 +24,8 @@ pub struct Machine {
     pub is_gone: bool,
     /// It has lost data, and has not yet been seen to have caught up.
     pub is_wounded: bool,
-    /// The files that have ever been damaged here.
-    pub damaged: Vec<(VolumeId, InodeId)>,
+    /// The volumes that have ever had a block damaged here.
+    pub damaged: BTreeSet<VolumeId>,
     pub clock: Clock,
     pub kernel: Kernel,
     pub ledger: SharedLedger,
@@ -48,7 +49,7 @@ impl Machine {
             is_on: false,
             is_gone: false,
             is_wounded: false,
-            damaged: Vec::new(),
+            damaged: BTreeSet::new(),
             clock: Clock::new(Time::ZERO, rng),
             kernel: Kernel::default(),
             ledger: SharedLedger::new(),

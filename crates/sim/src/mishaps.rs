@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use emberfs_history::FaultKind;
 use emberfs_log::Medium;
-use emberfs_store::{Memory, Worker};
-use emberfs_types::{Damage, Event as News, InodeId, NodeId, StoreEvent, VolumeId};
+use emberfs_store::{Medium as _, Memory, Survey, Worker};
+use emberfs_types::{Block, Damage, Event as News, InodeId, NodeId, StoreEvent, VolumeId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -92,6 +92,9 @@ impl World {
             Trouble::DamagedStore => {}
             Trouble::MissingDisks => self.hide_disks(until),
             Trouble::DamagedJournals => self.damage_journals(),
+            Trouble::DamagedBlocks => self.damage_blocks(placement.volume),
+            Trouble::BlockLostEverywhere => self.damage_block_everywhere(placement.volume, until),
+            Trouble::DamagedIndexes => self.damage_indexes(),
             Trouble::Misreads => {
                 self.note_fault(node, FaultKind::Disk, until);
                 self.misread(node, placement.volume, until);
@@ -157,7 +160,7 @@ impl World {
         }
     }
 
-    /// Part of an import has just been done. Perhaps this is the moment that a mishap waits for.
+    /// Part of an import or a repair has just been done. Perhaps this is the moment that a mishap waits for.
     pub fn strike_amid_imports(&mut self) {
         let Some((victim, disk, _)) = self.stalked.filter(|&(.., until)| self.now() < until) else {
             return;
@@ -165,7 +168,9 @@ impl World {
         let is_importing = |node: &NodeId| {
             let daemons = self.machine(*node).daemon.iter().filter(|_| *node != victim);
             let mut copies = daemons.flat_map(|it| it.engine.status().replication.volumes);
-            copies.any(|copy| copy.incomplete || copy.importing_from.is_some())
+            copies.any(|copy| {
+                copy.incomplete || copy.importing_from.is_some() || copy.damaged_files > 0
+            })
         };
         if self.nodes().filter(is_importing).count() < 2 || self.rng.random() {
             return;
@@ -184,7 +189,8 @@ impl World {
 
     pub fn misread(&mut self, node: NodeId, volume: VolumeId, until: Time) {
         if let Some(life) = self.life(node) {
-            let damage = Damage::File(volume, InodeId(self.rng.random_range(2..24)));
+            let inode = InodeId(self.rng.random_range(2..24));
+            let damage = Damage::Block(volume, Block { inode, start: 0, end: 4096 });
             self.give(life, Input::News(News::Store(StoreEvent::Damaged(damage))));
         }
         let next = self.now() + self.about(Duration::from_millis(50));
@@ -199,7 +205,7 @@ impl World {
         kernel.stopped_until = kernel.stopped_until.max(until);
     }
 
-    fn stop(&mut self, node: NodeId, until: Time) {
+    pub fn stop(&mut self, node: NodeId, until: Time) {
         self.note_stop(node, until);
         self.kill_daemon(node);
         // The shared area keeps no log of its own, so it goes back to when it was last written out.
@@ -288,7 +294,7 @@ impl World {
             let inode = InodeId(self.rng.random_range(2..24));
             if self.machine(node).disks.store.damage_file(volume, inode) {
                 trace!(self, "node {node} has {volume}:{inode} damaged");
-                self.machine_mut(node).damaged.push((volume, inode));
+                self.machine_mut(node).damaged.insert(volume);
             }
         }
     }
@@ -310,6 +316,7 @@ impl World {
     /// Whether a node lacks nothing: if it has lost data, it has since said that it has caught up,
     /// and it can read its files.
     pub fn is_repaired(&mut self, node: NodeId) -> bool {
+        let any_damaged = self.machines.iter().any(|machine| !machine.damaged.is_empty());
         let machine = &mut self.machines[node.0 as usize - 1];
         let Ok(store) = Worker::open(machine.disks.store.fork()) else { return false };
         let held = || self.map.truth().filter(|it| it.copies.contains(&node));
@@ -320,11 +327,15 @@ impl World {
             };
             machine.is_wounded &= !held().all(|it| is_whole(it.volume));
         }
-        let is_unreadable = |&(volume, inode): &(VolumeId, InodeId)| {
-            held().any(|it| it.volume == volume)
-                && store.reader().read(volume, inode, 0, &mut vec![0; 1 << 20]).is_err()
+        let is_sound = |volume| {
+            let has_lost_rows = store.stored().get(&volume).is_some_and(|it| it.has_lost_rows);
+            let survey = || Survey::take(&machine.disks.store.snapshot(), volume, |_| true);
+            // Damage may have come with an import, from any node that had some.
+            !has_lost_rows
+                && (!any_damaged
+                    || survey().is_ok_and(|it| it.is_none_or(|it| it.damaged_blocks == 0)))
         };
-        !machine.is_wounded && !machine.damaged.iter().any(is_unreadable)
+        !machine.is_wounded && held().all(|it| is_sound(it.volume))
     }
 
     fn cut(&mut self, node: NodeId, cut: Cut, until: Time) {

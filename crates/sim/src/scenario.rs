@@ -159,7 +159,13 @@ pub enum Trouble {
     MissingDisks,
     /// Every machine restarts with records damaged in its journal, of which another has a sound copy.
     DamagedJournals,
-    /// Reads of sound files keep failing. So they are repaired, and yet no copy has been lost.
+    /// Every copy of a volume has blocks damaged, and no two the same.
+    DamagedBlocks,
+    /// One block fails its checksum on every copy, until the end.
+    BlockLostEverywhere,
+    /// Most machines restart, and each has lost other rows of its index.
+    DamagedIndexes,
+    /// Reads of sound files keep failing. So they are checked again, and yet no copy has been lost.
     Misreads,
     /// The victim or everyone loses power, if a moment comes at which two others are importing.
     LossAmidImports(Disk),
@@ -245,9 +251,18 @@ impl Scenario {
     /// Adds damage to several copies at once.
     #[must_use]
     pub fn with_damage(mut self) -> Self {
-        let troubles = [Trouble::MissingDisks, Trouble::DamagedJournals];
+        let troubles = [
+            Trouble::MissingDisks,
+            Trouble::DamagedJournals,
+            Trouble::DamagedBlocks,
+            Trouble::BlockLostEverywhere,
+            Trouble::DamagedIndexes,
+        ];
         let seed = self.setup.plan.seed.rotate_left(7) ^ 0xda;
         self.mishaps.extend(Self::of(seed, &troubles).mishaps.into_iter().step_by(2));
+        // Most of those are let off, since they find earlier damage unrepaired. This one comes last.
+        let lost_block = Self::of(seed, &[Trouble::BlockLostEverywhere]).mishaps.pop();
+        self.mishaps.extend(lost_block);
         self
     }
 

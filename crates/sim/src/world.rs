@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use emberfs_history::{Fault, FaultKind, File, History};
 use emberfs_log::Flush;
+use emberfs_store::{Address, Memory};
 use emberfs_types::{CallId, Fetch, FileId, MapRequest, NodeId, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -45,6 +46,8 @@ pub enum Event {
     Mishap(Mishap),
     /// A mishap that was waiting for a busy turn has waited long enough.
     Strike(NodeId),
+    /// A byte that was damaged reads correctly again.
+    BlockRecovers(Memory, Address),
     /// The disks that were missing come back.
     DisksReturn,
     /// A disk that was short of room may have some again.
@@ -174,6 +177,7 @@ impl World {
             Event::Step(writer) => self.begin_step(writer),
             Event::Interrupt(node, call) => self.interrupt(node, call),
             Event::Mishap(mishap) => self.befall(mishap),
+            Event::BlockRecovers(store, address) => store.flip(address),
             Event::DisksReturn => self.return_disks(),
             Event::SpaceFreed(node) => self.report_space(node),
             Event::Strike(node) => self.strike(node),

@@ -28,6 +28,7 @@ const fn exposure(bug: Bug) -> (&'static [Trouble], Option<Rule>) {
         }
         Bug::ApplyResendTwice => (&[Trouble::Noise], Some(Rule::Once)),
         Bug::RecoverFromLostCopies => (&[Trouble::MissingDisks], Some(Rule::Durable)),
+        Bug::ForgetLostRows => (&[Trouble::DamagedIndexes], Some(Rule::Durable)),
         Bug::KeepRefusedHeir => (&[Trouble::Cut(Cut::All), Trouble::Handover], None),
         Bug::SkipCacheDeadline => (&[Trouble::Pause], Some(Rule::Fresh)),
         Bug::CacheDespiteLoggers => (&[Trouble::Pause], None),

@@ -13,12 +13,15 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use emberfs_types::{Chunk, Entry, Index, InodeId, Name, NoteKey, Position, VolumeId};
+use emberfs_types::{
+    Block, Chunk, Damage, Entry, Index, InodeId, Name, NoteKey, Position, VolumeId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::FORMAT;
 use crate::extent::EXTENT_MAX;
 use crate::key::{self, Key, Versioned};
+use crate::lost::KeyRanges;
 
 #[derive(Serialize, Deserialize)]
 pub struct Body {
@@ -33,6 +36,8 @@ pub struct Body {
     pub items: Vec<Item<Run>>,
     /// Notes come after all inodes.
     pub notes: Option<Page<NoteKey, Bytes>>,
+    /// The keys among those described whose rows the source has lost, and so may be left out wrongly.
+    pub lost: KeyRanges,
 }
 
 /// `E` stands for an extent: its bytes in a chunk, and its row once they have been stored.
@@ -52,8 +57,14 @@ pub struct Run {
     pub offset: u64,
     pub stamp: Index,
     pub bytes: Bytes,
-    /// The source could not read them. They are zeros, and must never be served.
+    /// The source could not read them. They must never be served.
     pub is_damaged: bool,
+}
+
+impl Run {
+    pub fn block(&self, inode: InodeId) -> Block {
+        Block { inode, start: self.offset, end: self.offset + self.bytes.len() as u64 }
+    }
 }
 
 /// All the rows that there are from just after `after` to the last of `rows`, or to the very end.
@@ -82,12 +93,15 @@ impl Body {
         (Chunk { snapshot, last, damaged, body: body.into() }, checksum)
     }
 
-    fn damaged(&self) -> Vec<InodeId> {
-        let damaged = self.items.iter().filter_map(|item| match item {
-            Item::File { id, extents, .. } if extents.iter().any(|run| run.is_damaged) => Some(*id),
-            _ => None,
-        });
-        damaged.collect()
+    fn damaged(&self) -> Vec<Damage> {
+        let mut damaged =
+            Vec::from_iter((!self.lost.is_empty()).then_some(Damage::Rows(self.volume)));
+        for item in &self.items {
+            let Item::File { id, extents, .. } = item else { continue };
+            let runs = extents.iter().filter(|run| run.is_damaged);
+            damaged.extend(runs.map(|run| Damage::Block(self.volume, run.block(*id))));
+        }
+        damaged
     }
 
     /// The inverse of [`Self::seal`], if the chunk is well formed.
@@ -184,6 +198,7 @@ mod tests {
                 Item::Absent(InodeId(4)..InodeId(u64::MAX)),
             ],
             notes: Some(Page { after: None, rows: notes, ends: true }),
+            lost: KeyRanges::default(),
         }
     }
 

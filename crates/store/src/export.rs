@@ -3,18 +3,18 @@
 //! An export walks the inodes in order, and then the notes. Each chunk is bounded both in bytes and
 //! in rows looked at, and between chunks only the snapshot and a place in it are kept.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Chunk, Damage, ExportId, Index, InodeId, Kind, Name, NoteKey, StoreEvent, StoredCopy, VolumeId,
-    Wanted,
+    Chunk, Damage, ExportId, Index, InodeId, Kind, Name, NoteKey, StoreEvent, VolumeId, Wanted,
 };
 
 use crate::chunk::{Body, Item, Page, Run};
 use crate::extent::Extent;
-use crate::key::{self, Key, Versioned};
+use crate::key::{self, Key, Table, Versioned};
+use crate::lost::{CopyRow, KeyRanges};
 use crate::{Rows, View};
 
 /// What a chunk may spend: one for each byte that it carries, and [`ROW_COST`] for each row.
@@ -50,8 +50,6 @@ impl<S: View> Exports<S> {
             volume,
             budget: if wanted.is_gentle { self.budget.min(GENTLE_BUDGET) } else { self.budget },
             since: wanted.since,
-            damaged: wanted.damaged.into_iter().collect(),
-            salvages: wanted.salvages,
             removals_only: wanted.removals_only,
             place: Place::default(),
             previous: None,
@@ -59,8 +57,8 @@ impl<S: View> Exports<S> {
         self.open.insert(id, export);
     }
 
-    /// Produces an export's next chunk. It fails if the copy is unreadable, and unless it is a
-    /// salvage, if it meets a damaged file.
+    /// Produces an export's next chunk. It fails if the copy is unreadable. Other damage is passed on
+    /// as damage, and reported here too.
     pub fn next(&mut self, id: ExportId) -> Vec<StoreEvent> {
         let next = |export: &mut Export<S>| export.next(Budget(export.budget));
         let chunk = self.open.get_mut(&id).map_or(Ok(None), next);
@@ -68,7 +66,10 @@ impl<S: View> Exports<S> {
             self.end(id);
         }
         match chunk {
-            Ok(Some(chunk)) => vec![StoreEvent::Exported(id, chunk)],
+            Ok(Some(chunk)) => {
+                let damage = chunk.damaged.clone().into_iter().map(StoreEvent::Damaged);
+                damage.chain([StoreEvent::Exported(id, chunk)]).collect()
+            }
             Ok(None) => vec![StoreEvent::ExportFailed(id)],
             Err(damage) => vec![StoreEvent::Damaged(damage), StoreEvent::ExportFailed(id)],
         }
@@ -85,8 +86,6 @@ struct Export<S> {
     volume: VolumeId,
     budget: usize,
     since: Index,
-    damaged: BTreeSet<InodeId>,
-    salvages: bool,
     removals_only: bool,
     place: Place,
     /// The checksum of the last chunk.
@@ -118,8 +117,7 @@ impl Budget {
 
 impl<S: View> Export<S> {
     fn next(&mut self, mut budget: Budget) -> Result<Option<Chunk>, Damage> {
-        let copy = self.snapshot.get(&key::copy(self.volume), |value| key::decode(value))?;
-        let copy: StoredCopy = copy.transpose()?.unwrap_or_default();
+        let CopyRow { stored: copy, lost } = CopyRow::read(&self.snapshot, self.volume)?;
         if !copy.is_readable() {
             return Ok(None);
         }
@@ -146,12 +144,51 @@ impl<S: View> Export<S> {
             snapshot: copy.digested,
             last: notes.as_ref().is_some_and(|page| page.ends),
             follows: self.previous,
+            lost: self.lost_among(&lost, &items, notes.is_some())?,
             items,
             notes,
         };
         let (chunk, checksum) = body.seal();
         self.previous = Some(checksum);
         Ok(Some(chunk))
+    }
+
+    /// The keys whose rows a chunk with these items may wrongly leave out.
+    fn lost_among(
+        &self,
+        lost: &KeyRanges,
+        items: &[Item<Run>],
+        has_notes: bool,
+    ) -> Result<KeyRanges, Damage> {
+        let mut among = KeyRanges::default();
+        let keys = |table, inodes: &Range<InodeId>| key::groups(self.volume, table, inodes);
+        for item in items.iter().filter(|_| !lost.is_empty()) {
+            match item {
+                Item::File { id, .. } => {
+                    among.extend(lost.within(&keys(Table::Extents, &(*id..id.next()))));
+                }
+                Item::Directory { id, .. } => {
+                    among.extend(lost.within(&keys(Table::Entries, &(*id..id.next()))));
+                }
+                // Without its row, nobody knows whether an inode or anything in it has changed.
+                Item::Absent(inodes) => {
+                    for rows in lost.within(&keys(Table::Inodes, inodes)) {
+                        let first_from = |key: &Key| {
+                            key::inode_of(key).map(|id| {
+                                if key.len() > key::GROUP_PREFIX { id.next() } else { id }
+                            })
+                        };
+                        let inodes = first_from(&rows.start)?..first_from(&rows.end)?;
+                        among.extend(
+                            [Table::Entries, Table::Inodes, Table::Extents]
+                                .map(|it| keys(it, &inodes)),
+                        );
+                    }
+                }
+            }
+        }
+        among.extend(lost.within(&key::notes(self.volume, None)).filter(|_| has_notes));
+        Ok(among)
     }
 
     fn inodes(&self, place: &mut Place, budget: &mut Budget) -> Result<Vec<Item<Run>>, Damage> {
@@ -167,13 +204,12 @@ impl<S: View> Export<S> {
             }
             let Some((_, value)) = found else { break };
             let row: Versioned = key::decode(value)?;
-            let since = if self.damaged.contains(&id) { Index(0) } else { self.since };
-            let changed = row.version > since && !self.removals_only;
+            let changed = row.version > self.since && !self.removals_only;
             budget.spend_on_row(if changed { value.len() } else { 0 });
             if changed {
                 let (item, ends) = match row.inode.kind {
                     Kind::Directory => self.directory(place, row, budget)?,
-                    _ => self.file(place, row, since, budget)?,
+                    _ => self.file(place, row, budget)?,
                 };
                 items.push(item);
                 if !ends {
@@ -191,7 +227,6 @@ impl<S: View> Export<S> {
         &self,
         place: &mut Place,
         row: Versioned,
-        since: Index,
         budget: &mut Budget,
     ) -> Result<(Item<Run>, bool), Damage> {
         let id = place.inode;
@@ -208,16 +243,9 @@ impl<S: View> Export<S> {
                 holes.push(place.offset..span.start);
             }
             place.offset = span.end;
-            if extent.stamp > since {
-                let (bytes, is_damaged) = match extent.bytes(&self.snapshot) {
-                    Some(bytes) => (bytes, false),
-                    None if self.salvages => {
-                        (vec![0; (span.end - span.start) as usize].into(), true)
-                    }
-                    None => return Err(Damage::File(self.volume, id)),
-                };
-                budget.spend_on_row(bytes.len());
-                extents.push(Run { offset: span.start, stamp: extent.stamp, bytes, is_damaged });
+            if extent.stamp > self.since {
+                budget.spend_on_row(extent.len() as usize);
+                extents.extend(extent.runs(&self.snapshot, span.start));
             } else {
                 budget.spend_on_row(0);
             }

@@ -1,6 +1,6 @@
 //! An extent: a run of a file's bytes, the record that wrote them, and where they are.
 //!
-//! An extent is a window on a blob, and its checksum covers the whole blob. An overwrite therefore
+//! An extent is a window on a blob, with a checksum for each 4 KiB of the blob. An overwrite therefore
 //! splits an extent by narrowing the window, without reading it. So digestion never waits for old
 //! contents, never rewrites them, and cannot turn damaged bytes into trusted ones.
 
@@ -9,25 +9,30 @@ use std::ops::Range;
 use bytes::Bytes;
 use emberfs_types::{Damage, Index, InodeId, VolumeId};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
+use crate::chunk::Run;
 use crate::key::{self, Key};
 use crate::{Address, Batch, Owner, View};
 
-/// The largest blob, and so the most that is read to check one byte.
+/// The largest blob.
 pub const EXTENT_MAX: usize = 64 << 10;
+
+/// How many bytes of a blob one checksum covers, and so the most that one bad byte costs.
+const CHECKSUM_SPAN: usize = 4 << 10;
 
 /// A blob this small lives in its row. Mail indexes grow by such writes, and are read back many at
 /// a time, which then costs one scan and no loads.
 pub const INLINE_MAX: usize = 512;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Extent<'a> {
     /// No record after this one has changed these bytes.
     pub stamp: Index,
     /// Where the window starts in the blob.
     skip: u32,
     len: u32,
-    checksum: u32,
+    checksums: SmallVec<[[u8; 4]; EXTENT_MAX / CHECKSUM_SPAN]>,
     #[serde(borrow)]
     blob: Blob<'a>,
 }
@@ -67,7 +72,13 @@ impl<'a> Extent<'a> {
                 len,
             }
         };
-        Self { stamp, skip: 0, len, checksum: crc_fast::crc32_iscsi(bytes), blob }
+        Self {
+            stamp,
+            skip: 0,
+            len,
+            checksums: bytes.chunks(CHECKSUM_SPAN).map(checksum).collect(),
+            blob,
+        }
     }
 
     /// A row's extent, and the bytes of the file that it covers.
@@ -76,7 +87,10 @@ impl<'a> Extent<'a> {
         let end = key::end_of(key)?;
         let start = end.checked_sub(extent.len.into()).ok_or(Damage::Store)?;
         let blob = extent.blob_len();
-        if blob > EXTENT_MAX || extent.skip as usize + extent.len as usize > blob {
+        if blob > EXTENT_MAX
+            || extent.checksums.len() != blob.div_ceil(CHECKSUM_SPAN)
+            || extent.skip as usize + extent.len as usize > blob
+        {
             return Err(Damage::Store);
         }
         Ok((start..end, extent))
@@ -90,8 +104,13 @@ impl<'a> Extent<'a> {
     }
 
     /// The part that starts `skip` bytes in and is `len` long.
-    pub fn narrow(self, skip: u64, len: u64) -> Self {
-        Self { skip: self.skip + skip as u32, len: len as u32, ..self }
+    pub fn narrow(&self, skip: u64, len: u64) -> Self {
+        Self { skip: self.skip + skip as u32, len: len as u32, ..self.clone() }
+    }
+
+    /// The length of the window.
+    pub fn len(&self) -> u64 {
+        self.len.into()
     }
 
     pub fn address(&self) -> Option<Address> {
@@ -108,37 +127,72 @@ impl<'a> Extent<'a> {
         }
     }
 
-    /// Copies the window to `into`, which is as long, and says whether it is sound.
+    /// Copies the window to `into`, which is as long. Returns the parts of it that are damaged.
     #[must_use]
-    pub fn copy_to(&self, view: &impl View, into: &mut [u8]) -> bool {
-        let sound = |blob: &[u8]| crc_fast::crc32_iscsi(blob) == self.checksum;
+    pub fn copy_to(&self, view: &impl View, into: &mut [u8]) -> Vec<Range<usize>> {
         let window = self.skip as usize..self.skip as usize + into.len();
-        match self.blob {
+        let first = window.start / CHECKSUM_SPAN;
+        let checked =
+            first * CHECKSUM_SPAN..window.end.next_multiple_of(CHECKSUM_SPAN).min(self.blob_len());
+        let load = |at: usize, into: &mut [u8]| match self.blob {
             Blob::Inline(blob) => {
-                into.copy_from_slice(&blob[window]);
-                sound(blob)
+                into.copy_from_slice(&blob[at..at + into.len()]);
+                true
             }
-            Blob::Stored { address, len } if len == self.len => {
-                view.load(address, into) && sound(into)
+            Blob::Stored { address, .. } => {
+                view.load(Address { offset: address.offset + at as u64, ..address }, into)
             }
-            Blob::Stored { address, len } => {
-                let mut blob = vec![0; len as usize];
-                let loaded = view.load(address, &mut blob);
-                into.copy_from_slice(&blob[window]);
-                loaded && sound(&blob)
+        };
+        let mut padded = vec![0; if checked == window { 0 } else { checked.len() }];
+        let buffer = if checked == window { &mut *into } else { &mut padded };
+        let is_loaded = load(checked.start, buffer);
+        let mut damaged = Vec::new();
+        for (number, bytes) in (first..).zip(buffer.chunks_mut(CHECKSUM_SPAN)) {
+            let at = number * CHECKSUM_SPAN;
+            // One unreadable sector fails a whole read, so the parts are then read singly.
+            if !(is_loaded || load(at, bytes)) || checksum(bytes) != self.checksums[number] {
+                let end = window.end.min(at + bytes.len());
+                damaged.push(at.saturating_sub(window.start)..end - window.start);
             }
         }
+        if checked != window {
+            into.copy_from_slice(&padded[window.start - checked.start..][..into.len()]);
+        }
+        damaged
     }
 
-    /// The window's bytes, if they are sound.
-    pub fn bytes(&self, view: &impl View) -> Option<Bytes> {
+    /// The window's bytes, split into sound and damaged runs. It lies at `offset` in its file.
+    pub fn runs(&self, view: &impl View, offset: u64) -> Vec<Run> {
         let mut bytes = vec![0; self.len as usize];
-        self.copy_to(view, &mut bytes).then(|| bytes.into())
+        let damaged = self.copy_to(view, &mut bytes);
+        let (bytes, mut runs, mut reached) = (Bytes::from(bytes), Vec::new(), 0);
+        let mut push = |part: Range<usize>, is_damaged| {
+            let (offset, bytes) = (offset + part.start as u64, bytes.slice(part));
+            runs.extend((!bytes.is_empty()).then_some(Run {
+                offset,
+                stamp: self.stamp,
+                bytes,
+                is_damaged,
+            }));
+        };
+        for part in damaged {
+            push(reached..part.start, false);
+            reached = part.end;
+            push(part, true);
+        }
+        push(reached..bytes.len(), false);
+        runs
     }
 
     /// The same extent, but no longer matching its blob.
-    pub fn spoiled(self) -> Self {
-        Self { checksum: self.checksum.wrapping_add(1), ..self }
+    pub fn spoiled(mut self) -> Self {
+        self.checksums.iter_mut().for_each(|checksum| checksum[0] = checksum[0].wrapping_add(1));
+        self
+    }
+
+    /// Where the window begins in the medium, unless the blob is inline.
+    pub fn window_address(&self) -> Option<Address> {
+        self.address().map(|blob| Address { offset: blob.offset + u64::from(self.skip), ..blob })
     }
 
     fn blob_len(&self) -> usize {
@@ -147,4 +201,8 @@ impl<'a> Extent<'a> {
             Blob::Stored { len, .. } => len as usize,
         }
     }
+}
+
+fn checksum(bytes: &[u8]) -> [u8; 4] {
+    crc_fast::crc32_iscsi(bytes).to_le_bytes()
 }

@@ -1,7 +1,7 @@
 //! Makes part of a copy match what an export says of it.
 //!
 //! No file or directory ever holds anything without its inode, even in an incomplete copy. So where
-//! there are no inodes there is nothing else to remove.
+//! there are no inodes there is nothing else to remove, unless the copy has lost rows.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,9 +21,10 @@ pub fn item(
     batch: &mut impl Batch,
     volume: VolumeId,
     item: &Item<Stored>,
+    has_lost_rows: bool,
 ) -> Result<(), Damage> {
     match item {
-        Item::Absent(inodes) => remove(view, batch, volume, inodes),
+        Item::Absent(inodes) => remove(view, batch, volume, inodes, has_lost_rows),
         Item::File { id, row, holes, extents } => {
             batch.put(&key::inode(volume, *id), &key::encode(row));
             let mut contents = Contents::default();
@@ -79,7 +80,7 @@ pub fn erase(
             break;
         }
     }
-    remove(view, batch, volume, &(first..next.unwrap_or(end)))?;
+    remove(view, batch, volume, &(first..next.unwrap_or(end)), true)?;
     Ok(next)
 }
 
@@ -88,10 +89,13 @@ fn remove(
     batch: &mut impl Batch,
     volume: VolumeId,
     inodes: &Range<InodeId>,
+    may_lack_inodes: bool,
 ) -> Result<(), Damage> {
     let keys =
         |table| key::group(volume, table, inodes.start)..key::group(volume, table, inodes.end);
-    if key::clear(view, batch, key::borrow(&keys(Table::Inodes)), |_, _, _| Ok(()))? {
+    if key::clear(view, batch, key::borrow(&keys(Table::Inodes)), |_, _, _| Ok(()))?
+        || may_lack_inodes
+    {
         key::clear(view, batch, key::borrow(&keys(Table::Entries)), |_, _, _| Ok(()))?;
         key::clear(view, batch, key::borrow(&keys(Table::Extents)), |batch, key, value| {
             let (span, extent) = Extent::parse(key, value)?;
@@ -104,7 +108,7 @@ fn remove(
 
 /// Makes `wanted` the only rows in `keys`: all the way if the page `ends`, else up to the last of
 /// them. Rows that are right already are left alone.
-fn replace(
+pub fn replace(
     view: &impl View,
     batch: &mut impl Batch,
     mut keys: Range<Key>,

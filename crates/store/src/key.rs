@@ -1,13 +1,14 @@
 //! The rows of the shared area. Numbers in keys are big-endian, and values are postcard.
 //!
 //! ```text
-//! 'c' volume                          StoredCopy
+//! 'c' volume                          StoredCopy, and the keys whose rows it has lost
 //! 'f'                                 the format
 //! 's' volume number                   Parcel, of an import that is staged
 //! 'v' volume 'd' inode cookie name    Entry
 //! 'v' volume 'i' inode                Versioned inode
 //! 'v' volume 'n' note                 the note's bytes
 //! 'v' volume 'x' inode end            Extent
+//! 'z' volume                          the same as 'c', in another block of the index
 //! ```
 //!
 //! Inodes lie together, apart from what they hold, so that a cached block of them serves many
@@ -33,6 +34,7 @@ pub const SUMMARY_KEYS: u8 = b'o';
 
 pub const FORMAT: &[u8] = b"f";
 pub const COPIES: Range<&[u8]> = b"c"..b"d";
+pub const SPARE_COPIES: Range<&[u8]> = b"z"..b"{";
 pub const VOLUMES: Range<&[u8]> = b"v"..b"w";
 
 /// How many rows are removed one by one before a range is removed instead.
@@ -59,6 +61,26 @@ pub struct Versioned {
 
 pub fn copy(volume: VolumeId) -> Key {
     join(&[b"c", &volume.0.to_be_bytes()])
+}
+
+pub fn spare_copy(volume: VolumeId) -> Key {
+    join(&[b"z", &volume.0.to_be_bytes()])
+}
+
+/// The keys that a volume's rows can have, table by table.
+pub fn tables(volume: VolumeId) -> [Range<Key>; 4] {
+    let [entries, inodes, extents] = [Table::Entries, Table::Inodes, Table::Extents]
+        .map(|table| groups(volume, table, &(InodeId(0)..InodeId(u64::MAX))));
+    [entries, inodes, notes(volume, None), extents]
+}
+
+/// The keys of the rows that these inodes have in a table.
+pub fn groups(volume: VolumeId, table: Table, inodes: &Range<InodeId>) -> Range<Key> {
+    let first = |inode| match table {
+        Table::Extents => extent(volume, inode, 0),
+        _ => group(volume, table, inode),
+    };
+    first(inodes.start)..first(inodes.end)
 }
 
 pub fn parcel(volume: VolumeId, number: u64) -> Key {
@@ -136,7 +158,15 @@ pub fn number_of(parcel: &[u8]) -> Result<u64, Damage> {
 }
 
 pub fn is_extent(key: &[u8]) -> bool {
-    key.get(5) == Some(&(Table::Extents as u8))
+    key.first() == Some(&b'v') && key.get(5) == Some(&(Table::Extents as u8))
+}
+
+pub fn is_note(key: &[u8]) -> bool {
+    key.get(5) == Some(&(Table::Notes as u8))
+}
+
+pub fn is_parcel(key: &[u8]) -> bool {
+    key.first() == Some(&b's')
 }
 
 pub fn is_entry(key: &[u8]) -> bool {

@@ -6,6 +6,7 @@
 //! - A [`Reader`] answers queries: the core's from memory, and others from the disk.
 //! - The [`Writer`] digests and imports. There is one, and only it changes the medium.
 //! - [`Exports`] describe snapshots to copies that are behind.
+//! - [`read_patch`] supplies blocks and rows to a copy whose own are damaged.
 //! - A [`Sweep`] walks everything a step at a time, to scrub it. A [`Step`] can also find what to
 //!   move out of a segment.
 //! - A [`Survey`] sums up a copy, to compare it with another.
@@ -21,8 +22,10 @@ mod export;
 mod extent;
 mod import;
 mod key;
+mod lost;
 mod medium;
 mod memory;
+mod patch;
 mod reader;
 mod stage;
 mod survey;
@@ -33,8 +36,10 @@ mod writer;
 pub use export::Exports;
 pub use extent::INLINE_MAX;
 pub use key::{GROUP_PREFIX, MEDIUM_KEYS, SUMMARY_KEYS};
+pub use lost::{Gap, blobs_of, record_gaps};
 pub use medium::{Address, Batch, Fault, Glance, Medium, Owner, Rows, View};
 pub use memory::Memory;
+pub use patch::read_patch;
 pub use reader::Reader;
 pub use survey::{Difference, Survey};
 pub use sweep::{Move, Step, Sweep};

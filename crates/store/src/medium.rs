@@ -25,7 +25,8 @@ pub struct Owner {
     pub(crate) volume: VolumeId,
     pub(crate) inode: InodeId,
     pub(crate) offset: u64,
-    pub(crate) len: u32,
+    /// How many bytes there are.
+    pub len: u32,
 }
 
 /// Why a change was not made.
@@ -69,8 +70,22 @@ pub trait View {
     /// The rows with these keys, in order.
     fn scan(&self, keys: Range<&[u8]>) -> impl Rows;
 
-    /// Fills `into` with the blob at `address`, and says whether it could.
+    /// Fills `into` with the bytes of a blob from `address` on, and says whether it could.
     fn load(&self, address: Address, into: &mut [u8]) -> bool;
+}
+
+impl<V: View> View for &V {
+    fn get<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, Damage> {
+        V::get(self, key, read)
+    }
+
+    fn scan(&self, keys: Range<&[u8]>) -> impl Rows {
+        V::scan(self, keys)
+    }
+
+    fn load(&self, address: Address, into: &mut [u8]) -> bool {
+        V::load(self, address, into)
+    }
 }
 
 /// A view of what is in memory. A read that needs more fails as if it had met damage.

@@ -6,12 +6,12 @@ use std::ops::{Bound, Range};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use emberfs_types::{Damage, InodeId, VolumeId};
+use emberfs_types::{Block, Damage, InodeId, VolumeId};
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 
 use crate::extent::Extent;
 use crate::key::{self, Key};
-use crate::{Address, Batch, Fault, Glance, Medium, Owner, Rows, View};
+use crate::{Address, Batch, Fault, Gap, Glance, Medium, Owner, Rows, View, blobs_of, record_gaps};
 
 /// A disk in memory. Its clones are the same disk; see [`Self::fork`].
 #[derive(Clone, Default)]
@@ -64,6 +64,52 @@ impl Memory {
         let mut disk = self.disk();
         disk.durable.damage_file(volume, inode);
         disk.now.damage_file(volume, inode)
+    }
+
+    /// The ranges of a volume's files that are stored in blobs, and so can be given to [`Self::flip`].
+    pub fn stored_blocks(&self, volume: VolumeId) -> Vec<(Block, Address)> {
+        let (now, [.., extents]) = (self.snapshot(), key::tables(volume));
+        let block = |(key, value): (&Key, &Bytes)| {
+            let (Range { start, end }, extent) = Extent::parse(key, value).ok()?;
+            Some((Block { inode: key::inode_of(key).ok()?, start, end }, extent.window_address()?))
+        };
+        now.range(key::borrow(&extents)).filter_map(block).collect()
+    }
+
+    /// Inverts one byte of a blob, if that is still there. Doing so again undoes the damage.
+    pub fn flip(&self, address: Address) {
+        let Disk { now, durable } = &mut *self.disk();
+        for (blob, ..) in
+            [now, durable].into_iter().filter_map(|it| it.blobs.get_mut(&address.segment))
+        {
+            let mut bytes = blob.to_vec();
+            bytes[address.offset as usize] ^= u8::MAX;
+            *blob = bytes.into();
+        }
+    }
+
+    /// The keys of all rows, in order.
+    pub fn keys(&self) -> Vec<Vec<u8>> {
+        self.snapshot().rows.keys().map(|key| key.to_vec()).collect()
+    }
+
+    /// Loses the rows in a gap, and then does what a node does when it rebuilds its index. Whatever
+    /// had the disk open must be opened again.
+    pub fn lose_rows(&self, gap: &Gap) -> Result<(), Fault> {
+        let (now, mut batch) = (self.snapshot(), self.batch());
+        let is_lost = |key: &[u8]| {
+            gap.after.as_deref().is_none_or(|it| it < key)
+                && gap.before.as_deref().is_none_or(|it| key < it)
+        };
+        for (key, value) in now.rows.iter().filter(|(key, _)| is_lost(key)) {
+            batch.delete(key);
+            for (address, owner) in blobs_of(key, value)? {
+                batch.free(address, owner.len);
+            }
+        }
+        batch.commit()?;
+        record_gaps(self, std::slice::from_ref(gap))?;
+        self.make_durable()
     }
 
     /// Makes every read of a row fail, for good.
@@ -149,7 +195,9 @@ impl View for State {
     }
 
     fn load(&self, address: Address, into: &mut [u8]) -> bool {
-        self.blobs.get(&address.segment).map(|(blob, ..)| into.copy_from_slice(blob)).is_some()
+        let Some((blob, ..)) = self.blobs.get(&address.segment) else { return false };
+        into.copy_from_slice(&blob[address.offset as usize..][..into.len()]);
+        true
     }
 }
 

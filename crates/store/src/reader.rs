@@ -3,16 +3,18 @@
 //! The core has only [`SharedArea::peek`]. Everything else here may wait for the disk.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Cookie, Damage, Entry, IO_MAX, Inode, InodeId, Name, NoteKey, Query, Reading, SharedArea,
-    VolumeId,
+    Block, Cookie, Damage, Entry, IO_MAX, Inode, InodeId, Name, NoteKey, Query, Reading,
+    SharedArea, VolumeId,
 };
 use serde::de::DeserializeOwned;
 
 use crate::extent::Extent;
 use crate::key::{self, Table, Versioned};
+use crate::lost::{Checked, LostRows};
 use crate::{Glance, Medium, Rows, View};
 
 /// How many rows are preloaded through one view, which keeps old memtables while it lives.
@@ -20,24 +22,29 @@ const PRELOAD_STEP: usize = 4096;
 
 /// Reads the shared area, while it is being digested into.
 #[derive(Clone)]
-pub struct Reader<M>(M);
+pub struct Reader<M>(M, Arc<LostRows>);
 
 impl<M: Medium> SharedArea for Reader<M> {
     fn peek(&self, volume: VolumeId, query: &Query) -> Option<Result<Reading, Damage>> {
-        let glance = self.0.glance();
-        let found = Of(&glance, volume).answer(query);
+        let (lost, glance) = (self.1.get(volume), self.0.glance());
+        let found = Of(Checked::new(&glance, volume, lost), volume).answer(query);
         (!glance.gave_up()).then_some(found)
     }
 }
 
 impl<M: Medium> Reader<M> {
-    pub(crate) fn new(medium: M) -> Self {
-        Self(medium)
+    pub(crate) fn new(medium: M, lost: Arc<LostRows>) -> Self {
+        Self(medium, lost)
+    }
+
+    fn of(&self, volume: VolumeId) -> Of<impl View> {
+        let lost = self.1.get(volume);
+        Of(Checked::new(self.0.view(), volume, lost), volume)
     }
 
     /// Does a [`StoreJob::Fetch`](emberfs_types::StoreJob::Fetch).
     pub fn fetch(&self, volume: VolumeId, query: &Query) -> Result<Reading, Damage> {
-        let found = Of(&self.0.view(), volume).answer(query)?;
+        let found = self.of(volume).answer(query)?;
         if let Reading::Entry(Some(entry)) = found {
             // It is wanted next, and should then not cost a second fetch.
             self.inode(volume, entry.inode)?;
@@ -50,7 +57,7 @@ impl<M: Medium> Reader<M> {
         for &(inode, offset, len) in ranges {
             self.inode(volume, inode)?;
             if len > 0 {
-                Of(&self.0.view(), volume).bytes(inode, offset, IO_MAX.min(len as usize))?;
+                self.of(volume).bytes(inode, offset, IO_MAX.min(len as usize))?;
             }
         }
         Ok(())
@@ -80,7 +87,7 @@ impl<M: Medium> Reader<M> {
 
     /// As [`Query::Inode`].
     pub fn inode(&self, volume: VolumeId, inode: InodeId) -> Result<Option<Inode>, Damage> {
-        Of(&self.0.view(), volume).inode(inode)
+        self.of(volume).inode(inode)
     }
 
     /// As [`Query::Entry`].
@@ -90,7 +97,7 @@ impl<M: Medium> Reader<M> {
         dir: InodeId,
         name: &Name,
     ) -> Result<Option<Entry>, Damage> {
-        Of(&self.0.view(), volume).entry(dir, name)
+        self.of(volume).entry(dir, name)
     }
 
     /// As [`Query::List`].
@@ -101,7 +108,7 @@ impl<M: Medium> Reader<M> {
         after: Cookie,
         limit: usize,
     ) -> Result<Vec<(Name, Entry)>, Damage> {
-        Of(&self.0.view(), volume).list(dir, after, limit)
+        self.of(volume).list(dir, after, limit)
     }
 
     /// Copies what is stored from `offset` on into `into`, and leaves holes untouched.
@@ -112,21 +119,20 @@ impl<M: Medium> Reader<M> {
         offset: u64,
         into: &mut [u8],
     ) -> Result<(), Damage> {
-        let view = self.0.view();
-        Of(&view, volume)
-            .extents(inode, offset, into.len(), |at, extent| extent.copy_to(&view, &mut into[at]))
+        let of = self.of(volume);
+        of.extents(inode, offset, into.len(), |at, extent| extent.copy_to(&of.0, &mut into[at]))
     }
 
     /// As [`Query::Notes`].
     pub fn notes(&self, volume: VolumeId) -> Result<Vec<(NoteKey, Bytes)>, Damage> {
-        Of(&self.0.view(), volume).notes()
+        self.of(volume).notes()
     }
 }
 
 /// A view of one volume.
-struct Of<'a, V>(&'a V, VolumeId);
+struct Of<V>(Checked<V>, VolumeId);
 
-impl<V: View> Of<'_, V> {
+impl<V: View> Of<V> {
     fn answer(&self, query: &Query) -> Result<Reading, Damage> {
         Ok(match *query {
             Query::Inode(inode) => Reading::Inode(self.inode(inode)?),
@@ -173,19 +179,19 @@ impl<V: View> Of<'_, V> {
         let mut bytes = Vec::new();
         self.extents(inode, offset, len, |at, extent| {
             bytes.resize(at.end, 0);
-            extent.copy_to(self.0, &mut bytes[at])
+            extent.copy_to(&self.0, &mut bytes[at])
         })?;
         Ok(bytes.into())
     }
 
     /// Shows `copy` the extents of a range in order, each cut to fit and with its place in the
-    /// range. It says whether the extent was sound.
+    /// range. It returns the parts of the extent that are damaged.
     fn extents(
         &self,
         inode: InodeId,
         offset: u64,
         len: usize,
-        mut copy: impl FnMut(Range<usize>, Extent<'_>) -> bool,
+        mut copy: impl FnMut(Range<usize>, Extent<'_>) -> Vec<Range<usize>>,
     ) -> Result<(), Damage> {
         let wanted = offset..offset.saturating_add(len as u64);
         let keys = Extent::keys(self.1, inode, &wanted);
@@ -195,8 +201,10 @@ impl<V: View> Of<'_, V> {
             let Range { start, end } = span.start.max(wanted.start)..span.end.min(wanted.end);
             if start < end {
                 let at = (start - offset) as usize..(end - offset) as usize;
-                if !copy(at, extent.narrow(start - span.start, end - start)) {
-                    return Err(Damage::File(self.1, inode));
+                let damaged = copy(at, extent.narrow(start - span.start, end - start));
+                if let Some((first, last)) = damaged.first().zip(damaged.last()) {
+                    let (start, end) = (start + first.start as u64, start + last.end as u64);
+                    return Err(Damage::Block(self.1, Block { inode, start, end }));
                 }
             }
             if end == wanted.end {

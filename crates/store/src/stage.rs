@@ -10,11 +10,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use emberfs_types::{Damage, NoteKey, VolumeId};
+use emberfs_types::{Damage, InodeId, NoteKey, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::{Body, Item, Page, Run};
 use crate::extent::Extent;
+use crate::lost::KeyRanges;
 use crate::{Batch, Rows, View, import, key};
 
 /// Keeps a batch small even when every item removes a great deal.
@@ -25,6 +26,8 @@ pub const ITEMS_PER_BATCH: usize = 256;
 pub enum Parcel {
     Items(Vec<Item<Stored>>),
     Notes(Page<NoteKey, Bytes>),
+    /// As in [`Body`]. It goes before the items that rest on it.
+    Lost(KeyRanges),
 }
 
 /// An extent whose blob has been stored, and the row that it will have.
@@ -40,7 +43,9 @@ impl Parcel {
         let mut items = body.items.into_iter().map(|item| store(batch, body.volume, item));
         let next_few = || Some(items.by_ref().take(ITEMS_PER_BATCH).collect::<Vec<_>>());
         let lots = std::iter::from_fn(next_few).take_while(|items| !items.is_empty());
-        let parcels: Vec<_> = lots.map(Self::Items).chain(body.notes.map(Self::Notes)).collect();
+        let lost = (!body.lost.is_empty()).then_some(Self::Lost(body.lost));
+        let rows = lots.map(Self::Items).chain(body.notes.map(Self::Notes));
+        let parcels: Vec<_> = lost.into_iter().chain(rows).collect();
         for (number, parcel) in (first..).zip(&parcels) {
             batch.put(&key::parcel(body.volume, number), &key::encode(parcel));
         }
@@ -61,29 +66,41 @@ impl Parcel {
         Ok(Some((key::number_of(key)?, key::decode(value)?)))
     }
 
+    /// `lost` is the copy's lost ranges, which this may add to.
     pub fn unpack(
         &self,
         view: &impl View,
         batch: &mut impl Batch,
         volume: VolumeId,
+        lost: &mut KeyRanges,
     ) -> Result<(), Damage> {
         match self {
-            Self::Items(items) => {
-                items.iter().try_for_each(|item| import::item(view, batch, volume, item))
-            }
+            Self::Items(items) => items
+                .iter()
+                .try_for_each(|it| import::item(view, batch, volume, it, !lost.is_empty())),
             Self::Notes(page) => import::notes(view, batch, volume, page),
+            Self::Lost(inherited) => {
+                lost.extend(inherited.iter().cloned());
+                Ok(())
+            }
         }
     }
 
     pub fn discard(&self, batch: &mut impl Batch) -> Result<(), Damage> {
-        let Self::Items(items) = self else { return Ok(()) };
-        for item in items {
-            let Item::File { extents, .. } = item else { continue };
-            for Stored { span, row } in extents {
-                key::decode::<Extent<'_>>(row)?.free(batch, span.end - span.start);
-            }
+        for (_, Stored { span, row }) in self.extents() {
+            key::decode::<Extent<'_>>(row)?.free(batch, span.end - span.start);
         }
         Ok(())
+    }
+
+    /// The extents whose blobs it owns, and their files.
+    pub fn extents(&self) -> impl Iterator<Item = (InodeId, &Stored)> {
+        let items = if let Self::Items(items) = self { &items[..] } else { &[] };
+        let files = items.iter().filter_map(|item| match item {
+            Item::File { id, extents, .. } => Some((*id, extents)),
+            _ => None,
+        });
+        files.flat_map(|(id, extents)| extents.iter().map(move |extent| (id, extent)))
     }
 }
 

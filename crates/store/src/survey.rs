@@ -7,18 +7,19 @@
 
 use std::hash::Hasher;
 
-use emberfs_types::{Damage, InodeId, Kind, Position, StoredCopy, VolumeId};
+use emberfs_types::{Block, Damage, InodeId, Kind, Position, VolumeId};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
 use crate::extent::Extent;
 use crate::key::{self, Versioned};
+use crate::lost::Checked;
 use crate::{Rows, View};
 
 const BUCKETS: u64 = 256;
 /// The sums are taken modulo this prime, so that they can be divided.
 const PRIME: u64 = (1 << 61) - 1;
-/// More damaged files than this are counted, but not named.
+/// More damaged blocks than this are counted, but not named.
 const NAMED_MAX: usize = 64;
 
 /// The plain and the weighted sum of a bucket.
@@ -33,10 +34,10 @@ pub struct Survey {
     pub inodes: u64,
     /// Their contents.
     pub bytes: u64,
-    /// How many files have contents that fail their checksums.
-    pub damaged_files: u64,
+    /// How many blocks fail their checksums.
+    pub damaged_blocks: u64,
     /// The first of those.
-    pub damaged: Vec<InodeId>,
+    pub damaged: Vec<Block>,
     sums: Vec<Sums>,
 }
 
@@ -60,13 +61,12 @@ impl Survey {
         volume: VolumeId,
         mut go_on: impl FnMut(usize) -> bool,
     ) -> Result<Option<Self>, Damage> {
-        let copy = snapshot.get(&key::copy(volume), |value| key::decode(value))?;
-        let copy: StoredCopy = copy.transpose()?.unwrap_or_default();
+        let (ref snapshot, copy) = Checked::of_snapshot(snapshot, volume)?;
         if !copy.is_readable() {
             return Ok(None);
         }
         let (position, damaged, sums) = (copy.digested, Vec::new(), vec![(0, 0); BUCKETS as usize]);
-        let mut survey = Self { position, inodes: 0, bytes: 0, damaged_files: 0, damaged, sums };
+        let mut survey = Self { position, inodes: 0, bytes: 0, damaged_blocks: 0, damaged, sums };
         let keys = key::inode(volume, InodeId(0))..key::inode(volume, InodeId(u64::MAX));
         let mut inodes = snapshot.scan(key::borrow(&keys));
         while let Some((key, value)) = inodes.next()? {
@@ -122,17 +122,18 @@ impl Survey {
         let (mut rows, mut reached) = (snapshot.scan(key::borrow(&keys)), 0);
         while let Some((key, value)) = rows.next()? {
             let (span, extent) = Extent::parse(key, value)?;
-            let Some(bytes) = extent.bytes(snapshot) else {
-                self.damaged_files += 1;
-                self.damaged.extend((self.damaged.len() < NAMED_MAX).then_some(id));
-                break;
-            };
             if span.start != reached {
                 hash.write(&[reached, span.start].map(u64::to_le_bytes).concat());
             }
-            hash.write(&bytes);
-            (reached, self.bytes) = (span.end, self.bytes + bytes.len() as u64);
-            if !go_on(bytes.len()) {
+            for run in extent.runs(snapshot, span.start) {
+                hash.write(&run.bytes);
+                self.damaged_blocks += u64::from(run.is_damaged);
+                if run.is_damaged && self.damaged.len() < NAMED_MAX {
+                    self.damaged.push(run.block(id));
+                }
+            }
+            (reached, self.bytes) = (span.end, self.bytes + extent.len());
+            if !go_on(extent.len() as usize) {
                 return Ok(false);
             }
         }
@@ -260,6 +261,6 @@ mod tests {
     fn a_damaged_file_is_named() {
         let memory = copy(&[write(2, 0, 1), write(3, 0, 1)], 2);
         assert!(memory.damage_file(VOLUME, InodeId(3)));
-        assert_eq!(survey(&memory).damaged, [InodeId(3)]);
+        assert_eq!(survey(&memory).damaged, [Block { inode: InodeId(3), start: 0, end: 1000 }]);
     }
 }

@@ -127,11 +127,11 @@ impl Step {
         key: &[u8],
         extent: &Extent,
     ) -> Result<Option<Bytes>, Damage> {
-        let bytes = extent.bytes(view);
-        match &bytes {
-            Some(bytes) => self.bytes += bytes.len(),
-            None => self.damage.push(Damage::File(key::volume_of(key)?, key::inode_of(key)?)),
-        }
-        Ok(bytes)
+        let (volume, inode) = (key::volume_of(key)?, key::inode_of(key)?);
+        let mut runs = extent.runs(view, key::end_of(key)? - extent.len());
+        self.bytes += extent.len() as usize;
+        let damaged = runs.iter().filter(|run| run.is_damaged);
+        self.damage.extend(damaged.map(|run| Damage::Block(volume, run.block(inode))));
+        Ok(runs.pop().filter(|run| runs.is_empty() && !run.is_damaged).map(|run| run.bytes))
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use emberfs_types::{StoreEvent, StoreJob, StoredCopy, VolumeId};
 
 use crate::Medium;
-use crate::{Exports, Fault, Memory, OpenError, Reader, Sweep, Writer};
+use crate::{Exports, Fault, Memory, OpenError, Reader, Sweep, Writer, read_patch};
 
 /// How much one step of the scrub reads.
 const SCRUB_STEP: usize = 1 << 20;
@@ -84,6 +84,16 @@ impl<M: Medium> Worker<M> {
                 Vec::new()
             }
             StoreJob::Erase(volume, held, first) => vec![self.writer.erase(volume, held, first)?],
+            StoreJob::Repair(volume, suspects, patch) => {
+                let event = self.writer.repair(volume, &suspects, patch.as_ref())?;
+                if patch.is_some() {
+                    self.medium.make_durable()?;
+                }
+                vec![event]
+            }
+            StoreJob::ReadPatch(volume, id, request) => {
+                read_patch(&self.medium.snapshot(), volume, id, &request)
+            }
             StoreJob::Fetch(fetch) => {
                 let found = self.reader().fetch(fetch.volume, &fetch.query);
                 vec![StoreEvent::Fetched(fetch, Box::new(found))]

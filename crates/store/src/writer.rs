@@ -7,19 +7,22 @@
 //! written.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use emberfs_types::{
-    Chunk, Damage, Index, InodeId, Position, Record, Staged, StoreEvent, StoredCopy, VolumeId,
+    Block, Chunk, Damage, Index, InodeId, Patch, Position, Record, Staged, StoreEvent, StoredCopy,
+    VolumeId,
 };
 
 use crate::chunk::Body;
 use crate::digest::Digest;
 use crate::extent::Extent;
+use crate::lost::{CopyRow, KeyRanges, LostRows};
 use crate::stage::{ITEMS_PER_BATCH, Parcel};
-use crate::{Batch, Fault, Medium, Move, Reader, Rows, View, import, key};
+use crate::{Batch, Fault, Medium, Move, Reader, View, import, key, patch};
 
 /// The version of the layout of rows, and of chunks.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
 
 /// A step of unstaging costs about as much as a digest, so that other volumes get their turns.
 const PARCELS_PER_STEP: usize = 4;
@@ -41,6 +44,7 @@ pub enum OpenError {
 pub struct Writer<M> {
     medium: M,
     copies: BTreeMap<VolumeId, StoredCopy>,
+    lost: Arc<LostRows>,
     imports: BTreeMap<VolumeId, Import>,
     /// For each copy with something staged, a number before which it has no parcel. Without this
     /// every step would wade through what the steps before it had deleted.
@@ -69,26 +73,25 @@ struct Import {
 impl<M: Medium> Writer<M> {
     /// Takes charge of a medium, which may be empty.
     pub fn open(medium: M) -> Result<Self, OpenError> {
-        let mut copies = BTreeMap::new();
+        let (mut copies, lost) = (BTreeMap::new(), Arc::<LostRows>::default());
         let view = medium.view();
         let format = view.get(key::FORMAT, |value| key::decode(value))?.transpose()?;
         if let Some(format) = format.filter(|&format| format != FORMAT) {
             return Err(OpenError::Format(format));
         }
-        let mut rows = view.scan(key::COPIES);
-        while let Some((key, value)) = rows.next()? {
-            copies.insert(key::volume_of(key)?, key::decode(value)?);
+        for (volume, row) in CopyRow::read_all(&view, key::COPIES)? {
+            copies.insert(volume, row.stored);
+            lost.set(volume, row.lost);
         }
-        drop(rows);
         drop(view);
         let labelled = format.is_some();
         let (imports, unstaged) = Default::default();
-        Ok(Self { medium, copies, imports, unstaged, labelled, broken: false })
+        Ok(Self { medium, copies, lost, imports, unstaged, labelled, broken: false })
     }
 
     /// A reader of the same medium.
     pub fn reader(&self) -> Reader<M> {
-        Reader::new(self.medium.clone())
+        Reader::new(self.medium.clone(), Arc::clone(&self.lost))
     }
 
     /// What is held of each volume.
@@ -134,7 +137,11 @@ impl<M: Medium> Writer<M> {
             };
             let Chunk { snapshot, last, .. } = *chunk;
             let copy = if last {
-                StoredCopy { digested: snapshot, incomplete: None, staged: Some(Staged::Whole) }
+                StoredCopy {
+                    digested: snapshot,
+                    staged: Some(Staged::Whole),
+                    ..StoredCopy::default()
+                }
             } else {
                 StoredCopy { staged: Some(Staged::Part(snapshot.index)), ..this.copy(volume) }
             };
@@ -197,12 +204,32 @@ impl<M: Medium> Writer<M> {
             let medium = this.medium.clone();
             let mut batch = medium.batch();
             let next = import::erase(&medium.view(), &mut batch, volume, first, ITEMS_PER_BATCH)?;
-            this.commit(
-                batch,
-                volume,
-                StoredCopy { incomplete: Some(held), ..StoredCopy::default() },
-            )?;
+            let stored = StoredCopy { incomplete: Some(held), ..StoredCopy::default() };
+            // An import that follows describes every row afresh.
+            this.commit_row(batch, volume, CopyRow { stored, lost: KeyRanges::default() })?;
             Ok(StoreEvent::Erased(volume, next))
+        })
+    }
+
+    /// Does a [`StoreJob::Repair`](emberfs_types::StoreJob::Repair). A patch of another position is
+    /// ignored. One that is applied must be made durable before the event is passed on.
+    pub fn repair(
+        &mut self,
+        volume: VolumeId,
+        suspects: &[Block],
+        patch: Option<&Patch>,
+    ) -> Result<StoreEvent, Fault> {
+        self.unless_broken(|this| {
+            let (medium, stored) = (this.medium.clone(), this.copy(volume));
+            let fits = |patch: &&Patch| stored.is_readable() && patch.snapshot == stored.digested;
+            if let Some(body) = patch.filter(fits).and_then(|patch| patch::Body::open(&patch.body))
+            {
+                let (mut batch, mut lost) = (medium.batch(), this.lost_ranges(volume));
+                body.apply(&medium.view(), &mut batch, volume, &mut lost)?;
+                this.commit_row(batch, volume, CopyRow { stored, lost })?;
+            }
+            let report = patch::inspect(&medium.view(), volume, suspects)?;
+            Ok(StoreEvent::Inspected(volume, report.into()))
         })
     }
 
@@ -236,11 +263,12 @@ impl<M: Medium> Writer<M> {
         let Some((number, parcel)) = Parcel::take(&view, &mut batch, volume, first)? else {
             return Ok(false);
         };
+        let mut lost = self.lost_ranges(volume);
         match fate {
-            Fate::Unpack => parcel.unpack(&view, &mut batch, volume)?,
+            Fate::Unpack => parcel.unpack(&view, &mut batch, volume, &mut lost)?,
             Fate::Discard => parcel.discard(&mut batch)?,
         }
-        self.commit(batch, volume, copy)?;
+        self.commit_row(batch, volume, CopyRow { stored: copy, lost })?;
         self.unstaged.insert(volume, number + 1);
         Ok(true)
     }
@@ -262,19 +290,33 @@ impl<M: Medium> Writer<M> {
             && previous.is_some() == copy.staged.is_some()
     }
 
+    fn lost_ranges(&self, volume: VolumeId) -> KeyRanges {
+        self.lost.get(volume).map(Arc::unwrap_or_clone).unwrap_or_default()
+    }
+
     fn commit(
+        &mut self,
+        batch: impl Batch,
+        volume: VolumeId,
+        stored: StoredCopy,
+    ) -> Result<(), Fault> {
+        self.commit_row(batch, volume, CopyRow { stored, lost: self.lost_ranges(volume) })
+    }
+
+    fn commit_row(
         &mut self,
         mut batch: impl Batch,
         volume: VolumeId,
-        copy: StoredCopy,
+        mut row: CopyRow,
     ) -> Result<(), Fault> {
         if !self.labelled {
             batch.put(key::FORMAT, &key::encode(&FORMAT));
         }
-        batch.put(&key::copy(volume), &key::encode(&copy));
+        row.write(&mut batch, volume);
         batch.commit()?;
         self.labelled = true;
-        self.copies.insert(volume, copy);
+        self.copies.insert(volume, row.stored);
+        self.lost.set(volume, row.lost);
         Ok(())
     }
 

@@ -2,9 +2,10 @@
 
 mod support;
 
-use emberfs_store::{Batch, Medium, Memory, OpenError, Worker};
+use emberfs_store::{Address, Batch, Gap, Medium, Memory, OpenError, Worker};
 use emberfs_types::{
-    Chunk, Damage, ExportId, Index, InodeId, Kind, Name, StoreEvent, StoreJob, Wanted,
+    Block, Chunk, Cookie, Damage, DamageReport, ExportId, Index, InodeId, Kind, Name, Query,
+    StoreEvent, StoreJob, Wanted,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -50,7 +51,7 @@ fn small_appends_in_one_digest_become_one_extent() {
     for _ in 0..99 {
         history.append(file, 100);
     }
-    assert_eq!(copy_of(&history).0.usage(), (4, 10_000));
+    assert_eq!(copy_of(&history).0.usage(), (5, 10_000));
 }
 
 #[test]
@@ -58,7 +59,7 @@ fn a_sparse_file_costs_only_what_is_written() {
     let (mut history, file) = one_file(1000);
     history.write(file, 1 << 60, 1000);
     let (disk, mut source) = copy_of(&history);
-    assert_eq!(disk.usage(), (5, 2000));
+    assert_eq!(disk.usage(), (6, 2000));
 
     let mut behind = Worker::open(Memory::new()).unwrap();
     assert!(export(&mut source, since(Index(0))).iter().all(|chunk| takes(&mut behind, chunk)));
@@ -125,45 +126,83 @@ fn an_export_moves_little_more_than_the_blocks_that_changed() {
     history.check(&behind.reader(), history.records.len());
 }
 
+/// Has `hurt` ask `source` for what it lacks, once. Returns what it still lacks.
+fn repair(hurt: &mut Worker, source: &mut Worker) -> DamageReport {
+    let blocks = hurt.scrub().into_iter().filter_map(|event| match event {
+        StoreEvent::Damaged(Damage::Block(_, block)) => Some(block),
+        _ => None,
+    });
+    let blocks: Vec<_> = blocks.collect();
+    let mut inspect = |patch| match hurt.run(StoreJob::Repair(VOLUME, blocks.clone(), patch)).pop()
+    {
+        Some(StoreEvent::Inspected(_, report)) => *report,
+        other => panic!("{other:?}"),
+    };
+    let request = inspect(None).request;
+    let answer = source.run(StoreJob::ReadPatch(VOLUME, ExportId(1), request)).pop();
+    let Some(StoreEvent::PatchRead(.., patch)) = answer else { panic!("{answer:?}") };
+    inspect(patch)
+}
+
+fn is_sound(report: &DamageReport) -> bool {
+    report.blocks.is_empty() && !report.has_lost_rows
+}
+
 #[test]
-fn a_damaged_file_stays_refused_through_overwrites_until_it_is_imported() {
+fn a_damaged_file_stays_refused_through_overwrites_until_it_is_repaired() {
     for len in [300, 30_000] {
         let (mut history, file) = one_file(len);
         let ((_, mut source), (disk, mut hurt)) = (copy_of(&history), copy_of(&history));
         assert!(disk.damage_file(VOLUME, file));
-        let damage = Damage::File(VOLUME, file);
 
         let start = history.end();
         history.write(file, 100, 100);
         assert_eq!(hurt.run(history.after(start)), source.run(history.after(start)));
         assert_eq!(hurt.reader().read(VOLUME, file, 100, &mut [0; 100]), Ok(()));
+        let damage = Damage::Block(VOLUME, Block { inode: file, start: 200, end: 201 });
         assert_eq!(hurt.reader().read(VOLUME, file, 199, &mut [0; 2]), Err(damage));
-        assert_eq!(hurt.scrub(), [StoreEvent::Damaged(damage)]);
-        hurt.run(StoreJob::BeginExport(ExportId(1), VOLUME, since(Index(0))));
-        assert_eq!(
-            hurt.run(StoreJob::Export(ExportId(1))),
-            [StoreEvent::Damaged(damage), StoreEvent::ExportFailed(ExportId(1))]
-        );
 
-        let chunks = export(
-            &mut source,
-            Wanted { since: history.end(), damaged: vec![file], ..Wanted::default() },
-        );
-        assert!(chunks.iter().all(|chunk| takes(&mut hurt, chunk)));
+        assert!(is_sound(&repair(&mut hurt, &mut source)));
         history.check(&hurt.reader(), history.records.len());
         assert_eq!(hurt.scrub(), []);
     }
 }
 
 #[test]
-fn a_salvage_copies_what_is_sound_and_never_serves_the_rest() {
-    for len in [300, 30_000] {
+fn copies_that_are_damaged_side_by_side_repair_each_other() {
+    let (history, file) = one_file(20_000);
+    let [mut a, mut b] = [4095, 4096].map(|offset| {
+        let (disk, worker) = copy_of(&history);
+        disk.flip(Address { offset, ..disk.stored_blocks(VOLUME)[0].1 });
+        worker
+    });
+    assert!(a.reader().read(VOLUME, file, 0, &mut [0]).is_err());
+    assert_eq!(a.reader().read(VOLUME, file, 4096, &mut [0; 15_000]), Ok(()));
+    assert!(is_sound(&repair(&mut a, &mut b)) && is_sound(&repair(&mut b, &mut a)));
+    for copy in [a, b] {
+        history.check(&copy.reader(), history.records.len());
+    }
+}
+
+#[test]
+fn a_patch_of_another_position_is_not_applied() {
+    let (mut history, file) = one_file(1000);
+    let (disk, mut hurt) = copy_of(&history);
+    assert!(disk.damage_file(VOLUME, file));
+    history.write(file, 0, 1000);
+    assert!(!is_sound(&repair(&mut hurt, &mut copy_of(&history).1)));
+}
+
+#[test]
+fn an_export_copies_what_is_sound_and_never_serves_the_rest() {
+    for len in [300, 3000] {
         let (mut history, file) = one_file(len);
         history.write(file, 100_000, 1000);
         let (disk, mut source) = copy_of(&history);
         assert!(disk.damage_file(VOLUME, file));
-        let chunks = export(&mut source, Wanted { salvages: true, ..Wanted::default() });
-        assert_eq!(chunks[0].damaged, [file]);
+        let chunks = export(&mut source, Wanted::default());
+        let damage = |end| Damage::Block(VOLUME, Block { inode: file, start: 0, end });
+        assert_eq!(chunks[0].damaged, [damage(len as u64)]);
 
         let mut behind = Worker::open(Memory::new()).unwrap();
         assert!(chunks.iter().all(|chunk| takes(&mut behind, chunk)));
@@ -171,8 +210,58 @@ fn a_salvage_copies_what_is_sound_and_never_serves_the_rest() {
             let mut bytes = [0; 100];
             worker.reader().read(VOLUME, file, offset, &mut bytes).map(|()| bytes)
         };
-        assert_eq!(read(&behind, 0), Err(Damage::File(VOLUME, file)));
+        assert_eq!(read(&behind, 0), Err(damage(100)));
         assert_eq!(read(&behind, 100_000), Ok(read(&source, 100_000).unwrap()));
+    }
+}
+
+/// Every answer of `hurt` is an error, or that of `sound`.
+fn assert_never_wrong(hurt: &Worker, sound: &Worker) {
+    let mut queries = vec![Query::Notes];
+    for inode in (0..200).map(InodeId) {
+        queries.extend([
+            Query::Inode(inode),
+            Query::List { dir: inode, after: Cookie::START, limit: 1000 },
+        ]);
+        let offsets = [0, 700, 5000, 70_000].into_iter();
+        queries.extend(offsets.map(|offset| Query::Bytes { inode, offset, len: 3000 }));
+        let names = sound.reader().list(VOLUME, inode, Cookie::START, 1000).unwrap();
+        queries.extend(names.into_iter().map(|(name, _)| Query::Entry { dir: inode, name }));
+    }
+    for query in queries {
+        let [found, expected] = [hurt, sound].map(|copy| copy.reader().fetch(VOLUME, &query));
+        assert!(found == expected || found == Err(Damage::Rows(VOLUME)), "{query:?}");
+    }
+}
+
+#[test]
+fn lost_rows_are_never_taken_for_absent_through_digests_and_imports_and_are_repaired() {
+    for seed in 0..300 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let history = History::random(rng, 200);
+        let [early, middle] = [50, 120].map(|count| {
+            let disk = Memory::new();
+            let digest = StoreJob::Digest(VOLUME, history.records[..count].to_vec());
+            Worker::open(disk.clone()).unwrap().run(digest);
+            disk
+        });
+        let keys = middle.keys();
+        let first = rng.random_range(0..keys.len() - 1);
+        let before = keys.get(first + rng.random_range(1..10)).cloned();
+        middle.lose_rows(&Gap { after: Some(keys[first].clone()), before }).unwrap();
+
+        let (_, mut sound) = copy_of(&history);
+        let [mut heir, mut hurt] =
+            [&early, &middle].map(|disk| Worker::open(disk.clone()).unwrap());
+        hurt.run(history.after(Index(120)));
+        assert!(export(&mut hurt, since(Index(50))).iter().all(|chunk| takes(&mut heir, chunk)));
+        for (disk, mut copy) in [(early, heir), (middle, hurt)] {
+            assert_never_wrong(&copy, &sound);
+            assert!((0..20).any(|_| is_sound(&repair(&mut copy, &mut sound))), "seed {seed}");
+            history.check(&copy.reader(), history.records.len());
+            copy.run(StoreJob::Erase(VOLUME, history.end(), InodeId(0)));
+            assert_eq!(disk.usage(), (3, 0), "seed {seed} leaks");
+        }
     }
 }
 
@@ -274,8 +363,8 @@ fn an_erased_copy_takes_no_space_and_can_be_imported_again_from_any_step() {
             ref other => panic!("{other:?}"),
         };
         std::iter::successors(Some(InodeId(0)), erase).take(steps).for_each(drop);
-        // The two rows are the format, and the mark that the copy is incomplete.
-        assert_eq!(disk.usage() == (2, 0), steps > 1);
+        // The three rows are the format, and twice the mark that the copy is incomplete.
+        assert_eq!(disk.usage() == (3, 0), steps > 1);
         assert!(chunks.iter().all(|chunk| takes(&mut worker, chunk)));
         history.check(&worker.reader(), history.end().0 as usize);
     }

@@ -65,7 +65,7 @@ impl Copy {
     fn check_nothing_leaks(mut self, history: &mut History, rng: &mut SmallRng) {
         history.remove_everything();
         self.digest_to(history, history.records.len(), rng);
-        assert_eq!(self.disk.usage(), (2, 0));
+        assert_eq!(self.disk.usage(), (3, 0));
     }
 }
 

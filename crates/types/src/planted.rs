@@ -40,11 +40,13 @@ pub enum Bug {
     CacheDespiteLoggers,
     /// Copies that have lost their data recover a volume without the operator (R17).
     RecoverFromLostCopies,
+    /// The rows of a damaged index block are taken never to have existed (R18).
+    ForgetLostRows,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::ConfirmBeforeReplicating,
         Self::SkipFlush,
         Self::SkipEpochCheck,
@@ -62,6 +64,7 @@ impl Bug {
         Self::SkipRevocationOnReturn,
         Self::CacheDespiteLoggers,
         Self::RecoverFromLostCopies,
+        Self::ForgetLostRows,
     ];
 }
 

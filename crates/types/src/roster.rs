@@ -95,6 +95,8 @@ pub struct Integrity {
     pub has_checkpoint: bool,
     /// Records in the journal were damaged, and the log ended at this position before that.
     pub damaged_through: Option<Position>,
+    /// The first few damaged records that ended an epoch. Only these show what the next one followed.
+    pub damaged_epoch_ends: [Option<Position>; 4],
 }
 
 impl Charter {

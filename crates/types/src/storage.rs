@@ -99,6 +99,8 @@ pub struct StoredCopy {
     pub incomplete: Option<Index>,
     /// What an import has put beside it.
     pub staged: Option<Staged>,
+    /// Whether damage to the index has cost it rows that have yet to be repaired.
+    pub has_lost_rows: bool,
 }
 
 impl StoredCopy {
@@ -118,14 +120,67 @@ pub enum Staged {
 }
 
 /// A checksum failed, or the disk did.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum Damage {
-    /// One file's contents. Importing the file again repairs it.
-    #[error("the contents of inode {1} in volume {0} are damaged")]
-    File(VolumeId, InodeId),
-    /// The store's own structure. Every copy in it is lost.
+    /// Some bytes of a file.
+    #[error("a block of volume {0} is damaged: {1:?}")]
+    Block(VolumeId, Block),
+    /// The answer depends on rows that a damaged block of the index held.
+    #[error("part of the index of volume {0} is damaged")]
+    Rows(VolumeId),
+    /// The index cannot be read. It must be rebuilt, which shows what rows have been lost.
     #[error("the shared area is damaged")]
     Store,
+}
+
+impl Damage {
+    /// The volume whose copy is damaged, unless all may be.
+    pub fn volume(self) -> Option<VolumeId> {
+        match self {
+            Self::Block(volume, _) | Self::Rows(volume) => Some(volume),
+            Self::Store => None,
+        }
+    }
+}
+
+/// A range of a file's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Block {
+    /// The file.
+    pub inode: InodeId,
+    /// The offset of the first byte.
+    pub start: u64,
+    /// The offset just beyond the last.
+    pub end: u64,
+}
+
+impl Block {
+    /// Whether the two have a byte in common.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.inode == other.inode && self.start < other.end && other.start < self.end
+    }
+}
+
+/// What a copy still needs from the others, after a [`StoreJob::Repair`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct DamageReport {
+    /// The parts of the suspected blocks that fail their checksums.
+    pub blocks: Vec<Block>,
+    /// As in [`StoredCopy`].
+    pub has_lost_rows: bool,
+    /// The first few files and directories that are affected by either.
+    pub files: Vec<InodeId>,
+    /// What to ask another copy for. Only the store understands it.
+    pub request: Bytes,
+}
+
+/// What one copy can supply of the blocks and rows that another lacks, up to about a megabyte.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Patch {
+    /// It is right only for a copy that has digested exactly this far.
+    pub snapshot: Position,
+    /// Only the store understands it. It is empty if the source has nothing that was asked for.
+    pub body: Bytes,
 }
 
 /// One read of a volume in the shared area.
@@ -179,14 +234,10 @@ pub struct Fetch {
 pub struct ExportId(pub u64);
 
 /// What a copy that is behind asks of an export.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Wanted {
     /// It has everything up to here, and wants what has changed since.
     pub since: Index,
-    /// It also wants these files whole, because its own are damaged.
-    pub damaged: Vec<InodeId>,
-    /// No sound source is left. Bytes that are damaged are to be sent as such, and not end the export.
-    pub salvages: bool,
     /// It is in no hurry, and wants pieces so small that mail does not notice waiting behind one.
     pub is_gentle: bool,
     /// Its disk is full, so it wants to know only which files have been removed. Such an export ends
@@ -201,8 +252,8 @@ pub struct Chunk {
     pub snapshot: Position,
     /// Whether the import ends with this piece.
     pub last: bool,
-    /// The files in it that are damaged, if the export is a salvage.
-    pub damaged: Vec<InodeId>,
+    /// What the source could not read. The importer inherits this damage, and then repairs it.
+    pub damaged: Vec<Damage>,
     /// Known only to the store.
     pub body: Bytes,
 }
@@ -231,6 +282,10 @@ pub enum StoreJob {
     /// Removes some files, from this inode on, of a copy that has nothing staged. It has then
     /// digested nothing, and is incomplete up to the index, which must be no less than any it held.
     Erase(VolumeId, Index, InodeId),
+    /// Applies the patch if there is one, and durably. Then checks these blocks and the copy's rows.
+    Repair(VolumeId, Vec<Block>, Option<Patch>),
+    /// Answers another copy's [`DamageReport::request`] from a snapshot.
+    ReadPatch(VolumeId, ExportId, Bytes),
     /// Reads for a call that is waiting, and so does not queue behind other jobs.
     Fetch(Fetch),
     /// Reads these ranges (inode, offset, length) into the caches. Never reported.
@@ -246,7 +301,7 @@ pub enum StoreEvent {
     Checkpointed(Vec<(VolumeId, Position)>),
     /// The next chunk of an export.
     Exported(ExportId, Chunk),
-    /// The export met damage, and has ended.
+    /// The copy or the index is unreadable, and the export has ended.
     ExportFailed(ExportId),
     /// A chunk has been staged, and the copy is now as described.
     Imported(VolumeId, StoredCopy),
@@ -257,6 +312,10 @@ pub enum StoreEvent {
     Unstaged(VolumeId, Option<Staged>),
     /// Some files have been erased. The next job should start at this inode, if any are left.
     Erased(VolumeId, Option<InodeId>),
+    /// A [`StoreJob::Repair`] has ended.
+    Inspected(VolumeId, Box<DamageReport>),
+    /// A [`StoreJob::ReadPatch`] has ended. There is no patch if the copy is unreadable.
+    PatchRead(VolumeId, ExportId, Option<Patch>),
     /// A fetch has ended.
     Fetched(Fetch, Box<Result<Reading, Damage>>),
     /// A job or the scrub met damage.

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use emberfs_harness::{Cluster, Signal, wait_for};
 use emberfs_node::health::Health;
 
-use crate::{assert_everywhere, config, deliver, mail, small_cluster, status, wait_for_log};
+use crate::{
+    JOURNAL_MB, assert_everywhere, config, deliver, mail, small_cluster, status, wait_for_log,
+};
 
 /// Where these bytes are, in the files of a directory.
 fn find(dir: &Path, bytes: &[u8]) -> Vec<(PathBuf, u64)> {
@@ -101,6 +103,7 @@ fn a_ruined_index_is_set_aside_and_the_copy_rebuilt() {
     wait_for("a digest", || find(&segments(&cluster, 2), &message).pop()).unwrap();
     cluster.stop(Signal::TERM).unwrap();
     let store = config(&cluster, 2).store_dir();
+    fs::remove_dir_all(store.join("index/spare")).unwrap();
     for path in fs::read_dir(store.join("index")).unwrap().map(|entry| entry.unwrap().path()) {
         fs::write(&path, mail(2, path.metadata().unwrap().len() as usize)).unwrap();
     }
@@ -184,4 +187,101 @@ fn three_journals_with_different_damage_repair_each_other() {
     }
     assert_everywhere(&cluster, "inbox", &messages.concat());
     cluster.wait_until_healthy().unwrap();
+}
+
+/// Makes every copy put what it has into its shared area, and out of its journal.
+fn push_out_of_journals(cluster: &Cluster, nodes: &[u32]) {
+    deliver(&cluster.mount(1).join("filler"), &mail(99, (2 * JOURNAL_MB) << 20)).unwrap();
+    for &node in nodes {
+        let copy = || status(cluster, node).engine.replication.volumes.remove(0);
+        wait_for("a checkpoint", || Some(copy()).filter(|it| it.durable == it.last.index)).unwrap();
+    }
+}
+
+fn wait_until_copies_agree(cluster: &Cluster) {
+    wait_for("fsck to pass", || cluster.emberfs(&[&"fsck", &cluster.mount(1)]).ok()).unwrap();
+}
+
+#[test]
+fn a_bad_byte_in_each_copy_of_a_mailbox_costs_no_message() {
+    let cluster = small_cluster().start().unwrap();
+    let mailbox = mail(1, 1 << 20);
+    deliver(&cluster.mount(1).join("mbox"), &mailbox).unwrap();
+    push_out_of_journals(&cluster, &[1, 2, 3]);
+    for node in cluster.nodes() {
+        spoil(&segments(&cluster, node), &mailbox[node as usize * 4096..][..200]);
+    }
+    assert!(fs::read(cluster.mount(2).join("mbox")).unwrap() == mailbox);
+    wait_until_copies_agree(&cluster);
+}
+
+#[test]
+fn a_block_that_is_lost_everywhere_fails_alone_and_is_named() {
+    let cluster = small_cluster().start().unwrap();
+    let (path, mailbox) = (cluster.mount(1).join("ann/mbox"), mail(1, 1 << 20));
+    fs::create_dir(path.parent().unwrap()).unwrap();
+    deliver(&path, &mailbox).unwrap();
+    push_out_of_journals(&cluster, &[1, 2, 3]);
+    cluster.nodes().for_each(|node| spoil(&segments(&cluster, node), &mailbox[8192..][..200]));
+
+    let (file, mut block) = (File::open(&path).unwrap(), [0; 4096]);
+    for offset in [8192, 4096, 8192, 12_288] {
+        let read = file.read_exact_at(&mut block, offset as u64).map_err(|it| it.raw_os_error());
+        assert_eq!(read, if offset == 8192 { Err(Some(libc::EIO)) } else { Ok(()) });
+        assert!(read.is_err() || block == mailbox[offset..][..4096]);
+    }
+    for command in ["fsck", "status"] {
+        let names_it = || {
+            let output = cluster.command().arg(command).arg(cluster.mount(1)).output().unwrap();
+            let said = String::from_utf8_lossy(&output.stdout);
+            (!output.status.success() && said.contains(path.to_str().unwrap())).then_some(())
+        };
+        wait_for(command, names_it).unwrap();
+    }
+    drop(file);
+    fs::remove_file(&path).unwrap();
+    cluster.wait_until_healthy().unwrap();
+}
+
+#[test]
+fn a_bad_bit_in_each_index_costs_no_message() {
+    for present in [&[1, 2, 3][..], &[1, 2]] {
+        let cluster = small_cluster().start().unwrap();
+        cluster.wait_until_healthy().unwrap();
+        if !present.contains(&3) {
+            cluster.kill(3).unwrap();
+        }
+        let message = |number: u64| (format!("message-{number}"), mail(number, 600));
+        for (name, bytes) in (0..3000).map(message) {
+            fs::write(cluster.mount(1).join(name), bytes).unwrap();
+        }
+        push_out_of_journals(&cluster, present);
+        cluster.kill_together(present).unwrap();
+        for &node in present {
+            let index = config(&cluster, node).store_dir().join("index");
+            // Leaves the repair to the peers.
+            fs::remove_dir_all(index.join("spare")).unwrap();
+            let name = format!("message-{}", 700 * node);
+            let places = find(&index, name.as_bytes());
+            assert!(!places.is_empty());
+            for (path, offset) in places {
+                File::options().write(true).open(path).unwrap().write_all_at(b"M", offset).unwrap();
+            }
+        }
+        cluster.nodes().for_each(|node| cluster.start(node).unwrap());
+        wait_until_copies_agree(&cluster);
+        for (name, bytes) in (0..3000).map(message) {
+            assert!(fs::read(cluster.mount(3).join(name)).unwrap() == bytes);
+        }
+        for &node in present {
+            wait_for_log(&cluster, node, "the index is rebuilt");
+            assert!(
+                !config(&cluster, node)
+                    .store_dir()
+                    .with_extension("damaged-1")
+                    .join("segments")
+                    .exists()
+            );
+        }
+    }
 }

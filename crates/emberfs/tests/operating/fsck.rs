@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use emberfs_harness::{Cluster, wait_for};
@@ -65,7 +65,7 @@ fn a_damaged_file_is_named_and_repaired() {
         Some(outcome(&mut fsck(&cluster, 2))).filter(|(code, _)| *code == 1)
     };
     let (_, report) = wait_for("fsck to find the damage", spoil_and_check).unwrap();
-    let named = format!("Node 3 has damaged files: 1 (inode {})", inbox.metadata().unwrap().ino());
+    let named = format!("Node 3 has damaged blocks: 1, in {}/inbox (", cluster.mount(2).display());
     assert!(report.contains(&named) && !report.contains("differ in"), "{report}");
     wait_for("the repair", || (outcome(&mut fsck(&cluster, 2)).0 == 0).then_some(())).unwrap();
 }

@@ -94,8 +94,7 @@ impl Primary {
             };
             let full_since = self.full_since.filter(|_| job.ask.op.mutates());
             let since = full_since.map_or(job.arrived, |since| since.min(job.arrived));
-            let may_fail = !is_leased && !self.may_be_noted_as_heir(&job);
-            if may_fail && env.shared.now - since >= PARKED_MAX {
+            if self.may_fail(&job) && env.shared.now - since >= PARKED_MAX {
                 let file = FileId { volume: self.volume, inode: job.ask.inode };
                 let errno = EioCause::Blocked.report(file, job.ask.caller.process.pid);
                 self.conclude(&job, Outcome::plain(Err(errno), Index(0)), env);
@@ -145,6 +144,11 @@ impl Primary {
         None
     }
 
+    /// Whether a job that cannot be done may be answered with an error.
+    fn may_fail(&self, job: &Job) -> bool {
+        job.ask.once != Once::Leased && !self.may_be_noted_as_heir(job)
+    }
+
     /// Gives the job back if it must wait.
     fn execute<J: Journal, S: SharedArea>(
         &mut self,
@@ -180,6 +184,14 @@ impl Primary {
                 None
             }
             Ok(None) => Some(job),
+            Err(Miss::Damaged(damage))
+                if env.replicator.is_unrepairable(damage) && self.may_fail(&job) =>
+            {
+                let file = FileId { volume: self.volume, inode: ask.inode };
+                let errno = EioCause::Damaged.report(file, ask.caller.process.pid);
+                self.conclude(&job, Outcome::plain(Err(errno), Index(0)), env);
+                None
+            }
             Err(miss) => {
                 self.handle_miss(miss, env);
                 Some(job)

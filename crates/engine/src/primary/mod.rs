@@ -328,7 +328,7 @@ impl Primary {
         found: Result<Reading, Damage>,
         env: &mut Env<'_, J, S>,
     ) {
-        self.fs.end_fetch(query, found.map_err(|damage| env.report(damage)).ok());
+        self.fs.end_fetch(query, found.inspect_err(|&damage| env.report(damage)));
     }
 
     pub fn tick<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {

@@ -98,7 +98,7 @@ impl Primary {
     pub fn end_fetch(&mut self, at: usize) {
         self.read_for_fetch(at);
         let (query, found) = self.fetches.remove(at);
-        self.volume.end_fetch(&query, found);
+        self.volume.end_fetch(&query, Ok(found.unwrap()));
     }
 
     /// Plans a call and carries it out.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use emberfs_fs::Miss;
-use emberfs_types::{Damage, Edit, Index, InodeId, Kind, Op, Reply};
+use emberfs_types::{Block, Damage, Edit, Index, InodeId, Kind, Op, Reply};
 
 use crate::fixture::*;
 
@@ -89,7 +89,7 @@ fn damage_is_reported_and_never_read_as_a_hole() {
     assert!(primary.disk.damage_file(VOLUME, file));
     assert_eq!(
         primary.try_plan(&process(1), file, &read(0, 9)),
-        Err(Damage::File(VOLUME, file).into())
+        Err(Damage::Block(VOLUME, Block { inode: file, start: 0, end: 8 }).into())
     );
     assert!(primary.try_plan(&process(1), file, &Op::GetAttr).is_ok());
 }

@@ -183,7 +183,8 @@ impl Node {
     }
 
     fn start(&self) -> Result<()> {
-        let runtime_dir = self.layout.load_config(self.id)?.runtime_dir();
+        let config = self.layout.load_config(self.id)?;
+        let runtime_dir = config.runtime_dir();
         let log = || self.layout.log_tail(self.id);
         match admin::ask_at(&runtime_dir, &Request::Start) {
             Ok(_) => {}
@@ -200,6 +201,7 @@ impl Node {
         let outcome = || match self.daemon() {
             Ok(daemon) if daemon.is_frozen() => Some(true),
             Ok(_) => admin::ask_at(&runtime_dir, &Request::Status).ok().map(|_| true),
+            Err(_) if config.awaits_index_rebuild() => None,
             Err(_) => Some(false),
         };
         ensure!(

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use emberfs_types::{
-    Chunk, Damage, ExportId, Index, InodeId, Journal, JournalCopy, JournalEntry, JournalFull,
-    JournalMark, Position, Record, Staged, StoreEvent, StoreJob, StoredCopy, VolumeId, Wanted,
+    Block, Chunk, Damage, DamageReport, ExportId, Index, InodeId, Journal, JournalCopy,
+    JournalEntry, JournalFull, JournalMark, Patch, Position, Record, Staged, StoreEvent, StoreJob,
+    StoredCopy, VolumeId, Wanted,
 };
 
 const OVERHEAD: usize = 64;
@@ -129,15 +130,42 @@ pub struct Contents {
     parcels: VecDeque<Parcel>,
 }
 
-/// The prints that follow so many, and the files that are sent whole.
-type Parcel = (usize, Vec<Print>, Vec<InodeId>);
+/// The prints that follow so many.
+type Parcel = (usize, Vec<Print>);
+
+/// Every file is one block.
+pub fn block(inode: InodeId) -> Block {
+    Block { inode, start: 0, end: 1 }
+}
 
 impl Contents {
-    fn unpack(&mut self, (start, prints, repairs): Parcel) {
+    fn unpack(&mut self, (start, prints): Parcel) {
         assert!(start <= self.prints.len(), "a piece was skipped");
         self.prints.truncate(start);
         self.prints.extend(prints);
-        self.damaged.retain(|file| !repairs.contains(file));
+    }
+
+    fn repair(&mut self, suspects: &[Block], patch: Option<Patch>) -> DamageReport {
+        if let Some(patch) = patch {
+            assert_eq!(patch.snapshot, self.stored.digested, "a patch of another position");
+            let files: Vec<InodeId> = postcard::from_bytes(&patch.body).unwrap();
+            self.damaged.retain(|file| !files.contains(file));
+        }
+        let files = suspects.iter().map(|block| block.inode);
+        let files: Vec<_> = files.filter(|file| self.damaged.contains(file)).collect();
+        let (blocks, request) = (
+            files.iter().copied().map(block).collect(),
+            postcard::to_stdvec(&files).unwrap().into(),
+        );
+        DamageReport { blocks, has_lost_rows: false, files, request }
+    }
+
+    fn read_patch(&self, request: &[u8]) -> Patch {
+        assert!(self.stored.is_readable(), "reading a patch from an unreadable copy");
+        let mut files: Vec<InodeId> = postcard::from_bytes(request).unwrap();
+        files.retain(|file| !self.damaged.contains(file));
+        let body = if files.is_empty() { Vec::new() } else { postcard::to_stdvec(&files).unwrap() };
+        Patch { snapshot: self.stored.digested, body: body.into() }
     }
 
     fn unstage(&mut self) -> Option<Staged> {
@@ -208,7 +236,19 @@ impl FakeStore {
                 self.exports.insert(id, (volume, snapshot, wanted));
                 Vec::new()
             }
-            StoreJob::Export(_) if self.are_exports_hung => Vec::new(),
+            StoreJob::Export(_) | StoreJob::ReadPatch(..) if self.are_exports_hung => Vec::new(),
+            StoreJob::ReadPatch(volume, id, request) => {
+                let patch = self.now.entry(volume).or_default().read_patch(&request);
+                vec![StoreEvent::PatchRead(volume, id, Some(patch))]
+            }
+            StoreJob::Repair(volume, suspects, patch) => {
+                let is_patched = patch.is_some();
+                let report = self.now.entry(volume).or_default().repair(&suspects, patch);
+                if is_patched {
+                    self.durable = self.now.clone();
+                }
+                vec![StoreEvent::Inspected(volume, report.into())]
+            }
             StoreJob::Export(id) => self.export(id),
             StoreJob::EndExport(id) => {
                 self.exports.remove(&id);
@@ -240,18 +280,11 @@ impl FakeStore {
         let start = wanted.since.0 as usize;
         let end = snapshot.prints.len().min(start + RECORDS_PER_CHUNK);
         let last = end == snapshot.prints.len();
-        let repairs = if last { wanted.damaged.clone() } else { Vec::new() };
-        let is_read = |file: &&InodeId| {
-            (start + 1..=end).contains(&(file.0 as usize)) || repairs.contains(file)
-        };
-        let damaged: Vec<_> = snapshot.damaged.iter().filter(is_read).copied().collect();
-        if let Some(&file) = damaged.first().filter(|_| !wanted.salvages) {
-            let damage = Damage::File(*volume, file);
-            return vec![StoreEvent::Damaged(damage), StoreEvent::ExportFailed(id)];
-        }
+        let sent =
+            snapshot.damaged.iter().filter(|file| (start + 1..=end).contains(&(file.0 as usize)));
+        let damaged = sent.map(|&file| Damage::Block(*volume, block(file))).collect();
         wanted.since = Index(end as u64);
-        let mut body =
-            postcard::to_stdvec(&(start, &snapshot.prints[start..end], repairs)).unwrap();
+        let mut body = postcard::to_stdvec(&(start, &snapshot.prints[start..end])).unwrap();
         body.resize(body.len() + self.padding, 0);
         let chunk = Chunk { snapshot: snapshot.stored.digested, last, damaged, body: body.into() };
         vec![StoreEvent::Exported(id, chunk)]
@@ -266,11 +299,14 @@ impl FakeStore {
         let part = Some(Staged::Part(chunk.snapshot.index));
         assert_eq!(copy.stored.staged, part.filter(|_| !is_first), "two imports are mixed");
         copy.parcels.push_back(parcel);
-        copy.damaged.extend(&chunk.damaged);
+        for damage in &chunk.damaged {
+            let Damage::Block(_, block) = damage else { unreachable!("only blocks are damaged") };
+            copy.damaged.insert(block.inode);
+        }
         copy.stored.staged = part;
         if chunk.last {
             let staged = Some(Staged::Whole);
-            copy.stored = StoredCopy { digested: chunk.snapshot, incomplete: None, staged };
+            copy.stored = StoredCopy { digested: chunk.snapshot, staged, ..StoredCopy::default() };
         }
         let event = StoreEvent::Imported(volume, copy.stored);
         if chunk.last {

@@ -15,7 +15,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use emberfs_rocks::{Config, OpenError, Reader, Service};
-use emberfs_types::{ExportId, StoreEvent, StoreJob, StoredCopy, VolumeId, Wanted};
+use emberfs_types::{Block, ExportId, StoreEvent, StoreJob, StoredCopy, VolumeId, Wanted};
 use support::{History, VOLUME};
 
 pub const MIB: usize = 1 << 20;
@@ -89,6 +89,25 @@ impl Store {
                 self.submitted = chunk.snapshot.index.0 as usize;
                 return source.service.submit(StoreJob::EndExport(id));
             }
+        }
+    }
+
+    /// Repairs these blocks and all lost rows. Returns the size of the patches that it took.
+    pub fn repair_from(&mut self, source: &mut Self, blocks: &[Block]) -> usize {
+        let (mut patch, mut bytes) = (None, 0);
+        loop {
+            self.service.submit(StoreJob::Repair(VOLUME, blocks.to_vec(), patch));
+            let event = self.wait(|event| matches!(event, StoreEvent::Inspected(..)));
+            let StoreEvent::Inspected(_, report) = event else { unreachable!() };
+            if report.blocks.is_empty() && !report.has_lost_rows {
+                return bytes;
+            }
+            source.service.submit(StoreJob::ReadPatch(VOLUME, ExportId(1), report.request));
+            let event = source.wait(|event| matches!(event, StoreEvent::PatchRead(..)));
+            let StoreEvent::PatchRead(.., Some(read)) = event else { panic!("{event:?}") };
+            assert!(!read.body.is_empty());
+            bytes += read.body.len();
+            patch = Some(read);
         }
     }
 

@@ -1,6 +1,8 @@
 //! Catching up, and repairing damage.
 
-use emberfs_types::{Epoch, InodeId, LEASE_TERM, NodeId, StoreJob, StoredCopy};
+use emberfs_types::{
+    Epoch, Event, InodeId, LEASE_TERM, NodeId, SpaceLevel, StoreEvent, StoreJob, StoredCopy,
+};
 
 use super::{
     V, expect_identical_copies, expect_primary, longest_stall, running, running_with, status,
@@ -72,16 +74,21 @@ fn a_file_damaged_everywhere_does_not_stop_the_rest() {
     }
     assert!(longest_stall(&mut world, ms(20_000)) < ms(50));
     assert_eq!(world.map[&V].epoch, Epoch(1));
+    assert_eq!(status(&world, A).unrepairable, Some(vec![InodeId(1)]));
 }
 
 #[test]
 fn a_copy_that_cannot_be_read_passes_on_the_records_that_only_it_has() {
     let mut world = running_with(Setup { log_bytes: 1 << 20, ..Setup::default() });
+    world.isolate(B);
+    world.run(ms(60_000));
+    world.cuts.clear();
+    // B has all of its import, and follows the stream again, while it puts the import in place.
+    world.run_until(ms(5000), |world| status(world, B).last == status(world, A).last).unwrap();
     world.isolate(C);
-    world.run(ms(100));
-    world.damage(B, V, InodeId(1));
-    world.run_until(ms(3000), |world| status(world, B).incomplete).unwrap();
-    // B's shared area hangs before it has put the repair in place.
+    world.run(ms(20));
+    assert!(status(&world, B).incomplete);
+    // B's shared area hangs before it has put the import in place.
     world.node(B).job_time = ms(8000);
     world.crash(A);
     world.cuts.clear();
@@ -110,11 +117,11 @@ fn a_repair_leaves_a_source_for_a_copy_that_is_catching_up_when_the_primary_is_l
         world.node(C).job_time = ms(300);
         world.start(C);
         world.run_until(ms(3000), |world| has_staged(world, C)).unwrap();
-        // B digests slowly, so that its repair takes many pieces.
+        // B digests slowly, so that its repair is still under way.
         world.node(B).job_time = ms(400);
         world.run(ms(800));
         world.damage(B, V, InodeId(world.oracles[&V].stream.len() as u64 / 2));
-        world.run_until(ms(1500), |world| has_staged(world, B));
+        world.run(ms(500));
         assert!(has_staged(&mut world, C));
 
         world.crash(A);
@@ -145,14 +152,14 @@ fn a_copy_that_finds_its_primary_again_does_not_wait_for_a_source_that_has_just_
 }
 
 #[test]
-fn two_copies_that_are_importing_outlive_the_third_at_any_moment() {
+fn two_copies_that_are_being_repaired_outlive_the_third_at_any_moment() {
     let moments = || (0..3000).step_by(150);
     let cases = [(1 << 20, false), (0, true)].into_iter();
     for ((padding, is_power_cut), moment) in cases.flat_map(|it| moments().map(move |at| (it, at)))
     {
         let mut world = running();
         world.node(A).disk.store.padding = padding;
-        // They digest slowly, so that a repair takes many pieces.
+        // They digest slowly, so that a repair takes long.
         (world.node(B).job_time, world.node(C).job_time) = (ms(300), ms(300));
         world.run(ms(600));
         world.damage(B, V, InodeId(1));
@@ -201,20 +208,17 @@ fn an_incomplete_copy_does_not_count_toward_a_commit() {
 }
 
 #[test]
-fn a_large_repair_waits_for_room() {
+fn a_repair_waits_for_room() {
     let mut world = running();
-    world.node(B).job_time = ms(100);
-    for node in [A, C] {
-        world.node(node).disk.store.padding = 1 << 20;
-    }
-    world.set_space_low(B, true);
+    world.write_interval = None;
+    let full = Event::Store(StoreEvent::Space(SpaceLevel::Full));
+    world.act(B, |core, now| core.handle_event(now, full));
     world.run(ms(600));
     world.damage(B, V, InodeId(1));
     world.run(ms(500));
-    assert!(status(&world, B).bytes_imported > 0 && status(&world, B).damaged_files == 1);
+    assert_eq!(status(&world, B).damaged_files, 1);
     assert!(stored(&mut world, B).is_readable());
     world.set_space_low(B, false);
-    world.node(B).job_time = ms(2);
     world.run(ms(5000));
     expect_identical_copies(&mut world);
 }
@@ -230,9 +234,9 @@ fn a_file_with_no_sound_copy_left_does_not_keep_the_rest_from_being_copied() {
     world.damage(A, V, file);
     world.cuts.clear();
 
-    // B might yet come back with it.
+    // The volume does not wait for B, which could still repair the file if it came back with it.
     world.run(ms(10_000));
-    assert!(status(&world, C).last.index.0 < file.0);
+    assert!(longest_stall(&mut world, ms(1000)) < ms(50));
     world.start(B);
     world.run(ms(5000));
     assert!(longest_stall(&mut world, ms(5000)) < ms(50));
@@ -262,4 +266,18 @@ fn an_import_goes_on_as_soon_as_its_pieces_get_through_again() {
     let before = status(&world, C).bytes_imported;
     world.choked.clear();
     world.run_until(ms(150), |world| status(world, C).bytes_imported > before).unwrap();
+}
+
+#[test]
+fn a_copy_that_was_away_repairs_what_both_others_have_lost() {
+    let mut world = running();
+    world.crash(C);
+    for node in [A, B] {
+        world.damage(node, V, InodeId(1));
+    }
+    world.run(ms(10_000));
+    assert!(status(&world, A).unrepairable.is_some());
+    world.start(C);
+    world.run(ms(10_000));
+    expect_identical_copies(&mut world);
 }

@@ -402,7 +402,9 @@ impl World {
         let copies = self.node(id).disk.store.now.iter();
         let found = copies.flat_map(|(&v, copy)| copy.damaged.iter().map(move |&file| (v, file)));
         for (volume, file) in found.collect::<Vec<_>>() {
-            self.act(id, |core, now| core.handle_damage(now, Damage::File(volume, file)));
+            self.act(id, |core, now| {
+                core.handle_damage(now, Damage::Block(volume, crate::disk::block(file)));
+            });
         }
     }
 

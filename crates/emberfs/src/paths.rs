@@ -1,0 +1,64 @@
+//! Finds the paths of files by their inode numbers, to tell an operator which files are damaged.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::DirEntryExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use emberfs_types::{FileId, InodeId, Placement};
+
+/// The paths that have been found for some inodes of one volume.
+#[derive(Default)]
+pub struct Paths(BTreeMap<InodeId, PathBuf>);
+
+impl Paths {
+    /// Lists the volume's directories, as the calling user, until every inode is found or `limit` is up.
+    pub fn find(
+        mount: &Path,
+        placement: &Placement,
+        inodes: BTreeSet<InodeId>,
+        limit: Duration,
+    ) -> Self {
+        let (top, volume) = (mount.join(&placement.path[1..]), placement.volume);
+        let (found, paths) = mpsc::channel();
+        // On a thread of its own, since a mount that is in trouble may keep it waiting.
+        thread::spawn(move || {
+            let (mut wanted, mut dirs) = (inodes, Vec::new());
+            if wanted.remove(&InodeId::ROOT) {
+                drop(found.send((InodeId::ROOT, top.clone())));
+            }
+            dirs.push(top);
+            while let Some(dir) = dirs.pop().filter(|_| !wanted.is_empty()) {
+                for entry in fs::read_dir(dir).into_iter().flatten().map_while(Result::ok) {
+                    let file = FileId::from_number(entry.ino());
+                    if file.volume != volume {
+                        continue;
+                    }
+                    if wanted.remove(&file.inode) {
+                        drop(found.send((file.inode, entry.path())));
+                    }
+                    dirs.extend(
+                        entry.file_type().is_ok_and(|it| it.is_dir()).then(|| entry.path()),
+                    );
+                }
+            }
+        });
+        let began = Instant::now();
+        Self(
+            std::iter::from_fn(|| paths.recv_timeout(limit.saturating_sub(began.elapsed())).ok())
+                .collect(),
+        )
+    }
+
+    /// A file's path, or else the number that `find -inum` knows it by.
+    pub fn name(&self, file: FileId) -> String {
+        // Any user can choose a name, so control characters must not reach the operator's terminal.
+        let path = self
+            .0
+            .get(&file.inode)
+            .map(|path| path.to_string_lossy().replace(char::is_control, "?"));
+        path.unwrap_or_else(|| format!("inode {}", file.number()))
+    }
+}

@@ -1,0 +1,253 @@
+//! Repairs damaged blocks and lost rows from whichever copy has them, in any role (R18).
+//!
+//! 1. The shared area checks what is suspected, and says what it needs.
+//! 2. This copy pauses digestion, and asks another that has digested at least as far.
+//! 3. It digests exactly as far as that copy had, and applies the patch.
+//!
+//! A source sends only the parts that it has sound, so damaged copies can repair each other. The
+//! most advanced can always answer, so two that ask each other do not deadlock. What no reachable
+//! copy has is *unrepairable*: calls that need it fail at once, and it is asked for again later.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use emberfs_types::{
+    Block, Damage, DamageReport, ExportId, Index, Instant, NodeId, Patch, StoreJob, VolumeId,
+};
+
+use crate::context::Cx;
+use crate::copy::VolumeCopy;
+use crate::message::{PatchRequest, Topic, TransferId};
+use crate::pacing::FILL_EASY;
+
+/// More damaged blocks than this are forgotten, and found again by the next read or scrub.
+const BLOCKS_MAX: usize = 1024;
+
+/// How long digestion is paused for one patch. The limit doubles with each failed round.
+const ATTEMPT_MIN: Duration = Duration::from_millis(500);
+const ATTEMPT_MAX: Duration = Duration::from_secs(2);
+
+/// The wait after a round in which no copy helped. It doubles likewise.
+const RETRY_MIN: Duration = Duration::from_millis(50);
+const RETRY_MAX: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(crate) struct Repairs {
+    blocks: BTreeSet<Block>,
+    has_lost_rows: bool,
+    phase: Phase,
+    /// The copies that have not helped in this round, and whether each said that it could not.
+    unhelpful: BTreeMap<NodeId, bool>,
+    failed_rounds: u32,
+    retry_at: Instant,
+    /// What the last round found on no reachable copy.
+    unrepairable: Option<DamageReport>,
+    /// The latest request of each other copy, and the job that answers it, once begun.
+    requests: BTreeMap<NodeId, (PatchRequest, Option<ExportId>)>,
+}
+
+#[derive(Default)]
+enum Phase {
+    #[default]
+    Idle,
+    /// The shared area is checking these blocks.
+    Inspecting(Vec<Block>),
+    Fetching(Attempt),
+}
+
+struct Attempt {
+    source: NodeId,
+    transfer: TransferId,
+    deadline: Instant,
+    patch: Option<Patch>,
+}
+
+impl Repairs {
+    pub fn new(has_lost_rows: bool) -> Self {
+        Self { has_lost_rows, ..Self::default() }
+    }
+
+    pub fn note(&mut self, damage: Damage) {
+        let is_news = match damage {
+            Damage::Block(_, block) => {
+                let covers = |it: &Block| {
+                    it.overlaps(&block) && it.start <= block.start && block.end <= it.end
+                };
+                let is_wanted = self.blocks.len() < BLOCKS_MAX && !self.is_unrepairable(damage);
+                is_wanted && !self.blocks.iter().any(covers) && self.blocks.insert(block)
+            }
+            Damage::Rows(_) => !std::mem::replace(&mut self.has_lost_rows, true),
+            Damage::Store => false,
+        };
+        if is_news {
+            self.retry_at = Instant(0);
+            self.unhelpful.clear();
+        }
+    }
+
+    pub fn is_needed(&self) -> bool {
+        self.has_lost_rows || !self.blocks.is_empty()
+    }
+
+    pub fn is_inspecting(&self) -> bool {
+        matches!(self.phase, Phase::Inspecting(_))
+    }
+
+    pub fn has_lost_rows(&self) -> bool {
+        self.has_lost_rows
+    }
+
+    pub fn damaged_files(&self) -> usize {
+        self.blocks.iter().map(|block| block.inode).collect::<BTreeSet<_>>().len()
+    }
+
+    pub fn unrepairable(&self) -> Option<&DamageReport> {
+        self.unrepairable.as_ref()
+    }
+
+    pub fn is_unrepairable(&self, damage: Damage) -> bool {
+        self.unrepairable.as_ref().is_some_and(|report| match damage {
+            Damage::Block(_, block) => report.blocks.iter().any(|it| it.overlaps(&block)),
+            Damage::Rows(_) => report.has_lost_rows,
+            Damage::Store => false,
+        })
+    }
+
+    /// How far this copy may digest while it waits for a patch. It has been offered up to `offered`.
+    pub fn digest_limit(&self, offered: Index) -> Option<Index> {
+        let Phase::Fetching(attempt) = &self.phase else { return None };
+        Some(attempt.patch.as_ref().map_or(offered, |patch| patch.snapshot.index))
+    }
+
+    pub fn handle_request(&mut self, from: NodeId, request: PatchRequest) {
+        self.requests.insert(from, (request, None));
+    }
+
+    pub fn handle_patch(&mut self, from: NodeId, transfer: TransferId, patch: Patch) {
+        let Phase::Fetching(attempt) = &mut self.phase else { return };
+        if (attempt.source, attempt.transfer) != (from, transfer) {
+            return;
+        }
+        if patch.body.is_empty() {
+            self.unhelpful.insert(from, true);
+            self.phase = Phase::Idle;
+        } else {
+            attempt.patch = Some(patch);
+        }
+    }
+
+    fn inspect(&mut self, cx: &mut Cx<'_>, volume: VolumeId, patch: Option<Patch>) {
+        let suspects: Vec<_> = self.blocks.iter().copied().collect();
+        cx.store(StoreJob::Repair(volume, suspects.clone(), patch));
+        self.phase = Phase::Inspecting(suspects);
+    }
+
+    fn backoff(&self, least: Duration, most: Duration) -> Duration {
+        (least * (1 << self.failed_rounds.min(16))).min(most)
+    }
+}
+
+impl VolumeCopy {
+    /// Takes this copy's repair a step further. Returns when there is next something to do.
+    pub fn repair(&mut self, cx: &mut Cx<'_>) -> Instant {
+        let can_repair = self.can_repair(cx);
+        let repairs = &mut self.repairs;
+        let is_needed = repairs.is_needed();
+        let attempt = match &mut repairs.phase {
+            Phase::Idle if !is_needed => return Instant::NEVER,
+            Phase::Idle if cx.now < repairs.retry_at => return repairs.retry_at,
+            Phase::Idle if !can_repair => return cx.now + RETRY_MAX,
+            Phase::Idle => {
+                repairs.inspect(cx, self.volume, None);
+                return Instant::NEVER;
+            }
+            Phase::Inspecting(_) => return Instant::NEVER,
+            Phase::Fetching(attempt) => attempt,
+        };
+        // The journal must not fill with the records that the pause keeps from being digested.
+        let is_in_the_way = cx.journal.fill() >= FILL_EASY
+            && self.log.weight(self.area.offered, self.committed) > cx.config.log_bytes as u64 / 4;
+        let offered = self.log.position_at(self.area.offered);
+        if let Some(patch) = attempt.patch.take_if(|it| can_repair && Some(it.snapshot) == offered)
+        {
+            repairs.unhelpful.clear();
+            (repairs.failed_rounds, repairs.unrepairable) = (0, None);
+            repairs.inspect(cx, self.volume, Some(patch));
+        } else if cx.now < attempt.deadline
+            && can_repair
+            && (attempt.patch.is_some() || !is_in_the_way)
+        {
+            return attempt.deadline;
+        } else {
+            repairs.unhelpful.insert(attempt.source, false);
+            repairs.phase = Phase::Idle;
+        }
+        cx.now
+    }
+
+    /// Whether the shared area holds exactly what is committed up to some position, and goes on doing so.
+    fn is_area_settled(&self) -> bool {
+        self.has_read_map
+            && self.area.is_readable()
+            && !self.is_ahead_of_commit()
+            && !self.is_stranded()
+    }
+
+    fn can_repair(&self, cx: &Cx<'_>) -> bool {
+        self.is_area_settled()
+            && !self.must_import()
+            && !self.imports.is_active()
+            && !self.has_left(cx)
+    }
+
+    pub fn handle_inspected(&mut self, cx: &mut Cx<'_>, report: DamageReport) {
+        let can_fetch = self.can_repair(cx) && cx.disk.full_since().is_none();
+        let sources: Vec<_> =
+            self.others(cx.config.node).filter(|&node| cx.is_live(node)).collect();
+        let repairs = &mut self.repairs;
+        let Phase::Inspecting(suspects) = &repairs.phase else { return };
+        repairs.blocks.retain(|block| suspects.binary_search(block).is_err());
+        repairs.blocks.extend(report.blocks.iter().take(BLOCKS_MAX));
+        (repairs.has_lost_rows, repairs.phase) = (report.has_lost_rows, Phase::Idle);
+        if report.blocks.is_empty() && !report.has_lost_rows {
+            (repairs.failed_rounds, repairs.unrepairable) = (0, None);
+            return repairs.unhelpful.clear();
+        }
+        let source =
+            sources.into_iter().find(|node| can_fetch && !repairs.unhelpful.contains_key(node));
+        let Some(source) = source else {
+            let answers = std::mem::take(&mut repairs.unhelpful);
+            let is_nowhere =
+                !answers.is_empty() && answers.values().all(|&has_refused| has_refused);
+            repairs.unrepairable = is_nowhere.then_some(report);
+            repairs.retry_at = cx.now + repairs.backoff(RETRY_MIN, RETRY_MAX);
+            repairs.failed_rounds += u32::from(!answers.is_empty());
+            return;
+        };
+        let (transfer, at_least) = (TransferId(cx.serial()), self.area.offered);
+        let deadline = cx.now + repairs.backoff(ATTEMPT_MIN, ATTEMPT_MAX);
+        repairs.phase = Phase::Fetching(Attempt { source, transfer, deadline, patch: None });
+        let request = PatchRequest { transfer, at_least, wanted: report.request };
+        cx.send(source, self.volume, Topic::PatchRequest(request));
+    }
+
+    /// Has patches read for the other copies, once this one has digested as far as they have.
+    pub fn serve_repairs(&mut self, cx: &mut Cx<'_>) {
+        if self.repairs.requests.is_empty() || !self.is_area_settled() {
+            return;
+        }
+        for (request, job) in self.repairs.requests.values_mut() {
+            if job.is_none() && request.at_least <= self.area.offered {
+                let id = *job.insert(ExportId(cx.serial()));
+                cx.store(StoreJob::ReadPatch(self.volume, id, request.wanted.clone()));
+            }
+        }
+    }
+
+    pub fn handle_patch_read(&mut self, cx: &mut Cx<'_>, id: ExportId, patch: Option<Patch>) {
+        let answered = self.repairs.requests.extract_if(.., |_, (_, job)| *job == Some(id)).next();
+        if let Some(((node, (request, _)), patch)) = answered.zip(patch) {
+            cx.send(node, self.volume, Topic::Patch(request.transfer, patch));
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Keeps a second copy of the end of each table of the index, and so of all of a small table.
+//!
+//! Other copies can repair a damaged block only as a range of keys. For two kinds of block that range
+//! is nearly all the keys of the node: those at the end of a table, which say where its rows are, and
+//! those of a small table, whose few rows lie far apart. A table never changes, so these are copied.
+//!
+//! ```text
+//! ┌──────────────┬────────────┬────────────────────────────────┐
+//! │ checksum u32 │ offset u64 │ the table from that offset on  │
+//! └──────────────┴────────────┴────────────────────────────────┘
+//! ```
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use rocksdb::DB;
+
+const SPARES: &str = "spare";
+
+/// A copy holds one part in so many of its table, which covers the filters.
+const SHARE: usize = 12;
+
+/// Copies at least `bytes_min` of each table that is new, and deletes the copies of those that have gone. The copies are
+/// not flushed: one that a crash has spoiled fails its checksum.
+pub fn refresh(index: &DB, bytes_min: usize) -> io::Result<()> {
+    let spares = index.path().join(SPARES);
+    fs::create_dir_all(&spares)?;
+    let tables = index.live_files().map_err(io::Error::other)?;
+    let mut missing: BTreeMap<_, _> =
+        tables.iter().map(|table| (table.name.trim_start_matches('/'), table.size)).collect();
+    for spare in fs::read_dir(&spares)? {
+        let spare = spare?;
+        if spare.file_name().to_str().and_then(|name| missing.remove(name)).is_none() {
+            fs::remove_file(spare.path())?;
+        }
+    }
+    for (name, size) in missing {
+        let len = (size / SHARE).max(bytes_min).min(size);
+        let (offset, mut spare) = ((size - len) as u64, vec![0; 12 + len]);
+        File::open(index.path().join(name))?.read_exact_at(&mut spare[12..], offset)?;
+        spare[4..12].copy_from_slice(&offset.to_le_bytes());
+        let checksum = crc_fast::crc32_iscsi(&spare[4..]);
+        spare[..4].copy_from_slice(&checksum.to_le_bytes());
+        let path = spares.join(name);
+        fs::write(&path, spare).inspect_err(|_| drop(fs::remove_file(&path)))?;
+    }
+    Ok(())
+}
+
+/// Writes each sound copy over its table, if they differ. The index must be closed.
+pub fn restore(index: &Path) -> io::Result<()> {
+    for spare in fs::read_dir(index.join(SPARES)).into_iter().flatten() {
+        let spare = spare?;
+        let contents = fs::read(spare.path()).unwrap_or_default();
+        let Some((offset, bytes)) = parse(&contents) else { continue };
+        let path = index.join(spare.file_name());
+        let table =
+            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let mut found = vec![0; bytes.len()];
+        if table.read_exact_at(&mut found, offset).is_err() || found != bytes {
+            table.write_all_at(bytes, offset)?;
+        }
+    }
+    Ok(())
+}
+
+fn parse(spare: &[u8]) -> Option<(u64, &[u8])> {
+    let (checksum, rest) = spare.split_first_chunk()?;
+    let (offset, bytes) = rest.split_first_chunk()?;
+    (u32::from_le_bytes(*checksum) == crc_fast::crc32_iscsi(rest))
+        .then(|| (u64::from_le_bytes(*offset), bytes))
+}

@@ -1,0 +1,258 @@
+//! Remembers which rows a damaged index block has cost, so that none is taken for absent (R18).
+//!
+//! The rows themselves are unknown, so each copy keeps the ranges of keys that they lay in. A row
+//! that is found within such a range was written after the loss, and is valid. But finding no row
+//! there proves nothing, and is an error until another copy has supplied the range.
+//!
+//! An extent is keyed by its end. So among extents a range of keys stands for a range of *bytes*,
+//! from one offset of one file to one offset of another.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, RwLock};
+
+use emberfs_types::planted::{Bug, is_planted};
+use emberfs_types::{Damage, Staged, StoredCopy, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::extent::Extent;
+use crate::key::{self, Key};
+use crate::stage::Parcel;
+use crate::{Address, Batch, FORMAT, Fault, Medium, Owner, Rows, View};
+
+/// Ranges of keys, in order and disjoint. Each lies within one table of one volume.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRanges(Vec<Range<Key>>);
+
+impl KeyRanges {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Range<Key>> {
+        self.0.iter()
+    }
+
+    /// The parts that lie within `keys`.
+    pub fn within<'a>(&'a self, keys: &'a Range<Key>) -> impl Iterator<Item = Range<Key>> + 'a {
+        let first = self.0.partition_point(|range| range.end <= keys.start);
+        self.0[first..].iter().map_while(|range| intersection(range, keys))
+    }
+
+    pub fn insert(&mut self, keys: Range<Key>) {
+        if !keys.is_empty() {
+            self.remove(&keys);
+            self.0.insert(self.0.partition_point(|range| range.start < keys.start), keys);
+        }
+    }
+
+    pub fn remove(&mut self, keys: &Range<Key>) {
+        let outside = |range: Range<Key>| {
+            let before = range.start.clone()..range.end.clone().min(keys.start.clone());
+            [before, range.start.max(keys.end.clone())..range.end]
+        };
+        self.0 = self.0.drain(..).flat_map(outside).filter(|range| !range.is_empty()).collect();
+    }
+}
+
+impl Extend<Range<Key>> for KeyRanges {
+    fn extend<I: IntoIterator<Item = Range<Key>>>(&mut self, ranges: I) {
+        ranges.into_iter().for_each(|keys| self.insert(keys));
+    }
+}
+
+fn intersection(a: &Range<Key>, b: &Range<Key>) -> Option<Range<Key>> {
+    let (start, end) = ((&a.start).max(&b.start), (&a.end).min(&b.end));
+    (start < end).then(|| start.clone()..end.clone())
+}
+
+/// The row that describes a copy. Without it all the others are useless, so it is stored twice.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct CopyRow {
+    pub stored: StoredCopy,
+    pub lost: KeyRanges,
+}
+
+impl CopyRow {
+    pub fn read(view: &impl View, volume: VolumeId) -> Result<Self, Damage> {
+        let row = view.get(&key::copy(volume), |value| key::decode(value))?;
+        Ok(row.transpose()?.unwrap_or_default())
+    }
+
+    pub fn read_all(
+        view: &impl View,
+        keys: Range<&[u8]>,
+    ) -> Result<BTreeMap<VolumeId, Self>, Damage> {
+        let (mut rows, mut copies) = (view.scan(keys), BTreeMap::new());
+        while let Some((key, value)) = rows.next()? {
+            copies.insert(key::volume_of(key)?, key::decode(value)?);
+        }
+        Ok(copies)
+    }
+
+    pub fn write(&mut self, batch: &mut impl Batch, volume: VolumeId) {
+        self.stored.has_lost_rows = !self.lost.is_empty();
+        let value = key::encode(self);
+        batch.put(&key::copy(volume), &value);
+        batch.put(&key::spare_copy(volume), &value);
+    }
+}
+
+/// The writer's lost ranges, for readers. A reader looks here before it takes its view, and the
+/// writer removes a range only after it has committed the rows.
+#[derive(Default)]
+pub struct LostRows {
+    /// Spares readers the lock on a node that has no damage.
+    has_any: AtomicBool,
+    by_volume: RwLock<BTreeMap<VolumeId, Arc<KeyRanges>>>,
+}
+
+impl LostRows {
+    pub fn get(&self, volume: VolumeId) -> Option<Arc<KeyRanges>> {
+        self.has_any.load(Ordering::Acquire).then_some(())?;
+        self.by_volume.read().expect("nothing panics under this lock").get(&volume).cloned()
+    }
+
+    pub fn set(&self, volume: VolumeId, lost: KeyRanges) {
+        if lost.is_empty() && !self.has_any.load(Ordering::Acquire) {
+            return;
+        }
+        let mut by_volume = self.by_volume.write().expect("nothing panics under this lock");
+        by_volume.insert(volume, Arc::new(lost));
+        by_volume.retain(|_, lost| !lost.is_empty());
+        self.has_any.store(!by_volume.is_empty(), Ordering::Release);
+    }
+}
+
+/// A view of one volume that fails with [`Damage::Rows`] wherever a lost row could be missed.
+pub struct Checked<V> {
+    view: V,
+    volume: VolumeId,
+    lost: Option<Arc<KeyRanges>>,
+}
+
+impl<V: View> Checked<V> {
+    pub fn new(view: V, volume: VolumeId, lost: Option<Arc<KeyRanges>>) -> Self {
+        Self { view, volume, lost }
+    }
+
+    /// Takes a view that never changes, and also returns what it holds of the volume.
+    pub fn of_snapshot(snapshot: V, volume: VolumeId) -> Result<(Self, StoredCopy), Damage> {
+        let CopyRow { stored, lost } = CopyRow::read(&snapshot, volume)?;
+        Ok((Self::new(snapshot, volume, (!lost.is_empty()).then(|| lost.into())), stored))
+    }
+}
+
+impl<V: View> View for Checked<V> {
+    fn get<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, Damage> {
+        let is_lost = |lost: &Arc<KeyRanges>| {
+            lost.within(&(key.into()..key::following(key))).next().is_some()
+        };
+        match self.view.get(key, read)? {
+            None if self.lost.as_ref().is_some_and(is_lost) => Err(Damage::Rows(self.volume)),
+            found => Ok(found),
+        }
+    }
+
+    fn scan(&self, keys: Range<&[u8]>) -> impl Rows {
+        let unseen = self.lost.as_deref().map(|lost| (lost, keys.start.into()..keys.end.into()));
+        CheckedScan { rows: self.view.scan(keys), volume: self.volume, unseen }
+    }
+
+    fn load(&self, address: Address, into: &mut [u8]) -> bool {
+        self.view.load(address, into)
+    }
+}
+
+struct CheckedScan<'a, R> {
+    rows: R,
+    volume: VolumeId,
+    /// The lost ranges if there are any, and the keys that the scan has yet to pass.
+    unseen: Option<(&'a KeyRanges, Range<Key>)>,
+}
+
+impl<R: Rows> Rows for CheckedScan<'_, R> {
+    fn next(&mut self) -> Result<Option<(&[u8], &[u8])>, Damage> {
+        let row = self.rows.next()?;
+        let Some((lost, unseen)) = &mut self.unseen else { return Ok(row) };
+        let covered = match row {
+            Some((key, value)) => covered_by(key, value)?,
+            None => unseen.end.clone()..unseen.end.clone(),
+        };
+        let skipped = std::mem::replace(&mut unseen.start, covered.end)..covered.start;
+        lost.within(&skipped).next().map_or(Ok(row), |_| Err(Damage::Rows(self.volume)))
+    }
+}
+
+/// The keys that a row accounts for.
+fn covered_by(key: &[u8], value: &[u8]) -> Result<Range<Key>, Damage> {
+    if !key::is_extent(key) {
+        return Ok(key.into()..key::following(key));
+    }
+    let (span, _) = Extent::parse(key, value)?;
+    Ok(key::extent(key::volume_of(key)?, key::inode_of(key)?, span.start)..key.into())
+}
+
+/// Where a medium could not read its rows: between two that it could, or an end of the keys.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Gap {
+    /// The key of the row before.
+    pub after: Option<Vec<u8>>,
+    /// The key of the row after.
+    pub before: Option<Vec<u8>>,
+}
+
+/// Records in a rebuilt medium that whatever rows lay in `gaps` are lost. Fails with
+/// [`Damage::Store`] if too little is left to say what each copy holds.
+pub fn record_gaps(medium: &impl Medium, gaps: &[Gap]) -> Result<(), Fault> {
+    let (view, mut batch) = (medium.view(), medium.batch());
+    let covered = |key: &Vec<u8>| {
+        // The medium may have left out a row of its own.
+        view.get(key, |value| covered_by(key, value))?.unwrap_or_else(|| covered_by(key, &[]))
+    };
+    let mut unread = KeyRanges::default();
+    for Gap { after, before } in gaps {
+        let start = after.as_ref().map(covered).transpose()?.map_or_else(Key::new, |it| it.end);
+        let end = before.as_ref().map(covered).transpose()?;
+        unread.insert(start..end.map_or_else(|| [u8::MAX][..].into(), |it| it.start));
+    }
+    let is_whole =
+        |keys: &Range<&[u8]>| unread.within(&(keys.start.into()..keys.end.into())).next().is_none();
+    let copies =
+        [key::COPIES, key::SPARE_COPIES].into_iter().find(is_whole).ok_or(Damage::Store)?;
+    for (volume, mut copy) in CopyRow::read_all(&view, copies)? {
+        let parcels = key::parcel(volume, 0)..key::parcel(volume, u64::MAX);
+        if copy.stored.staged == Some(Staged::Whole) && !is_whole(&key::borrow(&parcels)) {
+            return Err(Damage::Store.into());
+        }
+        for table in key::tables(volume).iter().filter(|_| !is_planted(Bug::ForgetLostRows)) {
+            copy.lost.extend(unread.within(table));
+        }
+        copy.write(&mut batch, volume);
+    }
+    if view.get(key::FORMAT, |_| ())?.is_none() {
+        batch.put(key::FORMAT, &key::encode(&FORMAT));
+    }
+    batch.commit()
+}
+
+/// The blobs that a row keeps in use, and for which bytes. A medium that has lost rows works out
+/// again from these how its space is used.
+pub fn blobs_of(key: &[u8], value: &[u8]) -> Result<Vec<(Address, Owner)>, Damage> {
+    let mut blobs = Vec::new();
+    let mut add = |inode, end: u64, row: &[u8]| {
+        let (volume, extent) = (key::volume_of(key)?, key::decode::<Extent<'_>>(row)?);
+        let owner = Owner { volume, inode, offset: end - extent.len(), len: extent.len() as u32 };
+        blobs.extend(extent.address().map(|address| (address, owner)));
+        Ok::<_, Damage>(())
+    };
+    if key::is_extent(key) {
+        add(key::inode_of(key)?, key::end_of(key)?, value)?;
+    } else if key::is_parcel(key) {
+        for (inode, extent) in key::decode::<Parcel>(value)?.extents() {
+            add(inode, extent.span.end, &extent.row)?;
+        }
+    }
+    Ok(blobs)
+}

@@ -1,0 +1,236 @@
+//! Repairs damaged blocks and lost rows from another copy (R18).
+//!
+//! The damaged copy [inspects](inspect) itself, which yields ranges of keys. Another copy
+//! [reads](read_patch) whatever parts of those it has sound. The damaged copy [applies](Body::apply)
+//! that once it has digested exactly as far as the source had, so both mean the same rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::Bytes;
+use emberfs_types::{Block, Damage, DamageReport, ExportId, InodeId, Patch, StoreEvent, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::chunk::Run;
+use crate::contents::Contents;
+use crate::extent::{EXTENT_MAX, Extent};
+use crate::key::{self, Key};
+use crate::lost::{CopyRow, KeyRanges};
+use crate::{Batch, Rows, View, import};
+
+/// What a patch may spend: one for each byte that it carries, and [`ROW_COST`] for each row.
+const PATCH_BUDGET: usize = 1 << 20;
+const ROW_COST: usize = 32;
+
+/// A report names no more files than this.
+const FILES_MAX: usize = 16;
+
+/// Each part holds everything that the source has within a range of keys.
+type Parts<T> = Vec<(Range<Key>, T)>;
+
+/// What a [`Patch`] carries.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Body {
+    rows: Parts<BTreeMap<Key, Vec<u8>>>,
+    extents: Parts<Vec<(InodeId, Run)>>,
+}
+
+/// Says what a copy still lacks. A suspect that reads correctly now, or no longer exists, is dropped.
+pub fn inspect(
+    view: &impl View,
+    volume: VolumeId,
+    suspects: &[Block],
+) -> Result<DamageReport, Damage> {
+    let CopyRow { stored, lost: mut wanted } = CopyRow::read(view, volume)?;
+    let mut blocks = BTreeSet::new();
+    for suspect in suspects {
+        each_extent(view, &keys_of(volume, suspect), |inode, offset, extent| {
+            let runs = extent.runs(view, offset);
+            blocks.extend(runs.iter().filter(|run| run.is_damaged).map(|run| run.block(inode)));
+            true
+        })?;
+    }
+    wanted.extend(blocks.iter().map(|block| keys_of(volume, block)));
+    let mut files = BTreeSet::new();
+    for keys in wanted.iter().filter(|keys| !key::is_note(&keys.start)) {
+        let inodes = key::inode_of(&keys.start)?.0..=key::inode_of(&keys.end)?.0;
+        files.extend(inodes.take(FILES_MAX).map(InodeId));
+    }
+    Ok(DamageReport {
+        blocks: blocks.into_iter().collect(),
+        has_lost_rows: stored.has_lost_rows,
+        files: files.into_iter().take(FILES_MAX).collect(),
+        request: key::encode(&wanted).into(),
+    })
+}
+
+/// Does a [`StoreJob::ReadPatch`](emberfs_types::StoreJob::ReadPatch), and also reports the damage
+/// that it meets.
+pub fn read_patch(
+    snapshot: &impl View,
+    volume: VolumeId,
+    id: ExportId,
+    request: &[u8],
+) -> Vec<StoreEvent> {
+    let mut damage = Vec::new();
+    let patch = try_read_patch(snapshot, volume, request, &mut damage).unwrap_or_else(|error| {
+        damage.push(error);
+        None
+    });
+    damage
+        .into_iter()
+        .map(StoreEvent::Damaged)
+        .chain([StoreEvent::PatchRead(volume, id, patch)])
+        .collect()
+}
+
+fn try_read_patch(
+    snapshot: &impl View,
+    volume: VolumeId,
+    request: &[u8],
+    damage: &mut Vec<Damage>,
+) -> Result<Option<Patch>, Damage> {
+    let CopyRow { stored, lost } = CopyRow::read(snapshot, volume)?;
+    let Some(mut wanted) = key::decode::<KeyRanges>(request).ok().filter(|_| stored.is_readable())
+    else {
+        return Ok(None);
+    };
+    lost.iter().for_each(|keys| wanted.remove(keys));
+    let (mut body, mut budget) = (Body::default(), PATCH_BUDGET);
+    for keys in wanted.iter() {
+        if budget == 0 {
+            break;
+        } else if key::is_extent(&keys.start) {
+            body.add_extents(snapshot, keys, &mut budget, damage)?;
+        } else {
+            body.add_rows(snapshot, keys, &mut budget)?;
+        }
+    }
+    body.extents.retain(|(keys, _)| !keys.is_empty());
+    let is_empty = body.rows.is_empty() && body.extents.is_empty();
+    Ok(Some(Patch {
+        snapshot: stored.digested,
+        body: if is_empty { Bytes::new() } else { body.seal() },
+    }))
+}
+
+impl Body {
+    fn add_rows(
+        &mut self,
+        view: &impl View,
+        keys: &Range<Key>,
+        budget: &mut usize,
+    ) -> Result<(), Damage> {
+        let (mut scan, mut rows, mut end) =
+            (view.scan(key::borrow(keys)), BTreeMap::new(), keys.end.clone());
+        while let Some((key, value)) = scan.next()? {
+            if *budget == 0 {
+                end = key.into();
+                break;
+            }
+            *budget = budget.saturating_sub(ROW_COST + key.len() + value.len());
+            rows.insert(key.into(), value.to_vec());
+        }
+        self.rows.push((keys.start.clone()..end, rows));
+        Ok(())
+    }
+
+    /// Adds the sound bytes within `keys`. Damaged ones end one part, and the next begins after them.
+    fn add_extents(
+        &mut self,
+        view: &impl View,
+        keys: &Range<Key>,
+        budget: &mut usize,
+        damage: &mut Vec<Damage>,
+    ) -> Result<(), Damage> {
+        let volume = key::volume_of(&keys.start)?;
+        let (mut part, mut runs) = (keys.clone(), Vec::new());
+        each_extent(view, keys, |inode, offset, extent| {
+            if *budget == 0 {
+                part.end = key::extent(volume, inode, offset);
+                return false;
+            }
+            for run in extent.runs(view, offset) {
+                if run.is_damaged {
+                    damage.push(Damage::Block(volume, run.block(inode)));
+                    let Range { start, end } = keys_of(volume, &run.block(inode));
+                    let before = std::mem::replace(&mut part.start, end)..start;
+                    self.extents.push((before, std::mem::take(&mut runs)));
+                } else {
+                    *budget = budget.saturating_sub(ROW_COST + run.bytes.len());
+                    runs.push((inode, run));
+                }
+            }
+            true
+        })?;
+        self.extents.push((part, runs));
+        Ok(())
+    }
+
+    /// Encodes it behind a checksum, since links without TLS have none that is as strong.
+    fn seal(&self) -> Bytes {
+        let encoded = key::encode(self);
+        [&crc_fast::crc32_iscsi(&encoded).to_le_bytes()[..], &encoded].concat().into()
+    }
+
+    pub fn open(sealed: &[u8]) -> Option<Self> {
+        let (checksum, encoded) = sealed.split_first_chunk()?;
+        (u32::from_le_bytes(*checksum) == crc_fast::crc32_iscsi(encoded)).then_some(())?;
+        key::decode(encoded).ok()
+    }
+
+    /// Adds the repair to `batch`, and takes what it covers out of `lost`.
+    pub fn apply(
+        self,
+        view: &impl View,
+        batch: &mut impl Batch,
+        volume: VolumeId,
+        lost: &mut KeyRanges,
+    ) -> Result<(), Damage> {
+        for (keys, rows) in self.rows {
+            lost.remove(&keys);
+            import::replace(view, batch, keys, &rows, true)?;
+        }
+        let mut files = BTreeMap::<InodeId, Contents>::new();
+        for (keys, runs) in self.extents {
+            lost.remove(&keys);
+            each_extent(view, &keys, |inode, offset, extent| {
+                files.entry(inode).or_default().punch(offset..offset + extent.len());
+                true
+            })?;
+            for (inode, run) in runs {
+                files.entry(inode).or_default().overwrite(run.offset, run.stamp, run.bytes);
+            }
+        }
+        files.iter().try_for_each(|(&inode, contents)| contents.apply(view, batch, volume, inode))
+    }
+}
+
+fn keys_of(volume: VolumeId, &Block { inode, start, end }: &Block) -> Range<Key> {
+    key::extent(volume, inode, start)..key::extent(volume, inode, end)
+}
+
+/// Shows `visit` the extents of a range of bytes, each cut to fit and with its file and offset, for
+/// as long as it returns true.
+fn each_extent(
+    view: &impl View,
+    keys: &Range<Key>,
+    mut visit: impl FnMut(InodeId, u64, Extent<'_>) -> bool,
+) -> Result<(), Damage> {
+    let place = |key: &[u8]| Ok::<_, Damage>((key::inode_of(key)?, key::end_of(key)?));
+    let (volume, first, last) =
+        (key::volume_of(&keys.start)?, place(&keys.start)?, place(&keys.end)?);
+    let beyond = key::extent(volume, last.0, last.1.saturating_add(EXTENT_MAX as u64));
+    let scanned = key::following(&keys.start)..key::following(&beyond);
+    let mut rows = view.scan(key::borrow(&scanned));
+    while let Some((key, value)) = rows.next()? {
+        let (inode, (span, extent)) = (key::inode_of(key)?, Extent::parse(key, value)?);
+        let (start, end) = ((inode, span.start).max(first), (inode, span.end).min(last));
+        if start >= end
+            || !visit(inode, start.1, extent.narrow(start.1 - span.start, end.1 - start.1))
+        {
+            break;
+        }
+    }
+    Ok(())
+}

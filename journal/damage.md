@@ -1,0 +1,80 @@
+# Damage: never restart empty, and repair by the block
+
+- **Problem.** One flipped bit in each of three indexes erased a volume, and `status` said "healthy".
+  One bad byte in each copy of a mailbox, each in another message, made all of it unreadable.
+- **Options.** Repair by importing whole files or stores, as before; keep local parity; or fetch only
+  the damaged ranges from the other copies.
+- **Decision.** A durable mark tells a copy that has lost data from one that has not (R17). Damaged
+  ranges are fetched from any copy, and applied at one position (R18).
+- **Its number.** With one bad bit in each index, 3,000 of 3,000 messages survive. Before, none did.
+
+## How we knew
+
+An audit flipped bits on stopped nodes. Our own tests had damaged one copy at a time, because the
+promise was about one copy, and the simulator refused a second loss until the first was repaired. So
+nothing had ever looked at what happens outside the fault model. The answer was the worst one:
+recovery heard three empty copies, took the most advanced, and opened an epoch on it.
+
+## R17: telling lost from new
+
+The map's epoch shows that a volume has begun, and "an empty log in a begun volume" was the first
+idea. It fails in three ways. A node that started empty soon has a journal with a seal in it. A copy
+may have caught up halfway. And a first claim can reach the map just before a power cut, when all
+three logs are rightly empty. So the evidence is positive: a copy writes a mark once it has caught
+up, and founders write theirs before anyone claims. Whatever lacks the mark may have lost anything.
+
+The mark has to disappear atomically with the damage. Opening a journal used to write a new anchor,
+which erased the trace of damage at once, so a second restart forgot it. Now a damaged journal is
+copied to a new file with the marks corrected, and renamed.
+
+The price is a case that nobody can decide. A copy that never had the volume looks like one that lost
+it. If another disk is lost before that copy has caught up, the volume waits for the operator though
+nothing is missing. 3 of the 300 random runs of the replication tests meet this.
+
+## R18 in the journal
+
+Recovery stopped at the first bad entry, so three journals with one bad entry each lost everything
+after the latest of them. The idea of the cure comes from "Protocol-Aware Recovery for Consensus-Based
+Storage" (FAST 2018): keep an entry's identity apart from its data. Two spare bytes of the header now
+hold a checksum of the header alone. A copy with a damaged body still knows where its log ended, can
+vote for any log that reaches that far, and is sent what it lacks.
+
+We did not add a second array of headers, as TigerBeetle has. It would cost a second page in every
+flush. So a damaged header loses the knowledge of where idle volumes ended.
+
+## R18 in the shared area
+
+| option | why not, or why |
+| --- | --- |
+| Import the damaged file whole, as before | The source must have all of it sound, and the primary must hand over first. That is what failed. |
+| Apply a peer's rows at whatever position it has | Rows of two positions do not make a directory. A later patch plus a replay breaks appends, which assume that no bytes are there. |
+| Apply them at the same position | Chosen. The asker pauses digestion for about one round trip and one digest delay, and then digests exactly as far as the source had. It works on a primary, while reads and commits go on. |
+| Parity beside each index table | It repairs one block and no more, does nothing for segments, and reads every table once more. |
+
+One checksum covered up to 64 KiB, so neighbouring messages that were damaged on different copies
+would still have been lost together. There is now one for each 4 KiB. Small reads of large extents also load less.
+
+Imports used to refuse damage until every source had said that it had nothing better. With patches
+that rule only kept a volume down while the third node was away, so it is gone, along with all of
+the import's repair logic.
+
+### RocksDB
+
+RocksDB cannot drop a bad block. Compaction fails on it for ever, and deleting the table would bring
+older rows back. So the index is copied. A scan runs until it fails, seeks ever further until one lands, and
+reads backward from there. A read error that has passed costs the restart and nothing else.
+
+We first guessed that a bad block means a narrow range of keys. That holds for a large table. But a
+checkpoint on a quiet node makes a table of one or two blocks, whose rows run from the first key of
+the node to the last, and a table's own index and footer cover all its keys. A test that flipped a byte
+near the end of a table lost the whole store. Such blocks cannot be repaired by range, so the last twelfth of
+each table, and at least 256 KiB, has a spare copy. The row that says how far a copy has digested is
+stored at both ends of the keys for the same reason.
+
+## Evidence
+
+The simulator hides most disks, damages journals, blocks and index ranges on every copy at once, and
+makes a block unreadable everywhere for a while. It keeps one sound copy of each byte, and then demands
+every confirmed write and three identical copies, with no operator. The planted bugs
+`RecoverFromLostCopies` and `ForgetLostRows` each make it report a lost write. The simulator loses
+index rows directly, so the rebuild of RocksDB is tested on real files, and by `emberfs check`.
