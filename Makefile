@@ -13,7 +13,7 @@ DIR ?= .cluster
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
 # Tested in the dev profile, whose assertions allow bugs to be planted. None may link RocksDB.
-PURE := $(notdir $(wildcard $(addprefix crates/,types cache fs lease replication fleet store engine history sim model)))
+PURE := $(notdir $(wildcard crates/core/*)) history sim model
 RELEASE := --release --locked --workspace
 
 # Cargo would take the two jobs of `test` for its own limit.

@@ -1,0 +1,62 @@
+//! `emberfs accept-loss`: the only way in which a volume restarts empty or older than it was (R17).
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use emberfs_daemon::admin::{self, Request};
+use emberfs_replication::{Loss, WaitingFor};
+use emberfs_types::Position;
+
+use crate::{list, print, status};
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The top directory of the volume, under a mount
+    path: PathBuf,
+    /// Covers every waiting volume of which this node holds a copy
+    #[arg(long)]
+    all: bool,
+    /// Gives the writes up, and restarts the volume
+    #[arg(long)]
+    yes: bool,
+}
+
+pub fn run(Arguments { path, all, yes }: &Arguments) -> Result<()> {
+    let (named, node) = (admin::locate(path)?, status::ask(path)?);
+    let mut copies = node.engine.replication.volumes.clone();
+    copies.retain(|copy| *all || copy.volume == named.volume);
+    ensure!(
+        !copies.is_empty(),
+        "this node holds no copy of the volume; run the command on one of nodes {}",
+        list(&named.copies)
+    );
+    let losses = copies.into_iter().filter_map(|copy| match copy.waiting_for {
+        Some(WaitingFor::Loss(loss)) => Some((copy.volume, loss)),
+        _ => None,
+    });
+    let losses: Vec<_> = losses.collect();
+    ensure!(!losses.is_empty(), "no loss is waiting to be accepted; see `emberfs status`");
+    for (volume, loss) in losses {
+        print(&format!("volume {}: {}", node.path_of(volume), describe(&loss)));
+        if *yes {
+            admin::ask(path, &Request::AcceptLoss(volume, loss.best))?;
+        }
+    }
+    ensure!(*yes, "nothing has been changed; to accept this loss, add --yes");
+    print("The loss is accepted. Follow the recovery with `emberfs status`.");
+    Ok(())
+}
+
+fn describe(Loss { nodes, best_node, best }: &Loss) -> String {
+    let nodes = list(nodes);
+    if *best == Position::default() {
+        format!("nodes {nodes} have lost their copies. It restarts EMPTY: EVERY FILE WILL BE LOST.")
+    } else {
+        format!(
+            "nodes {nodes} have lost data. It restarts from node {best_node}'s copy, which ends at \
+             position {best}. EVERY LATER WRITE WILL BE LOST, which includes all that was written \
+             while node {best_node} was away."
+        )
+    }
+}

@@ -1,0 +1,264 @@
+//! A running cluster as an operator's command reaches it: through one node, and that node's map.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use emberfs_daemon::admin::{self, Request, Response};
+use emberfs_daemon::{Config, mounts};
+use emberfs_map::Map;
+use emberfs_placement::{Fleet, Step, Target};
+use emberfs_types::{Answer, FileId, Keeping, NodeId, Placement, VolumeId};
+
+use crate::presence::absent;
+use crate::{list, print, status};
+
+/// A request can be lost, or given up by a primary whose replica lags.
+const REPEAT: Duration = Duration::from_millis(500);
+const POLL: Duration = Duration::from_millis(20);
+/// Long enough for a takeover to end first, and for the new primary to catch up.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
+/// Nothing tells a slow copy from a stuck one, so the operator is only reminded.
+const REMIND_EVERY: Duration = Duration::from_secs(30);
+/// How long a node that is waited for has to start, before it is looked for.
+const START_PATIENCE: Duration = Duration::from_secs(10);
+const MAP_PATIENCE: Duration = Duration::from_secs(15);
+const UNDER_WAY_MAX: usize = 256;
+/// A node takes in copies at a fixed rate however many there are, but small ones mostly wait.
+const COPIES_TO_ONE_NODE_MAX: usize = 16;
+
+pub struct Cluster {
+    pub config: Config,
+    pub map: Arc<dyn Map>,
+}
+
+/// A volume on its way to a target.
+struct Journey {
+    target: Target,
+    /// The node that is copied from, and those that are copied to, if any.
+    source: NodeId,
+    newcomers: Vec<NodeId>,
+    step: Option<Step>,
+    since: Instant,
+    ask_at: Instant,
+    remind_at: Instant,
+    knock_at: Instant,
+}
+
+impl Cluster {
+    /// The cluster whose mount holds `path`.
+    pub fn behind(path: &Path) -> Result<Self> {
+        let file = status::ask(path)?.config;
+        let owner = std::fs::metadata(&file).map_or(0, |file| file.uid());
+        anyhow::ensure!(
+            [0, owner].contains(&rustix::process::geteuid().as_raw()),
+            "only root or the node's own user may use the map: try sudo"
+        );
+        let config = Config::load(&file)?;
+        Ok(Self { map: config.map.open()?, config })
+    }
+
+    pub fn fleet(&self) -> Result<Fleet> {
+        Ok(Fleet::new(&patiently(|| self.map.members())?))
+    }
+
+    pub fn volumes(&self) -> Result<Vec<Placement>> {
+        Ok(patiently(|| self.map.list())?.into_iter().filter(|found| !found.is_removed()).collect())
+    }
+
+    pub fn placement(&self, volume: VolumeId) -> Result<Placement> {
+        patiently(|| self.map.read(volume))?
+            .with_context(|| format!("the map has no volume {volume}"))
+    }
+
+    /// Has the node put a step in a volume's stream.
+    pub fn keep(&self, dir: FileId, step: Keeping) -> Result<Answer> {
+        match admin::ask_at(&self.config.runtime_dir(), &Request::Keep(dir, step))? {
+            Response::Kept(answer) => Ok(answer),
+            other => bail!("the node answered {other:?}"),
+        }
+    }
+
+    /// A path on this machine as the cluster names it.
+    pub fn inside(&self, path: &Path) -> Result<String> {
+        let ours = self.config.runtime_dir();
+        let found = mounts::containing(path)?.filter(|(mount, _)| mount.runtime_dir == ours);
+        let problem = |what| format!("{} is not {what}", path.display());
+        let (_, inside) = found.with_context(|| problem("in the same mount as the first path"))?;
+        inside.into_os_string().into_string().ok().with_context(|| problem("UTF-8"))
+    }
+
+    /// The inverse of [`Self::inside`].
+    pub fn path(&self, inside: impl AsRef<Path>) -> PathBuf {
+        self.config.mount.components().chain(inside.as_ref().components().skip(1)).collect()
+    }
+
+    /// Takes each volume to its target, and says so as they arrive. A node gives copies to one other at a
+    /// time. Moves to a node that is down are passed over, and reported at the end. It can be
+    /// interrupted at any point, and run again.
+    pub fn carry_out(&self, targets: Vec<(Placement, Target)>, is_dry_run: bool) -> Result<()> {
+        let total = targets.len();
+        if is_dry_run {
+            for (from, to) in &targets {
+                let copies = to.copies.iter().filter(|node| !from.copies.contains(node)).count();
+                print(&format!("Would move {}: {} ({copies} to copy).", from.path, describe(to)));
+            }
+            return Ok(());
+        }
+        let mut waiting: VecDeque<_> = targets.into_iter().map(Journey::new).collect();
+        let (mut under_way, mut arrived) = (Vec::<Journey>::new(), 0);
+        let mut down = BTreeSet::new();
+        while !waiting.is_empty() || !under_way.is_empty() {
+            for _ in 0..waiting.len() {
+                let next = waiting.pop_front().expect("it has been counted");
+                if under_way.len() < UNDER_WAY_MAX && next.can_join(&under_way) {
+                    under_way.push(next);
+                } else {
+                    waiting.push_back(next);
+                }
+            }
+            for mut journey in std::mem::take(&mut under_way) {
+                let placement = self.placement(journey.target.volume)?;
+                let path = &placement.path;
+                if self
+                    .advance(&mut journey, &placement)
+                    .with_context(|| format!("cannot move {path}"))?
+                {
+                    arrived += 1;
+                    print(&format!("[{arrived}/{total}] {path}: {}.", describe(&journey.target)));
+                } else {
+                    under_way.push(journey);
+                }
+            }
+            down.extend(self.absent_destinations(&mut under_way)?);
+            let can_arrive = |it: &Journey| it.destinations().all(|node| !down.contains(&node));
+            under_way.retain(can_arrive);
+            waiting.retain(can_arrive);
+            thread::sleep(if under_way.is_empty() { Duration::ZERO } else { POLL });
+        }
+        ensure!(
+            arrived == total,
+            "{} of {total} moves were passed over, as these nodes are down: {}. Start or drain them",
+            total - arrived,
+            list(down)
+        );
+        Ok(())
+    }
+
+    /// The nodes that are down, of those that have been waited for a while.
+    fn absent_destinations(&self, under_way: &mut [Journey]) -> Result<BTreeSet<NodeId>> {
+        let (now, mut awaited) = (Instant::now(), BTreeSet::new());
+        for journey in under_way.iter_mut().filter(|journey| journey.knock_at <= now) {
+            journey.knock_at = now + START_PATIENCE;
+            awaited.extend(journey.destinations());
+        }
+        if awaited.is_empty() {
+            return Ok(awaited);
+        }
+        let members = patiently(|| self.map.members())?;
+        Ok(absent(members.iter().filter(|member| awaited.contains(&member.node))))
+    }
+
+    /// Asks for the next step if it is time to. Returns whether the volume has arrived.
+    fn advance(&self, journey: &mut Journey, placement: &Placement) -> Result<bool> {
+        ensure!(!placement.is_removed(), "it has been removed");
+        let Some(step) = journey.target.next_step(placement) else { return Ok(true) };
+        let now = Instant::now();
+        if journey.step.replace(step) != Some(step) {
+            journey.knock_at = now + START_PATIENCE;
+            (journey.since, journey.ask_at, journey.remind_at) = (now, now, now + REMIND_EVERY);
+        }
+        match step {
+            Step::HandOver(to) => ensure!(
+                now - journey.since < HANDOVER_PATIENCE,
+                "is node {to} up and in sync? See `emberfs status`"
+            ),
+            Step::Replace { joining, .. } if now >= journey.remind_at => {
+                journey.remind_at = now + REMIND_EVERY;
+                let Placement { path, primary, .. } = placement;
+                eprintln!(
+                    "{path} is not yet on node {joining}; `emberfs status` on node {primary} says why."
+                );
+            }
+            Step::Replace { .. } => {}
+        }
+        if now >= journey.ask_at {
+            journey.ask_at = now + REPEAT;
+            let request =
+                Request::Step { volume: placement.volume, primary: placement.primary, step };
+            match admin::ask_at(&self.config.runtime_dir(), &request) {
+                Ok(_) | Err(admin::Error::Refused(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Journey {
+    fn new((from, target): (Placement, Target)) -> Self {
+        let new = target.copies.iter().copied().filter(|node| !from.copies.contains(node));
+        let (source, newcomers, now) = (from.primary, new.collect(), Instant::now());
+        Self {
+            target,
+            source,
+            newcomers,
+            step: None,
+            since: now,
+            ask_at: now,
+            remind_at: now,
+            knock_at: now + START_PATIENCE,
+        }
+    }
+
+    /// The nodes that must be up for it to arrive.
+    fn destinations(&self) -> impl Iterator<Item = NodeId> {
+        self.newcomers.iter().copied().chain([self.target.copies[0]])
+    }
+
+    /// Whether it can start without any node sending faster than one node takes in.
+    fn can_join(&self, under_way: &[Self]) -> bool {
+        let copying = || under_way.iter().filter(|other| !other.newcomers.is_empty());
+        let has_room = |node| {
+            copying().filter(|other| other.newcomers.contains(node)).count()
+                < COPIES_TO_ONE_NODE_MAX
+        };
+        let is_rival =
+            |other: &Self| other.source == self.source && other.newcomers != self.newcomers;
+        self.newcomers.is_empty()
+            || (self.newcomers.iter().all(has_room) && !copying().any(is_rival))
+    }
+}
+
+/// Repeats a call to the map, so that one election in etcd does not end an hour's work.
+pub fn patiently<T>(call: impl Fn() -> Result<T, emberfs_map::Error>) -> Result<T> {
+    let start = Instant::now();
+    loop {
+        match call() {
+            Err(emberfs_map::Error::Unreachable(_)) if start.elapsed() < MAP_PATIENCE => {
+                thread::sleep(REPEAT);
+            }
+            outcome => return Ok(outcome?),
+        }
+    }
+}
+
+fn describe(target: &Target) -> String {
+    format!("led by node {} with replicas on {}", target.copies[0], list(&target.copies[1..]))
+}
+
+/// Polls until the answer is `Some`, and gives up after a minute.
+pub fn wait_for<T>(what: &str, mut poll: impl FnMut() -> Option<T>) -> Result<T> {
+    let deadline = Instant::now() + Duration::from_mins(1);
+    loop {
+        if let Some(answer) = poll() {
+            return Ok(answer);
+        }
+        ensure!(Instant::now() < deadline, "timed out after a minute, waiting for {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}

@@ -1,0 +1,309 @@
+//! `emberfs doctor`: whether this host is fit to run a node, whether or not one is running.
+//!
+//! It changes nothing. Its only writes are a few hundred flushes of a file that has no name.
+
+use std::fs::{self, File};
+use std::net::{TcpListener, TcpStream, ToSocketAddrs};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::Args;
+use emberfs_daemon::Config;
+use emberfs_daemon::admin::{self, Request, Response};
+use emberfs_types::{Member, MemberState, VolumeId};
+use procfs::{Current, Meminfo};
+
+use crate::{PACKAGED_CONFIG, dovecot, exec, list, print, show};
+
+const FLUSHES: usize = 200;
+const FLUSHING_MAX: Duration = Duration::from_secs(2);
+/// A disk that takes longer has no cache that survives a power cut, or is shared or failing.
+const FLUSH_SLOW: Duration = Duration::from_millis(5);
+const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
+const DIALLED_AT_ONCE: usize = 64;
+/// The `f_type`s of tmpfs and ramfs, and of NFS, FUSE and CIFS.
+const VOLATILE: [u64; 2] = [0x0102_1994, 0x8584_58f6];
+const REMOTE: [u64; 3] = [0x6969, 0x6573_5546, 0xff53_4d42];
+
+#[derive(Args)]
+#[command(
+    after_help = "Run it as the node's own user. Exits with 1 if a check fails, but not for \
+                        a warning."
+)]
+pub struct Arguments {
+    /// The node's configuration [default: /etc/emberfs/config.toml, if there is one]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+/// What a check found, unless it failed. A failure and a warning both end with what to do.
+enum Found {
+    Fine(String),
+    Warning(String),
+}
+
+#[derive(Default)]
+struct Tally {
+    warnings: usize,
+    failures: usize,
+}
+
+impl Tally {
+    fn note(&mut self, subject: &str, found: Result<Found>) {
+        self.warnings += usize::from(matches!(found, Ok(Found::Warning(_))));
+        self.failures += usize::from(found.is_err());
+        let (mark, text) = match found {
+            Ok(Found::Fine(text)) => ("ok", text),
+            Ok(Found::Warning(text)) => ("warn", text),
+            Err(error) => ("FAIL", format!("{error:#}")),
+        };
+        print(&format!("{mark:<4}  {subject:<8}  {text}"));
+    }
+}
+
+pub fn run(Arguments { config }: Arguments) -> ExitCode {
+    let mut tally = Tally::default();
+    tally.note("kernel", kernel());
+    tally.note("fuse", fuse());
+    tally.note("clock", Ok(clock()));
+    tally.note("cores", cores());
+    let library = exec::library().map(|path| Found::Fine(path.display().to_string()));
+    tally.note("library", library.or_else(|error| Ok(Found::Warning(error.to_string()))));
+
+    let file = config.or_else(|| Some(PathBuf::from(PACKAGED_CONFIG)).filter(|it| it.exists()));
+    match file.as_deref().map(Config::load) {
+        Some(Ok(config)) => check_node(&mut tally, &config),
+        Some(Err(error)) => tally.note("config", Err(error.into())),
+        None => {
+            let text =
+                "there is none, so disks, etcd and peers go unchecked: name one with --config";
+            tally.note("config", Ok(Found::Warning(text.into())));
+        }
+    }
+    let Tally { warnings, failures } = tally;
+    let verdict = if failures == 0 { "can run a node" } else { "is NOT fit to run a node" };
+    print(&format!("\nThis host {verdict}. Failures: {failures}. Warnings: {warnings}."));
+    ExitCode::from(u8::from(failures > 0))
+}
+
+fn check_node(tally: &mut Tally, config: &Config) {
+    let named = format!("node {} of {}", config.node, config.cluster);
+    let faults = "`faults` is on, which is for test clusters: turn it off";
+    tally.note("config", Ok(fine_unless(config.faults, named, faults)));
+    tally.note("tls", tls(config));
+    tally.note("memory", memory(config));
+    tally.note("data", data(config));
+    tally.note("journal", journal(config));
+    tally.note("privacy", Ok(privacy(config)));
+    match members(config) {
+        Ok(members) => {
+            tally.note(
+                "map",
+                Ok(Found::Fine(format!("answers, and lists {} nodes", members.len()))),
+            );
+            tally.note("peers", Ok(peers(config, &members)));
+        }
+        Err(error) => tally.note("map", Err(error)),
+    }
+    tally.note("node", node(config));
+    let programs = dovecot::running_programs();
+    if !programs.is_empty() {
+        let missing = dovecot::missing_settings(config, &programs);
+        let advice = format!(
+            "a failure can damage its indexes or lock its mailboxes. Add {}",
+            missing.join(", ")
+        );
+        tally.note("dovecot", Ok(fine_unless(!missing.is_empty(), "running".into(), &advice)));
+    }
+}
+
+fn fine_unless(is_amiss: bool, fact: String, advice: &str) -> Found {
+    if is_amiss { Found::Warning(format!("{fact}: {advice}")) } else { Found::Fine(fact) }
+}
+
+fn kernel() -> Result<Found> {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease")?.trim().to_owned();
+    let numbers = release.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse);
+    let version: Vec<u32> = numbers.take(2).collect();
+    ensure!(*version >= [5, 11][..], "Linux {release} is too old: install 5.11 or later");
+    let advice =
+        "before 6.9, a restart of the daemon aborts the calls in flight. Upgrade if you can";
+    Ok(fine_unless(*version < [6, 9][..], format!("Linux {release}"), advice))
+}
+
+fn fuse() -> Result<Found> {
+    File::options().read(true).write(true).open("/dev/fuse").context(
+        "run `modprobe fuse`, or give this container the device; /dev/fuse cannot be opened",
+    )?;
+    let advice =
+        "as this user it mounts through fusermount3. Run the node as root to serve all users";
+    Ok(fine_unless(!rustix::process::geteuid().is_root(), "/dev/fuse opens".into(), advice))
+}
+
+/// The core reads the clock on every turn.
+fn clock() -> Found {
+    let source = "/sys/devices/system/clocksource/clocksource0/current_clocksource";
+    let source = fs::read_to_string(source).unwrap_or_else(|_| "unknown".into());
+    let is_slow = ["hpet", "acpi_pm", "jiffies", "xen"].contains(&source.trim());
+    let advice = "it is slow to read. See `dmesg | grep clocksource` for why tsc is not used";
+    fine_unless(is_slow, format!("its source is {}", source.trim()), advice)
+}
+
+fn cores() -> Result<Found> {
+    let cores = thread::available_parallelism()?.get();
+    let advice = "the node has none to spare for polling, so fsync is slower. Give it 4 or more";
+    Ok(fine_unless(cores < 4, cores.to_string(), advice))
+}
+
+fn tls(config: &Config) -> Result<Found> {
+    if emberfs_daemon::load_tls(config)?.is_none() {
+        let advice = "off, so whoever reaches the port is believed: remove `plaintext`";
+        return Ok(Found::Warning(advice.into()));
+    }
+    let key = &config.tls.key;
+    let advice = format!("others can read the key. Run: chmod 600 {}", key.display());
+    let fact = "the peers will accept this node's certificate".into();
+    Ok(fine_unless(key.metadata()?.mode() & 0o077 != 0, fact, &advice))
+}
+
+fn memory(config: &Config) -> Result<Found> {
+    let total = Meminfo::current()?.mem_total;
+    // The journal has an image in memory, and its undigested records are held there too.
+    let needed = (config.cache_bytes() + 2 * config.journal_bytes()) as u64;
+    let fact = format!("the node may use about {} of {}", show::size(needed), show::size(total));
+    Ok(fine_unless(needed > total / 2, fact, "lower `cache_mb` or `journal_mb`"))
+}
+
+/// The nearest directory that exists, the kind of its file system, and what is free there.
+fn disk_under(dir: &Path) -> Result<(&Path, u64, u64)> {
+    let dir = dir.ancestors().find(|it| it.exists()).unwrap_or(dir);
+    let disk = rustix::fs::statfs(dir).with_context(|| dir.display().to_string())?;
+    let kind = disk.f_type.cast_unsigned();
+    ensure!(
+        !REMOTE.contains(&kind),
+        "{} is not on a local disk: choose one that is",
+        dir.display()
+    );
+    Ok((dir, kind, disk.f_bavail * disk.f_bsize.cast_unsigned()))
+}
+
+fn data(config: &Config) -> Result<Found> {
+    let (_, kind, free) = disk_under(&config.data_dir)?;
+    let fact = format!("{} has {} free", config.data_dir.display(), show::size(free));
+    if VOLATILE.contains(&kind) {
+        return Ok(Found::Warning(format!("{fact}, but in memory: put `data_dir` on a disk")));
+    }
+    let advice = "room is kept for all that the journal holds, so free some, or lower `journal_mb`";
+    Ok(fine_unless(free < 4 * config.journal_bytes() as u64, fact, advice))
+}
+
+fn journal(config: &Config) -> Result<Found> {
+    let wanted = config.journal_dir();
+    let (dir, kind, _) = disk_under(&wanted)?;
+    if VOLATILE.contains(&kind) {
+        let advice = "a power cut to two servers can lose confirmed mail. Put `log_dir` on a disk";
+        return Ok(Found::Warning(format!("{} is in memory: {advice}", wanted.display())));
+    }
+    let file = tempfile::tempfile_in(dir).with_context(|| {
+        format!("run this as the node's user; {} cannot be written", dir.display())
+    })?;
+    let (started, mut waits) = (Instant::now(), Vec::new());
+    while waits.len() < FLUSHES && started.elapsed() < FLUSHING_MAX {
+        let since = Instant::now();
+        let flushed = file.write_all_at(&[1; 4096], 0).and_then(|()| file.sync_data());
+        flushed.with_context(|| format!("check the disk; a flush in {} failed", dir.display()))?;
+        waits.push(since.elapsed());
+    }
+    waits.sort_unstable();
+    let [median, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
+    let fact =
+        format!("a flush takes {}, and {} at p99", show::duration(median), show::duration(p99));
+    let advice = "no fsync can be faster. Put `log_dir` on an SSD with power-loss protection";
+    Ok(fine_unless(p99 > FLUSH_SLOW, fact, advice))
+}
+
+/// Only a warning, since the node corrects the mode when it starts, and a reload runs this first.
+fn privacy(config: &Config) -> Found {
+    let user = rustix::process::geteuid().as_raw();
+    for dir in [Some(&config.data_dir), config.log_dir.as_ref()].into_iter().flatten() {
+        if dir.metadata().is_ok_and(|it| it.mode() & 0o077 != 0 || it.uid() != user) {
+            let dir = dir.display();
+            return Found::Warning(format!(
+                "other users can enter {dir}, which holds mail. Run: chown {user} {dir}; chmod 700 {dir}"
+            ));
+        }
+    }
+    Found::Fine("only this user can read the node's files".into())
+}
+
+fn members(config: &Config) -> Result<Vec<Member>> {
+    let advise = |error| anyhow!("{error}. Check etcd, and `map` in the configuration");
+    let map = config.map.open().map_err(advise)?;
+    let root = map.read(VolumeId::ROOT).map_err(advise)?;
+    ensure!(root.is_some(), "it holds no such cluster: run `emberfs init`, or correct `map`");
+    let mut members = map.members().map_err(advise)?;
+    members.retain(|member| member.state != MemberState::Forgotten);
+    let (node, is_listed) = (config.node, members.iter().any(|it| it.node == config.node));
+    ensure!(is_listed, "it lists no node {node}: enroll this server under a new number");
+    Ok(members)
+}
+
+fn peers(config: &Config, members: &[Member]) -> Found {
+    let answers = |member: &Member| {
+        let address = config.peers.get(&member.node).unwrap_or(&member.address);
+        let mut addresses = address.to_socket_addrs().into_iter().flatten();
+        addresses.any(|it| TcpStream::connect_timeout(&it, CONNECT_PATIENCE).is_ok())
+    };
+    let others: Vec<_> = members.iter().filter(|member| member.node != config.node).collect();
+    let mut silent = Vec::new();
+    for some in others.chunks(DIALLED_AT_ONCE) {
+        thread::scope(|scope| {
+            let dials: Vec<_> = some.iter().map(|it| (it, scope.spawn(|| answers(it)))).collect();
+            for (Member { node, address, .. }, dial) in dials {
+                if !dial.join().unwrap_or(false) {
+                    silent.push(format!("node {node} at {address}"));
+                }
+            }
+        });
+    }
+    if silent.is_empty() {
+        return Found::Fine(format!("all {} can be reached", others.len()));
+    }
+    Found::Warning(format!(
+        "cannot reach {}: start them, or check names and firewalls",
+        list(silent)
+    ))
+}
+
+fn node(config: &Config) -> Result<Found> {
+    match admin::ask_at(&config.runtime_dir(), &Request::Status) {
+        Ok(Response::Status(status)) if status.version == env!("CARGO_PKG_VERSION") => {
+            let fact = format!("running, version {}", status.version);
+            let is_open = || status.mount.metadata().is_ok_and(|top| top.mode() & 0o002 != 0);
+            if !config.faults && status.problems().is_empty() && is_open() {
+                let advice = "any user can fill the disks through the top directory. Run: \
+                              emberfs volume set-top MOUNT --mode 755";
+                return Ok(fine_unless(true, fact, advice));
+            }
+            return Ok(fine_unless(!status.problems().is_empty(), fact, "see `emberfs status`"));
+        }
+        // This must not fail, or the unit would refuse the very reload that puts it right.
+        Ok(_) | Err(admin::Error::Garbled(_)) => {
+            let advice =
+                "running another version than this: `systemctl reload emberfs` upgrades it";
+            return Ok(Found::Warning(advice.into()));
+        }
+        Err(_) => {}
+    }
+    let listen = config.listen;
+    TcpListener::bind(listen).with_context(|| {
+        format!(
+            "it does not answer, yet {listen} cannot be had. See `ss -ltnp`, or correct `listen`"
+        )
+    })?;
+    Ok(Found::Fine(format!("not running, and {listen} is free")))
+}

@@ -1,0 +1,44 @@
+//! `emberfs events`: where each volume is, and then each move, as lines of JSON.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use emberfs_daemon::moves::{SOCKET, Whereabouts};
+use emberfs_daemon::{admin, mounts};
+
+/// How often a daemon that is down is tried.
+const RETRY: Duration = Duration::from_millis(200);
+
+/// Goes on through restarts of the daemon, until the mount or the reader has gone.
+pub fn run(path: &Path) -> Result<()> {
+    let found = mounts::containing(path).map_err(|error| admin::Error::Path(path.into(), error))?;
+    let (mount, _) = found.ok_or_else(|| admin::Error::NotMounted(path.into()))?;
+    let socket = mount.runtime_dir.join(SOCKET);
+    let mut stream = UnixStream::connect(&socket).map_err(admin::Error::Unreachable)?;
+    let mut printed = BTreeMap::new();
+    loop {
+        let mut reader = BufReader::new(stream);
+        let mut line = String::new();
+        while reader.read_line(&mut line).is_ok() && line.ends_with('\n') {
+            let news: Whereabouts = serde_json::from_str(&line).map_err(admin::Error::Garbled)?;
+            let is_new = printed.insert(news.volume, news.clone()) != Some(news);
+            if is_new && io::stdout().write_all(line.as_bytes()).is_err() {
+                return Ok(());
+            }
+            line.clear();
+        }
+        stream = loop {
+            thread::sleep(RETRY);
+            match UnixStream::connect(&socket) {
+                Ok(stream) => break stream,
+                Err(_) if matches!(mounts::containing(path), Ok(Some(_))) => {}
+                Err(_) => return Err(admin::Error::NotMounted(path.into()).into()),
+            }
+        };
+    }
+}

@@ -1,0 +1,206 @@
+//! `emberfs node` and `emberfs rebalance`.
+//!
+//! Draining and forgetting only change a node's entry in the map. The primaries see that and move
+//! the copies themselves, so the work goes on if the command is interrupted.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use emberfs_daemon::admin::{self, Request};
+use emberfs_placement::{COPIES, Fleet};
+use emberfs_types::{Member, MemberState, NodeId, Placement};
+use serde::Serialize;
+
+use crate::cluster::{Cluster, patiently};
+use crate::{node_id, print};
+
+const POLL: Duration = Duration::from_millis(250);
+
+#[derive(Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Node {
+    #[command(subcommand)]
+    command: Option<Command>,
+    /// The node's configuration, as `emberfs enroll` writes it
+    #[arg(long, value_name = "FILE", required = true)]
+    config: Option<PathBuf>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Lists the nodes, with their racks and what they hold
+    List {
+        /// A mount, or any path inside one
+        mount: PathBuf,
+        /// Prints JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Moves every copy off a node, dead or alive, and gives it no more
+    Drain {
+        #[command(flatten)]
+        subject: Subject,
+        /// Lets it have copies again; `emberfs rebalance` gives it some
+        #[arg(long)]
+        undo: bool,
+    },
+    /// Says that a node will never return
+    Forget {
+        #[command(flatten)]
+        subject: Subject,
+        /// Forgets it although it holds copies, unless it can still be heard. Recovery stops
+        /// waiting for them, as with `give-up`
+        #[arg(long)]
+        abandon_copies: bool,
+    },
+}
+
+#[derive(Args)]
+struct Subject {
+    /// The node
+    #[arg(value_parser = node_id)]
+    node: NodeId,
+    /// The mount of any node that is up
+    mount: PathBuf,
+    /// Says what would be done
+    #[arg(long)]
+    dry_run: bool,
+}
+
+#[derive(Args)]
+pub struct Rebalance {
+    /// The mount of any node that is up
+    mount: PathBuf,
+    /// Says what would be moved
+    #[arg(long)]
+    dry_run: bool,
+}
+
+#[derive(Serialize)]
+struct Shown {
+    #[serde(flatten)]
+    member: Member,
+    group: usize,
+    leads: usize,
+    holds: usize,
+}
+
+impl Node {
+    pub fn run(self) -> Result<()> {
+        match self.command {
+            None => Ok(emberfs_daemon::run(&self.config.expect("it is required"))?),
+            Some(Command::List { mount, json }) => list(&Cluster::behind(&mount)?, json),
+            Some(Command::Drain { subject, undo: true }) => subject.set(MemberState::Active, true),
+            Some(Command::Drain { subject, .. }) => subject.set(MemberState::Draining, true),
+            Some(Command::Forget { subject, abandon_copies }) => {
+                subject.set(MemberState::Forgotten, abandon_copies)
+            }
+        }
+    }
+}
+
+fn list(cluster: &Cluster, json: bool) -> Result<()> {
+    let members = patiently(|| cluster.map.members())?;
+    let fleet = Fleet::new(&members);
+    let shown = |member: Member| {
+        let (node, group) = (member.node, fleet.group(member.node).expect("it is a member"));
+        (node, Shown { member, group, leads: 0, holds: 0 })
+    };
+    let mut rows: BTreeMap<_, _> = members.into_iter().map(shown).collect();
+    for Placement { primary, copies, .. } in cluster.volumes()? {
+        rows.entry(primary).and_modify(|row| row.leads += 1);
+        for node in copies {
+            rows.entry(node).and_modify(|row| row.holds += 1);
+        }
+    }
+    let mut text = String::from("node  state      rack        group  leads  holds  address\n");
+    for Shown { member: Member { node, address, rack, state, .. }, group, leads, holds } in
+        rows.values()
+    {
+        let (state, rack) = (format!("{state:?}").to_lowercase(), rack.as_deref().unwrap_or("-"));
+        let _ = writeln!(
+            text,
+            "{node:<4}  {state:<9}  {rack:<10}  {group:<5}  {leads:<5}  {holds:<5}  {address}"
+        );
+    }
+    print(&if json { serde_json::to_string(&rows.values().collect::<Vec<_>>())? } else { text });
+    Ok(())
+}
+
+impl Subject {
+    /// Changes the node's state, and follows the copies that this sets moving.
+    fn set(&self, state: MemberState, may_hold_copies: bool) -> Result<()> {
+        let (node, cluster) = (self.node, Cluster::behind(&self.mount)?);
+        let members = patiently(|| cluster.map.members())?;
+        let member = members.iter().find(|member| member.node == node);
+        let member =
+            member.with_context(|| format!("there is no node {node}: see `emberfs node list`"))?;
+        ensure!(
+            (member.state, state) != (MemberState::Forgotten, MemberState::Draining),
+            "node {node} has been forgotten; `drain --undo` takes it back"
+        );
+        let mut held = Vec::new();
+        if state != MemberState::Active {
+            held = cluster.volumes()?;
+            held.retain(|placement| placement.copies.contains(&node));
+            ensure!(
+                held.is_empty() || may_hold_copies,
+                "node {node} holds {} copies; drain it first, or give --abandon-copies",
+                held.len()
+            );
+            if state == MemberState::Forgotten && !held.is_empty() {
+                admin::ask(&self.mount, &Request::RollCall(node))?;
+            }
+            ensure!(
+                Fleet::new(&members).active().filter(|&other| other != node).count() >= COPIES,
+                "{COPIES} other nodes must be active to hold the copies; enroll another first"
+            );
+        }
+        let word = format!("{state:?}").to_lowercase();
+        if self.dry_run {
+            for placement in &held {
+                print(&format!("Would move its copy of {}.", placement.path));
+            }
+            print(&format!("Node {node} would be {word}."));
+            return Ok(());
+        }
+        let changed = Member { state, ..member.clone() }.replacing(Some(member));
+        patiently(|| cluster.map.set_member(&changed))?;
+        print(&format!("Node {node} is {word}."));
+        let total = held.len();
+        while !held.is_empty() {
+            thread::sleep(POLL);
+            let before = std::mem::take(&mut held);
+            let mut moved = total - before.len();
+            for Placement { volume, path, .. } in before {
+                let now = cluster.placement(volume)?;
+                if now.copies.contains(&node) {
+                    held.push(now);
+                } else {
+                    moved += 1;
+                    print(&format!("[{moved}/{total}] {path} has left node {node}."));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Rebalance {
+    pub fn run(&self) -> Result<()> {
+        let cluster = Cluster::behind(&self.mount)?;
+        let volumes = cluster.volumes()?;
+        let targets = emberfs_placement::rebalance(&cluster.fleet()?, &volumes);
+        if targets.is_empty() {
+            print("The volumes are spread evenly.");
+        }
+        let volumes: BTreeMap<_, _> = volumes.iter().map(|found| (found.volume, found)).collect();
+        let moves = targets.into_iter().map(|target| (volumes[&target.volume].clone(), target));
+        cluster.carry_out(moves.collect(), self.dry_run)
+    }
+}

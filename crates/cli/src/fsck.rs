@@ -1,0 +1,243 @@
+//! `emberfs fsck`: has every copy of a volume read in full at one position, and compares them.
+//!
+//! It says that copies agree only if all of them answered, and for the same position.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write;
+use std::io::{self, IsTerminal};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use clap::Args;
+use emberfs_daemon::admin::{self, Difference, Finding, Request, Response, Survey};
+use emberfs_types::{Block, FileId, InodeId, NodeId, Placement};
+
+use crate::paths::Paths;
+use crate::{list, print, show, status};
+
+const POLL: Duration = Duration::from_millis(50);
+/// A copy that is being read says so twice a second.
+const SILENCE: Duration = Duration::from_secs(5);
+/// A takeover or an import can spoil an attempt.
+const ATTEMPTS: usize = 2;
+const NAMED_MAX: usize = 10;
+
+#[derive(Args)]
+#[command(after_help = "The volume stays in use. Exits with 0 if all its copies agree, 1 if one \
+                        differs or is damaged, and 2 if not all could be compared.")]
+pub struct Arguments {
+    /// A path in the volume [default: the top of this server's mount]
+    path: Option<PathBuf>,
+    /// Checks every volume that this node holds a copy of, one after another
+    #[arg(long)]
+    all: bool,
+    /// How many MiB each copy may read a second
+    #[arg(long, value_name = "MB", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    rate_mb: u32,
+}
+
+/// The values are exit codes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Agree = 0,
+    Differ = 1,
+    Unknown = 2,
+}
+
+type Findings = BTreeMap<NodeId, Finding>;
+
+pub fn run(arguments: &Arguments) -> ExitCode {
+    let verdict = check(arguments).unwrap_or_else(|error| {
+        eprintln!("emberfs: {error:#}");
+        Verdict::Unknown
+    });
+    ExitCode::from(verdict as u8)
+}
+
+fn check(Arguments { path, all, rate_mb }: &Arguments) -> Result<Verdict> {
+    let path = status::or_only_mount(path.as_deref())?;
+    let node = status::ask(&path)?;
+    let held = node.placements.iter().filter(|found| found.copies.contains(&node.node));
+    let tops = held.map(|found| node.mount.join(&found.path[1..]));
+    let mut worst = Verdict::Agree;
+    for path in if *all { tops.collect() } else { vec![path] } {
+        let (placement, findings) = survey(&path, *rate_mb)?;
+        let (verdict, report) = judge(&placement, &findings, |inodes| {
+            Paths::find(&node.mount, &placement, inodes, Duration::MAX)
+        });
+        print(&report);
+        if worst != Verdict::Differ && verdict != Verdict::Agree {
+            worst = verdict;
+        }
+    }
+    Ok(worst)
+}
+
+fn survey(path: &Path, mb_per_second: u32) -> Result<(Placement, Findings)> {
+    let mut attempts = 0;
+    loop {
+        let placement = admin::locate(path)?;
+        let (id, volume, primary) = (rand::random(), placement.volume, placement.primary);
+        admin::ask(path, &Request::Survey { id, volume, primary, mb_per_second })?;
+        let findings = follow(path, id, &placement)?;
+        attempts += 1;
+        let is_spoiled = findings.is_empty() || findings.values().any(|it| *it == Finding::Missed);
+        if !is_spoiled || attempts == ATTEMPTS {
+            return Ok((placement, findings));
+        }
+    }
+}
+
+/// Waits until every copy has finished, or has fallen silent.
+fn follow(path: &Path, id: u64, placement: &Placement) -> Result<Findings> {
+    let (mut known, mut changed) = (Findings::new(), Instant::now());
+    let is_over =
+        |known: &Findings, node| !matches!(known.get(node), None | Some(Finding::Reading(_)));
+    while changed.elapsed() < SILENCE && !placement.copies.iter().all(|it| is_over(&known, it)) {
+        thread::sleep(POLL);
+        let Response::Findings(findings) = admin::ask(path, &Request::Findings(id))? else {
+            bail!("the node's answer is not understood; is it another version of emberfs?");
+        };
+        if findings != known {
+            (known, changed) = (findings, Instant::now());
+            let read =
+                |it: &Finding| if let Finding::Reading(bytes) = it { Some(*bytes) } else { None };
+            let least = known.values().filter_map(read).min();
+            let line = least.map(|bytes| format!("{}: read {}", placement.path, show::size(bytes)));
+            if io::stderr().is_terminal() {
+                eprint!("\x1b[2K{}\r", line.unwrap_or_default());
+            }
+        }
+    }
+    Ok(known)
+}
+
+/// `find_paths` is asked for the files that the report names.
+fn judge(
+    placement: &Placement,
+    findings: &Findings,
+    find_paths: impl FnOnce(BTreeSet<InodeId>) -> Paths,
+) -> (Verdict, String) {
+    let (mut surveys, mut unknown, mut faults) = (Vec::new(), Vec::new(), Vec::new());
+    for &node in &placement.copies {
+        let problem = match findings.get(&node) {
+            Some(Finding::Done(survey)) => {
+                surveys.push((node, survey));
+                continue;
+            }
+            Some(Finding::Ruined) => {
+                faults.push(format!("Node {node}'s index is damaged, and is being repaired from its peers. Check its disk, and see `emberfs status` there."));
+                continue;
+            }
+            Some(Finding::Missed) => {
+                "is catching up. Try again when `emberfs status` says that it has"
+            }
+            Some(Finding::Superseded) => "was given another fsck meanwhile. Run one at a time",
+            Some(Finding::Reading(_)) | None => {
+                "does not answer, or is far behind. See `emberfs status`"
+            }
+        };
+        unknown.push(format!("Node {node} {problem}."));
+    }
+    if surveys.windows(2).any(|pair| pair[0].1.position != pair[1].1.position) {
+        unknown.push("A takeover came in between. Try again.".into());
+        surveys.clear();
+    }
+    let blocks = || surveys.iter().flat_map(|(_, survey)| &survey.damaged);
+    let damaged: BTreeSet<_> = blocks().map(|block| block.inode).collect();
+    let differences = surveys.iter().flat_map(|(_, it)| it.differences(surveys[0].1));
+    let differing = differences
+        .filter_map(|it| if let Difference::File(inode) = it { Some(inode) } else { None });
+    let paths = find_paths(differing.chain(damaged.iter().copied()).collect());
+    let name_file = |inode| paths.name(FileId { volume: placement.volume, inode });
+    let name_block =
+        |it: &Block| format!("{} (bytes {} to {})", name_file(it.inode), it.start, it.end);
+    for (node, Survey { damaged_blocks, damaged, .. }) in
+        surveys.iter().filter(|it| it.1.damaged_blocks > 0)
+    {
+        let is_everywhere = |block: &Block| {
+            surveys.iter().all(|(_, it)| it.damaged.iter().any(|other| other.overlaps(block)))
+        };
+        let outlook = if damaged.iter().any(is_everywhere) {
+            "Some are damaged on every copy that answered: see \"Damaged blocks\" in the runbook"
+        } else {
+            "They are being repaired from a peer. Check its disk, and run this again"
+        };
+        let named = list(damaged.iter().take(NAMED_MAX).map(name_block));
+        faults.push(format!(
+            "Node {node} has damaged blocks: {damaged_blocks}, in {named}. {outlook}."
+        ));
+    }
+    // A damaged file differs too, and has been spoken of.
+    let is_news =
+        |it: &Difference| !matches!(it, Difference::File(inode) if damaged.contains(inode));
+    let mut differ = false;
+    for (at, (node, survey)) in surveys.iter().enumerate() {
+        for (other, theirs) in &surveys[at + 1..] {
+            let name = |difference| match difference {
+                Difference::File(inode) => name_file(inode),
+                Difference::Notes => "the volume's own notes".into(),
+                Difference::Several => "files that cannot be told apart".into(),
+            };
+            let found = survey.differences(theirs).into_iter().filter(is_news);
+            let named = list(found.take(NAMED_MAX).map(name));
+            if !named.is_empty() {
+                differ = true;
+                faults.push(format!("Nodes {node} and {other} differ in {named}."));
+            }
+        }
+    }
+    if differ && damaged.is_empty() {
+        faults.push("Rebuild the copy that differs from both others: see \"Copies that differ\" in the runbook.".into());
+    }
+
+    let (verdict, headline) = match (faults.is_empty(), unknown.is_empty()) {
+        (true, true) => (Verdict::Agree, format!("all {} copies agree", surveys.len())),
+        (true, false) => (Verdict::Unknown, "NOT ALL COPIES COULD BE COMPARED".into()),
+        (false, _) => (Verdict::Differ, "THE COPIES DIFFER".into()),
+    };
+    let mut text = format!("volume {}: {headline}", placement.path);
+    if let Some((_, Survey { position, inodes, bytes, .. })) = surveys.first() {
+        let _ = write!(text, " (position {position}, {inodes} inodes, {})", show::size(*bytes));
+    }
+    for line in faults.iter().chain(&unknown) {
+        let _ = write!(text, "\n  - {line}");
+    }
+    (verdict, text)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// A copy whose only file, inode 1, has this hash.
+    fn done(index: u64, hash: u64) -> Finding {
+        let survey = json!({
+            "position": {"epoch": 1, "index": index}, "inodes": 1, "bytes": 0,
+            "damaged_blocks": 0, "damaged": [], "sums": [[0, 0], [hash, hash]],
+        });
+        Finding::Done(serde_json::from_value(survey).unwrap())
+    }
+
+    #[test]
+    fn copies_are_said_to_agree_only_if_all_were_read_at_one_position_and_do() {
+        let placement = Placement { copies: [1, 2, 3].map(NodeId).into(), ..Placement::default() };
+        let cases = [
+            (done(5, 7), Verdict::Agree, "all 3 copies agree"),
+            (done(5, 8), Verdict::Differ, "Nodes 2 and 3 differ in inode 1."),
+            (done(6, 7), Verdict::Unknown, "takeover"),
+            (Finding::Reading(1), Verdict::Unknown, "Node 3 does not answer"),
+            (Finding::Ruined, Verdict::Differ, "Node 3's index"),
+        ];
+        for (third, expected, phrase) in cases {
+            let findings = (1..).map(NodeId).zip([done(5, 7), done(5, 7), third]).collect();
+            let (verdict, report) = judge(&placement, &findings, |_| Paths::default());
+            assert!(verdict == expected && report.contains(phrase), "{report}");
+        }
+    }
+}

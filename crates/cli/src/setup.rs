@@ -1,0 +1,254 @@
+//! `emberfs init` and `emberfs enroll`: a cluster on separate servers.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{self, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::{ArgAction, Args};
+use emberfs_daemon::Config;
+use emberfs_map::{EtcdSettings, Location};
+use emberfs_types::{Member, MemberState, NodeId};
+
+use crate::blueprint::{self, Blueprint};
+use crate::cluster::patiently;
+use crate::files::{self, SECRET};
+use crate::node_id;
+
+const DEFAULT_PORT: u16 = 7400;
+
+#[derive(Args)]
+pub struct Init {
+    /// Where to keep the cluster's description and its authority's key
+    #[arg(long)]
+    dir: PathBuf,
+    /// The cluster's name
+    #[arg(long, default_value = "mail")]
+    name: String,
+    /// The client URLs of etcd's members, with commas between
+    #[arg(long, value_name = "URLS", value_delimiter = ',', required = true)]
+    etcd: Vec<String>,
+    /// The authority that signed etcd's certificates
+    #[arg(long, value_name = "FILE")]
+    etcd_ca: Option<PathBuf>,
+    /// A client certificate for etcd
+    #[arg(long, value_name = "FILE", requires_all = ["etcd_ca", "etcd_key"])]
+    etcd_certificate: Option<PathBuf>,
+    /// Its key
+    #[arg(long, value_name = "FILE", requires = "etcd_certificate")]
+    etcd_key: Option<PathBuf>,
+    /// A user of etcd
+    #[arg(long, value_name = "NAME", requires = "etcd_password_file")]
+    etcd_user: Option<String>,
+    /// A file with the user's password
+    #[arg(long, value_name = "FILE", requires = "etcd_user")]
+    etcd_password_file: Option<PathBuf>,
+    /// The servers, which become nodes 1, 2, 3 and so on. The port is 7400 unless given
+    #[arg(value_name = "HOST[:PORT][@RACK]", required = true)]
+    servers: Vec<String>,
+}
+
+#[derive(Args)]
+pub struct Enroll {
+    /// The node to prepare
+    #[arg(value_parser = node_id)]
+    node: NodeId,
+    /// The directory that `emberfs init` made
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where its peers reach it, for a node that joins now or has moved
+    #[arg(long, value_name = "HOST[:PORT]")]
+    address: Option<String>,
+    /// Its rack. No two copies of a volume are put in one
+    #[arg(long)]
+    rack: Option<String>,
+    /// Where to put the node's files [default: DIR/node/NODE]
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// Where the file system will appear on the server
+    #[arg(long, value_name = "DIR", default_value = "/mnt/emberfs")]
+    mount: PathBuf,
+    /// Where the server will keep its copies
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/emberfs")]
+    data_dir: PathBuf,
+    /// Where it will keep its journal, if not with them
+    #[arg(long, value_name = "DIR")]
+    log_dir: Option<PathBuf>,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+/// The settings that `dev` and `enroll` share. Those that are not given are left as they are.
+#[derive(Args)]
+pub struct Tuning {
+    /// The size of a node's journal, in MiB
+    #[arg(long, value_name = "MB")]
+    journal_mb: Option<usize>,
+    /// The size of a node's caches, in MiB
+    #[arg(long, value_name = "MB")]
+    cache_mb: Option<usize>,
+    /// How long a node may be silent before its copies are rebuilt elsewhere
+    #[arg(long, value_name = "SECONDS")]
+    repair_after: Option<u64>,
+    /// Makes a change of names durable when its call returns, as Postfix needs
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", action = ArgAction::Set)]
+    dirsync: Option<bool>,
+    /// Allows read-only shared mappings of files, as Cyrus needs
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", action = ArgAction::Set)]
+    shared_mappings: Option<bool>,
+    /// Also kills the programs whose paths begin so instead of giving them EIO
+    #[arg(long, value_name = "PATH")]
+    fail_stop: Vec<String>,
+    /// Also treats files of this name as locks, which vanish when their holder exits or is fenced
+    #[arg(long, value_name = "NAME")]
+    lock_file: Vec<String>,
+    /// Lets the nodes talk in plain text, and believe whoever connects
+    #[arg(long)]
+    no_tls: bool,
+}
+
+impl Tuning {
+    /// Copies the settings that were given into a configuration.
+    pub fn apply(&self, config: &mut Config) {
+        config.journal_mb = self.journal_mb.unwrap_or(config.journal_mb);
+        config.cache_mb = self.cache_mb.unwrap_or(config.cache_mb);
+        config.repair_after_s = self.repair_after.unwrap_or(config.repair_after_s);
+        config.dirsync = self.dirsync.unwrap_or(config.dirsync);
+        config.shared_mappings = self.shared_mappings.unwrap_or(config.shared_mappings);
+        config.fail_stop.retain(|path| !self.fail_stop.contains(path));
+        config.fail_stop.extend_from_slice(&self.fail_stop);
+        config.lock_files.retain(|name| !self.lock_file.contains(name));
+        config.lock_files.extend_from_slice(&self.lock_file);
+        config.plaintext = self.no_tls;
+    }
+}
+
+/// Settings for a cluster's own corner of an etcd.
+pub fn etcd_settings(cluster: &str, endpoints: Vec<String>) -> EtcdSettings {
+    EtcdSettings { endpoints, prefix: format!("/emberfs/{cluster}"), ..EtcdSettings::default() }
+}
+
+pub fn init(arguments: Init) -> Result<()> {
+    let dir = &arguments.dir;
+    ensure!(
+        !Blueprint::exists(dir),
+        "{} already holds a cluster; prepare its nodes with `emberfs enroll`, or choose another --dir",
+        dir.display()
+    );
+    let absolute = |file: Option<PathBuf>| file.map(path::absolute).transpose();
+    let map = Location::Etcd(EtcdSettings {
+        ca: absolute(arguments.etcd_ca)?,
+        certificate: absolute(arguments.etcd_certificate)?,
+        key: absolute(arguments.etcd_key)?,
+        user: arguments.etcd_user,
+        password_file: absolute(arguments.etcd_password_file)?,
+        ..etcd_settings(&arguments.name, arguments.etcd)
+    });
+    let (mut nodes, mut racks) = (BTreeMap::new(), BTreeMap::new());
+    for (node, server) in (1..).map(NodeId).zip(&arguments.servers) {
+        let (address, rack) = server.split_once('@').unzip();
+        nodes.insert(node, with_port(address.unwrap_or(server).into()));
+        racks.extend(rack.map(|rack| (node, rack.to_owned())));
+    }
+    let blueprint = Blueprint { cluster: arguments.name, map, nodes };
+    files::make_dir(dir)?;
+    blueprint.found(dir, &*blueprint.map.open()?, &racks)?;
+
+    println!(
+        "Founded the cluster {}. Keep {} secret.",
+        blueprint.cluster,
+        dir.join("ca.key").display()
+    );
+    println!("Next, prepare each node:");
+    for (node, address) in &blueprint.nodes {
+        println!("  emberfs enroll {node} --dir {}    # {address}", dir.display());
+    }
+    Ok(())
+}
+
+pub fn enroll(arguments: Enroll) -> Result<()> {
+    let Enroll { node, dir, address, rack, out, mount, data_dir, log_dir, tuning } = arguments;
+    ensure!(
+        Blueprint::exists(&dir),
+        "{} holds no cluster; run `emberfs init` first",
+        dir.display()
+    );
+    let Blueprint { cluster, mut map, .. } = Blueprint::load(&dir)?;
+    let address = admit(&map, node, address, rack)?;
+    let port =
+        port_of(&address).with_context(|| format!("{address:?} needs a port, as in host:7400"))?;
+    let any = if address.starts_with('[') {
+        Ipv6Addr::UNSPECIFIED.into()
+    } else {
+        Ipv4Addr::UNSPECIFIED.into()
+    };
+
+    // The node's directory must work wherever it is copied to.
+    let out = out.unwrap_or_else(|| dir.join(format!("node/{node}")));
+    files::make_dir(&out)?;
+    if let Location::Etcd(etcd) = &mut map {
+        // A node turns to the first member first, so the nodes share the members out.
+        let first = node.0 as usize % etcd.endpoints.len();
+        etcd.endpoints.rotate_left(first);
+        for (file, name) in [
+            (&mut etcd.ca, "etcd-ca.pem"),
+            (&mut etcd.certificate, "etcd.pem"),
+            (&mut etcd.key, "etcd.key"),
+            (&mut etcd.password_file, "etcd.password"),
+        ] {
+            if let Some(file) = file {
+                files::write(&out.join(name), &files::read(file)?, SECRET)?;
+                *file = name.into();
+            }
+        }
+    }
+    let (listen, mount) = (SocketAddr::new(any, port), path::absolute(mount)?);
+    let mut config = Config::new(cluster, node, listen, mount, path::absolute(data_dir)?, map);
+    config.log_dir = log_dir.map(path::absolute).transpose()?;
+    tuning.apply(&mut config);
+    blueprint::equip(&dir, &config, &out)?;
+
+    println!(
+        "Copy {} to the server at {address}, say as /etc/emberfs, and run there:",
+        out.display()
+    );
+    println!("  emberfs doctor");
+    println!(
+        "  systemctl enable --now emberfs    # or: emberfs node --config /etc/emberfs/config.toml"
+    );
+    Ok(())
+}
+
+/// Enters a node in the map, or changes its entry. Returns its address.
+fn admit(
+    map: &Location,
+    node: NodeId,
+    address: Option<String>,
+    rack: Option<String>,
+) -> Result<String> {
+    let map = map.open()?;
+    let members = patiently(|| map.members())?;
+    let known = members.iter().find(|member| member.node == node);
+    let state = known.map_or(MemberState::Active, |known| known.state);
+    ensure!(state != MemberState::Forgotten, "node {node} has been forgotten; choose a new number");
+    let address = address.map(with_port).or_else(|| Some(known?.address.clone()));
+    let address = address.with_context(|| format!("node {node} is new; give its --address"))?;
+    let rack = rack.or_else(|| known?.rack.clone());
+    ensure!(
+        rack.is_some() || known.is_some() || members.iter().all(|member| member.rack.is_none()),
+        "the other nodes name their racks; give node {node}'s with --rack"
+    );
+    let member = Member { node, address, rack, state, edition: 0 }.replacing(known);
+    if known != Some(&member) {
+        patiently(|| map.set_member(&member))?;
+    }
+    Ok(member.address)
+}
+
+fn with_port(server: String) -> String {
+    if port_of(&server).is_some() { server } else { format!("{server}:{DEFAULT_PORT}") }
+}
+
+fn port_of(address: &str) -> Option<u16> {
+    address.rsplit_once(':')?.1.parse().ok()
+}

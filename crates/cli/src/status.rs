@@ -1,0 +1,251 @@
+//! `emberfs status`: is the mail safe, and what needs me?
+//!
+//! It speaks for the volumes that one node holds or uses, as that node sees them. It answers
+//! whatever state the mount is in: it reads that only to name damaged files, and then for a limited time.
+
+use std::cmp::Reverse;
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use clap::Args;
+use emberfs_daemon::admin::{self, Request, Response};
+use emberfs_daemon::health::{Health, Problem};
+use emberfs_daemon::{Config, mounts};
+use emberfs_replication::{RoleName, VolumeStatus};
+use emberfs_shm_server::Counts;
+use emberfs_types::FileId;
+use serde::Serialize;
+
+use crate::paths::Paths;
+use crate::{PACKAGED_CONFIG, list, print, show};
+
+/// So that it fits one screen. The volumes that are worst off come first.
+const ROWS_MAX: usize = 12;
+const PROGRAMS_MAX: usize = 5;
+/// How long to look for the paths of damaged files. `fsck` looks for as long as it takes.
+const NAMING_TIME: Duration = Duration::from_secs(3);
+const NO_ANSWER: u8 = 3;
+
+#[derive(Args)]
+#[command(after_help = "Exits with 0 if all is well, 1 if something needs attention, 2 if some \
+                        mail cannot be reached, and 3 if the node does not answer.")]
+pub struct Arguments {
+    /// A mount, or any path inside one [default: this server's mount]
+    mount: Option<PathBuf>,
+    /// Prints JSON, with everything that the node reports
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Report {
+    health: Health,
+    problems: Vec<Problem>,
+    /// The first files whose damage no reachable copy can repair.
+    unreadable_files: Vec<String>,
+    #[serde(flatten)]
+    node: admin::Status,
+}
+
+pub fn run(Arguments { mount, json }: &Arguments) -> Result<ExitCode> {
+    match or_only_mount(mount.as_deref()).and_then(|mount| ask(&mount)) {
+        Ok(node) => {
+            let (health, problems) = (node.health(), node.problems());
+            let report =
+                Report { health, problems, unreadable_files: unreadable_files(&node), node };
+            print(&if *json { serde_json::to_string(&report)? } else { report.screen() });
+            Ok(ExitCode::from(report.health as u8))
+        }
+        Err(error) => {
+            eprintln!("emberfs: {error:#}");
+            Ok(ExitCode::from(NO_ANSWER))
+        }
+    }
+}
+
+fn unreadable_files(node: &admin::Status) -> Vec<String> {
+    let (began, mut names) = (Instant::now(), Vec::new());
+    for copy in &node.engine.replication.volumes {
+        let placement = node.placements.iter().find(|it| it.volume == copy.volume);
+        let Some((inodes, placement)) = copy.unrepairable.as_ref().zip(placement) else { continue };
+        let left = NAMING_TIME.saturating_sub(began.elapsed());
+        let paths = Paths::find(&node.mount, placement, inodes.iter().copied().collect(), left);
+        names.extend(inodes.iter().map(|&inode| paths.name(FileId { volume: copy.volume, inode })));
+    }
+    names
+}
+
+/// The path that was given, or else the mount of this machine's configured or only node.
+pub fn or_only_mount(given: Option<&Path>) -> Result<PathBuf> {
+    if let Some(path) = given {
+        return Ok(path.into());
+    }
+    let mut mounts = mounts::all()?;
+    if let Ok(config) = Config::load(Path::new(PACKAGED_CONFIG)) {
+        mounts.retain(|mount| mount.point == config.mount);
+    }
+    mounts.sort_by(|a, b| a.runtime_dir.cmp(&b.runtime_dir));
+    mounts.dedup_by(|a, b| a.runtime_dir == b.runtime_dir);
+    match mounts.as_slice() {
+        [] => bail!(
+            "no node runs on this machine; see `systemctl status emberfs`, or `emberfs doctor`"
+        ),
+        [only] => Ok(only.point.clone()),
+        several => bail!(
+            "several nodes run on this machine; name one of {}",
+            list(several.iter().map(|mount| mount.point.display()))
+        ),
+    }
+}
+
+/// What the node behind a path reports.
+pub fn ask(path: &Path) -> Result<admin::Status> {
+    match admin::ask(path, &Request::Status) {
+        Ok(Response::Status(status)) => Ok(*status),
+        Ok(other) => bail!("the node answered {other:?}; is it another version of emberfs?"),
+        Err(error @ admin::Error::Unreachable(_)) => bail!(
+            "{error}. Ask another node whether the mail is safe, and see this one's log for why"
+        ),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Fails, with the worst problem, unless all is well.
+pub fn expect_healthy(mount: &Path) -> Result<()> {
+    ask(mount)?.problems().first().map_or(Ok(()), |problem| bail!("{}", problem.what))
+}
+
+/// One line on a problem, naming the volumes that have it.
+pub fn describe(node: &admin::Status, Problem { what, volumes, .. }: &Problem) -> String {
+    match volumes.as_slice() {
+        [] => what.clone(),
+        [volume] => format!("volume {}: {what}", node.path_of(*volume)),
+        [volume, rest @ ..] => {
+            format!("volume {} and {} more: {what}", node.path_of(*volume), rest.len())
+        }
+    }
+}
+
+impl Report {
+    fn screen(&self) -> String {
+        let copies = &self.node.engine.replication.volumes;
+        let leads_all = !copies.is_empty() && copies.iter().all(|it| it.role == RoleName::Primary);
+        let verdict = match self.health {
+            Health::Healthy if leads_all => {
+                "healthy: every copy is in sync, and nothing needs you."
+            }
+            // Only a primary hears from both the other copies.
+            Health::Healthy => {
+                "healthy: nothing here needs you. For volumes led elsewhere, ask their primaries too."
+            }
+            Health::Degraded => "DEGRADED: all mail can be read, but see below.",
+            Health::Unavailable => "UNAVAILABLE: some mail cannot be reached from this node now.",
+        };
+        let mut text = format!("{verdict}\n");
+        for problem in self.problems.iter().take(ROWS_MAX) {
+            let _ = writeln!(text, "  - {}", describe(&self.node, problem));
+        }
+        for file in self.unreadable_files.iter().take(ROWS_MAX) {
+            let _ = writeln!(text, "    damaged: {file}");
+        }
+        text + &self.vitals() + &self.copies() + &self.library()
+    }
+
+    fn vitals(&self) -> String {
+        let admin::Status { cluster, node, version, mount, space, fsyncs, engine, .. } = &self.node;
+        let p99 = fsyncs.percentile(99).map(|p99| format!(", 99% within {}", show::duration(p99)));
+        let mut text = format!(
+            "\nnode     {node} of {cluster}, at {}, version {version}, up {}\n\
+             disk     {} available of {}, journal {:.0}% full\n\
+             fsyncs   {} since it started, {} failed{}\n",
+            mount.display(),
+            show::uptime(self.node.uptime),
+            show::size(space.available),
+            show::size(space.total),
+            self.node.journal_fill * 100.0,
+            fsyncs.count(),
+            self.node.failed_fsyncs,
+            p99.unwrap_or_default(),
+        );
+        if engine.fenced_processes > 0 {
+            let _ = writeln!(
+                text,
+                "fenced   {} processes lost a write or a lock, and get EIO until they reopen their files",
+                engine.fenced_processes
+            );
+        }
+        text
+    }
+
+    /// How the busiest programs that use the client library are served.
+    fn library(&self) -> String {
+        let mut programs: Vec<_> = self.node.library.programs.iter().collect();
+        if programs.is_empty() {
+            return "\nNo process has used the client library: see `emberfs exec`.".into();
+        }
+        let total = |it: &Counts| it.served.saturating_add(it.kernel_requests);
+        programs.sort_by_key(|(_, counts)| Reverse(total(counts)));
+        let mut text =
+            String::from("\ncalls       in process  ring    FUSE    upgrades  program\n");
+        for (program, counts) in programs.iter().take(PROGRAMS_MAX) {
+            let (calls, upgrades) = (total(counts), counts.upgrades);
+            let [cached, ring, fuse] = [
+                counts.in_process,
+                counts.served.saturating_sub(counts.in_process),
+                counts.kernel_requests,
+            ]
+            .map(|count| format!("{:.1}%", count as f64 * 100.0 / calls.max(1) as f64));
+            let _ = writeln!(
+                text,
+                "{calls:<10}  {cached:<10}  {ring:<6}  {fuse:<6}  {upgrades:<8}  {program}"
+            );
+        }
+        if programs.len() > PROGRAMS_MAX {
+            let _ = writeln!(text, "and {} more: see --json", programs.len() - PROGRAMS_MAX);
+        }
+        text
+    }
+
+    fn copies(&self) -> String {
+        let mut copies: Vec<_> = self.node.engine.replication.volumes.iter().collect();
+        if copies.is_empty() {
+            return "\nIt holds no copies, and forwards every call.\n".into();
+        }
+        copies.sort_by_cached_key(|copy| {
+            let first = self.problems.iter().position(|p| p.volumes.contains(&copy.volume));
+            first.unwrap_or(usize::MAX)
+        });
+        let mut text =
+            String::from("\nrole       epoch  committed  undigested  others                path\n");
+        for copy in copies.iter().take(ROWS_MAX) {
+            let VolumeStatus { role, epoch, committed, .. } = copy;
+            let (role, path) = (format!("{role:?}").to_lowercase(), self.node.path_of(copy.volume));
+            let undigested = copy.last.index.0.saturating_sub(copy.digested.0);
+            let others = others(copy);
+            let _ = writeln!(
+                text,
+                "{role:<9}  {epoch:<5}  {committed:<9}  {undigested:<10}  {others:<20}  {path}"
+            );
+        }
+        if copies.len() > ROWS_MAX {
+            let _ = writeln!(text, "and {} more: see --json", copies.len() - ROWS_MAX);
+        }
+        text
+    }
+}
+
+fn others(copy: &VolumeStatus) -> String {
+    match copy.primary {
+        Some(primary) if copy.role == RoleName::Replica => format!("led by {primary}"),
+        _ => list(copy.replicas.iter().map(|replica| match replica {
+            _ if !replica.live => format!("{} silent", replica.node),
+            _ if replica.space_low => format!("{} full", replica.node),
+            _ if replica.slow => format!("{} slow", replica.node),
+            _ if replica.degraded || !replica.trusted => format!("{} behind", replica.node),
+            _ => format!("{} in sync", replica.node),
+        })),
+    }
+}

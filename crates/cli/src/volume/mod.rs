@@ -1,0 +1,120 @@
+//! `emberfs locate` and `emberfs volume`.
+
+mod batch;
+mod create;
+mod remove;
+mod set_top;
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::fs::File;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use emberfs_daemon::admin;
+use emberfs_daemon::moves::Whereabouts;
+use emberfs_placement::Target;
+use emberfs_types::NodeId;
+
+use crate::cluster::{Cluster, wait_for};
+use crate::{list, node_id, print};
+
+#[derive(Args)]
+pub struct Locate {
+    /// A path inside a mount. It need not exist
+    path: PathBuf,
+    /// Prints JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Makes each PATH a volume of its own, placed, ordered and taken over apart from the rest
+    ///
+    /// The directories above a volume keep their names, owners, modes and times from then on.
+    Create(create::Create),
+    /// Lists the volumes, and where they are
+    List {
+        /// A mount, or any path inside one
+        mount: PathBuf,
+        /// Prints JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Hands volumes over to a node, first copying those that it does not hold
+    Move {
+        /// Any path inside each volume, on any node's mount
+        #[arg(value_name = "PATH", required = true)]
+        paths: Vec<PathBuf>,
+        /// The new primary
+        #[arg(long, value_name = "NODE", value_parser = node_id)]
+        to: NodeId,
+        /// Says what would be moved
+        #[arg(long)]
+        dry_run: bool,
+    },
+    /// Removes empty volumes
+    ///
+    /// A volume is closed in the step that finds it empty, so no file can slip in. If the command
+    /// is interrupted, give it again; `volume create` then makes a new one, if you want it back.
+    Remove(remove::Remove),
+    /// Changes the owner or mode of the cluster's top directory
+    ///
+    /// Once there are other volumes, every node takes these from the map, so `chmod` and `chown`
+    /// cannot change them. A new cluster's top directory is root's, with mode 755.
+    SetTop(set_top::SetTop),
+}
+
+fn table(rows: &[Whereabouts]) -> String {
+    let mut text = String::from("volume  primary  replicas  epoch  path\n");
+    for Whereabouts { volume, path, primary, replicas, epoch } in rows {
+        let replicas = list(replicas);
+        let _ = writeln!(text, "{volume:<6}  {primary:<7}  {replicas:<8}  {epoch:<5}  {path}");
+    }
+    text
+}
+
+pub fn locate(Locate { path, json }: &Locate) -> Result<()> {
+    let placement = admin::locate(path)?;
+    let shown = Whereabouts::from(&placement);
+    print(&if *json { serde_json::to_string(&shown)? } else { table(&[shown]) });
+    Ok(())
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Create(create) => create.run()?,
+        Command::Remove(remove) => remove.run()?,
+        Command::SetTop(set_top) => set_top.run()?,
+        Command::List { mount, json } => {
+            let placements = Cluster::behind(&mount)?.volumes()?;
+            let rows: Vec<_> = placements.iter().map(Whereabouts::from).collect();
+            print(&if json { serde_json::to_string(&rows)? } else { table(&rows) });
+        }
+        Command::Move { paths, to, dry_run } => hand_over(&paths, to, dry_run)?,
+    }
+    Ok(())
+}
+
+/// Returns once `to` is the primary of the volumes that hold `paths`, and answers.
+pub fn hand_over(paths: &[PathBuf], to: NodeId, is_dry_run: bool) -> Result<()> {
+    let cluster = Cluster::behind(&paths[0])?;
+    let fleet = cluster.fleet()?;
+    ensure!(fleet.is_active(to), "there is no active node {to}: see `emberfs node list`");
+    let mut moves = BTreeMap::new();
+    for path in paths {
+        let placement = cluster.placement(admin::locate(path)?.volume)?;
+        ensure!(!placement.is_removed(), "{} has been removed", placement.path);
+        let target = Target::led_by(&fleet, &placement, to);
+        moves.insert(placement.path.clone(), (placement, target));
+    }
+    cluster.carry_out(moves.values().cloned().collect(), is_dry_run)?;
+    // The map shows a claim. An answer shows that it has been made good.
+    for path in moves.keys().filter(|_| !is_dry_run) {
+        wait_for("the new primary to answer", || File::open(cluster.path(path)).ok())
+            .with_context(|| format!("{path} has moved, but see `emberfs status`"))?;
+    }
+    Ok(())
+}

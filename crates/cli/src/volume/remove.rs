@@ -1,0 +1,114 @@
+//! `emberfs volume remove`.
+//!
+//! It closes the volume, takes it out of the map, and reopens the directory that it covered. Each
+//! step can be repeated, so a command that was interrupted is simply given again.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use emberfs_daemon::admin::{self, Request, Response};
+use emberfs_map::Swap;
+use emberfs_types::{Errno, FileId, Keeping, Placement, VolumeId};
+
+use super::batch::Batch;
+use crate::cluster::{Cluster, patiently, wait_for};
+
+const HOLDS_FILES: &str = "it holds files; delete them, or give --destroy-files";
+
+#[derive(Args)]
+pub struct Remove {
+    /// The top directories of volumes that are no longer in use
+    #[arg(value_name = "PATH", required = true)]
+    paths: Vec<PathBuf>,
+    /// Removes them even if they hold files, or cannot be reached. The files are lost for good
+    #[arg(long)]
+    destroy_files: bool,
+    /// Says what would be removed
+    #[arg(long)]
+    dry_run: bool,
+}
+
+impl Remove {
+    pub fn run(&self) -> Result<()> {
+        let cluster = Cluster::behind(&self.paths[0])?;
+        let (mut volumes, mut removed) = (BTreeMap::new(), BTreeMap::new());
+        for found in patiently(|| cluster.map.list())? {
+            if found.is_removed() { &mut removed } else { &mut volumes }
+                .insert(found.path, found.volume);
+        }
+        let mut batch = Batch::default();
+        let begun = self.paths.iter().try_for_each(|path| {
+            let (cluster, inside) = (&cluster, cluster.inside(path)?);
+            let (place, failure) =
+                (PathBuf::from(&inside), format!("cannot remove {}", path.display()));
+            batch.make_way_for(&place)?;
+            let below = volumes.range(format!("{inside}/")..format!("{inside}0")).next();
+            ensure!(below.is_none(), "{failure}: it has volumes inside; remove those first");
+            match (volumes.remove(&inside), removed.get(&inside)) {
+                (Some(volume), _) => {
+                    batch
+                        .add(place, move || self.remove(cluster, &inside, volume).context(failure));
+                }
+                (None, Some(_)) if self.dry_run => {}
+                (None, Some(&volume)) => {
+                    batch.add(place, move || uncover(cluster, &inside, volume).context(failure));
+                }
+                (None, None) => bail!("{failure}: it is not the top directory of a volume"),
+            }
+            Ok(())
+        });
+        batch.finish().and(begun)
+    }
+
+    fn remove(&self, cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<String> {
+        ensure!(volume != VolumeId::ROOT, "the root volume lasts as long as the cluster");
+        if self.dry_run {
+            let is_empty = || anyhow::Ok(fs::read_dir(cluster.path(inside))?.next().is_none());
+            ensure!(self.destroy_files || is_empty()?, HOLDS_FILES);
+            return Ok(format!("Would remove volume {volume} ({inside})."));
+        }
+        if !self.destroy_files {
+            match cluster.keep(FileId::root_of(volume), Keeping::Close(volume))? {
+                Ok(_) => {}
+                Err(Errno::ENOTEMPTY) => bail!(HOLDS_FILES),
+                Err(errno) => bail!("it cannot be seen to be empty ({errno}); try again"),
+            }
+        }
+        unlist(cluster, volume).context("it may be closed already; give this command again")?;
+        uncover(cluster, inside, volume)
+    }
+}
+
+/// The new epoch deposes the primary, and with no copies nobody can succeed it.
+fn unlist(cluster: &Cluster, volume: VolumeId) -> Result<()> {
+    let mut old = cluster.placement(volume)?;
+    while !old.is_removed() {
+        let new = Placement { epoch: old.epoch.next(), copies: Vec::new(), ..old.clone() };
+        old = match patiently(|| cluster.map.swap(&old, &new))? {
+            Swap::Won => new,
+            Swap::Lost(found) => found,
+        };
+    }
+    Ok(())
+}
+
+fn uncover(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<String> {
+    let reopen = || {
+        // Until the node has heard, a look at the path would wait for a primary that has gone.
+        let found = admin::ask_at(&cluster.config.runtime_dir(), &Request::Locate(inside.into()));
+        let Ok(Response::Located(found)) = found else { return None };
+        if found.volume == volume {
+            return None;
+        }
+        let covered = FileId::from_number(fs::symlink_metadata(cluster.path(inside)).ok()?.ino());
+        cluster.keep(covered, Keeping::Reopen(volume)).ok()?.ok()
+    };
+    wait_for("the directory under it", reopen).context(
+        "the volume is gone, but its directory is still closed; give this command again",
+    )?;
+    Ok(format!("Removed volume {volume}. {inside} is an empty directory again."))
+}

@@ -1,0 +1,361 @@
+//! Real nodes in racks: placement, moves, drains and repair, and a map that fails.
+
+use std::collections::BTreeSet;
+use std::fs::{self, Permissions};
+use std::io::ErrorKind;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use emberfs_daemon::admin::{self, Request};
+use emberfs_harness::{Builder, Cluster, Direction, EtcdCluster, deliver, wait_for};
+use emberfs_types::{FileId, Keeping};
+use serde::Deserialize;
+
+const RACKS: u32 = 3;
+
+fn racked(nodes: u32) -> Builder {
+    let options = ["--journal-mb=16", "--cache-mb=16", "--racks", &RACKS.to_string()];
+    Cluster::builder(env!("CARGO_BIN_EXE_emberfs")).nodes(nodes).options(options)
+}
+
+/// Runs a command line in which `@K` stands for node K's mount.
+fn run(cluster: &Cluster, line: &str) -> Result<String, String> {
+    let mounts = format!("{}/mnt/", cluster.dir().display());
+    let words: Vec<_> = line.split(' ').map(|word| word.replace('@', &mounts)).collect();
+    let arguments: Vec<_> = words.iter().map(|word| word as _).collect();
+    cluster.emberfs(&arguments).map_err(|error| error.to_string())
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+struct Volume {
+    path: String,
+    primary: u32,
+    replicas: Vec<u32>,
+}
+
+impl Volume {
+    fn copies(&self) -> impl Iterator<Item = u32> {
+        self.replicas.iter().copied().chain([self.primary])
+    }
+
+    fn is_in_every_rack(&self) -> bool {
+        self.copies().map(|node| node % RACKS).collect::<BTreeSet<_>>().len() == 3
+    }
+}
+
+fn volumes(cluster: &Cluster, node: u32) -> Option<Vec<Volume>> {
+    serde_json::from_str(&run(cluster, &format!("volume list --json @{node}")).ok()?).ok()
+}
+
+/// Makes the volumes `/0`, `/1` and so on, each with a file that holds its name.
+fn populate(cluster: &Cluster, count: u32, options: &str) {
+    let paths: Vec<_> = (0..count).map(|name| format!("@1/{name}")).collect();
+    run(cluster, &format!("volume create {options} {}", paths.join(" "))).unwrap();
+    for name in (0..count).map(|name| name.to_string()) {
+        deliver(&cluster.mount(1).join(&name).join("mail"), name.as_bytes()).unwrap();
+    }
+    cluster.wait_until_healthy().unwrap();
+}
+
+#[track_caller]
+fn assert_populated(cluster: &Cluster, count: u32, node: u32) {
+    for name in (0..count).map(|name| name.to_string()) {
+        let path = cluster.mount(node).join(&name).join("mail");
+        assert_eq!(wait_for("the mail", || fs::read_to_string(&path).ok()).unwrap(), name);
+    }
+}
+
+#[test]
+fn volumes_are_moved_drained_and_rebalanced_under_load_and_no_call_fails() {
+    const VOLUMES: u32 = 11;
+    let cluster = racked(6).start().unwrap();
+    populate(&cluster, VOLUMES, "--primary=1");
+    let listed = || volumes(&cluster, 1).unwrap();
+    let stop = AtomicBool::new(false);
+    let write = |node: u32| {
+        let paths = (0..VOLUMES).map(|name| cluster.mount(node).join(format!("{name}/{node}")));
+        let (paths, mut expected): (Vec<_>, _) = (paths.collect(), Vec::new());
+        for round in (0u32..).take_while(|_| !stop.load(SeqCst)) {
+            paths.iter().try_for_each(|path| deliver(path, &round.to_le_bytes())).unwrap();
+            expected.extend(round.to_le_bytes());
+        }
+        assert!(paths.iter().all(|path| fs::read(path).unwrap() == expected));
+    };
+    let operate = || {
+        let before = listed();
+        assert!(before.iter().all(Volume::is_in_every_rack));
+        for line in ["volume move @1/0 --to=4", "rebalance @1", "node drain 1 @2"] {
+            assert!(run(&cluster, &format!("{line} --dry-run")).unwrap().contains("Would move"));
+        }
+        assert_eq!(listed(), before);
+
+        // Node 4 shares the primary's rack, so it is the primary's own copy that must go.
+        run(&cluster, "volume move @1/0 --to=4").unwrap();
+        assert_eq!(listed()[1].primary, 4);
+        assert!(listed()[1].is_in_every_rack());
+
+        assert!(run(&cluster, "node forget 1 @2").unwrap_err().contains("--abandon-copies"));
+        run(&cluster, "node drain 1 @2").unwrap();
+        assert!(listed().iter().all(|it| it.is_in_every_rack() && it.copies().all(|k| k != 1)));
+
+        run(&cluster, "node drain --undo 1 @2").unwrap();
+        run(&cluster, "rebalance @3").unwrap();
+        let after = listed();
+        assert!(after.iter().all(Volume::is_in_every_rack));
+        assert!(cluster.nodes().all(|k| after.iter().filter(|it| it.primary == k).count() == 2));
+        assert!(run(&cluster, "rebalance @3").unwrap().contains("evenly"));
+    };
+    thread::scope(|scope| {
+        for node in [1, 5] {
+            scope.spawn(move || write(node));
+        }
+        let operated = scope.spawn(operate).join();
+        stop.store(true, SeqCst);
+        operated.unwrap();
+    });
+    assert_populated(&cluster, VOLUMES, 6);
+}
+
+#[test]
+fn a_dead_nodes_copies_are_rebuilt_so_that_a_second_may_die() {
+    const VOLUMES: u32 = 12;
+    let cluster = racked(6).options(["--repair-after=1"]).start().unwrap();
+    populate(&cluster, VOLUMES, "--spread");
+    cluster.kill(1).unwrap();
+    let is_whole = |it: &Volume| it.is_in_every_rack() && it.copies().all(|node| node != 1);
+    wait_for("repairs", || volumes(&cluster, 3).filter(|all| all.iter().all(is_whole))).unwrap();
+    cluster.kill(2).unwrap();
+    assert_populated(&cluster, VOLUMES, 3);
+}
+
+#[test]
+fn a_node_that_is_down_is_given_no_volume_and_holds_up_no_other_move() {
+    let cluster = racked(5).start().unwrap();
+    cluster.kill(5).unwrap();
+    let paths: Vec<_> = (0..10).map(|name| format!("@1/{name}")).collect();
+    run(&cluster, &format!("volume create --spread {}", paths[..5].join(" "))).unwrap();
+    run(&cluster, &format!("volume create {}", paths[5..].join(" "))).unwrap();
+    let led_by =
+        |node| volumes(&cluster, 1).unwrap().iter().filter(|it| it.primary == node).count();
+    assert!(volumes(&cluster, 1).unwrap().iter().all(|it| it.copies().all(|node| node != 5)));
+
+    let before = led_by(1);
+    assert!(run(&cluster, "rebalance @1").unwrap_err().contains("these nodes are down: 5"));
+    assert!(led_by(1) < before);
+}
+
+#[test]
+fn a_volume_is_reached_while_the_one_above_it_is_down_and_the_way_to_it_is_fixed() {
+    let cluster = racked(5).start().unwrap();
+    let (spool, users) = (cluster.mount(4).join("spool"), cluster.mount(4).join("spool/users"));
+    fs::create_dir_all(&users).unwrap();
+    fs::set_permissions(&spool, Permissions::from_mode(0o751)).unwrap();
+    run(&cluster, "volume create @4/spool/users/a --primary=4 --replicas=3,5").unwrap();
+    deliver(&users.join("plain"), b"in the root volume").unwrap();
+    let closed = Permissions::from_mode(0o700);
+    for refused in
+        [fs::rename(&spool, spool.with_extension("old")), fs::set_permissions(&users, closed)]
+    {
+        assert_eq!(refused.unwrap_err().kind(), ErrorKind::ResourceBusy);
+    }
+
+    cluster.kill_together(&[1, 2]).unwrap();
+    deliver(&users.join("a/mail"), b"hello").unwrap();
+    assert_eq!(fs::read(cluster.mount(5).join("spool/users/a/mail")).unwrap(), b"hello");
+    assert_eq!(spool.metadata().unwrap().mode() & 0o7777, 0o751);
+    assert!(fs::read(users.join("plain")).is_err(), "the root volume is down");
+}
+
+#[test]
+fn a_volume_with_files_is_removed_only_on_demand() {
+    let cluster = racked(3).start().unwrap();
+    let dir = cluster.mount(1).join("spool");
+    fs::create_dir(&dir).unwrap();
+    run(&cluster, "volume create @1/spool/a @1/spool/a/b").unwrap();
+    deliver(&dir.join("a/b/mail"), b"hello").unwrap();
+    assert!(
+        run(&cluster, "volume remove --destroy-files @1/spool/a").unwrap_err().contains("inside")
+    );
+    assert!(run(&cluster, "volume remove @1/spool/a/b").unwrap_err().contains("--destroy-files"));
+    run(&cluster, "volume remove --destroy-files --dry-run @1/spool/a/b").unwrap();
+    assert_eq!(fs::read(dir.join("a/b/mail")).unwrap(), b"hello");
+
+    run(&cluster, "volume remove --destroy-files @1/spool/a/b").unwrap();
+    wait_for("the covered directory", || fs::remove_dir(dir.join("a/b")).ok()).unwrap();
+    run(&cluster, "volume remove @1/spool/a").unwrap();
+    wait_for("the way to be free", || fs::rename(&dir, cluster.mount(1).join("old")).ok()).unwrap();
+    run(&cluster, "volume create @1/old/a").unwrap();
+    assert_eq!(cluster.locate(&cluster.mount(1).join("old/a")).unwrap().volume.0, 3);
+    cluster.wait_until_healthy().unwrap();
+}
+
+#[test]
+fn a_copy_that_has_moved_or_been_removed_frees_its_space() {
+    const MAIL: u64 = 8 << 20;
+    let cluster = racked(4).start().unwrap();
+    run(&cluster, "volume create @1/big --replicas=2,3").unwrap();
+    deliver(&cluster.mount(1).join("big/mail"), &vec![7; MAIL as usize]).unwrap();
+    let wait_until_held_by = |holders: &[u32]| {
+        let used = |node| cluster.status(node).unwrap()["store"]["content_bytes"].as_u64().unwrap();
+        // The smallest pieces of a file are kept in the index, and not counted.
+        let is_right =
+            |k| if holders.contains(&k) { used(k) > MAIL * 9 / 10 } else { used(k) == 0 };
+        let is_so = || cluster.nodes().all(is_right).then_some(());
+        wait_for(&format!("nodes {holders:?} to hold it"), is_so).unwrap();
+    };
+    wait_until_held_by(&[1, 2, 3]);
+    run(&cluster, "volume move @1/big --to=4").unwrap();
+    wait_until_held_by(&[2, 3, 4]);
+    run(&cluster, "volume remove --destroy-files @1/big").unwrap();
+    wait_until_held_by(&[]);
+}
+
+#[test]
+fn a_map_that_is_down_or_restored_from_an_old_backup_costs_no_data() {
+    const VOLUMES: u32 = 2;
+    let mut etcd = EtcdCluster::start(&[]).unwrap();
+    let cluster = racked(5).options(["--etcd", &etcd.endpoints().join(",")]).start().unwrap();
+    let backup = etcd.back_up().unwrap();
+    populate(&cluster, VOLUMES, "--primary=1 --replicas=2,3");
+    run(&cluster, "volume move @1/0 @1 --to=2").unwrap();
+
+    // Node 4 holds no copy of `/0` and has never used it, so nobody has told it of the move.
+    (0..EtcdCluster::MEMBERS).for_each(|member| etcd.kill(member).unwrap());
+    deliver(&cluster.mount(4).join("0/more"), b"no map needed").unwrap();
+
+    etcd.restore(&backup).unwrap();
+    let is_right = |all: &Vec<Volume>| all.iter().map(|it| it.primary).eq([2, 2, 1]);
+    wait_for("the map to be put right", || volumes(&cluster, 5).filter(is_right)).unwrap();
+    cluster.kill(2).unwrap();
+    assert_populated(&cluster, VOLUMES, 5);
+    assert_eq!(fs::read(cluster.mount(5).join("0/more")).unwrap(), b"no map needed");
+}
+
+#[test]
+fn a_volume_that_the_map_forgets_while_its_nodes_are_down_keeps_its_number_path_and_files() {
+    let mut etcd = EtcdCluster::start(&[]).unwrap();
+    let cluster = racked(6).options(["--etcd", &etcd.endpoints().join(",")]).start().unwrap();
+    let backup = etcd.back_up().unwrap();
+    run(&cluster, "volume create @4/old --replicas=5,6").unwrap();
+    deliver(&cluster.mount(4).join("old/mail"), b"old").unwrap();
+    let volume = |path| cluster.locate(&cluster.mount(3).join(path)).unwrap().volume;
+    let forgotten = volume("old");
+
+    cluster.kill_together(&[3, 4, 5, 6]).unwrap();
+    etcd.restore(&backup).unwrap();
+    cluster.start(3).unwrap();
+    wait_for("node 3 to start", || fs::read_dir(cluster.mount(3)).ok()?.next()?.ok()).unwrap();
+    run(&cluster, "volume create @3/new --replicas=1,2").unwrap();
+    assert_ne!(volume("new"), forgotten);
+    let mail = cluster.mount(3).join("old/mail");
+    assert_ne!(fs::read(&mail).unwrap_err().kind(), ErrorKind::NotFound);
+    assert!(deliver(&mail, b"in the directory underneath").is_err());
+    assert!(run(&cluster, "volume create @3/old").unwrap_err().contains("start the nodes"));
+
+    (4..=6).for_each(|node| cluster.start(node).unwrap());
+    let is_back = |all: &Vec<Volume>| all.iter().any(|volume| volume.path == "/old");
+    wait_for("the volume to be put back", || volumes(&cluster, 3).filter(is_back)).unwrap();
+    run(&cluster, "confirm-map @3").unwrap();
+    assert_eq!(wait_for("the old mail", || fs::read(&mail).ok()).unwrap(), b"old");
+}
+
+#[test]
+fn a_restored_snapshot_neither_starts_former_copies_nor_lets_a_forgotten_node_in() {
+    let mut etcd = EtcdCluster::start(&[]).unwrap();
+    let cluster = racked(7).options(["--etcd", &etcd.endpoints().join(",")]).start().unwrap();
+    let snapshot = etcd.save_snapshot().unwrap();
+    let former: Vec<_> = volumes(&cluster, 4).unwrap()[0].copies().collect();
+    assert_eq!(former, [2, 3, 1]);
+
+    // Node 3 is never told that the root volume has moved on, and the other two lose their disks.
+    cluster.kill(3).unwrap();
+    (1..=3).rev().for_each(|node| drop(run(&cluster, &format!("node drain {node} @4")).unwrap()));
+    run(&cluster, "node forget 3 @4").unwrap();
+    let is_forgotten = |node| {
+        let kept = fs::read_to_string(cluster.node_dir(node).join("data/nodes.json"));
+        kept.ok().filter(|kept| kept.contains("forgotten"))
+    };
+    wait_for("node 4 to hear", || is_forgotten(4)).unwrap();
+    deliver(&cluster.mount(4).join("mail"), b"hello").unwrap();
+    cluster.kill_together(&[1, 2, 4, 5, 6, 7]).unwrap();
+    (1..=2).for_each(|node| cluster.wipe_disk(node).unwrap());
+
+    etcd.restore_snapshot(&snapshot).unwrap();
+    (1..=3).for_each(|node| cluster.start(node).unwrap());
+    let advice = || cluster.status(1).ok().filter(|said| said.to_string().contains("confirm-map"));
+    wait_for("the advice", advice).unwrap();
+    assert_ne!(fs::read(cluster.mount(1).join("mail")).unwrap_err().kind(), ErrorKind::NotFound);
+    assert!(run(&cluster, "confirm-map @1").unwrap_err().contains("4, 5, 6, 7"));
+
+    (4..=7).for_each(|node| cluster.start(node).unwrap());
+    wait_for("the confirmation", || run(&cluster, "confirm-map @1").ok()).unwrap();
+    assert_eq!(
+        wait_for("the mail", || fs::read(cluster.mount(1).join("mail")).ok()).unwrap(),
+        b"hello"
+    );
+    let listed = run(&cluster, "node list @1").unwrap();
+    assert_eq!((listed.matches("draining").count(), listed.matches("forgotten").count()), (2, 1));
+    assert!(fs::read(cluster.mount(3).join("mail")).is_err());
+}
+
+#[test]
+fn a_file_that_is_made_while_its_volume_is_being_removed_is_not_destroyed() {
+    let cluster = racked(3).start().unwrap();
+    for name in 0..8 {
+        run(&cluster, &format!("volume create @1/{name}")).unwrap();
+        let (mail, remove) =
+            (cluster.mount(1).join(format!("{name}/mail")), format!("volume remove @2/{name}"));
+        thread::scope(|scope| {
+            let remover = scope.spawn(|| wait_for("a removal", || run(&cluster, &remove).ok()));
+            while !remover.is_finished() {
+                let is_delivered = deliver(&mail, b"hello").is_ok();
+                thread::sleep(Duration::from_millis(5));
+                if is_delivered {
+                    fs::remove_file(&mail).expect("what was delivered is still there");
+                }
+                thread::sleep(Duration::from_millis(2));
+            }
+            remover.join().unwrap().unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_node_is_not_given_up_while_anyone_hears_it() {
+    let cluster = racked(4).start().unwrap();
+    cluster.cut(3, Some(2), Direction::Both).unwrap();
+    for line in ["give-up 3 @2", "node forget 3 @2 --abandon-copies"] {
+        assert!(run(&cluster, line).unwrap_err().contains("node 1 hears it"));
+    }
+    cluster.kill(3).unwrap();
+    run(&cluster, "node forget 3 @2 --abandon-copies").unwrap();
+
+    assert!(run(&cluster, "node drain 3 @2").unwrap_err().contains("forgotten"));
+    cluster.start(3).unwrap();
+    let is_refused = |log: &String| log.contains("node 3, which has been forgotten");
+    let refusal = || fs::read_to_string(cluster.node_dir(1).join("log")).ok().filter(is_refused);
+    let knock = || deliver(&cluster.mount(3).join("mail"), b"let me in");
+    assert!(knock().is_err());
+    wait_for("a refusal", refusal).unwrap();
+}
+
+#[test]
+fn a_removal_that_is_cut_short_outlasts_a_takeover_and_is_finished_by_repeating_it() {
+    let cluster = racked(3).start().unwrap();
+    let top = cluster.mount(2).join("a");
+    run(&cluster, "volume create @1/a").unwrap();
+    let volume = cluster.locate(&cluster.mount(1).join("a")).unwrap().volume;
+    let close = Request::Keep(FileId::root_of(volume), Keeping::Close(volume));
+    admin::ask(&cluster.mount(1), &close).unwrap();
+    cluster.kill(1).unwrap();
+    wait_for("a takeover", || fs::metadata(&top).ok()).unwrap();
+    assert!(deliver(&top.join("mail"), b"too late").is_err());
+
+    cluster.start(1).unwrap();
+    run(&cluster, "volume remove @2/a").unwrap();
+    run(&cluster, "volume remove @2/a").unwrap();
+    run(&cluster, "volume create @2/a").unwrap();
+    deliver(&top.join("mail"), b"hello").unwrap();
+}

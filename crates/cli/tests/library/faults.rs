@@ -1,0 +1,223 @@
+//! The library, while its daemon freezes, dies or hands over.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use emberfs_harness::{Cluster, Signal, send_signal, wait_for};
+use emberfs_shm::{ControlView, Handshake, SOCKET};
+use emberfs_types::VolumeId;
+use rustix::fs::{FlockOperation, OFlags, flock};
+use rustix::io::Errno;
+
+use crate::{
+    Child, LAZY, builder, check, check_alone, check_alone_on, check_alone_raw, check_alone_with,
+    create, errno, in_child, raw_contents, raw_open, served, wait_until_served,
+};
+
+/// A file whose next write is logged without waiting, if the node has a permit out.
+pub fn primed(path: &Path) -> File {
+    let mut file = create(path);
+    file.write_all(b"synced").and_then(|()| file.sync_all()).unwrap();
+    file
+}
+
+/// A node gives no permit for a while after others have written, as they do when a cluster starts.
+pub fn wait_for_permit(cluster: &Cluster) {
+    let config = emberfs_daemon::Config::load(&cluster.node_dir(1).join("config.toml")).unwrap();
+    let socket = UnixStream::connect(config.runtime_dir().join(SOCKET)).unwrap();
+    let (.., control) = wait_for("a handshake", || Handshake::receive(socket.as_fd())).unwrap();
+    let (control, mut file) =
+        (ControlView::map(control.as_fd()).unwrap(), create(&cluster.mount(1).join("probe")));
+    file.write_all(b"probe").unwrap();
+    wait_for("a permit", || control.permit(VolumeId::ROOT, emberfs_shm::now())).unwrap();
+}
+
+/// Starts no process, whose `exec` would close files on the mount and wait for the daemon.
+pub fn signal(daemon: u32, signal: Signal) {
+    send_signal(daemon, signal).unwrap();
+    let state = || fs::read_to_string(format!("/proc/{daemon}/stat")).unwrap();
+    if signal == Signal::STOP {
+        wait_for("the daemon to stop", || state().contains(") T ").then_some(())).unwrap();
+    }
+}
+
+pub fn restart(cluster: &Cluster) {
+    cluster.kill(1).unwrap();
+    cluster.start(1).unwrap();
+    cluster.wait_until_healthy().unwrap();
+}
+
+#[test]
+fn a_write_under_a_permit_needs_no_daemon_and_outlives_its_process() {
+    check_alone(|cluster| {
+        wait_for_permit(cluster);
+        let (path, daemon) = (cluster.mount(1).join("file"), cluster.pid(1).unwrap());
+        let (mut hear, mut tell) = std::io::pipe().unwrap();
+        let child = Child::fork(|| {
+            let mut file = primed(&path);
+            signal(daemon, Signal::STOP);
+            file.write_all(b" logged").unwrap();
+            tell.write_all(&[0]).unwrap();
+            thread::sleep(Duration::MAX);
+        });
+        drop(tell);
+        let returned = hear.read_exact(&mut [0]);
+        signal(child.0.as_raw().cast_unsigned(), Signal::KILL);
+        signal(daemon, Signal::CONT);
+        returned.unwrap();
+        assert_eq!(raw_contents(&path), b"synced logged");
+    });
+}
+
+#[test]
+fn a_logged_write_that_dies_with_the_daemon_fences_its_process_on_both_ways() {
+    check_alone_raw(|cluster| {
+        wait_for_permit(cluster);
+        let dir = cluster.mount(1);
+        let (mut file, other) = (primed(&dir.join("file")), create(&dir.join("other")));
+        let top = File::open(&dir).unwrap();
+        other.sync_all().unwrap();
+        signal(cluster.pid(1).unwrap(), Signal::STOP);
+        file.write_all(b" lost").unwrap();
+        restart(cluster);
+
+        assert_eq!(rustix::io::write(&other, b"later"), Err(Errno::IO));
+        assert_eq!(errno(file.write_all(b" later")), libc::EIO);
+        assert_eq!(errno(file.sync_all()), libc::EIO);
+        assert_eq!(errno(top.sync_all()), libc::EIO);
+        assert_eq!(raw_contents(&dir.join("file")), b"synced");
+        assert_eq!(raw_contents(&dir.join("other")), b"");
+        // It has been told, and may start afresh.
+        primed(&dir.join("afresh"));
+    });
+}
+
+#[test]
+fn a_logged_write_that_dies_with_the_daemon_fences_lazy_descriptors_even_once_upgraded() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        wait_for_permit(cluster);
+        let dir = cluster.mount(1);
+        let (mut file, mut other) = (primed(&dir.join("file")), create(&dir.join("other")));
+        let top = File::open(&dir).unwrap();
+        other.sync_all().unwrap();
+        signal(cluster.pid(1).unwrap(), Signal::STOP);
+        file.write_all(b" lost").unwrap();
+        restart(cluster);
+
+        assert_eq!(errno(other.write_all(b"later")), libc::EIO);
+        assert_eq!(errno(file.write_all(b" later")), libc::EIO);
+        assert_eq!(errno(file.sync_all()), libc::EIO);
+        assert_eq!(errno(top.sync_all()), libc::EIO);
+        in_child(|| {});
+        assert_eq!(rustix::io::write(&other, b"upgraded"), Err(Errno::IO));
+        assert_eq!(rustix::fs::fsync(&top), Err(Errno::IO));
+        assert_eq!(raw_contents(&dir.join("file")), b"synced");
+        assert_eq!(raw_contents(&dir.join("other")), b"");
+        primed(&dir.join("afresh"));
+    });
+}
+
+#[test]
+fn a_process_with_nothing_unsynced_carries_on_after_a_restart() {
+    check_alone(|cluster| {
+        let dir = cluster.mount(1);
+        let mut file = primed(&dir.join("file"));
+        restart(cluster);
+        // The old permit has run out by now, since another node has taken over.
+        file.write_all(b" again").and_then(|()| file.sync_all()).unwrap();
+        wait_until_served(&dir, || file.sync_all().unwrap());
+        served(&dir, || file.write_all(b" and again").and_then(|()| file.sync_all()).unwrap());
+        assert_eq!(raw_contents(&cluster.mount(2).join("file")), b"synced again and again");
+    });
+}
+
+#[test]
+fn a_frozen_daemon_answers_nothing_and_calls_fail_in_the_end() {
+    check_alone(|cluster| {
+        let (dir, daemon) = (cluster.mount(1), cluster.pid(1).unwrap());
+        let file = primed(&dir.join("file"));
+        signal(daemon, Signal::STOP);
+        let outcomes = thread::scope(|scope| {
+            let read = scope.spawn(|| file.read_at(&mut [0; 6], 0).map(drop));
+            let stat = scope.spawn(|| fs::metadata(dir.join("uncached")).map(drop));
+            [file.sync_all(), read.join().unwrap(), stat.join().unwrap()]
+        });
+        signal(daemon, Signal::CONT);
+        assert_eq!(outcomes.map(errno), [libc::EIO; 3]);
+    });
+}
+
+#[test]
+fn a_fail_stop_program_is_killed_whether_the_library_the_supervisor_or_the_daemon_fails_its_call() {
+    let option = format!("--fail-stop={}", std::env::current_exe().unwrap().display());
+    check_alone_on(builder().options([option]), |cluster| {
+        let (path, daemon) = (cluster.mount(1).join("file"), cluster.pid(1).unwrap());
+        fs::write(&path, "").and_then(|()| File::open(&path)?.sync_all()).unwrap();
+        let (mut ours, mut theirs) = UnixStream::pair().unwrap();
+        let locker = Child::fork(|| {
+            let file = raw_open(&path, OFlags::RDWR);
+            flock(&file, FlockOperation::LockExclusive).unwrap();
+            theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap();
+            _ = rustix::io::write(&file, b"its lock is gone");
+        });
+        drop(theirs);
+        ours.read_exact(&mut [0]).unwrap();
+
+        let through_library = Child::fork(|| {
+            assert_eq!(errno(fs::metadata(path.join("none"))), libc::ENOTDIR);
+            signal(daemon, Signal::STOP);
+            _ = fs::metadata(path.with_file_name("uncached"));
+        });
+        through_library.wait_for_kill();
+        cluster.kill(1).unwrap();
+        Child::fork(|| _ = rustix::fs::stat(&path)).wait_for_kill();
+        cluster.start(1).unwrap();
+        cluster.wait_until_healthy().unwrap();
+        ours.write_all(&[0]).unwrap();
+        locker.wait_for_kill();
+        in_child(|| assert_eq!(raw_contents(&path), b""));
+    });
+}
+
+#[test]
+fn planned_handovers_fence_no_writer_and_lose_no_write() {
+    check_alone(|cluster| {
+        wait_for_permit(cluster);
+        let (path, stop) = (cluster.mount(1).join("file"), AtomicBool::new(false));
+        let mut file = create(&path);
+        let written = thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                let numbers = (0_u32..).take_while(|_| !stop.load(SeqCst));
+                let written = numbers
+                    .inspect(|number| file.write_all(&number.to_le_bytes()).unwrap())
+                    .count();
+                file.sync_all().map(|()| written as u32).unwrap()
+            });
+            let moved = [2, 1, 3, 1].into_iter().try_for_each(|to| {
+                thread::sleep(Duration::from_millis(100));
+                cluster.move_volume(&cluster.mount(2), to)
+            });
+            stop.store(true, SeqCst);
+            moved.map(|()| writer.join().unwrap()).unwrap()
+        });
+        assert!(raw_contents(&path) == (0..written).flat_map(u32::to_le_bytes).collect::<Vec<_>>());
+    });
+}
+
+#[test]
+fn a_process_that_has_been_idle_is_heard_again() {
+    check(|dir, _| {
+        let mut file = primed(&dir.join("file"));
+        // Long enough for the node to stop polling its log.
+        thread::sleep(Duration::from_secs(4));
+        served(dir, || file.write_all(b" later").unwrap());
+        in_child(|| assert_eq!(raw_contents(&dir.join("file")), b"synced later"));
+    });
+}

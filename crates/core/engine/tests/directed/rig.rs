@@ -1,0 +1,404 @@
+//! Four engines in virtual time, with instant disks and a network that loses what a test names.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use emberfs_engine::{Admission, Admitted, Config, Engine, Message, Output, Recovered};
+use emberfs_journal::{Log, MemoryLedger, SimMedium};
+use emberfs_replication::VolumeStatus;
+use emberfs_store::{Memory, Reader, Worker};
+use emberfs_types::{
+    Answer, Arrival, Call, CallId, Caller, Create, Damage, Epoch, Event, FileId, Handle,
+    Incarnation, Instant, Kind, MapEvent, MapRequest, Name, NodeId, Op, Outdated, Placement,
+    ProcessId, Query, Reading, Reply, Role, SharedArea, StoreJob, Timestamp, VolumeId, Write,
+};
+
+/// The first primary, its replicas, and a node that holds no copy.
+pub const A: NodeId = NodeId(1);
+pub const B: NodeId = NodeId(2);
+pub const C: NodeId = NodeId(3);
+pub const D: NodeId = NodeId(4);
+
+const JOURNAL: usize = 4 << 20;
+
+/// What a message takes to arrive.
+const STEP: Duration = Duration::from_millis(1);
+
+/// Says whether to lose a message, given its sender, its receiver and how it prints.
+type Loss = Box<dyn Fn(NodeId, NodeId, &str) -> bool>;
+
+/// A shared area, and whether nothing of it is in memory.
+struct Area(Reader<Memory>, Rc<Cell<bool>>);
+
+impl SharedArea for Area {
+    fn peek(&self, volume: VolumeId, query: &Query) -> Option<Result<Reading, Damage>> {
+        self.0.peek(volume, query).filter(|_| !self.1.get())
+    }
+}
+
+struct Node {
+    engine: Engine<Log<SimMedium>, Area, MemoryLedger>,
+    worker: Worker,
+    jobs: Vec<StoreJob>,
+    events: Vec<Event>,
+    /// Outputs that have been taken from the engine, and that the next step carries out.
+    outputs: Vec<Output>,
+    /// The last change that the kernel has yet to be told of.
+    outdated: Option<Outdated>,
+    saw_lock_pass: bool,
+}
+
+impl Node {
+    /// Takes the engine's outputs. Answers are given at once.
+    fn collect(&mut self, answers: &mut BTreeMap<CallId, Answer>) {
+        while let Some(output) = self.engine.poll() {
+            match output {
+                Output::Answer(id, answer) => _ = answers.insert(id, answer),
+                Output::Outdated(outdated) => self.outdated = Some(outdated),
+                Output::LockPassed => self.saw_lock_pass = true,
+                other => self.outputs.push(other),
+            }
+        }
+    }
+}
+
+/// An open file. Each has a process of its own, unless a test says otherwise.
+#[derive(Clone, Copy)]
+pub struct Open {
+    pub node: NodeId,
+    pub pid: u32,
+    pub file: FileId,
+    pub handle: Handle,
+}
+
+pub struct Rig {
+    /// While this is false, the shared areas do no job.
+    pub digests: bool,
+    /// The nodes whose journals flush nothing.
+    pub hung: Vec<NodeId>,
+    /// While this is true, every read of a shared area is a fetch.
+    pub is_cold: Rc<Cell<bool>>,
+    /// The nodes whose fetches do not end.
+    pub unreadable: Vec<NodeId>,
+    /// While this is false, every request to the map fails.
+    pub map_is_up: bool,
+    now: Instant,
+    nodes: BTreeMap<NodeId, Node>,
+    map: Placement,
+    mail: Vec<(NodeId, NodeId, Message)>,
+    loss: Option<Loss>,
+    answers: BTreeMap<CallId, Answer>,
+    serial: u64,
+}
+
+impl Rig {
+    /// A cluster that `A` leads.
+    pub fn new() -> Self {
+        Self::with_cache(1 << 20)
+    }
+
+    pub fn with_cache(cache_bytes: usize) -> Self {
+        Self::start(cache_bytes, &[A, B, C, D])
+    }
+
+    /// The other nodes have yet to be [told](Self::tell) of any volume.
+    pub fn with_map_known_to(informed: &[NodeId]) -> Self {
+        Self::start(1 << 20, informed)
+    }
+
+    fn start(cache_bytes: usize, informed: &[NodeId]) -> Self {
+        let is_cold = Rc::new(Cell::new(false));
+        let now = Instant(1_000_000_000);
+        let map = Placement {
+            volume: VolumeId::ROOT,
+            path: "/".into(),
+            junction: None,
+            way: Vec::new(),
+            edition: emberfs_types::Edition::default(),
+            is_restored: false,
+            epoch: Epoch(0),
+            primary: A,
+            copies: vec![A, B, C],
+        };
+        let start = |node: NodeId| {
+            let config = Config {
+                node,
+                incarnation: Incarnation(node.0.into()),
+                dirsync: false,
+                lock_files: &["dovecot-uidlist.lock", "dovecot*.log.newlock"],
+                cache_bytes,
+                log_bytes: JOURNAL,
+            };
+            let (log, _) = Log::open(SimMedium::new(JOURNAL as u64), 1).unwrap();
+            let worker = Worker::open(Memory::new()).unwrap();
+            let (ledger, recovered) = (MemoryLedger::new(64), Recovered::default());
+            let area = Area(worker.reader(), Rc::clone(&is_cold));
+            let engine = Engine::new(config, log, area, ledger, recovered, now);
+            let (jobs, events, outputs, outdated, saw_lock_pass) = Default::default();
+            (node, Node { engine, worker, jobs, events, outputs, outdated, saw_lock_pass })
+        };
+        let nodes = [A, B, C, D].map(start).into();
+        let (mail, answers) = Default::default();
+        let mut rig = Self {
+            digests: true,
+            hung: Vec::new(),
+            is_cold,
+            unreadable: Vec::new(),
+            map_is_up: true,
+            now,
+            nodes,
+            map,
+            mail,
+            loss: None,
+            answers,
+            serial: 0,
+        };
+        for &node in informed {
+            rig.tell(node, rig.entry());
+        }
+        rig.run(Duration::from_millis(500));
+        rig
+    }
+
+    /// The root volume's entry.
+    pub fn entry(&self) -> Placement {
+        self.map.clone()
+    }
+
+    /// Gives a node news from its watch of the map.
+    pub fn tell(&mut self, node: NodeId, seen: Placement) {
+        self.nodes.get_mut(&node).unwrap().events.push(Event::Map(MapEvent::Seen(seen)));
+    }
+
+    /// Has `from` hand the root volume over.
+    pub fn hand_over(&mut self, from: NodeId, to: NodeId) {
+        self.nodes.get_mut(&from).unwrap().engine.move_volume(VolumeId::ROOT, to).unwrap();
+        self.run(Duration::from_secs(1));
+        assert_eq!(self.map.primary, to);
+    }
+
+    pub fn lose(&mut self, loss: impl Fn(NodeId, NodeId, &str) -> bool + 'static) {
+        self.loss = Some(Box::new(loss));
+    }
+
+    pub fn heal(&mut self) {
+        self.loss = None;
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        let until = self.now + span;
+        while self.now < until {
+            self.step();
+        }
+    }
+
+    /// Makes an empty file through `node`, and keeps it open.
+    pub fn create(&mut self, node: NodeId) -> Open {
+        self.serial += 1;
+        let root =
+            Open { node, pid: self.serial as u32, file: FileId::ROOT, handle: Handle(self.serial) };
+        let Ok(Reply::Found(file, _)) = self.call(root, create(&self.serial.to_string())) else {
+            panic!("the file could not be made");
+        };
+        Open { file, ..root }
+    }
+
+    pub fn open(&mut self, node: NodeId, file: FileId) -> Open {
+        self.serial += 1;
+        let open = Open { node, pid: self.serial as u32, file, handle: Handle(self.serial) };
+        self.call(open, Op::Open { access: 6 }).unwrap();
+        open
+    }
+
+    pub fn exit(&mut self, Open { node, pid, .. }: Open) {
+        self.nodes.get_mut(&node).unwrap().engine.handle_exit(ProcessId { pid, started: 0 });
+    }
+
+    /// Begins a call, and lets no time pass.
+    pub fn begin(&mut self, open: Open, op: Op) -> CallId {
+        self.hand_in(open, op, Arrival::Waiting, Role::None)
+    }
+
+    /// The same, for a call that has come through the kernel.
+    pub fn begin_mounted(&mut self, open: Open, op: Op) -> CallId {
+        self.hand_in(open, op, Arrival::Waiting, Role::Plain)
+    }
+
+    pub fn now(&self) -> Instant {
+        self.now
+    }
+
+    /// Makes a call as a kernel does.
+    pub fn call_as(&mut self, role: Role, open: Open, op: Op) -> Answer {
+        let id = self.hand_in(open, op, Arrival::Waiting, role);
+        self.finish(id)
+    }
+
+    /// Has a node's kernel take in all that it has been told, and gives the last size among that.
+    pub fn refresh(&mut self, node: NodeId) -> Option<u64> {
+        let node = self.nodes.get_mut(&node).unwrap();
+        let last = node.outdated.take()?;
+        node.engine.handle_refreshed(&last);
+        Some(last.size)
+    }
+
+    /// Makes a write that returns at once, as the library does on the primary's machine.
+    pub fn log(&mut self, open: Open, op: Op) {
+        let permit = self.nodes[&open.node].engine.permit(VolumeId::ROOT);
+        self.hand_in(
+            open,
+            op,
+            Arrival::Logged(permit.expect("writes may be logged").0),
+            Role::None,
+        );
+    }
+
+    /// Makes a write that has returned to its process, and that the node must refuse.
+    pub fn log_without_permit(&mut self, open: Open, op: Op) {
+        self.hand_in(open, op, Arrival::Logged(Epoch(0)), Role::None);
+    }
+
+    fn hand_in(&mut self, open: Open, op: Op, arrival: Arrival, role: Role) -> CallId {
+        self.serial += 1;
+        let Open { node, pid, file, handle } = open;
+        let caller = Caller { process: ProcessId { pid, started: 0 }, ..Caller::default() };
+        let call = Call { caller, file, handle: Some(handle), op, arrival };
+        let node = self.nodes.get_mut(&node).unwrap();
+        node.engine.handle_kernel_call(CallId(self.serial), call, role);
+        node.collect(&mut self.answers);
+        CallId(self.serial)
+    }
+
+    /// Sends the first `count` quarters of a write ahead, as a shell does while it holds the call.
+    pub fn send_ahead(&mut self, Open { node, file, .. }: Open, op: &Op, count: usize) {
+        let Op::Write(write) = op else { panic!("only a write has pieces") };
+        let mut admission = Admission::with_share(write.data.len() / 4);
+        let (caller, arrival) = (Caller::default(), Arrival::Waiting);
+        admission.push(
+            CallId(0),
+            Call { caller, file, handle: None, op: op.clone(), arrival },
+            self.now,
+        );
+        for _ in 0..count {
+            admission.admit_share(self.now);
+            let Some(Admitted::Piece(piece)) = admission.pop() else { panic!("no piece") };
+            self.nodes.get_mut(&node).unwrap().engine.handle_piece(piece);
+        }
+    }
+
+    /// How a node's copy of the root volume stands.
+    pub fn copy(&self, node: NodeId) -> VolumeStatus {
+        self.nodes[&node].engine.copies().remove(0)
+    }
+
+    pub fn status(&self, node: NodeId) -> emberfs_engine::Status {
+        self.nodes[&node].engine.status()
+    }
+
+    /// The nodes that have seen a contended lock change hands, since this was last asked.
+    pub fn saw_lock_pass(&mut self) -> Vec<NodeId> {
+        let nodes = self.nodes.iter_mut();
+        nodes
+            .filter_map(|(&id, node)| std::mem::take(&mut node.saw_lock_pass).then_some(id))
+            .collect()
+    }
+
+    pub fn interrupt(&mut self, node: NodeId, id: CallId) {
+        self.nodes.get_mut(&node).unwrap().engine.handle_interrupt(id);
+    }
+
+    /// Waits for a call's answer, which must come within the five seconds of R11.
+    pub fn finish(&mut self, id: CallId) -> Answer {
+        let deadline = self.now + Duration::from_secs(5);
+        while !self.answers.contains_key(&id) {
+            assert!(self.now < deadline, "a call hangs");
+            self.step();
+        }
+        self.answers[&id].clone()
+    }
+
+    /// A call's answer, if it has come.
+    pub fn answer(&self, id: CallId) -> Option<Answer> {
+        self.answers.get(&id).cloned()
+    }
+
+    pub fn call(&mut self, open: Open, op: Op) -> Answer {
+        let id = self.begin(open, op);
+        self.finish(id)
+    }
+
+    fn step(&mut self) {
+        self.now = self.now + STEP;
+        for node in self.nodes.values_mut() {
+            node.engine.set_time(self.now, Timestamp::default());
+        }
+        for (from, to, message) in std::mem::take(&mut self.mail) {
+            let is_lost = |loss: &Loss| loss(from, to, &format!("{message:?}"));
+            if let Some(node) = self.nodes.get_mut(&to)
+                && !self.loss.as_ref().is_some_and(is_lost)
+            {
+                node.engine.handle_message(from, message);
+            }
+        }
+        let before = self.map.clone();
+        for (&id, node) in &mut self.nodes {
+            node.events.drain(..).for_each(|event| node.engine.handle_event(event));
+            node.engine.turn();
+            node.collect(&mut self.answers);
+            let Node { engine, worker, jobs, events, outputs, .. } = node;
+            for output in outputs.drain(..) {
+                match output {
+                    Output::Send(to, message) => self.mail.push((id, to, message)),
+                    Output::Store(job) => jobs.push(job),
+                    Output::Map(_) if !self.map_is_up => {
+                        events.push(Event::Map(MapEvent::Failed(VolumeId::ROOT)));
+                    }
+                    Output::Map(request) => events.push(Event::Map(ask(&mut self.map, request))),
+                    Output::Remember(_) => {}
+                    other => panic!("{other:?} is not expected here"),
+                }
+            }
+            let is_done = |job: &mut StoreJob| match job {
+                StoreJob::Fetch(_) => !self.unreadable.contains(&id),
+                _ => self.digests,
+            };
+            for job in jobs.extract_if(.., is_done) {
+                events.extend(worker.run(job).into_iter().map(Event::Store));
+            }
+            if !self.hung.contains(&id)
+                && let Some(flush) = engine.journal_mut().begin_flush()
+            {
+                engine.journal_mut().complete(&flush).unwrap();
+                events.push(Event::Flushed(flush.mark));
+            }
+        }
+        if self.map != before {
+            for node in self.map.audience(&before).expect("no path changes") {
+                self.tell(node, self.entry());
+            }
+        }
+    }
+}
+
+fn ask(map: &mut Placement, request: MapRequest) -> MapEvent {
+    match request {
+        MapRequest::Swap { old, new } if *old == *map => {
+            *map = *new;
+            MapEvent::Swapped(map.clone())
+        }
+        _ => MapEvent::Read(map.clone()),
+    }
+}
+
+pub fn create(name: &str) -> Op {
+    let name = Name::new(name.as_bytes()).unwrap();
+    Op::Create(Create { name, kind: Kind::File, mode: 0o666, device: 0, target: Bytes::new() })
+}
+
+/// A write at the start of the file.
+pub fn write(data: &'static str) -> Op {
+    Op::Write(Write { offset: Some(0), data: data.into(), sync: false, drop_setid: false })
+}

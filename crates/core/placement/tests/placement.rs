@@ -1,0 +1,174 @@
+//! Placement, rebalancing and the planner's choices.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use emberfs_placement::{Fleet, Order, Planner, Step, rebalance};
+use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
+use emberfs_types::{Instant, Member, MemberState, NodeId, Placement, VolumeId};
+
+const GRACE: Duration = Duration::from_mins(10);
+
+/// Racks of `per_rack` nodes, numbered rack by rack.
+fn members(nodes: u32, per_rack: u32) -> Vec<Member> {
+    let member = |k: u32| Member {
+        node: NodeId(k + 1),
+        address: String::new(),
+        rack: Some((k / per_rack).to_string()),
+        state: MemberState::Active,
+        edition: 0,
+    };
+    (0..nodes).map(member).collect()
+}
+
+/// Volumes dealt out to the first `nodes` nodes.
+fn populate(fleet: &Fleet, nodes: u32, volumes: u32) -> Vec<Placement> {
+    let mut held = BTreeMap::<NodeId, usize>::new();
+    let place = |volume: VolumeId| {
+        let primary = NodeId(volume.0 % nodes + 1);
+        let copies = fleet.place(volume, primary, |k| held.get(&k).copied().unwrap_or(0)).unwrap();
+        for &node in &copies {
+            *held.entry(node).or_default() += 1;
+        }
+        Placement { volume, primary, copies, ..Placement::default() }
+    };
+    (0..volumes).map(VolumeId).map(place).collect()
+}
+
+fn is_in_three_racks(fleet: &Fleet, placement: &Placement) -> bool {
+    let [a, b, c] = placement.copies[..] else { return false };
+    !fleet.share_rack(a, b) && !fleet.share_rack(b, c) && !fleet.share_rack(a, c)
+}
+
+/// Takes every step, as a primary would. Returns how many copies were made.
+fn settle(fleet: &Fleet, placements: &mut [Placement]) -> usize {
+    let mut copied = 0;
+    for target in rebalance(fleet, placements) {
+        let placement = &mut placements[target.volume.0 as usize];
+        while let Some(step) = target.next_step(placement) {
+            match step {
+                Step::HandOver(successor) => placement.primary = successor,
+                Step::Replace { leaving, joining } => {
+                    assert!(leaving != placement.primary && !placement.copies.contains(&joining));
+                    *placement.copies.iter_mut().find(|node| **node == leaving).unwrap() = joining;
+                    copied += 1;
+                }
+            }
+            assert!(placement.copies.contains(&placement.primary));
+        }
+    }
+    copied
+}
+
+#[test]
+fn at_any_size_a_node_has_few_peers_and_its_volumes_spread_over_them() {
+    for (nodes, per_rack) in [(30, 5), (1200, 40)] {
+        let fleet = Fleet::new(&members(nodes, per_rack));
+        let placements = populate(&fleet, nodes, nodes * 32);
+        let mut standbys = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+        for placement in &placements {
+            assert!(is_in_three_racks(&fleet, placement));
+            assert!(
+                placement.copies.iter().all(|&k| fleet.group(k) == fleet.group(placement.primary))
+            );
+            standbys.entry(placement.primary).or_default().extend(&placement.copies[1..]);
+        }
+        assert!(standbys.values().all(|peers| (5..=11).contains(&peers.len())), "{standbys:?}");
+    }
+}
+
+#[test]
+fn rebalancing_evens_out_any_growth_or_drain_and_then_asks_for_nothing() {
+    for (before, after, per_rack) in
+        [(3, 4, 1), (6, 13, 2), (12, 30, 1), (30, 31, 5), (120, 240, 40)]
+    {
+        for drained in [None, Some(1)] {
+            let mut placements =
+                populate(&Fleet::new(&members(before, per_rack)), before, after * 8 + 3);
+            let mut members = members(after, per_rack);
+            drained.inspect(|&index| members[index].state = MemberState::Draining);
+            let fleet = Fleet::new(&members);
+            settle(&fleet, &mut placements);
+
+            let led = |node| placements.iter().filter(|it| it.primary == node).count();
+            let shares: BTreeSet<_> = fleet.active().map(led).collect();
+            assert!(shares.last().unwrap() - shares.first().unwrap() <= 1, "{shares:?}");
+            assert!(placements.iter().all(|it| is_in_three_racks(&fleet, it)));
+            assert!(placements.iter().flat_map(|it| &it.copies).all(|&node| fleet.is_active(node)));
+            assert_eq!(rebalance(&fleet, &placements), []);
+        }
+    }
+}
+
+#[test]
+fn one_newcomer_is_given_little_more_than_its_share() {
+    let mut placements = populate(&Fleet::new(&members(11, 1)), 11, 384);
+    let copied = settle(&Fleet::new(&members(12, 1)), &mut placements);
+    assert!((90..=120).contains(&copied), "its share is 96, and {copied} were copied");
+}
+
+/// A volume led by node 1. A replica's node is negative if it is silent.
+fn led(volume: u32, replicas: [i32; 2]) -> VolumeStatus {
+    let replica = |node: i32| ReplicaStatus {
+        node: NodeId(node.unsigned_abs()),
+        live: node > 0,
+        trusted: true,
+        ..ReplicaStatus::default()
+    };
+    let (volume, replicas) = (VolumeId(volume), replicas.map(replica).into());
+    VolumeStatus { volume, role: RoleName::Primary, replicas, ..VolumeStatus::default() }
+}
+
+fn replacement(orders: &[Order]) -> (u32, u32, u32) {
+    let [Order::Step(volume, Step::Replace { leaving, joining })] = orders else {
+        panic!("{orders:?}")
+    };
+    (volume.0, leaving.0, joining.0)
+}
+
+#[test]
+fn after_the_grace_the_most_exposed_copy_is_rebuilt_first_and_alone() {
+    let fleet = Fleet::new(&members(8, 2));
+    let mut planner = Planner::new(NodeId(1), GRACE);
+    let mut copies = [led(0, [3, 5]), led(1, [-7, 5]), led(2, [-7, 4]), led(3, [-7, 6])];
+    copies[2].replicas[1].degraded = true;
+    let (start, due) = (Instant(0), Instant(0) + GRACE);
+    assert_eq!(planner.decide(start, &fleet, &copies), []);
+    assert_eq!(planner.decide(start + GRACE / 2, &fleet, &copies), []);
+
+    let (volume, leaving, first) = replacement(&planner.decide(due, &fleet, &copies));
+    assert_eq!((volume, leaving), (2, 7));
+    assert!([5, 6, 8].contains(&first), "node {first} shares a rack");
+    copies[2].joining = Some(NodeId(first));
+    assert_eq!(planner.decide(due, &fleet, &copies), []);
+
+    // The newcomer was dead too, and has been given up.
+    copies[2].joining = None;
+    let (volume, _, second) = replacement(&planner.decide(due, &fleet, &copies));
+    assert!(volume == 2 && second != first);
+}
+
+#[test]
+fn a_replica_that_answers_again_gets_its_whole_grace_anew() {
+    let fleet = Fleet::new(&members(8, 2));
+    let mut planner = Planner::new(NodeId(1), GRACE);
+    for (replica, at) in [(-3, Duration::ZERO), (3, GRACE / 2), (-3, GRACE)] {
+        assert_eq!(planner.decide(Instant(0) + at, &fleet, &[led(0, [replica, 5])]), []);
+    }
+}
+
+#[test]
+fn a_replica_on_a_full_or_slow_disk_is_replaced_like_a_silent_one() {
+    for is_full in [false, true] {
+        let fleet = Fleet::new(&members(8, 2));
+        let mut planner = Planner::new(NodeId(1), GRACE);
+        let mut copies = [led(0, [3, 5])];
+        let replica = &mut copies[0].replicas[0];
+        (replica.space_low, replica.slow, replica.degraded) = (is_full, !is_full, true);
+        assert_eq!(planner.decide(Instant(0), &fleet, &copies), []);
+        // A slow disk does not always look slow, and counts as sick until it has caught up.
+        copies[0].replicas[0].slow = false;
+        assert_eq!(planner.decide(Instant(0) + GRACE / 2, &fleet, &copies), []);
+        assert_eq!(replacement(&planner.decide(Instant(0) + GRACE, &fleet, &copies)).1, 3);
+    }
+}

@@ -1,0 +1,277 @@
+//! How the `emberfs` command talks to a running node.
+//!
+//! One connection to a Unix socket in the runtime directory carries one request and one response,
+//! each a line of JSON. Anyone may look; to change anything the kernel must vouch that the asker is
+//! root or the node's own user.
+
+mod server;
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use emberfs_placement::Step;
+use emberfs_types::{Answer, EioCause, FileId, Keeping, NodeId, Placement, VolumeId};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::activity::{Busiest, Histogram};
+use crate::mounts;
+pub use emberfs_rocks::{Difference, Finding, Survey};
+pub(crate) use server::{Progress, Server};
+
+/// The daemon's socket, in the runtime directory.
+pub(crate) const DAEMON_SOCKET: &str = "admin.sock";
+/// The supervisor's.
+pub(crate) const SUPERVISOR_SOCKET: &str = "supervisor.sock";
+/// A JSON list of [`Fault`]s in the runtime directory. If faults are allowed, a daemon starts with
+/// these in force.
+pub const FAULTS_FILE: &str = "faults.json";
+/// How long an asker waits for the node.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What can be asked of a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// Gives [`Response::Status`].
+    Status,
+    /// Finds the volume of a path within the cluster's namespace, even if the map is down. Gives
+    /// [`Response::Located`]. See also [`locate`].
+    Locate(PathBuf),
+    /// Begins a step of a move. Any node passes this on to the primary, but it may be lost on the
+    /// way: the map shows when it has been taken.
+    Step {
+        /// The volume.
+        volume: VolumeId,
+        /// The node that leads it.
+        primary: NodeId,
+        /// What that is to do.
+        step: Step,
+    },
+    /// Gives [`Response::Activity`], and has the node keep count for a few seconds more.
+    Activity,
+    /// Begins to have each copy of a volume surveyed, at one position.
+    Survey {
+        /// Chosen at random, to ask for the findings by.
+        id: u64,
+        /// The volume.
+        volume: VolumeId,
+        /// Its primary.
+        primary: NodeId,
+        /// How many MiB each copy may read a second.
+        mb_per_second: u32,
+    },
+    /// Gives [`Response::Findings`].
+    Findings(u64),
+    /// Takes a step in making or removing a volume. Gives [`Response::Kept`].
+    Keep(FileId, Keeping),
+    /// Is refused if this node can be heard, here or by any that shares a volume with it.
+    RollCall(NodeId),
+    /// Says that a node will never return (R13). If a roll call does not find it, this is passed
+    /// on to those who shared its volumes.
+    GiveUp(NodeId),
+    /// Lets a volume whose copies have lost data go on without the writes after this position (R17).
+    AcceptLoss(VolumeId, emberfs_types::Position),
+    /// Starts the daemon if it is down. The supervisor answers once the new pid is on file.
+    Start,
+    /// Injects a fault, if the configuration allows it. It lasts until the daemon ends.
+    Fault(Fault),
+}
+
+/// A fault to inject.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fault {
+    /// Silently drops what is sent to the peers in `to`, and what arrives from those in `from`, on
+    /// top of earlier cuts.
+    #[expect(missing_docs, reason = "the variant explains its fields")]
+    Cut { to: Vec<NodeId>, from: Vec<NodeId> },
+    /// Ends the cuts of these peers, both ways.
+    Heal(Vec<NodeId>),
+    /// Adds this much to every flush of the journal. Zero ends the fault.
+    SlowDisk(Duration),
+    /// Holds digestion to so many bytes a second, or lets it go.
+    HoldDigestion(Option<u64>),
+    /// Has the shared area find no free space on its disk, or ends that.
+    FullDisk(bool),
+}
+
+/// What a node answers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Response {
+    /// It has been done, or begun.
+    Done,
+    /// How the node is.
+    Status(Box<Status>),
+    /// Where a path is kept.
+    Located(Placement),
+    /// The volume's answer.
+    Kept(Answer),
+    /// Who was busiest in the last second.
+    Activity(Busiest),
+    /// The latest that each copy has said of a survey.
+    Findings(BTreeMap<NodeId, Finding>),
+}
+
+/// A response, or the reason why the node will not give one.
+pub(crate) type Outcome = Result<Response, String>;
+
+/// What comes back over the socket.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Verdict {
+    Heard(Outcome),
+    Forbidden,
+}
+
+/// How a node is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The cluster's name.
+    pub cluster: String,
+    /// The node.
+    pub node: NodeId,
+    /// The file that it was started with.
+    pub config: PathBuf,
+    /// Where the file system appears.
+    pub mount: PathBuf,
+    /// The version of emberfs that the daemon runs.
+    pub version: String,
+    /// The daemon's pid.
+    pub pid: u32,
+    /// How long the daemon has run.
+    pub uptime: Duration,
+    /// The share of the journal that is in use, from 0 to 1.
+    pub journal_fill: f64,
+    /// Whether the map has stopped answering.
+    pub map_down: bool,
+    /// The disk under the shared area.
+    pub space: emberfs_rocks::Space,
+    /// How long this machine's fsyncs have waited in the node.
+    pub fsyncs: Histogram,
+    /// How many of them gave an error.
+    pub failed_fsyncs: u64,
+    /// How many calls this node has failed with `EIO`, by cause.
+    pub eio: BTreeMap<EioCause, u64>,
+    /// The peers that the node has had reason to talk to.
+    pub peers: Vec<PeerStatus>,
+    /// The node's view of the map, for the root and the volumes that it holds or uses.
+    pub placements: Vec<Placement>,
+    /// What its shared area has done.
+    pub store: emberfs_rocks::Counters,
+    /// Which processes use the client library.
+    pub library: emberfs_shm_server::Status,
+    /// What the engine says of its volumes and sessions.
+    pub engine: emberfs_engine::Status,
+}
+
+/// How the links with one peer are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    /// The peer.
+    pub node: NodeId,
+    /// Whether a connection to it stands.
+    pub connected: bool,
+    /// Whether an injected fault drops traffic, one way or both.
+    pub cut: bool,
+    /// Bytes of messages sent to it.
+    pub sent_bytes: u64,
+    /// Bytes of messages received from it.
+    pub received_bytes: u64,
+    /// Messages to it that were dropped for want of a connection or of room.
+    pub dropped_messages: u64,
+}
+
+/// Why a request got no [`Response`].
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The path leads to no node.
+    #[error("{} is not inside an emberfs mount", .0.display())]
+    NotMounted(PathBuf),
+    /// The path cannot be followed.
+    #[error("{}: {}", .0.display(), .1)]
+    Path(PathBuf, io::Error),
+    /// The node is down, starting or frozen.
+    #[error("the node does not answer, so it is down, starting or paused ({0})")]
+    Unreachable(#[from] io::Error),
+    /// The node runs another version.
+    #[error("the node seems to run another version; after an upgrade, `systemctl reload emberfs`")]
+    Garbled(#[from] serde_json::Error),
+    /// The asker may only look.
+    #[error("only root or the node's own user may change it: try sudo")]
+    Forbidden,
+    /// The node said no, and why.
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// Asks the node whose mount holds `path`.
+pub fn ask(path: &Path, request: &Request) -> Result<Response, Error> {
+    ask_at(&find(path)?.0.runtime_dir, request)
+}
+
+/// The placement of the volume that holds `path`, as the node behind that path knows it.
+pub fn locate(path: &Path) -> Result<Placement, Error> {
+    let (mount, inside) = find(path)?;
+    match ask_at(&mount.runtime_dir, &Request::Locate(inside))? {
+        Response::Located(placement) => Ok(placement),
+        other => Err(Error::Refused(format!("the node answered {other:?}"))),
+    }
+}
+
+/// Asks the node with this runtime directory: see [`crate::Config::runtime_dir`].
+pub fn ask_at(runtime_dir: &Path, request: &Request) -> Result<Response, Error> {
+    let mut stream = send(runtime_dir, request)?;
+    let mut response = Vec::new();
+    stream.read_to_end(&mut response)?;
+    parse(&response)
+}
+
+/// As [`ask_at`], for the daemon's own HTTP server. It has no timeout.
+pub(crate) async fn ask_async(runtime_dir: &Path, request: &Request) -> Result<Response, Error> {
+    let mut stream = tokio::net::UnixStream::connect(runtime_dir.join(DAEMON_SOCKET)).await?;
+    stream.write_all(&line(request)?).await?;
+    let mut response = Vec::new();
+    stream.read_to_end(&mut response).await?;
+    parse(&response)
+}
+
+fn parse(response: &[u8]) -> Result<Response, Error> {
+    if response.is_empty() {
+        return Err(Error::Unreachable(io::ErrorKind::UnexpectedEof.into()));
+    }
+    match serde_json::from_slice(response)? {
+        Verdict::Heard(outcome) => outcome.map_err(Error::Refused),
+        Verdict::Forbidden => Err(Error::Forbidden),
+    }
+}
+
+/// Leaves a request with a node that cannot answer now, such as one that is paused.
+pub fn tell_at(runtime_dir: &Path, request: &Request) -> Result<(), Error> {
+    send(runtime_dir, request).map(drop)
+}
+
+fn send(runtime_dir: &Path, request: &Request) -> Result<UnixStream, Error> {
+    let socket = if *request == Request::Start { SUPERVISOR_SOCKET } else { DAEMON_SOCKET };
+    let mut stream = UnixStream::connect(runtime_dir.join(socket))?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    stream.set_write_timeout(Some(TIMEOUT))?;
+    stream.write_all(&line(request)?)?;
+    Ok(stream)
+}
+
+fn find(path: &Path) -> Result<(mounts::Mount, PathBuf), Error> {
+    mounts::containing(path)
+        .map_err(|error| Error::Path(path.into(), error))?
+        .ok_or_else(|| Error::NotMounted(path.into()))
+}
+
+fn line(value: &impl Serialize) -> serde_json::Result<Vec<u8>> {
+    let mut line = serde_json::to_vec(value)?;
+    line.push(b'\n');
+    Ok(line)
+}

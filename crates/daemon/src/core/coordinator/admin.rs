@@ -1,0 +1,226 @@
+//! What the node does about an operator's request. Who may ask has been checked already.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::sync::mpsc::SyncSender;
+use std::time::Duration;
+
+use emberfs_rocks::SurveyOrder;
+use emberfs_shm::now;
+use emberfs_types::{
+    Index, Instant, Journal, MapEvent, MapRequest, Name, Placement, ShardId, VolumeId,
+};
+use tracing::warn;
+
+use super::Coordinator;
+use crate::Error;
+use crate::admin::{FAULTS_FILE, Fault, Outcome, PeerStatus, Request, Response, Status};
+use crate::core::Mailboxes;
+use crate::core::shard::Shard;
+use crate::core::wire::Control;
+
+/// How long the question of where a volume is waits for the map, before the cache answers it.
+const MAP_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// Questions about volumes of which this node holds no copy, and so hears of no takeover.
+#[derive(Default)]
+pub struct Lookups(Vec<Lookup>);
+
+struct Lookup {
+    volume: VolumeId,
+    until: Instant,
+    reply: SyncSender<Outcome>,
+}
+
+impl Lookups {
+    pub fn handle_map(&mut self, event: &MapEvent) {
+        if let MapEvent::Read(read) = event {
+            for lookup in self.0.iter_mut().filter(|it| it.volume == read.volume) {
+                lookup.until = Instant::default();
+            }
+        }
+    }
+
+    pub fn answer_due(&mut self, now: Instant, mailboxes: &Mailboxes) {
+        for Lookup { volume, reply, .. } in self.0.extract_if(.., |it| it.until <= now) {
+            mailboxes.tell(ShardId::of(volume), move |shard| {
+                let placement = shard.engine().placement(volume).expect("no entry is ever deleted");
+                _ = reply.send(Ok(Response::Located(placement)));
+            });
+        }
+    }
+}
+
+impl Coordinator {
+    pub(super) fn administer(&mut self, request: Request, reply: SyncSender<Outcome>) {
+        let (me, mailboxes) = (self.about.config.node, &self.common.mailboxes);
+        let outcome = match request {
+            Request::RollCall(node) => return self.begin_probe(node, false, reply),
+            Request::GiveUp(node) => return self.begin_probe(node, true, reply),
+            Request::Locate(path) => return self.locate(&path, reply),
+            Request::Keep(file, op) => {
+                let call = move |shard: &mut Shard| shard.administer_volume(file, op, reply);
+                return mailboxes.tell(ShardId::of(file.volume), call);
+            }
+            Request::Status => Ok(Response::Status(self.status().into())),
+            Request::AcceptLoss(volume, best) => {
+                let accept = move |shard: &mut Shard| shard.engine().accept_loss(volume, best);
+                if mailboxes.ask(ShardId::of(volume), accept) {
+                    warn!(%volume, %best, "the operator accepts the loss of every later write");
+                    Ok(Response::Done)
+                } else {
+                    Err("the volume's copies have changed meanwhile; look again".into())
+                }
+            }
+            Request::Activity => {
+                let busiest = mailboxes.ask(ShardId::FIRST, |shard| shard.activity().look());
+                Ok(Response::Activity(busiest))
+            }
+            Request::Step { volume, primary, step } if primary == me => {
+                self.take_step(volume, step).map(|()| Response::Done)
+            }
+            Request::Step { volume, primary, step } => {
+                self.send(primary, Control::Step(volume, step));
+                Ok(Response::Done)
+            }
+            Request::Survey { id, volume, primary, mb_per_second } => {
+                self.surveys.note_asked(id);
+                let order = SurveyOrder { id, volume, at: Index(0), mb_per_second };
+                self.send(primary, Control::BeginSurvey(order));
+                Ok(Response::Done)
+            }
+            Request::Findings(id) => Ok(Response::Findings(self.surveys.findings(id))),
+            Request::Fault(fault) if self.about.config.faults => {
+                self.inject(fault);
+                // The asker counts on the fault being in force once it has the answer.
+                mailboxes.ask_all(|_| ());
+                Ok(Response::Done)
+            }
+            Request::Fault(_) => Err("this node's configuration has `faults` off".into()),
+            Request::Start => Ok(Response::Done),
+        };
+        _ = reply.send(outcome);
+    }
+
+    /// Injects the faults that are to outlast a restart. The shards have not run yet, so the faults
+    /// are in force before anything is sent.
+    pub(super) fn restore_faults(&self) -> Result<(), Error> {
+        let path = self.about.config.runtime_dir().join(FAULTS_FILE);
+        if self.about.config.faults && path.exists() {
+            let faults = fs::read(&path).and_then(|json| Ok(serde_json::from_slice(&json)?));
+            let faults: Vec<Fault> = faults.map_err(Error::file(&path))?;
+            for fault in faults {
+                self.inject(fault);
+            }
+        }
+        Ok(())
+    }
+
+    fn status(&self) -> Status {
+        let report = self.common.mailboxes.ask(ShardId::FIRST, ShardReport::of);
+        let ShardReport { journal_fill, fsyncs, failed_fsyncs, peers, placements, library, engine } =
+            report;
+        Status {
+            cluster: self.about.config.cluster.clone(),
+            node: self.about.config.node,
+            config: self.about.file.clone(),
+            mount: self.about.config.mount.clone(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            pid: std::process::id(),
+            uptime: now() - self.about.started,
+            map_down: self.map.is_down(),
+            eio: crate::eio_log::counts(),
+            space: self.common.store.space(),
+            store: self.common.store.counters(),
+            journal_fill,
+            fsyncs,
+            failed_fsyncs,
+            peers,
+            placements,
+            library,
+            engine,
+        }
+    }
+
+    fn locate(&mut self, path: &Path, reply: SyncSender<Outcome>) {
+        let names: Vec<_> =
+            path.iter().flat_map(|name| Name::new(name.as_encoded_bytes())).collect();
+        let locate = move |shard: &mut Shard| shard.engine().locate(&names);
+        match self.common.mailboxes.ask(ShardId::FIRST, locate) {
+            None => _ = reply.send(Err("the node has not heard from the map yet".into())),
+            Some(Placement { volume, copies, .. })
+                if !copies.contains(&self.about.config.node) && !self.map.is_down() =>
+            {
+                if self.lookups.0.iter().all(|lookup| lookup.volume != volume) {
+                    self.map.submit(MapRequest::Read(volume));
+                }
+                self.lookups.0.push(Lookup { volume, until: now() + MAP_TIMEOUT, reply });
+            }
+            Some(placement) => _ = reply.send(Ok(Response::Located(placement))),
+        }
+    }
+
+    fn inject(&self, fault: Fault) {
+        warn!(?fault, "injecting a fault");
+        let mailboxes = &self.common.mailboxes;
+        match fault {
+            Fault::Cut { to, from } => mailboxes.tell_all(move |shard| {
+                for peer in to {
+                    shard.net().cut_to(peer, true);
+                }
+                for peer in from {
+                    shard.net().cut_from(peer, true);
+                }
+            }),
+            Fault::Heal(peers) => mailboxes.tell_all(move |shard| {
+                for peer in peers {
+                    shard.net().cut_to(peer, false);
+                    shard.net().cut_from(peer, false);
+                }
+            }),
+            Fault::SlowDisk(delay) => mailboxes.tell(ShardId::FIRST, move |shard| {
+                shard.engine().journal_mut().set_flush_delay(delay);
+            }),
+            Fault::FullDisk(is_full) => self.common.store.pretend_full(is_full),
+            Fault::HoldDigestion(rate) => self.common.store.limit_digestion(rate),
+        }
+    }
+}
+
+/// One shard's part of the node's [`Status`].
+struct ShardReport {
+    journal_fill: f64,
+    fsyncs: crate::activity::Histogram,
+    failed_fsyncs: u64,
+    peers: Vec<PeerStatus>,
+    placements: Vec<Placement>,
+    library: emberfs_shm_server::Status,
+    engine: emberfs_engine::Status,
+}
+
+impl ShardReport {
+    fn of(shard: &mut Shard) -> Self {
+        let peers = shard.net().traffic().into_iter().map(|(node, traffic)| PeerStatus {
+            node,
+            connected: traffic.connected,
+            cut: traffic.cut_to || traffic.cut_from,
+            sent_bytes: traffic.sent_bytes,
+            received_bytes: traffic.received_bytes,
+            dropped_messages: traffic.dropped_messages,
+        });
+        let engine = shard.engine().status();
+        let held = engine.replication.volumes.iter().map(|copy| copy.volume);
+        let used = engine.routes.iter().map(|route| route.volume);
+        let volumes: BTreeSet<_> = held.chain(used).chain([VolumeId::ROOT]).collect();
+        Self {
+            journal_fill: shard.engine().journal_mut().fill(),
+            fsyncs: shard.activity().fsyncs.clone(),
+            failed_fsyncs: shard.activity().failed_fsyncs,
+            peers: peers.collect(),
+            placements: volumes.into_iter().filter_map(|it| shard.engine().placement(it)).collect(),
+            library: shard.library().status(),
+            engine,
+        }
+    }
+}

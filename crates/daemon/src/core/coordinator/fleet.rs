@@ -1,0 +1,93 @@
+//! The node among its peers: where they are, and which copies it rebuilds or sends away.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use emberfs_engine::Refusal;
+use emberfs_placement::{Fleet, Order, Planner, Step, successor};
+use emberfs_replication::VolumeStatus;
+use emberfs_shm::now;
+use emberfs_types::{Instant, Member, MemberState, NodeId, ShardId, VolumeId};
+use tracing::{debug, info};
+
+use super::Coordinator;
+use crate::Config;
+
+/// What the node knows of the other nodes, and what it intends.
+pub struct Members {
+    by_node: BTreeMap<NodeId, Member>,
+    fleet: Fleet,
+    planner: Planner,
+}
+
+impl Members {
+    pub fn new(config: &Config) -> Self {
+        let planner = Planner::new(config.node, Duration::from_secs(config.repair_after_s));
+        Self { by_node: BTreeMap::new(), fleet: Fleet::default(), planner }
+    }
+
+    /// A node and the peers among whom its copies are placed.
+    pub fn group_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let group = self.fleet.group(node);
+        self.by_node.keys().copied().filter(move |&peer| self.fleet.group(peer) == group)
+    }
+}
+
+impl Coordinator {
+    pub(super) fn learn_members(&mut self, members: Vec<Member>) {
+        let configured = self.about.config.peers.clone();
+        self.members.by_node.extend(members.iter().map(|member| (member.node, member.clone())));
+        self.members.fleet = Fleet::new(self.members.by_node.values());
+        self.common.mailboxes.tell_all(move |shard| {
+            for member in members {
+                if !configured.contains_key(&member.node) {
+                    shard.net().introduce(member.node, &member.address);
+                }
+                // Its certificate cannot be taken back, and its disk may be in anybody's hands.
+                shard.net().bar(member.node, member.state == MemberState::Forgotten, now());
+            }
+        });
+    }
+
+    /// Looks over this node's copies, and begins the moves and repairs that they need.
+    pub(super) fn plan(&mut self, now: Instant) {
+        let copies = self.copies();
+        for order in self.members.planner.decide(now, &self.members.fleet, &copies) {
+            match order {
+                Order::GiveUp(node) => self.give_up_on(node),
+                // Whatever is refused is ordered again.
+                Order::Step(volume, step) => _ = self.take_step(volume, step),
+            }
+        }
+    }
+
+    /// Begins a step with a volume that this node leads.
+    pub(super) fn take_step(&self, volume: VolumeId, step: Step) -> Result<(), String> {
+        let begun = self.common.mailboxes.ask(ShardId::of(volume), move |shard| match step {
+            Step::HandOver(to) => shard.engine().move_volume(volume, to),
+            Step::Replace { leaving, joining } => {
+                shard.engine().replace_copy(volume, leaving, joining)
+            }
+        });
+        // A node cannot return in the epoch in which it left, and a handover starts another.
+        if let Err(Refusal::JustLeft(_)) = begun
+            && let Some(copy) = self.copies().iter().find(|copy| copy.volume == volume)
+            && let Some(successor) = successor(copy, |node| self.members.fleet.is_active(node))
+        {
+            return self.take_step(volume, Step::HandOver(successor));
+        }
+        match begun {
+            Ok(()) => info!(%volume, ?step, "moving"),
+            Err(refusal) => debug!(%volume, ?step, "cannot move: {refusal}"),
+        }
+        begun.map_err(|refusal| refusal.to_string())
+    }
+
+    /// The copies of all shards, in order of volume.
+    fn copies(&self) -> Vec<VolumeStatus> {
+        let by_shard = self.common.mailboxes.ask_all(|shard| shard.engine().copies());
+        let mut copies: Vec<_> = by_shard.into_iter().flatten().collect();
+        copies.sort_unstable_by_key(|copy| copy.volume);
+        copies
+    }
+}

@@ -1,0 +1,110 @@
+//! Liveness probes, which make sure that a node is dead before it is given up.
+//!
+//! Recovery without a node that is alive could leave out records that only that node has. So the
+//! node itself, and all that share a volume with it, are asked whether they hear it. Silence proves
+//! nothing: if the node does return, replication's membership versions keep it from doing harm.
+
+use std::collections::BTreeSet;
+use std::sync::mpsc::SyncSender;
+use std::time::Duration;
+
+use emberfs_shm::now;
+use emberfs_types::{Instant, NodeId, ShardId};
+
+use super::Coordinator;
+use crate::admin::{Outcome, Response};
+use crate::core::wire::Control;
+
+/// Answers count from when a node that died just before the probe has fallen silent, and are
+/// awaited for long enough to connect to those who have them.
+const LISTEN_FROM: Duration = Duration::from_millis(700);
+const LISTEN_UNTIL: Duration = Duration::from_secs(2);
+
+/// The probes that are under way.
+#[derive(Default)]
+pub struct Probes(Vec<Probe>);
+
+struct Probe {
+    missing: NodeId,
+    /// The peers that may share a volume with the missing node.
+    concerned: BTreeSet<NodeId>,
+    /// Whether they are to give the node up if nobody hears it.
+    gives_up: bool,
+    began: Instant,
+    reply: SyncSender<Outcome>,
+}
+
+impl Probes {
+    /// Ends the probes for a node, because `observer` hears it.
+    pub fn handle_sighting(&mut self, observer: NodeId, node: NodeId, now: Instant) {
+        let is_answered = |it: &mut Probe| it.missing == node && now - it.began >= LISTEN_FROM;
+        for probe in self.0.extract_if(.., is_answered) {
+            let proof = if observer == node {
+                "it answers".into()
+            } else {
+                format!("node {observer} hears it")
+            };
+            let advice = "Stop it first, or mend the network, or drain it instead";
+            _ = probe.reply.send(Err(format!("node {node} is alive: {proof}. {advice}")));
+        }
+    }
+}
+
+impl Coordinator {
+    pub(super) fn begin_probe(
+        &mut self,
+        missing: NodeId,
+        gives_up: bool,
+        reply: SyncSender<Outcome>,
+    ) {
+        let me = self.about.config.node;
+        let mut concerned: BTreeSet<_> = self.common.mailboxes.ask(ShardId::FIRST, move |shard| {
+            let shared = shard.engine().holders().filter(|(_, copies)| copies.contains(&missing));
+            shared.flat_map(|(_, copies)| copies).copied().collect()
+        });
+        // What this node knows of other nodes' volumes may be old, but copies stay within a group.
+        concerned.extend(self.members.group_of(missing));
+        if missing == me {
+            _ = reply.send(Err(format!("node {missing} is running: it is this one")));
+        } else if concerned.is_empty() {
+            _ = reply.send(Err(format!("node {missing} holds no copy of any volume")));
+        } else {
+            concerned.remove(&me);
+            self.probes.0.push(Probe { missing, concerned, gives_up, began: now(), reply });
+        }
+    }
+
+    /// Asks again, and ends the probes that nobody has answered.
+    pub(super) fn continue_probes(&mut self, now: Instant) {
+        for probe in std::mem::take(&mut self.probes.0) {
+            let (missing, is_over) = (probe.missing, now - probe.began >= LISTEN_UNTIL);
+            if !is_over || probe.gives_up {
+                let message = if is_over { Control::GiveUp } else { Control::Missing };
+                for &node in &probe.concerned {
+                    self.send(node, message(missing));
+                }
+            }
+            if is_over {
+                if probe.gives_up {
+                    self.give_up_on(missing);
+                }
+                _ = probe.reply.send(Ok(Response::Done));
+            } else {
+                self.probes.0.push(probe);
+                if self.hears(missing) {
+                    self.probes.handle_sighting(self.about.config.node, missing, now);
+                }
+            }
+        }
+    }
+
+    pub(super) fn answer_probe(&self, asker: NodeId, missing: NodeId) {
+        if missing == self.about.config.node || self.hears(missing) {
+            self.send(asker, Control::Heard(missing));
+        }
+    }
+
+    fn hears(&self, node: NodeId) -> bool {
+        self.common.mailboxes.ask_all(move |shard| shard.engine().hears(node)).contains(&true)
+    }
+}

@@ -1,0 +1,219 @@
+//! The coordinator: what a node does once for all its volumes, off the path of any call.
+//!
+//! It follows the map, answers operators, plans moves and repairs, and stops the node. It has a
+//! thread of its own, and reaches an engine only by posting a task to that engine's shard.
+
+mod admin;
+mod fleet;
+mod helpers;
+mod liveness;
+mod stopping;
+mod surveys;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
+use std::time::Duration;
+
+use emberfs_net::Lane;
+use emberfs_rocks::Finding;
+use emberfs_shm::now;
+use emberfs_types::{Event, Instant, MapRequest, NodeId, Placement, ShardId};
+use rustix::event::{PollFd, PollFlags, poll};
+
+use super::Common;
+use super::mailbox::Inbox;
+use super::shard::{Input, Shard};
+use super::wire::{Control, Wire};
+use crate::admin::{Outcome, Request};
+use crate::moves::Herald;
+use crate::process::StopSignals;
+use crate::{Config, Error};
+use admin::Lookups;
+use fleet::Members;
+use helpers::Resolver;
+use liveness::Probes;
+use stopping::Stopping;
+use surveys::Surveys;
+
+/// How often moves are planned, and timeouts checked.
+const TICK: Duration = Duration::from_millis(200);
+
+/// What the daemon was started with, and when.
+pub struct About {
+    pub config: Config,
+    pub file: PathBuf,
+    pub started: Instant,
+}
+
+/// What other threads post to the coordinator.
+pub enum Notice {
+    /// An operator's request, and where its answer goes.
+    Admin(Request, SyncSender<Outcome>),
+    /// A message from this node's coordinator, or from a peer's.
+    Control(NodeId, Control),
+    AskMap(MapRequest),
+    /// An entry to put back, should the map forget it.
+    Remember(Box<Placement>),
+    /// A peer's `host:port` is to be resolved.
+    LookUp(NodeId, String),
+    Resolved(NodeId, Vec<SocketAddr>),
+    /// What this node's store has found in the survey with this id.
+    Finding(u64, Finding),
+}
+
+pub struct Coordinator {
+    about: About,
+    common: Arc<Common>,
+    inbox: Inbox<Notice>,
+    signals: StopSignals,
+    map: emberfs_map::Service,
+    move_feed: Herald,
+    resolver: Resolver,
+    lookups: Lookups,
+    members: Members,
+    probes: Probes,
+    surveys: Surveys,
+    stopping: Option<Stopping>,
+}
+
+impl Coordinator {
+    pub(super) fn new(
+        about: About,
+        common: &Arc<Common>,
+        inbox: Inbox<Notice>,
+        map: emberfs_map::Service,
+        move_feed: Herald,
+        signals: StopSignals,
+    ) -> Result<Self, Error> {
+        let mailbox = common.mailboxes.coordinator();
+        helpers::serve_admin_socket(&about.config.runtime_dir(), mailbox.clone())?;
+        let coordinator = Self {
+            common: common.clone(),
+            inbox,
+            signals,
+            map,
+            move_feed,
+            resolver: Resolver::start(mailbox.clone())?,
+            lookups: Lookups::default(),
+            members: Members::new(&about.config),
+            probes: Probes::default(),
+            surveys: Surveys::default(),
+            stopping: None,
+            about,
+        };
+        coordinator.restore_faults()?;
+        Ok(coordinator)
+    }
+
+    /// Serves until the node has finished stopping, and then tells the shards to end.
+    pub(super) fn run(mut self) {
+        let mut tick_at = now();
+        loop {
+            self.wait(if self.stopping.is_some() {
+                stopping::CHECK_EVERY
+            } else {
+                tick_at - now()
+            });
+            self.hear_map();
+            for notice in self.inbox.take().collect::<Vec<_>>() {
+                self.handle(notice);
+            }
+            let (now, mailboxes) = (now(), &self.common.mailboxes);
+            self.lookups.answer_due(now, mailboxes);
+            let must_stop = self.signals.take() || self.common.store.wants_reopening();
+            if must_stop && self.stopping.is_none() {
+                self.stopping = Some(Stopping::begin(&self.common));
+            }
+            if let Some(stopping) = &mut self.stopping {
+                if stopping.has_finished(self.about.config.node, &self.common) {
+                    return mailboxes.tell_all(Shard::stop);
+                }
+            } else if now >= tick_at {
+                tick_at = now + TICK;
+                self.continue_probes(now);
+                self.plan(now);
+            }
+        }
+    }
+
+    fn wait(&self, longest: Duration) {
+        if self.inbox.may_sleep() {
+            let timeout = longest.try_into().expect("a tick is a valid timeout");
+            let mut sources = [
+                PollFd::new(&self.inbox, PollFlags::IN),
+                PollFd::new(&self.signals, PollFlags::IN),
+            ];
+            // If the wait is interrupted, the loop only goes round once more.
+            _ = poll(&mut sources, Some(&timeout));
+        }
+        self.inbox.woke();
+        self.inbox.reset();
+    }
+
+    /// Every engine hears of every volume, since a path can lead from any volume to any other.
+    fn hear_map(&mut self) {
+        loop {
+            if let Some(members) = self.map.try_recv_members() {
+                self.learn_members(members);
+            } else if let Some(event) = self.map.try_recv() {
+                self.move_feed.note(&event);
+                self.lookups.handle_map(&event);
+                self.common.mailboxes.broadcast(|| Input::Event(Event::Map(event.clone())));
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn handle(&mut self, notice: Notice) {
+        match notice {
+            Notice::Admin(request, reply) => self.administer(request, reply),
+            Notice::Control(from, control) => self.handle_control(from, control),
+            Notice::AskMap(request) => self.map.submit(request),
+            Notice::Remember(entry) => self.map.remember(*entry),
+            Notice::LookUp(peer, name) => self.resolver.look_up(peer, name),
+            Notice::Resolved(peer, addresses) => {
+                let set = move |shard: &mut Shard| shard.net().set_addresses(peer, addresses);
+                self.common.mailboxes.tell_all(set);
+            }
+            Notice::Finding(id, finding) => {
+                if let Some(asker) = self.surveys.asker_of(id) {
+                    self.send(asker, Control::Found(id, finding));
+                }
+            }
+        }
+    }
+
+    fn handle_control(&mut self, from: NodeId, control: Control) {
+        match control {
+            Control::Step(volume, step) => _ = self.take_step(volume, step),
+            Control::GiveUp(node) => self.give_up_on(node),
+            Control::Missing(node) => self.answer_probe(from, node),
+            Control::Heard(node) => self.probes.handle_sighting(from, node, now()),
+            Control::BeginSurvey(order) => self.position_survey(order, from),
+            Control::TakeSurvey(order, asker) => self.surveys.note_taken(order.id, asker),
+            Control::Found(id, finding) => self.surveys.note_finding(id, from, finding),
+        }
+    }
+
+    /// Sends a message to a coordinator, which may be this one.
+    fn send(&self, to: NodeId, control: Control) {
+        let me = self.about.config.node;
+        self.common.mailboxes.tell(ShardId::FIRST, move |shard| send(shard, me, to, control));
+    }
+
+    fn give_up_on(&self, node: NodeId) {
+        self.common.mailboxes.tell_all(move |shard| shard.engine().give_up_on(node));
+    }
+}
+
+/// Sends a message to a coordinator through a shard, in order with that shard's records.
+fn send(shard: &mut Shard, me: NodeId, to: NodeId, control: Control) {
+    if to == me {
+        shard.handle_control(me, control);
+    } else {
+        shard.net().send(to, Lane::Data, Wire::Control(control));
+    }
+}

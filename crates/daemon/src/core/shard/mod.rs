@@ -1,0 +1,388 @@
+//! A shard: one engine, with the links and the library server through which it is reached.
+//!
+//! A turn gathers inputs, *then* reads the clock, and hands them in, so every lease is checked at a
+//! time after the call began (R10). The engine's outputs are taken in its order, but they take effect
+//! in order of how long others will spend on them: messages, the journal's flush, waking callers, and
+//! last the jobs for the store.
+//!
+//! The process logs are polled, not watched. What was in them when the clock was read is handed in
+//! first, so that every other input finds the writes that returned before it was sent (R2, R9).
+//!
+//! Each source gives a bounded amount in a turn. The rest of a flood comes in the next turn, after
+//! the other sources have had theirs.
+
+mod calls;
+mod volume_admin;
+
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+
+use emberfs_engine::{Admission, Message, Output};
+use emberfs_fuse::Handles;
+use emberfs_net::{Lane, Net, Settings, Tls};
+use emberfs_shm::now;
+use emberfs_shm_server::{Server, Tree};
+use emberfs_types::{
+    Call, CallId, Event, Instant, JournalMark, NodeId, Outdated, ProcessId, StoreJob, Timestamp,
+};
+use rustix::event::Timespec;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::time::{ClockId, clock_gettime};
+
+use super::completion::Replies;
+use super::coordinator::Notice;
+use super::mailbox::Inbox;
+use super::polling::{self, Poller};
+use super::wire::{Control, Wire};
+use super::{Common, Engine};
+use crate::activity::Activity;
+use crate::{Config, ConfigError, Error};
+use volume_admin::VolumeAdmin;
+
+/// What a shard's epoll set reports. The network has all tokens from [`token::NET`] up.
+mod token {
+    /// Another thread has news. The turn finds it without being told which.
+    pub const WAKE: u64 = 0;
+    pub const LIBRARY: u64 = 1;
+    pub const NET: u64 = 2;
+}
+
+const SOURCES_PER_TURN: usize = 64;
+const INPUTS_PER_TURN: usize = 256;
+
+/// What other parts of the core post to a shard.
+pub enum Input {
+    /// A call that has come through the mount.
+    MountCall(CallId, Call),
+    /// A signal has reached the process that waits for this call.
+    Interrupt(CallId),
+    Exit(ProcessId),
+    Event(Event),
+    /// The kernel has been told of this change.
+    Refreshed(Outdated),
+    /// The kernel has been told where this append of the library's ended.
+    Raised(CallId),
+    /// Work for the coordinator.
+    Task(Box<dyn FnOnce(&mut Shard) + Send>),
+    /// Only makes the shard take a turn.
+    Turn,
+}
+
+/// As a descriptor, it is readable when [`Shard::run`] has sockets to serve or has been woken.
+pub struct Shard {
+    common: Arc<Common>,
+    epoll: Arc<OwnedFd>,
+    inbox: Inbox<Input>,
+    engine: Engine,
+    admission: Admission,
+    net: Net<Wire>,
+    library: Server,
+    handles: Handles,
+    volume_admin: VolumeAdmin,
+    activity: Activity,
+
+    /// What has been gathered and not yet handed in.
+    inputs: Vec<Input>,
+    messages: Vec<(NodeId, Wire)>,
+    /// What has been decided and not yet carried out.
+    replies: Replies,
+    jobs: Vec<StoreJob>,
+
+    /// How far the engine knows the journal to be durable.
+    flushed: JournalMark,
+    /// When the present turn began, and when the next is wanted.
+    now: Instant,
+    deadline: Instant,
+    is_asleep: bool,
+    has_stopped: bool,
+}
+
+impl Shard {
+    pub(super) fn new(
+        config: &Config,
+        common: &Arc<Common>,
+        inbox: Inbox<Input>,
+        mut engine: Engine,
+        tls: Option<Tls>,
+    ) -> Result<Self, Error> {
+        let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?);
+        let spin = polling::waiters_poll_for(config.polling);
+        let runtime_dir = config.runtime_dir();
+        let mut library = Server::start(&runtime_dir, &config.mount, spin, config.fail_stop())?;
+        engine.allow_caching(library.generations());
+        if !spin.is_zero() {
+            library.allow_busy_polling(polling::tight(engine.journal_mut().is_volatile()));
+        }
+        epoll::add(&epoll, &library, EventData::new_u64(token::LIBRARY), EventFlags::IN)?;
+        for waker in [inbox.as_fd(), engine.journal_mut().wake_fd()] {
+            let on_each_write = EventFlags::IN | EventFlags::ET;
+            epoll::add(&epoll, waker, EventData::new_u64(token::WAKE), on_each_write)?;
+        }
+
+        let Config { cluster, node, listen, peers, .. } = config.clone();
+        let send_workers = polling::helpers_may_poll(config.polling);
+        let settings = Settings { cluster, node, listen, peers, tls, send_workers };
+        let net = Net::new(settings, epoll.clone(), token::NET).map_err(|error| {
+            let fix = "stop what has the port, or give a free port on an address of this machine";
+            ConfigError::field("listen", format!("({listen}) cannot be used: {error}"), fix)
+        })?;
+
+        let remembered = engine.processes().into_iter().chain(library.processes());
+        let exited = remembered.filter(|&process| !common.mount.processes().watch(process));
+        let inputs = exited.map(Input::Exit).collect();
+        Ok(Self {
+            common: common.clone(),
+            epoll,
+            inbox,
+            engine,
+            admission: Admission::default(),
+            net,
+            library,
+            handles: common.mount.handles(),
+            volume_admin: VolumeAdmin::default(),
+            activity: Activity::default(),
+            inputs,
+            messages: Vec::new(),
+            replies: Replies::default(),
+            jobs: Vec::new(),
+            flushed: JournalMark::default(),
+            now: Instant::default(),
+            deadline: Instant::default(),
+            is_asleep: false,
+            has_stopped: false,
+        })
+    }
+
+    /// Asks processes and other threads to wake the shard. Returns when it must run at the latest.
+    pub(super) fn prepare_to_sleep(&mut self) -> Instant {
+        self.is_asleep = true;
+        let journal = self.engine.journal_mut();
+        let is_idle = journal.may_sleep() && self.library.may_sleep() && self.inbox.may_sleep();
+        if is_idle { self.deadline } else { Instant::default() }
+    }
+
+    /// Takes a turn if there is anything to do, and returns whether there was. `is_ready` says
+    /// whether the shard's descriptor is readable.
+    pub(super) fn run(&mut self, is_ready: bool, poller: &mut Poller) -> Result<bool, Error> {
+        self.library.woke();
+        if std::mem::take(&mut self.is_asleep) {
+            self.inbox.woke();
+        }
+        if is_ready {
+            self.read_sockets()?;
+        }
+        self.inputs.extend(self.inbox.take().take(INPUTS_PER_TURN));
+        let now = now();
+        self.engine.journal_mut().set_polling(poller.is_polling() && poller.helpers_too);
+        let is_due = self.advance_journal()?
+            || is_ready
+            || !self.inputs.is_empty()
+            || now >= self.deadline
+            || self.library.has_records();
+        if is_due {
+            self.now = now;
+            self.engine.set_time(now, wall_clock());
+            self.activity.set_time(now);
+            self.hand_in(poller)?;
+            self.carry_out(poller)?;
+        } else {
+            self.engine.use_idle_time();
+        }
+        Ok(is_due)
+    }
+
+    fn read_sockets(&mut self) -> Result<(), Error> {
+        let mut ready = [MaybeUninit::uninit(); SOURCES_PER_TURN];
+        for event in epoll::wait(&self.epoll, &mut ready, Some(&Timespec::default()))?.0 {
+            match event.data.u64() {
+                token::WAKE => {}
+                token::LIBRARY => self.library.handle_sockets(&mut self.common.mount.processes()),
+                token => self.net.ready(token, event.flags, now(), &mut self.messages),
+            }
+        }
+        Ok(())
+    }
+
+    fn hand_in(&mut self, poller: &mut Poller) -> Result<(), Error> {
+        let tree = Tree {
+            shape: self.engine.shape(),
+            leads: &|volume| self.engine.leads(volume),
+            path_of: &|volume| Some(self.engine.placement(volume)?.path),
+        };
+        let mut has_traffic = self.library.gather(self.now, &mut self.handles, tree);
+        self.report_flush()?;
+        self.admit_library_calls();
+
+        let mut messages = std::mem::take(&mut self.messages);
+        for (from, wire) in messages.drain(..) {
+            match wire {
+                Wire::Engine(message) => {
+                    has_traffic |= !message.is_heartbeat();
+                    self.engine.handle_message(from, message);
+                }
+                Wire::Control(control) => self.handle_control(from, control),
+            }
+        }
+        let mut inputs = std::mem::take(&mut self.inputs);
+        for input in inputs.drain(..) {
+            has_traffic |= matches!(input, Input::MountCall(..));
+            self.handle_input(input);
+        }
+        (self.messages, self.inputs) = (messages, inputs);
+
+        if has_traffic {
+            poller.note_traffic(self.now);
+        }
+        if self.admission.deadline() <= self.now {
+            self.take_outputs(poller)?;
+            self.admission.admit_share(self.now);
+            self.hand_in_admitted();
+        }
+        Ok(())
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        match input {
+            Input::MountCall(id, call) => self.hand_in_from_mount(id, call),
+            Input::Interrupt(id) => self.engine.handle_interrupt(id),
+            Input::Exit(process) => {
+                self.library.handle_exit(process);
+                self.admit_library_calls();
+                self.admission.handle_exit(process);
+                self.hand_in_admitted();
+                self.engine.handle_exit(process);
+            }
+            Input::Event(event) => self.engine.handle_event(event),
+            Input::Refreshed(outdated) => self.engine.handle_refreshed(&outdated),
+            Input::Raised(id) => self.library.handle_raised(id),
+            Input::Task(task) => task(self),
+            Input::Turn => {}
+        }
+    }
+
+    /// Takes a message that is for the coordinator, from a peer or from this node itself.
+    pub(super) fn handle_control(&self, from: NodeId, control: Control) {
+        let survey = if let Control::TakeSurvey(order, _) = control { Some(order) } else { None };
+        self.notify(Notice::Control(from, control));
+        // The store must have the order before it has any record beyond the surveyed position.
+        if let Some(order) = survey {
+            self.common.store.survey(order);
+        }
+    }
+
+    fn carry_out(&mut self, poller: &mut Poller) -> Result<(), Error> {
+        let mut again = true;
+        while again {
+            self.deadline = self.engine.turn();
+            again = self.take_outputs(poller)?;
+            self.deadline = self.deadline.min(self.net.flush(self.now));
+            // On tmpfs the flush is over at once, and a replica acknowledges in this same turn.
+            self.engine.journal_mut().start_flush();
+            again |= self.report_flush()?;
+            self.deliver_replies(poller);
+        }
+        self.admission.look_ahead(|| self.engine.uncommitted());
+        self.deadline = self.deadline.min(self.admission.deadline()).min(self.tend_mount());
+        self.library.turn(|volume| self.engine.permit(volume));
+        for job in self.jobs.drain(..) {
+            self.common.store.submit(job);
+        }
+        while let Some((peer, name)) = self.net.pop_lookup() {
+            self.common.mailboxes.coordinator().post(Notice::LookUp(peer, name));
+        }
+        Ok(())
+    }
+
+    /// Takes the engine's outputs, and hands in the calls that its answers lead to, until there are
+    /// no more of either. Returns whether the engine was handed anything.
+    fn take_outputs(&mut self, poller: &mut Poller) -> Result<bool, Error> {
+        let mut was_called = false;
+        loop {
+            while let Some(output) = self.engine.poll() {
+                match output {
+                    Output::Answer(id, answer) => was_called |= self.answer(id, answer),
+                    Output::Outdated(outdated) => self.invalidate(outdated, poller),
+                    Output::LockPassed => poller.note_handoff(self.now),
+                    Output::Send(to, message) => self.send(to, message),
+                    Output::Store(job) => self.jobs.push(job),
+                    Output::Map(request) => self.notify(Notice::AskMap(request)),
+                    Output::Remember(entry) => self.notify(Notice::Remember(entry)),
+                    Output::StoreDamaged => return Err(Error::StoreDamaged),
+                }
+            }
+            if !self.admit_library_calls() {
+                return Ok(was_called);
+            }
+            was_called = true;
+        }
+    }
+
+    fn send(&mut self, to: NodeId, message: Message) {
+        let bypasses_data = message.is_heartbeat()
+            || (message.is_ack() && self.net.is_receiving_bulk(to, self.now));
+        let lane = if bypasses_data { Lane::Heartbeat } else { Lane::Data };
+        self.net.send(to, lane, Wire::Engine(message));
+    }
+
+    fn notify(&self, notice: Notice) {
+        self.common.mailboxes.coordinator().post(notice);
+    }
+
+    /// Whether a flush has ended. If not, starts any that had to wait for the disk.
+    fn advance_journal(&mut self) -> Result<bool, Error> {
+        let journal = self.engine.journal_mut();
+        let ended = journal.flushed().map_err(Error::Flush)? != self.flushed;
+        journal.start_flush();
+        Ok(ended)
+    }
+
+    /// Tells the engine how far the journal is durable, and returns whether that is news.
+    fn report_flush(&mut self) -> Result<bool, Error> {
+        let mark = self.engine.journal_mut().flushed().map_err(Error::Flush)?;
+        let is_news = std::mem::replace(&mut self.flushed, mark) != mark;
+        if is_news {
+            self.engine.handle_event(Event::Flushed(mark));
+        }
+        Ok(is_news)
+    }
+}
+
+/// What the coordinator's tasks may use. The turn in which a task runs carries out its effects.
+impl Shard {
+    pub(super) const fn engine(&mut self) -> &mut Engine {
+        &mut self.engine
+    }
+
+    pub(super) const fn net(&mut self) -> &mut Net<Wire> {
+        &mut self.net
+    }
+
+    pub(super) const fn library(&mut self) -> &mut Server {
+        &mut self.library
+    }
+
+    pub(super) const fn activity(&mut self) -> &mut Activity {
+        &mut self.activity
+    }
+
+    /// Lets the shard's thread end after this turn.
+    pub(super) const fn stop(&mut self) {
+        self.has_stopped = true;
+    }
+
+    pub(super) const fn has_stopped(&self) -> bool {
+        self.has_stopped
+    }
+}
+
+impl AsFd for Shard {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.epoll.as_fd()
+    }
+}
+
+fn wall_clock() -> Timestamp {
+    let time = clock_gettime(ClockId::Realtime);
+    Timestamp { seconds: time.tv_sec, nanos: time.tv_nsec.cast_unsigned() as u32 }
+}

@@ -1,0 +1,67 @@
+//! What nodes say to each other.
+
+use emberfs_engine::Message;
+use emberfs_placement::Step;
+use emberfs_rocks::{Finding, SurveyOrder};
+use emberfs_types::{NodeId, VolumeId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub enum Wire {
+    Engine(Message),
+    Control(Control),
+}
+
+/// A message between the coordinators of two nodes.
+#[derive(Serialize, Deserialize)]
+pub enum Control {
+    /// An operator's request, passed on to the volume's primary.
+    Step(VolumeId, Step),
+    /// An operator's request, passed on to a node that it concerns.
+    GiveUp(NodeId),
+    /// Asks whether the receiver hears this node, which may be about to be given up.
+    Missing(NodeId),
+    /// Answers that the sender does hear this node.
+    Heard(NodeId),
+    /// Asks a volume's primary to choose the position of a survey.
+    BeginSurvey(SurveyOrder),
+    /// Has a copy take a survey, and report to this node.
+    TakeSurvey(SurveyOrder, NodeId),
+    /// What a copy has found in the survey with this id.
+    Found(u64, Finding),
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Mutates whatever has decoded so far, and so works its way into the deepest variants.
+    #[test]
+    fn no_bytes_make_the_decoder_panic_or_yield_more_than_they_hold() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let mut corpus = vec![vec![0; 160]];
+        for _ in 0..500_000 {
+            let mut bytes = corpus[rng.random_range(0..corpus.len())].clone();
+            for _ in 0..rng.random_range(1..4) {
+                let at = rng.random_range(0..64);
+                match rng.random_range(0..8) {
+                    0 => bytes[at..at + 8].fill(0xff),
+                    1 => bytes[at] = rng.random(),
+                    _ => bytes[at] = rng.random_range(0..16),
+                }
+            }
+            if let Ok((wire, rest)) = postcard::take_from_bytes::<Wire>(&bytes) {
+                let used = bytes.len() - rest.len();
+                assert!(postcard::to_stdvec(&wire).unwrap().len() <= used);
+                if matches!(wire, Wire::Engine(_)) {
+                    bytes[used..].fill(0);
+                    corpus.push(bytes);
+                }
+            }
+        }
+        assert!(corpus.len() > 10_000, "only {} inputs decoded", corpus.len());
+    }
+}

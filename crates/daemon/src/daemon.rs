@@ -1,0 +1,191 @@
+//! The daemon's life: opening everything that the core needs, and ending.
+//!
+//! A daemon that cannot go on ends at once and whole, from whichever thread finds out. The journal
+//! and the replicas make that safe, whereas a node that limps on could hold its leases for ever.
+
+use std::hash::{BuildHasher, RandomState};
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::{env, fs, io, panic};
+
+use emberfs_engine::{Engine, Recovered};
+use emberfs_fuse::{DeviceError, Session};
+use emberfs_journal::{FileJournal, MappedLedger};
+use emberfs_net::{Credentials, Tls};
+use emberfs_shm::now;
+use emberfs_types::Incarnation;
+use emberfs_types::planted::{self, Bug};
+use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
+use signal_hook::low_level::exit;
+use tracing::{error, info, warn};
+
+use crate::core::{Core, Mailboxes, Parts};
+use crate::moves::Moves;
+use crate::process::{StopSignals, start_logging};
+use crate::{Config, ConfigError, Error, dirs, http};
+
+/// Holds the supervisor's pid, in the environment of a daemon. Its standard input is `/dev/fuse`.
+pub const SUPERVISOR_VARIABLE: &str = "EMBERFS_SUPERVISOR";
+/// Names a [`Bug`] to plant, in a build that can have them.
+const PLANT_VARIABLE: &str = "EMBERFS_PLANT";
+/// The engine's part of the caches is one in this many. The shared area has the rest.
+const ENGINE_CACHE_SHARE: usize = 4;
+
+/// How a daemon tells its supervisor why it ended.
+#[derive(Clone, Copy)]
+pub enum Exit {
+    Stopped = 0,
+    Failed = 1,
+    Unmounted = 69,
+    /// It must open its shared area afresh, and is fit to run again.
+    StartAgain = 75,
+    CannotStart = 78,
+}
+
+/// The supervisor, if this process is its daemon.
+pub fn supervisor() -> Option<Pid> {
+    Pid::from_raw(env::var(SUPERVISOR_VARIABLE).ok()?.parse().ok()?)
+}
+
+pub fn main(path: &Path, supervisor: Pid) -> ! {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        exit(Exit::Failed as i32);
+    }));
+    if set_parent_process_death_signal(Some(Signal::KILL)).is_err() || getppid() != Some(supervisor)
+    {
+        exit(Exit::Failed as i32);
+    }
+    let config = Config::load(path);
+    let log = start_logging(config.as_ref().map(|config| config.log_format).unwrap_or_default());
+    let outcome = live(config, path);
+    if let Err((_, error)) = &outcome {
+        error!("{error}");
+    }
+    drop(log);
+    // Other threads still run, so no destructor of a library may.
+    exit(outcome.map_or_else(|(code, _)| code, |()| Exit::Stopped) as i32)
+}
+
+fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, Error)> {
+    let cannot_start = |error| (Exit::CannotStart, error);
+    let config = config.map_err(|error| cannot_start(error.into()))?;
+    let _span = tracing::info_span!("daemon", node = config.node.0).entered();
+    let claim = dirs::claim_data(&config).map_err(cannot_start)?;
+    // The next daemon counts its predecessor as gone once it has the lock, so only death frees it.
+    std::mem::forget(claim);
+    open(&config, path).map_err(cannot_start)?.run().map_err(|error| match error {
+        Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
+        Error::StoreHasRoom => (Exit::StartAgain, error),
+        Error::StoreDamaged => match emberfs_rocks::request_rebuild(&config.store_dir()) {
+            Ok(()) => (Exit::StartAgain, error),
+            Err(error) => (Exit::Failed, Error::File(config.store_dir(), error)),
+        },
+        _ => (Exit::Failed, error),
+    })
+}
+
+fn open(config: &Config, path: &Path) -> Result<Core, Error> {
+    // Promises that an earlier daemon gave run out one term from here (R13), so this comes first.
+    let started = now();
+    let signals = StopSignals::catch()?;
+    plant_bug();
+    let tls = load_tls(config)?;
+    let (mailboxes, inboxes) = Mailboxes::new()?;
+
+    let options =
+        emberfs_journal::Options { size: config.journal_bytes() as u64, faults: config.faults };
+    let (journal, recovery) = FileJournal::open(&config.journal_dir(), options)
+        .map_err(|error| Error::Log("journal", error))?;
+    if journal.is_volatile() {
+        warn!("the journal is on tmpfs, in place of persistent memory: a reboot loses this copy");
+    }
+    if let Some(damage) = recovery.damage {
+        warn!(?damage, "the journal is damaged; what it has lost will come from the peers");
+    }
+    let charters = recovery.copies.values().filter_map(|copy| copy.charter.as_ref());
+    let held = charters.map(|charter| charter.placement.clone());
+    let memory = emberfs_map::Memory::open(held, config.data_dir.join("nodes.json"));
+    let wake = mailboxes.map_waker();
+    let map = emberfs_map::Service::start(config.map.open()?, config.node, memory, wake)?;
+    let ledger =
+        MappedLedger::open(&config.runtime_dir()).map_err(|error| Error::Log("ledger", error))?;
+
+    let engine_cache = config.cache_bytes() / ENGINE_CACHE_SHARE;
+    let start_store = || {
+        let settings = emberfs_rocks::Config {
+            cache_bytes: config.cache_bytes() - engine_cache,
+            log_bytes: config.journal_bytes(),
+            ..emberfs_rocks::Config::default()
+        };
+        emberfs_rocks::Service::start(&config.store_dir(), settings, mailboxes.store_waker())
+    };
+    let (area, store, stored) = match start_store() {
+        Err(error) if error.is_damage() => {
+            error!("{error}; setting the shared area aside, to fill a new one from the peers");
+            let dir = config.store_dir();
+            emberfs_rocks::set_aside(&dir).map_err(Error::file(&dir))?;
+            start_store()?
+        }
+        store => store?,
+    };
+    // These keep the mail private even if somebody opens `data_dir` up while the node runs.
+    dirs::make_private(&config.journal_dir(), "data_dir")?;
+    dirs::make_private(&config.store_dir(), "data_dir")?;
+
+    let settings = emberfs_engine::Config {
+        node: config.node,
+        incarnation: Incarnation(RandomState::new().hash_one(started)),
+        dirsync: config.dirsync,
+        lock_files: Vec::leak(config.lock_files.iter().map(|it| &*it.clone().leak()).collect()),
+        cache_bytes: engine_cache,
+        log_bytes: config.journal_bytes(),
+    };
+    let recovered = Recovered { journal: recovery.copies, stored, started };
+    let engine = Engine::new(settings, journal, area, ledger, recovered, now());
+    let session = Session::resume(io::stdin().as_fd().try_clone_to_owned()?)?
+        .with_fail_stop(config.fail_stop());
+    let (moves, move_feed) = Moves::start(config, map.curiosity())?;
+    http::start(config, moves)?;
+    let parts =
+        Parts { engine, session, store, map, move_feed, tls, mailboxes, inboxes, signals, started };
+    let core = Core::new(config, fs::canonicalize(path)?, parts)?;
+    info!(listen = %config.listen, took = ?(now() - started), "running");
+    Ok(core)
+}
+
+/// The node's credentials, checked as its peers will check them.
+pub fn load_tls(config: &Config) -> Result<Option<Tls>, ConfigError> {
+    if config.plaintext {
+        return Ok(None);
+    }
+    let read = |field, path: &Path| {
+        fs::read_to_string(path).map_err(|error| {
+            let problem = format!("({}) cannot be read: {error}", path.display());
+            let fix = "name this node's PEM file, or set `plaintext = true` on a trusted network";
+            ConfigError::field(field, problem, fix)
+        })
+    };
+    let credentials = Credentials {
+        authority: read("tls.authority", &config.tls.authority)?,
+        certificate: read("tls.certificate", &config.tls.certificate)?,
+        key: read("tls.key", &config.tls.key)?,
+    };
+    let Config { cluster, node, .. } = config;
+    let tls = Tls::new(&credentials).and_then(|tls| tls.check(cluster, *node).map(|()| tls));
+    tls.map(Some).map_err(|error| {
+        let fix = format!("have the authority of {cluster:?} issue new files for node {node}");
+        ConfigError::field("tls", format!("would be refused by the peers ({error})"), fix)
+    })
+}
+
+fn plant_bug() {
+    let Ok(name) = env::var(PLANT_VARIABLE) else { return };
+    let named = Bug::ALL.into_iter().find(|bug| format!("{bug:?}") == name);
+    let Some(bug) = named.filter(|_| planted::POSSIBLE) else {
+        return warn!("this build has no bug {name:?} to plant");
+    };
+    warn!(?bug, "a bug is planted: this node will break its promises");
+    planted::plant(Some(bug));
+}

@@ -1,0 +1,71 @@
+//! Why a node cannot start, or cannot go on.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
+
+use emberfs_types::NodeId;
+
+use crate::ConfigError;
+
+/// Why a node cannot start, or cannot go on.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("{} is in use by another emberfs node: stop that one first", .0.display())]
+    InUse(PathBuf),
+    #[error(
+        "{} is in format version {version}, which this emberfs does not know: upgrade emberfs",
+        dir.display()
+    )]
+    UnknownVersion { dir: PathBuf, version: u32 },
+    #[error(
+        "{} belongs to node {node} of the cluster {cluster:?}: correct `node` and `cluster`, or \
+         choose another directory",
+        dir.display()
+    )]
+    Foreign { dir: PathBuf, cluster: String, node: NodeId },
+    #[error(
+        "{} is damaged: if the directory is this node's, delete the file and start again",
+        .0.display()
+    )]
+    Unidentified(PathBuf),
+    #[error("cannot use {}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
+    #[error(transparent)]
+    Mount(#[from] emberfs_fuse::MountError),
+    #[error(transparent)]
+    Device(#[from] emberfs_fuse::DeviceError),
+    #[error("cannot open the {0}: {1}")]
+    Log(&'static str, emberfs_journal::OpenError),
+    #[error("a flush of the journal failed, so this node confirms nothing more: {0}")]
+    Flush(io::Error),
+    #[error(transparent)]
+    Store(#[from] emberfs_rocks::OpenError),
+    #[error("the index of the shared area cannot be read: starting again, to rebuild it")]
+    StoreDamaged,
+    #[error("the disk has room again: starting again, to open the shared area for writing")]
+    StoreHasRoom,
+    #[error(transparent)]
+    Map(#[from] emberfs_map::Error),
+    #[error("the daemon could not start ({0}): its reason is logged above")]
+    DaemonFailed(ExitStatus),
+    #[error("the mount cannot go on without its invalidator: {0}")]
+    Invalidator(io::Error),
+    #[error("the system refused: {0}")]
+    System(#[from] io::Error),
+}
+
+impl Error {
+    pub(crate) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |error| Self::File(path.into(), error)
+    }
+}
+
+impl From<rustix::io::Errno> for Error {
+    fn from(errno: rustix::io::Errno) -> Self {
+        Self::System(errno.into())
+    }
+}

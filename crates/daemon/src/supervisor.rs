@@ -1,0 +1,291 @@
+//! The process that holds the mount, so that it outlives a crash or an upgrade of the daemon.
+//!
+//! While no daemon runs, calls queue in the kernel, and a quick restart serves them as if nothing
+//! had happened. After [`GRACE`] they fail with `EIO` instead (R11). It never touches the mount,
+//! and nothing is held in the data directory, which may be replaced meanwhile.
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, ExitStatus};
+use std::time::{Duration, Instant};
+use std::{env, fs, io};
+
+use emberfs_fuse::{DeviceError, InvalidatorProcess, Options, Outage, Processes};
+use emberfs_journal::MappedLedger;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use tracing::{error, info, warn};
+
+use crate::admin::{self, Outcome, Request, Response, Server};
+use crate::daemon::{self, Exit};
+use crate::process::{StopSignals, again, start_logging};
+use crate::{Config, Error, dirs, mount_point, mounts};
+
+/// Is set in the environment of a supervisor's invalidator.
+pub const INVALIDATOR_VARIABLE: &str = "EMBERFS_INVALIDATOR";
+
+/// How long calls wait for a daemon that is down.
+const GRACE: Duration = Duration::from_secs(3);
+/// How long a daemon may take to stop before it is killed.
+const STOP_PATIENCE: Duration = Duration::from_secs(10);
+/// The pauses before restarting a daemon that keeps dying. The last is repeated.
+const BACKOFF: [Duration; 3] = [Duration::ZERO, Duration::from_millis(500), Duration::from_secs(5)];
+/// A daemon that has run for this long does not count as one that keeps dying.
+const STEADY: Duration = Duration::from_secs(10);
+
+/// Runs a node. If that fails, its mount point is left giving errors.
+pub fn main(path: &Path) -> Result<(), Error> {
+    let config = Config::load(path).inspect_err(|_| {
+        // The setting may itself be the mistake, so nothing that has contents is hidden.
+        if let Some(point) = Config::mount_named_in(path) {
+            mount_point::block_if_empty(&point);
+        }
+    })?;
+    claim_and_supervise(&config).inspect_err(|error| {
+        if !matches!(error, Error::Device(DeviceError::Unmounted)) {
+            mount_point::block(&config.mount, &config.runtime_dir());
+        }
+    })
+}
+
+fn claim_and_supervise(config: &Config) -> Result<(), Error> {
+    let _log = start_logging(config.log_format);
+    let _span = tracing::info_span!("supervisor", node = config.node.0).entered();
+    let signals = StopSignals::catch()?;
+    let _runtime = dirs::claim_runtime(config)?;
+    let outcome = mount_and_supervise(config, &signals);
+    // One that the operator chose may hold files that are not ours. After a daemon's death, a process
+    // log may hold a write that is lost.
+    let is_orderly = !matches!(outcome, Err(Error::DaemonFailed(_) | Error::Invalidator(_)));
+    if config.runtime_dir.is_none() && is_orderly && !keep_ledger(config) {
+        _ = fs::remove_dir_all(config.runtime_dir());
+    }
+    outcome
+}
+
+/// The invalidator's process. Signals to stop are for the supervisor, which it must outlast.
+pub fn invalidator(config: &Config) -> Result<(), Error> {
+    let _log = start_logging(config.log_format);
+    let _signals = StopSignals::catch()?;
+    emberfs_fuse::run_invalidator(&config.mount, &config.runtime_dir()).map_err(Error::Invalidator)
+}
+
+/// Readies the ledger for another mount. Returns whether that needs it: processes outlive mounts, and
+/// one that has lost a write must still be told (R6).
+fn keep_ledger(config: &Config) -> bool {
+    let (Ok(mut ledger), Ok(mut processes)) =
+        (MappedLedger::open(&config.runtime_dir()), Processes::new())
+    else {
+        return false;
+    };
+    emberfs_engine::end_mount(&mut ledger, |process| processes.watch(process))
+}
+
+fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Error> {
+    // The daemon will check again, but these mistakes are best reported before anything is mounted.
+    drop(dirs::claim_data(config)?);
+    daemon::load_tls(config)?;
+    let mut server = Server::bind(&config.runtime_dir().join(admin::SUPERVISOR_SOCKET))?;
+    let emptied =
+        if keep_ledger(config) { Ok(()) } else { MappedLedger::discard(&config.runtime_dir()) };
+    emptied
+        .and_then(|()| emberfs_shm_server::discard_open_files(&config.runtime_dir()))
+        .map_err(|error| Error::Log("ledger", error))?;
+    let source = config.runtime_dir().to_string_lossy().into_owned();
+    let program = env::current_exe()?;
+    let options = Options { source, shared_mappings: config.shared_mappings };
+    // Its supervisor is gone. If its invalidator was killed in a wait, it would hang whoever touched it.
+    if let Some(old) = mounts::all()?.iter().find(|it| it.runtime_dir == config.runtime_dir()) {
+        _ = emberfs_fuse::unmount(&old.point);
+    }
+    mount_point::deny_access(&config.mount);
+    let device = emberfs_fuse::mount(&config.mount, &options)?;
+    let mut invalidator = again(&program);
+    invalidator.arg0("emberfs-invalidator").env(INVALIDATOR_VARIABLE, "");
+    let invalidator =
+        InvalidatorProcess::start(invalidator, device.as_fd()).map_err(Error::Invalidator)?;
+    info!(mount = %config.mount.display(), "mounted");
+
+    let now = Instant::now();
+    let state = State::Down { since: now, restart: Some(now), outage: None };
+    let mut supervisor =
+        Supervisor { config, program, device, invalidator, state, starts: 0, deaths: 0 };
+    let outcome = supervisor.run(signals, &mut server);
+    let stopped = supervisor.stop();
+    // After a fault the dead mount stays, or the bare directory would pass for an empty file system.
+    if outcome.is_ok()
+        && let Err(error) = emberfs_fuse::unmount(&config.mount)
+    {
+        warn!("cannot unmount {}: {error}", config.mount.display());
+    }
+    outcome.and(stopped)
+}
+
+struct Supervisor<'a> {
+    config: &'a Config,
+    /// Remembered by name, so that a restart runs a version that has been installed since.
+    program: PathBuf,
+    device: OwnedFd,
+    invalidator: InvalidatorProcess,
+    state: State,
+    starts: u64,
+    /// How many daemons in a row have died young.
+    deaths: usize,
+}
+
+enum State {
+    Up { child: Child, pidfd: OwnedFd, since: Instant },
+    Down { since: Instant, restart: Option<Instant>, outage: Option<Outage> },
+}
+
+impl Supervisor<'_> {
+    fn run(&mut self, signals: &StopSignals, server: &mut Server) -> Result<(), Error> {
+        loop {
+            self.wait(signals, server)?;
+            if signals.take() {
+                return Ok(());
+            }
+            // Only it knew which files have pages, so none of them could be trusted again (R10).
+            if wait_until(
+                &mut [PollFd::new(&self.invalidator, PollFlags::IN)],
+                Some(Instant::now()),
+            )? {
+                return Err(Error::Invalidator(io::Error::other("it has died")));
+            }
+            self.tend()?;
+            server.serve(|request| self.handle(&request));
+        }
+    }
+
+    fn wait(&self, signals: &StopSignals, server: &Server) -> Result<(), Error> {
+        let (watched, deadline) = match &self.state {
+            State::Up { pidfd, .. } => (Some(pidfd.as_fd()), None),
+            State::Down { restart, outage: Some(outage), .. } => (Some(outage.as_fd()), *restart),
+            State::Down { since, restart, outage: None } => {
+                (None, restart.iter().copied().chain([*since + GRACE]).min())
+            }
+        };
+        let mut fds = server.poll_fds();
+        let ours = watched.into_iter().chain([signals.as_fd(), self.invalidator.as_fd()]);
+        fds.extend(ours.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
+        wait_until(&mut fds, deadline).map(drop)
+    }
+
+    fn tend(&mut self) -> Result<(), Error> {
+        let now = Instant::now();
+        match &mut self.state {
+            State::Up { child, since, .. } => {
+                let Some(status) = child.try_wait()? else { return Ok(()) };
+                if now - *since > STEADY {
+                    self.deaths = 0;
+                }
+                self.mourn(status)
+            }
+            State::Down { restart: Some(restart), .. } if now >= *restart => self.start(),
+            State::Down { outage: Some(outage), .. } => Ok(outage.refuse()?),
+            State::Down { since, outage, .. } if now >= *since + GRACE => {
+                warn!("the daemon is still down, so calls on the mount now fail with EIO");
+                *outage = Some(Outage::begin(self.device.as_fd(), self.config.fail_stop())?);
+                Ok(())
+            }
+            State::Down { .. } => Ok(()),
+        }
+    }
+
+    fn mourn(&mut self, status: ExitStatus) -> Result<(), Error> {
+        let now = Instant::now();
+        let has = |exit: Exit| status.code() == Some(exit as i32);
+        let pause = BACKOFF[self.deaths.min(BACKOFF.len() - 1)];
+        let restart = (self.config.restart || has(Exit::StartAgain)).then_some(now + pause);
+        self.state = State::Down { since: now, restart, outage: None };
+        self.deaths += 1;
+        if has(Exit::Unmounted) {
+            return Err(DeviceError::Unmounted.into());
+        }
+        if has(Exit::CannotStart) && self.starts == 1 {
+            return Err(Error::DaemonFailed(status));
+        }
+        warn!(restart = restart.is_some(), "the daemon has ended: {status}");
+        Ok(())
+    }
+
+    fn start(&mut self) -> Result<(), Error> {
+        if let State::Down { outage, .. } = &mut self.state {
+            *outage = None;
+        }
+        let program =
+            if self.program.exists() { &self.program } else { Path::new("/proc/self/exe") };
+        let child = again(program)
+            .env(daemon::SUPERVISOR_VARIABLE, std::process::id().to_string())
+            .stdin(self.device.try_clone()?)
+            .spawn()
+            .map_err(Error::file(program))?;
+        let pid = child.id();
+        let pidfd = pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
+        self.state = State::Up { child, pidfd, since: Instant::now() };
+        self.starts += 1;
+        if let Some(path) = &self.config.pid_file
+            && let Err(error) = dirs::replace_file(path, &format!("{pid}\n"))
+        {
+            error!("cannot write {}: {error}", path.display());
+        }
+        info!(pid, "started the daemon");
+        Ok(())
+    }
+
+    fn handle(&mut self, request: &Request) -> Outcome {
+        if *request != Request::Start {
+            return Err("that is a request for the daemon".into());
+        }
+        if let State::Up { child, .. } = &mut self.state {
+            if !is_dying(child) {
+                return Ok(Response::Done);
+            }
+            _ = child.wait();
+        }
+        self.deaths = 0;
+        self.start().map(|()| Response::Done).map_err(|error| error.to_string())
+    }
+
+    fn stop(&mut self) -> Result<(), Error> {
+        if let State::Up { child, pidfd, .. } = &mut self.state {
+            // One that is paused must wake to hear it.
+            for signal in [Signal::TERM, Signal::CONT] {
+                _ = pidfd_send_signal(&pidfd, signal);
+            }
+            let deadline = Instant::now() + STOP_PATIENCE;
+            while !wait_until(&mut [PollFd::new(pidfd, PollFlags::IN)], Some(deadline))? {
+                if Instant::now() >= deadline {
+                    warn!("the daemon does not stop, so it is killed");
+                    child.kill()?;
+                    break;
+                }
+            }
+            child.wait()?;
+        }
+        if let Some(path) = &self.config.pid_file {
+            _ = fs::remove_file(path);
+        }
+        Ok(())
+    }
+}
+
+/// Whether any descriptor is ready before the deadline or a signal.
+fn wait_until(fds: &mut [PollFd], deadline: Option<Instant>) -> Result<bool, Error> {
+    let left = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+    match poll(fds, left.and_then(|left| left.try_into().ok()).as_ref()) {
+        Err(Errno::INTR) => Ok(false),
+        ready => Ok(ready? > 0),
+    }
+}
+
+/// Whether the child has ended or been sent SIGKILL. Freeing its memory takes a while, and whoever
+/// kills a daemon and at once asks for another must not be told that it is still running.
+fn is_dying(child: &mut Child) -> bool {
+    let status = fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap_or_default();
+    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+    let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok()).unwrap_or(0);
+    pending >> (Signal::KILL.as_raw() - 1) & 1 == 1 || !matches!(child.try_wait(), Ok(None))
+}

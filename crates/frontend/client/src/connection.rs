@@ -1,0 +1,405 @@
+//! A process's channel to one node: connecting, waiting for replies, and noticing that it is dead.
+//!
+//! A channel is never resumed. When its daemon or its socket is gone it is closed, the call at hand
+//! goes to the kernel, and a later one gets a new channel. A write that the old daemon left in the
+//! old log is found by the next daemon, which fences the process (R6).
+
+use std::io::IoSlice;
+use std::os::fd::AsFd;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::{Mutex, RwLock};
+use std::time::Duration;
+
+use emberfs_shm::{
+    ControlView, Counter, ExecCookie, FileCall, Generation, Handshake, Outcome, Published, Refusal,
+    Request, Sender, Waiter, Woken, now,
+};
+use emberfs_types::{Errno, Instant, VolumeId, WAIT_MAX};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{Errno as Raw, retry_on_intr};
+use rustix::net::{AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::net::{connect, send, socket_with};
+use rustix::process::{Signal, geteuid, kill_process};
+use rustix::thread::sched_yield;
+
+use crate::Served;
+use crate::cache::ProcessCache;
+use crate::mounts::{MOUNTS_MAX, MountId};
+use crate::process::Process;
+use crate::sys::{self, Hidden, put_aside};
+
+/// A call fails when its node has not run for this long (R11).
+const SILENCE_MAX: Duration = WAIT_MAX;
+/// How often a sleeping waiter makes sure that its node is still there.
+const CHECK_EVERY: Duration = Duration::from_millis(50);
+/// A waiter that lets another thread have its core may not get it back for milliseconds. So a process
+/// polls without doing that for up to one part in so many of its time, and saves up no more than
+/// this. That covers all the waits of one that delivers mail, and few of one that is flat out.
+const BUSY_POLL_SHARE: u32 = 10;
+const BUSY_POLL_MAX: Duration = Duration::from_millis(1);
+/// A call is slow if it takes this many times as long as a waiter polls.
+const SLOW: u32 = 3;
+const HANDSHAKE_MAX: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+/// How long the kernel is used after a failure to connect.
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+const LAST_WORDS: &[u8] = b"emberfs: killed in place of getting EIO, as `fail_stop` asks\n";
+/// How long [`Retry::Briefly`] waits. It cannot wait for good: the thread that keeps the ring busy may
+/// be the very one whose signal handler is asking.
+const BUSY_MAX: Duration = Duration::from_millis(50);
+
+/// These are not wiped by `fork`, so that a child can [close](close_sockets) the sockets that it
+/// inherits.
+static SOCKETS: [AtomicU64; MOUNTS_MAX] = [const { AtomicU64::new(0) }; _];
+static SERIAL: AtomicU32 = AtomicU32::new(1);
+
+/// Says which of a process's channels serves a file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct ChannelKey {
+    pub mount: MountId,
+}
+
+impl ChannelKey {
+    /// One channel serves all the volumes of a mount.
+    pub const fn of(mount: MountId, _volume: VolumeId) -> Self {
+        Self { mount }
+    }
+
+    const fn index(self) -> usize {
+        self.mount.index
+    }
+}
+
+/// A process's connections.
+#[derive(Default)]
+pub struct Nodes([Node; MOUNTS_MAX]);
+
+#[derive(Default)]
+struct Node {
+    connection: RwLock<Option<Connection>>,
+    retry_at: AtomicU64,
+}
+
+impl Nodes {
+    /// Ends the pause after a failure to connect.
+    pub fn retry_now(&self, key: ChannelKey) {
+        self.0[key.index()].retry_at.fetch_min(1, Relaxed);
+    }
+}
+
+pub struct Connection {
+    pub sender: Sender,
+    pub control: ControlView,
+    pub cache: ProcessCache,
+    /// Tells this connection from the process's others. It is never zero.
+    pub serial: u32,
+    pub key: ChannelKey,
+    /// The node's name for the channel.
+    pub channel: u32,
+    fail_stop: bool,
+    socket: Hidden,
+    /// Without one, the node takes no call on a path.
+    _cookie: Option<ExecCookie>,
+    /// The node keeps one staged write.
+    pub staging: Mutex<()>,
+    /// Whether the last fsync, the last wait for a lock, and the last other call outlasted polling by
+    /// far. The next is then likely to, and hundreds of processes that poll in vain take every core
+    /// from the rest.
+    was_slow: [AtomicBool; 3],
+    /// The time up to which it has used its share of busy polling.
+    busy_poll_used: AtomicU64,
+}
+
+/// An outcome, and the slot that holds any data that came with it.
+pub struct Reply<'a> {
+    pub outcome: Outcome,
+    pub waiter: Waiter<'a>,
+}
+
+/// What to do while other threads keep the ring busy.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Retry {
+    Never,
+    Briefly,
+}
+
+impl Retry {
+    pub fn attempt<T>(self, mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
+        let mut until = None;
+        loop {
+            let result = attempt();
+            if result.is_some()
+                || self == Self::Never
+                || now() > *until.get_or_insert(now() + BUSY_MAX)
+            {
+                return result;
+            }
+            sched_yield();
+        }
+    }
+
+    fn publish<T>(self, mut publish: impl FnMut() -> Result<T, Refusal>) -> Option<T> {
+        self.attempt(|| Some(publish()).filter(|it| !matches!(it, Err(Refusal::Busy))))?.ok()
+    }
+}
+
+impl Process {
+    /// Does something with a connection, connecting first if need be.
+    pub fn with_connection<T>(
+        &self,
+        key: ChannelKey,
+        act: impl FnOnce(&Connection) -> Option<T>,
+    ) -> Option<T> {
+        let node = &self.nodes.0[key.index()];
+        let read = || node.connection.try_read().ok();
+        let mut guard = read()?;
+        if !guard.as_ref().is_some_and(|it| it.key == key && it.can_be_heard()) {
+            drop(guard);
+            self.reconnect(key)?;
+            guard = read()?;
+        }
+        act(guard.as_ref().filter(|connection| connection.key == key)?)
+    }
+
+    /// Makes one of the program's calls over a connection, and counts it.
+    pub fn serve<T>(
+        &self,
+        key: ChannelKey,
+        call: impl FnOnce(&Connection) -> Served<T>,
+    ) -> Served<T> {
+        self.with_connection(key, |connection| {
+            let served = call(connection);
+            if connection.fail_stop && matches!(served, Some(Err(Errno::EIO))) {
+                // Dovecot logs what its workers print.
+                let _ = rustix::io::write(rustix::stdio::stderr(), LAST_WORDS);
+                let _ = kill_process(self.pid, Signal::KILL);
+            }
+            connection.sender.count(if served.is_some() {
+                Counter::Served
+            } else {
+                Counter::Passed
+            });
+            served
+        })
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn reconnect(&self, key: ChannelKey) -> Option<()> {
+        let node = &self.nodes.0[key.index()];
+        // A child that was made without the C library may be running in this memory.
+        if now() < Instant(node.retry_at.load(Relaxed)) || self.pid != rustix::process::getpid() {
+            return None;
+        }
+        let mut connection = node.connection.try_write().ok()?;
+        if connection.take().is_some() || node.retry_at.load(Relaxed) != 0 {
+            // The device's number may have passed to another mount.
+            self.mounts.scan();
+        }
+        close_socket(&SOCKETS[key.index()]);
+        let path = self.mounts.socket(key.mount);
+        *connection = path.and_then(|path| Connection::connect(key, path.as_bytes()));
+        if connection.is_none() {
+            node.retry_at.store((now() + RETRY_AFTER).0, Relaxed);
+        }
+        SOCKETS[key.index()].store(connection.as_ref()?.socket.to_bits(), Relaxed);
+        Some(())
+    }
+}
+
+impl Connection {
+    fn connect(key: ChannelKey, path: &[u8]) -> Option<Self> {
+        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+        let socket =
+            put_aside(socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None).ok()?)?;
+        let before = now();
+        connect(&socket, &SocketAddrUnix::new(path).ok()?).ok()?;
+        // Any user can make a mount, and could then stop this process by truncating its log.
+        sys::peer_uid(socket.as_fd()).filter(|&uid| uid == 0 || uid == geteuid().as_raw())?;
+        retry_on_intr(|| poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&HANDSHAKE_MAX)))
+            .ok()?;
+        let (handshake, log, control) = Handshake::receive(socket.as_fd())?;
+        (before..=now()).contains(&handshake.now).then_some(())?;
+        Some(Self {
+            sender: Sender::map(log.as_fd()).ok()?,
+            control: ControlView::map(control.as_fd()).ok()?,
+            cache: ProcessCache::new()?,
+            serial: SERIAL.fetch_add(1, Relaxed),
+            key,
+            channel: handshake.channel,
+            fail_stop: handshake.fail_stop,
+            socket: Hidden::new(socket)?,
+            _cookie: sys::keeping_errno(|| ExecCookie::new(handshake.channel).ok()),
+            staging: Mutex::new(()),
+            was_slow: Default::default(),
+            busy_poll_used: AtomicU64::new(0),
+        })
+    }
+
+    /// Publishes a write that nobody will wait for. Returns whether it did.
+    pub fn log(&self, request: &Request, payload: &[IoSlice], generation: Generation) -> bool {
+        self.sender.log(request, payload, generation).map(|it| self.announce(it)).is_ok()
+    }
+
+    /// Publishes a request that has no reply. A close can wait until the node wakes by itself.
+    pub fn tell(&self, request: &Request) -> Option<()> {
+        let published = Retry::Briefly.publish(|| self.sender.tell(request))?;
+        if published.is_idle || !matches!(request, Request::Close { .. }) {
+            self.announce(published);
+        }
+        Some(())
+    }
+
+    /// Makes a request and waits for its outcome. `None` if nothing has been done.
+    pub fn ask(&self, request: &Request, payload: &[IoSlice], retry: Retry) -> Option<Reply<'_>> {
+        let writes = self.cache.own_writes.count();
+        let waiter = retry.publish(|| self.sender.ask(request, payload))?;
+        let outcome = self.wait(&waiter, request);
+        self.cache.insert(&waiter, writes);
+        Some(Reply { outcome, waiter })
+    }
+
+    /// Makes a further request in the slot of a reply.
+    pub fn ask_again(&self, reply: &mut Reply, request: &Request) -> Option<()> {
+        Retry::Briefly.publish(|| reply.waiter.ask_again(request))?;
+        reply.outcome = self.wait(&reply.waiter, request);
+        Some(())
+    }
+
+    fn wait(&self, waiter: &Waiter, request: &Request) -> Outcome {
+        self.announce(waiter.published);
+        let waits_for_lock = matches!(request, Request::File { call, .. } if call.waits());
+        let is_sync = matches!(request, Request::File { call: FileCall::Sync, .. });
+        let was_slow = &self.was_slow[if waits_for_lock { 2 } else { usize::from(is_sync) }];
+        let began = now();
+        let polled = if was_slow.load(Relaxed) { None } else { self.poll(waiter, began) };
+        polled.unwrap_or_else(|| {
+            let outcome = if waits_for_lock {
+                self.sleep_for_lock(waiter, request)
+            } else {
+                self.sleep(waiter, request)
+            };
+            was_slow.store(now() - began > SLOW * self.control.spin(), Relaxed);
+            outcome
+        })
+    }
+
+    /// Whether the log is open. Closes it if the daemon is dead, or if the doorbell is needed and the
+    /// program has closed the socket.
+    fn can_be_heard(&self) -> bool {
+        let needs_doorbell = self.control.is_asleep() || self.sender.is_idle();
+        if self.control.is_dead() || (needs_doorbell && self.socket.get().is_none()) {
+            self.sender.close();
+        }
+        !self.sender.is_closed()
+    }
+
+    fn announce(&self, published: Published) {
+        if published.is_idle || self.control.is_asleep() {
+            self.ring();
+        }
+    }
+
+    /// Rings the doorbell. False, with the log closed, if the daemon is gone.
+    fn ring(&self) -> bool {
+        let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+        let sent = self.socket.get().map(|socket| send(socket, &[0], flags));
+        let gone = matches!(sent, Some(Err(Raw::PIPE | Raw::CONNRESET)));
+        if gone {
+            self.sender.close();
+        }
+        !gone
+    }
+
+    fn poll(&self, waiter: &Waiter, began: Instant) -> Option<Outcome> {
+        let unused = (began - Instant(self.busy_poll_used.load(Relaxed)))
+            .min(BUSY_POLL_SHARE * BUSY_POLL_MAX);
+        let busy_poll = || self.control.busy_poll().min(unused / BUSY_POLL_SHARE);
+        loop {
+            let spent = now() - began;
+            match waiter.outcome() {
+                None if spent < busy_poll() && self.control.runs_elsewhere() => {
+                    std::hint::spin_loop();
+                }
+                None if spent < self.control.spin() => sched_yield(),
+                outcome => {
+                    let left = unused.saturating_sub(BUSY_POLL_SHARE * spent);
+                    self.busy_poll_used.store(began.0 - left.as_nanos() as u64, Relaxed);
+                    return outcome;
+                }
+            }
+        }
+    }
+
+    /// Waits for another process's lock, for as long as that takes or until a signal says to stop.
+    fn sleep_for_lock(&self, waiter: &Waiter, request: &Request) -> Outcome {
+        let woken = loop {
+            let woken = waiter.sleep_interruptibly(&self.control);
+            match waiter.outcome() {
+                Some(outcome) => return outcome,
+                None if woken == Woken::Normally => {}
+                None => break woken,
+            }
+        };
+        while self.tell(&Request::Cancel { slot: waiter.slot() }).is_none() && self.can_be_heard() {
+        }
+        // The lock may have been granted meanwhile.
+        match self.sleep(waiter, request) {
+            Outcome::Declined if woken == Woken::Interrupted => Outcome::Failed(Errno::EINTR),
+            outcome => outcome,
+        }
+    }
+
+    fn sleep(&self, waiter: &Waiter, request: &Request) -> Outcome {
+        // Silence is counted in checks, so that the time this process spends frozen is left out.
+        let (mut heartbeat, mut silence, mut check_at) =
+            (None, Duration::ZERO, now() + CHECK_EVERY);
+        loop {
+            waiter.sleep(check_at - now());
+            if let Some(outcome) = waiter.outcome() {
+                return outcome;
+            }
+            if now() < check_at {
+                continue;
+            }
+            check_at = now() + CHECK_EVERY;
+            if !self.ring() {
+                let in_doubt = waiter.was_taken() && request.mutates();
+                let verdict =
+                    if in_doubt { Outcome::Failed(Errno::EIO) } else { Outcome::Declined };
+                return waiter.outcome().unwrap_or(verdict);
+            }
+            let last = heartbeat.replace(self.control.heartbeat());
+            silence = if last == heartbeat { silence + CHECK_EVERY } else { CHECK_EVERY };
+            if silence >= SILENCE_MAX {
+                self.sender.close();
+                return Outcome::Failed(Errno::EIO);
+            }
+        }
+    }
+}
+
+fn close_socket(kept: &AtomicU64) {
+    if let Some(socket) = Hidden::from_bits(kept.swap(0, Relaxed)) {
+        socket.close();
+    }
+}
+
+/// For a child that has just been forked. The node must see a socket close when its process ends.
+pub extern "C" fn close_sockets() {
+    SOCKETS.iter().for_each(close_socket);
+}
+
+/// The result of a call, given how to read the outcome that means success.
+pub fn conclude<T>(outcome: Outcome, success: impl FnOnce(Outcome) -> Option<T>) -> Served<T> {
+    match outcome {
+        Outcome::Declined | Outcome::Unproven | Outcome::UnknownLockOwner => None,
+        Outcome::Failed(errno) => Some(Err(errno)),
+        outcome => Some(success(outcome).ok_or(Errno::EIO)),
+    }
+}
+
+/// The result of a call that gives nothing.
+pub fn done(outcome: Outcome) -> Served<()> {
+    conclude(outcome, |_| Some(()))
+}

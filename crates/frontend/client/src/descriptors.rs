@@ -1,0 +1,198 @@
+//! Placeholders: making, copying and closing them, and their flags.
+//!
+//! A placeholder is an `O_PATH` descriptor of a symbolic link in `/proc`. The kernel refuses all I/O
+//! on it and all paths through it, so a system call that bypasses the library fails and changes
+//! nothing. Each use checks that the number is still such a descriptor, in case the program has closed
+//! it behind the library's back.
+
+use std::ops::RangeInclusive;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::sync::atomic::AtomicI32;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use emberfs_shm::{FileCall, Request};
+use emberfs_types::{Errno, LockMode};
+use rustix::fs::{Mode, OFlags, fcntl_getfl, open};
+use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_getfd, fcntl_setfd};
+
+use crate::connection::Retry;
+use crate::process::Process;
+use crate::sys::{self, put_aside};
+use crate::table::{Lazy, LazyFile};
+use crate::{Served, locks, settings, upgrade};
+
+const PLACEHOLDER_FLAGS: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW);
+/// The flags that `F_SETFL` can change on a lazy descriptor.
+const SETTABLE: i32 = libc::O_APPEND | libc::O_NONBLOCK;
+
+/// The descriptor that placeholders are copied from, or -1.
+static TEMPLATE: AtomicI32 = AtomicI32::new(-1);
+
+pub fn is_placeholder(fd: BorrowedFd) -> bool {
+    fcntl_getfl(fd) == Ok(PLACEHOLDER_FLAGS)
+}
+
+/// The template, if the calling thread has it.
+pub fn template() -> Option<BorrowedFd<'static>> {
+    let number = Some(TEMPLATE.load(Relaxed)).filter(|&number| number >= 0)?;
+    Some(sys::borrow(number)).filter(|&fd| is_placeholder(fd))
+}
+
+fn new_template() -> Option<BorrowedFd<'static>> {
+    let new = open(c"/proc/self/exe", PLACEHOLDER_FLAGS | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    TEMPLATE.store(put_aside(new)?.into_raw_fd(), Relaxed);
+    template()
+}
+
+/// A new placeholder, with the lowest free number.
+pub fn new_placeholder(close_on_exec: bool) -> Option<OwnedFd> {
+    let template = template().or_else(new_template)?;
+    if close_on_exec { fcntl_dupfd_cloexec(template, 0) } else { rustix::io::dup(template) }.ok()
+}
+
+/// The lazy file behind a descriptor, or behind `AT_FDCWD`.
+pub fn lazy(fd: RawFd) -> Option<Lazy> {
+    let process = Process::get()?;
+    let entry = process.table.entry(fd)?;
+    let lazy = entry.lazy(process)?;
+    if fd == libc::AT_FDCWD || is_placeholder(sys::borrow(fd)) {
+        return Some(lazy);
+    }
+    if !lazy.is_upgraded() {
+        forget(fd);
+    }
+    None
+}
+
+/// Whether a descriptor is lazy, and if so whether it is a directory.
+pub fn is_lazy_directory(fd: RawFd) -> Option<bool> {
+    lazy(fd).map(|lazy| lazy.is_directory())
+}
+
+/// Says that the kernel has opened a number, whatever the library took it for.
+pub fn forget(fd: RawFd) {
+    if let Some(process) = Process::get().filter(|_| fd >= 0)
+        && let Some(lazy) = process.table.entry(fd).and_then(|entry| entry.detach(process))
+    {
+        locks::drop_at_close(&lazy);
+    }
+}
+
+/// Says that a number is about to be closed.
+pub fn closing(fd: RawFd) {
+    if let Some(process) = Process::get().filter(|_| fd >= 0)
+        && let Some(entry) = process.table.entry(fd).filter(|entry| !entry.is_placeholder())
+    {
+        process.locked.note_real_close(entry, sys::borrow(fd));
+    }
+    forget(fd);
+}
+
+/// Says that `close_range` is about to be called.
+pub fn closing_range(range: RangeInclusive<u32>, flags: u32) {
+    let Some(process) = Process::get() else { return };
+    let is_closed = |fd: &RawFd| range.contains(&fd.cast_unsigned());
+    match flags {
+        0 => process.table.candidates().filter(is_closed).for_each(forget),
+        libc::CLOSE_RANGE_CLOEXEC => {}
+        // The thread will have descriptors of its own, and can be told by its lacking the template.
+        libc::CLOSE_RANGE_UNSHARE
+            if template().or_else(new_template).is_some_and(|it| is_closed(&it.as_raw_fd())) =>
+        {
+            upgrade::upgrade_all();
+            process.has_private_descriptors.store(true, SeqCst);
+        }
+        _ => settings::use_real_descriptors(),
+    }
+}
+
+/// Ends a lazy file that has no descriptor left. Only the release of a lock is waited for.
+pub fn close_at_node(process: &Process, lazy: &LazyFile) {
+    let (file, open) = (lazy.file(), lazy.open());
+    let closed = process.with_connection(lazy.key(), |connection| {
+        if lazy.may_hold_flock.load(SeqCst) {
+            let call = FileCall::Flock { mode: LockMode::Unlocked, wait: false };
+            connection.ask(&Request::File { file, open, call }, &[], Retry::Briefly);
+        }
+        connection.tell(&Request::Close { open })
+    });
+    if closed.is_none() && !lazy.is_directory() {
+        // The kernel takes the handle over, and releases it.
+        drop(upgrade::open_real_file(process, lazy));
+    }
+}
+
+/// Copies a descriptor by calling `copy`, which gives the new number or -1. If the copy is to replace
+/// a certain number, that is `target`.
+pub fn duplicate(old: RawFd, target: Option<RawFd>, copy: impl FnOnce() -> RawFd) -> RawFd {
+    let Some(process) = Process::get().filter(|_| old >= 0 && target != Some(old)) else {
+        return copy();
+    };
+    let source = lazy(old);
+    if let Some(target) = target.filter(|&target| target >= 0)
+        && lazy(target).is_some()
+        && fcntl_getfd(sys::borrow(old)).is_ok()
+    {
+        forget(target);
+    }
+    let new = copy();
+    forget(new);
+    match (source, process.table.entry(old)) {
+        (Some(lazy), _) if new >= 0 => sys::keeping_errno(|| share(&lazy, old, new)),
+        // This saves the copy a probe.
+        (None, Some(old)) if new >= 0 => {
+            let (file, open) = old.last_real();
+            process.table.entry(new).inspect(|new| new.set_real(file, open));
+        }
+        _ => {}
+    }
+    new
+}
+
+/// Makes `new`, which is a copy of the placeholder `old`, stand for the same file.
+fn share(lazy: &Lazy, old: RawFd, new: RawFd) {
+    let entry = lazy.process.table.placeholder_entry(new);
+    entry.inspect(|entry| entry.attach(lazy));
+    // The C library's own stdio would not see through a placeholder.
+    if entry.is_none() || new <= libc::STDERR_FILENO {
+        let _ = upgrade::upgrade_file(lazy);
+    }
+    // An upgrade may have passed the new number before it was attached.
+    if lazy.is_upgraded() && is_placeholder(sys::borrow(new)) {
+        entry.map(|entry| entry.detach(lazy.process));
+        replace(sys::borrow(old), new);
+    }
+}
+
+/// Makes a placeholder a copy of a real descriptor.
+pub fn replace(real: impl AsFd, placeholder: RawFd) {
+    if let Ok(flags) = fcntl_getfd(sys::borrow(placeholder)) {
+        sys::dup3(real.as_fd(), placeholder, flags.contains(FdFlags::CLOEXEC));
+    }
+}
+
+/// `F_GETFL`.
+pub fn get_flags(fd: RawFd) -> Option<i32> {
+    lazy(fd).filter(|lazy| !lazy.is_upgraded()).map(|lazy| lazy.flags.load(SeqCst))
+}
+
+/// `F_SETFL`.
+pub fn set_flags(fd: BorrowedFd, flags: i32) -> Served<()> {
+    let is_usual = flags & (libc::O_ASYNC | libc::O_DIRECT | libc::O_NOATIME) == 0;
+    let lazy = lazy(fd.as_raw_fd()).filter(|_| is_usual)?;
+    let _ = lazy.flags.fetch_update(SeqCst, SeqCst, |old| Some(old & !SETTABLE | flags & SETTABLE));
+    (!lazy.is_upgraded()).then_some(Ok(()))
+}
+
+/// The `ioctl` requests that set and clear `FD_CLOEXEC`, which the kernel refuses on a placeholder.
+pub fn set_close_on_exec(fd: BorrowedFd, close: bool) -> Served<()> {
+    let flags = if close { FdFlags::CLOEXEC } else { FdFlags::empty() };
+    lazy(fd.as_raw_fd()).map(|_| fcntl_setfd(fd, flags).map_err(|_| Errno::EBADF))
+}
+
+/// Leaves all further calls on a real descriptor to the kernel.
+pub fn leave_to_kernel(fd: RawFd) {
+    if let Some(entry) = Process::get().and_then(|process| process.table.entry(fd)) {
+        entry.set_foreign();
+    }
+}

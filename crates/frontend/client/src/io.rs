@@ -1,0 +1,413 @@
+//! Reading, writing and syncing.
+
+use std::io::{IoSlice, IoSliceMut};
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::MutexGuard;
+
+use emberfs_shm::{FileCall, Outcome, READ_MAX, Request, WRITE_MAX, now};
+use emberfs_types::{Errno, IO_MAX, Lock};
+use rustix::fs::{OFlags, SeekFrom};
+use rustix::io::ReadWriteFlags;
+use rustix::process::{Resource, getrlimit};
+
+use crate::connection::{conclude, done};
+use crate::descriptors::lazy;
+use crate::open_file::{Backing, OpenFile, look, serve};
+use crate::{Served, Stat};
+
+/// Where a write goes, and whether it must be committed before it returns.
+#[derive(Clone, Copy)]
+struct Target {
+    /// `None` is the descriptor's own offset.
+    offset: Option<u64>,
+    appends: bool,
+    sync: bool,
+}
+
+impl OpenFile<'_> {
+    /// Whether a change that ends at `end` raises no question that only the kernel can answer.
+    fn is_plain(&self, end: impl FnOnce() -> Option<u64>) -> bool {
+        let limit = getrlimit(Resource::Fsize).current;
+        match self.backing {
+            // The node opens no set-id file for writing.
+            Backing::Lazy(_) => limit.is_none_or(|limit| end().is_some_and(|end| end <= limit)),
+            Backing::Real(_, cached) => {
+                limit.is_none() && u32::from(cached.stx_mode) & (libc::S_ISUID | libc::S_ISGID) == 0
+            }
+        }
+    }
+
+    pub(crate) fn stat(&self) -> Served<Stat> {
+        let device = self.connection.key.mount.device;
+        let outcome = match self.id().and_then(|_| self.connection.cached_attributes(self.file)) {
+            Some(inode) => Outcome::Found(self.file, inode),
+            None => self.ask(FileCall::Stat, &[])?.outcome,
+        };
+        match (outcome, self.backing) {
+            // If the kernel shows another owner, it may be mapping it for this process.
+            (Outcome::Found(_, inode), Backing::Real(_, cached))
+                if (inode.uid, inode.gid) != (cached.stx_uid, cached.stx_gid) =>
+            {
+                None
+            }
+            (Outcome::Found(file, inode), _) => Some(Ok(Stat { device, file, inode })),
+            (outcome, _) => conclude(outcome, |_| None),
+        }
+    }
+
+    /// Hands the node a long write's data, in steps between which it can serve others.
+    fn stage(&self, mut data: &[IoSlice], len: usize) -> Option<MutexGuard<'_, ()>> {
+        let turn = self.retry().attempt(|| self.connection.staging.try_lock().ok())?;
+        let mut at = 0;
+        let mut send = |step: &[IoSlice]| {
+            let reply = self.ask(FileCall::Stage { at, len: len as u32 }, step)?;
+            at += total(step)? as u32;
+            (reply.outcome == Outcome::Done).then_some(())
+        };
+        while let Some(first) = data.first() {
+            let ends = data.iter().scan(0, |end, buffer| {
+                *end += buffer.len();
+                Some(*end)
+            });
+            let fitting = ends.take_while(|&end| end <= WRITE_MAX).count();
+            if fitting == 0 {
+                first.chunks(WRITE_MAX).try_for_each(|step| send(&[IoSlice::new(step)]))?;
+            } else {
+                send(&data[..fitting])?;
+            }
+            data = &data[fitting.max(1)..];
+        }
+        Some(turn)
+    }
+
+    /// Gives the end of what was written.
+    fn write_and_wait(
+        &self,
+        data: &[IoSlice],
+        len: usize,
+        offset: Option<u64>,
+        sync: bool,
+    ) -> Served<u64> {
+        let (_staged, payload) =
+            if len > WRITE_MAX { (Some(self.stage(data, len)?), &[][..]) } else { (None, data) };
+        let reply = self.ask(FileCall::Write { offset, sync }, payload)?;
+        conclude(reply.outcome, |outcome| {
+            let Outcome::Written { end, token } = outcome else { return None };
+            // The file is not fenced, so until the node says otherwise the next write need not wait.
+            self.grant().set(self.connection.serial, reply.waiter.published.generation, token);
+            Some(end)
+        })
+    }
+
+    fn write_at(&self, data: &[IoSlice], len: usize, offset: u64, sync: bool) -> Served<usize> {
+        let (file, connection) = (self.file, self.connection);
+        if !sync
+            && len <= WRITE_MAX
+            && let Some(open) = self.id()
+            && let Some((generation, token)) = self.grant().get(connection.serial)
+            && let Some(epoch) = connection.control.permit(file.volume, now())
+            && connection.log(
+                &Request::Logged { file, open, offset, epoch, token },
+                data,
+                generation,
+            )
+        {
+            connection.cache.own_writes.note(file);
+            return Some(Ok(len));
+        }
+        Some(self.write_and_wait(data, len, Some(offset), sync)?.map(|_| len))
+    }
+
+    /// Writes through the kernel, for a call that has gone too far to be left to its caller.
+    fn write_through_kernel(&self, data: &[IoSlice], target: Target) -> Result<usize, Errno> {
+        let mut flags = ReadWriteFlags::empty();
+        flags.set(ReadWriteFlags::DSYNC, target.sync);
+        flags.set(ReadWriteFlags::APPEND, target.appends);
+        self.make_real()?;
+        rustix::io::pwritev2(self.fd, data, target.offset.unwrap_or(u64::MAX), flags).map_err(errno)
+    }
+
+    /// Makes a write of at most [`IO_MAX`] bytes, which is atomic.
+    fn write_once(&self, data: &[IoSlice], len: usize, target: Target) -> Served<usize> {
+        let Target { offset, appends, sync } = target;
+        let start = || {
+            if appends {
+                Some(self.stat()?.ok()?.inode.size)
+            } else {
+                offset.or_else(|| self.tell())
+            }
+        };
+        let fits = offset.is_none_or(|offset| offset <= Lock::END - IO_MAX as u64);
+        (fits && self.is_plain(|| Some(start()? + len as u64))).then_some(())?;
+        // An append waits for the node, which alone knows where it ends and so what the offset is.
+        if appends {
+            return Some(self.write_and_wait(data, len, None, sync)?.map(|end| {
+                offset.is_none().then(|| self.seek(SeekFrom::Start(end)));
+                len
+            }));
+        }
+        if let Some(offset) = offset {
+            return self.write_at(data, len, offset, sync);
+        }
+        let end = self.seek(SeekFrom::Current(len.try_into().ok()?))?;
+        let offset = end - len as u64;
+        // Others may have taken the ranges after this one by now.
+        let written = self.write_at(data, len, offset, sync).unwrap_or_else(|| {
+            self.write_through_kernel(data, Target { offset: Some(offset), ..target })
+        });
+        self.give_back(offset + written.unwrap_or(0) as u64, end);
+        Some(written)
+    }
+
+    /// Cuts a write into pieces of at most [`IO_MAX`] bytes, as the kernel would.
+    fn write_in_pieces(&self, data: &[IoSlice], target: Target) -> Result<usize, Errno> {
+        let mut done = 0;
+        for piece in data.iter().flat_map(|buffer| buffer.chunks(IO_MAX)) {
+            let target =
+                Target { offset: target.offset.map(|start| start + done as u64), ..target };
+            let data = [IoSlice::new(piece)];
+            let written = self.write_once(&data, piece.len(), target);
+            match written.unwrap_or_else(|| self.write_through_kernel(&data, target)) {
+                Ok(len) if len == piece.len() => done += len,
+                Err(errno) if done == 0 => return Err(errno),
+                short => return Ok(done + short.unwrap_or(0)),
+            }
+        }
+        Ok(done)
+    }
+
+    /// Makes one atomic read of at most [`IO_MAX`] bytes, into `buffers` from `skip` bytes on.
+    fn read_once(
+        &self,
+        buffers: &mut [IoSliceMut],
+        skip: usize,
+        offset: u64,
+        len: usize,
+    ) -> Served<usize> {
+        let copy = |data: &[u8]| {
+            scatter(buffers, skip, data.len(), |at, into| {
+                into.copy_from_slice(&data[at..][..into.len()]);
+            });
+        };
+        // A real descriptor that the node has not been shown may not be open for reading.
+        if let Some(found) =
+            self.id().and_then(|_| self.connection.cached_read(self.file, (offset, len), copy))
+        {
+            return Some(Ok(found));
+        }
+        let mut reply = self.ask(FileCall::Read { offset, len: len as u32 }, &[])?;
+        let Outcome::Data(found) = reply.outcome else { return conclude(reply.outcome, |_| None) };
+        let (found, mut done) = (len.min(found as usize), 0);
+        loop {
+            let step = (found - done).min(READ_MAX);
+            scatter(buffers, skip + done, step, |at, into| reply.waiter.read(at, into));
+            done += step;
+            if done == found {
+                return Some(Ok(found));
+            }
+            let more =
+                Request::File { file: self.file, open: self.id()?, call: FileCall::ReadMore };
+            self.connection.ask_again(&mut reply, &more)?;
+            (reply.outcome == Outcome::Data((found - done) as u32)).then_some(())?;
+        }
+    }
+
+    fn read_at(&self, buffers: &mut [IoSliceMut], offset: u64, len: usize) -> Served<usize> {
+        offset.checked_add(len as u64).filter(|&end| end <= Lock::END)?;
+        let mut done = 0;
+        while done < len {
+            let wanted = IO_MAX.min(len - done);
+            match self.read_once(buffers, done, offset + done as u64, wanted)? {
+                Ok(found) if found == wanted => done += found,
+                Err(errno) if done == 0 => return Some(Err(errno)),
+                short => return Some(Ok(done + short.unwrap_or(0))),
+            }
+        }
+        Some(Ok(done))
+    }
+
+    /// Reads first and moves the offset after, so that it does not pass the end of the file.
+    fn read_here(&self, buffers: &mut [IoSliceMut], len: usize) -> Served<usize> {
+        let offset = self.tell()?;
+        let len = match self.read_at(buffers, offset, len)? {
+            Ok(len @ 1..) => len,
+            other => return Some(other),
+        };
+        let end = self.seek(SeekFrom::Current(len.try_into().ok()?))?;
+        let taken = end - len as u64;
+        if taken == offset {
+            return Some(Ok(len));
+        }
+        // Another reader got in between, so the range that is this one's lies further on.
+        let found = self.read_at(buffers, taken, len).unwrap_or_else(|| {
+            self.make_real()?;
+            Ok(len.min(rustix::io::preadv(self.fd, buffers, taken).map_err(errno)?))
+        });
+        self.give_back(taken + found.unwrap_or(0) as u64, end);
+        Some(found)
+    }
+
+    /// Moves the offset back over what was taken from it and not used, unless it has moved on since.
+    fn give_back(&self, used: u64, taken: u64) {
+        if used < taken && self.tell() == Some(taken) {
+            self.seek(SeekFrom::Start(used));
+        }
+    }
+}
+
+fn total(buffers: &[impl std::ops::Deref<Target = [u8]>]) -> Option<usize> {
+    buffers.iter().try_fold(0_usize, |len, buffer| len.checked_add(buffer.len()))
+}
+
+/// Fills `len` bytes of `buffers`, from `skip` on. `fill` is told how many it has filled before.
+fn scatter(
+    buffers: &mut [IoSliceMut],
+    mut skip: usize,
+    len: usize,
+    fill: impl Fn(usize, &mut [u8]),
+) {
+    let mut done = 0;
+    for buffer in buffers {
+        let start = skip.min(buffer.len());
+        let step = (buffer.len() - start).min(len - done);
+        fill(done, &mut buffer[start..start + step]);
+        (skip, done) = (skip - start, done + step);
+    }
+}
+
+pub(crate) const fn errno(error: rustix::io::Errno) -> Errno {
+    Errno(error.raw_os_error())
+}
+
+/// `writev`, or with an offset `pwritev`.
+pub fn write(fd: BorrowedFd, data: &[IoSlice], offset: Option<u64>) -> Served<usize> {
+    write_as(fd, data, offset, 0)
+}
+
+/// As [`write()`], as if the file had also been opened with `O_APPEND` or `O_DSYNC`: `pwritev2`.
+pub fn write_as(
+    fd: BorrowedFd,
+    data: &[IoSlice],
+    offset: Option<u64>,
+    extra: i32,
+) -> Served<usize> {
+    serve(fd, |open| {
+        let flags = open.flags_for(OFlags::WRONLY)?.bits().cast_signed() | extra;
+        // `O_SYNC` includes the bit of `O_DSYNC`.
+        let (appends, sync) = (flags & libc::O_APPEND != 0, flags & libc::O_DSYNC != 0);
+        let target = Target { offset, appends, sync };
+        let served = match total(data)? {
+            0 => Some(Ok(0)),
+            len @ ..=IO_MAX => open.write_once(data, len, target),
+            _ => Some(open.write_in_pieces(data, target)),
+        };
+        if served.is_none() && appends {
+            refresh(fd);
+        }
+        served
+    })
+}
+
+/// `readv`, or with an offset `preadv`.
+pub fn read(fd: BorrowedFd, buffers: &mut [IoSliceMut], offset: Option<u64>) -> Served<usize> {
+    serve(fd, |open| {
+        let len = open.flags_for(OFlags::RDONLY).and(total(buffers))?;
+        match offset {
+            Some(offset) => open.read_at(buffers, offset, len),
+            None => open.read_here(buffers, len),
+        }
+    })
+}
+
+/// `lseek`, on a lazy descriptor.
+pub fn seek(fd: BorrowedFd, offset: i64, whence: i32) -> Served<u64> {
+    let lazy = lazy(fd.as_raw_fd())?;
+    let base = match whence {
+        libc::SEEK_SET => Some(0),
+        libc::SEEK_CUR => None,
+        libc::SEEK_END if !lazy.is_directory() => match fstat(fd)? {
+            Ok(stat) => Some(stat.inode.size),
+            Err(errno) => return Some(Err(errno)),
+        },
+        _ => return None,
+    };
+    let moved = lazy.move_offset(|old| base.unwrap_or(old).checked_add_signed(offset))?;
+    Some(moved.ok_or(Errno::EINVAL))
+}
+
+/// `fsync` and `fdatasync`.
+pub fn sync(fd: BorrowedFd) -> Served<()> {
+    serve(fd, |open| done(open.ask(FileCall::Sync, &[])?.outcome))
+}
+
+/// `fstat`.
+pub fn fstat(fd: BorrowedFd) -> Served<Stat> {
+    #[expect(clippy::redundant_closure_for_method_calls, reason = "the lifetime must be general")]
+    serve(fd, |open| open.stat())
+}
+
+/// `ftruncate`.
+pub fn truncate(fd: BorrowedFd, size: u64) -> Served<()> {
+    serve(fd, |open| {
+        let flags = open.flags_for(OFlags::WRONLY);
+        let flags = flags.filter(|_| size <= Lock::END && open.is_plain(|| Some(size)))?;
+        let result = done(open.ask(FileCall::Truncate { size }, &[])?.outcome)?;
+        // A raw append will count its offset from the kernel's size.
+        if let Backing::Real(_, cached) = open.backing
+            && flags.contains(OFlags::APPEND)
+            && cached.stx_size != size
+        {
+            refresh(fd);
+        }
+        Some(result)
+    })
+}
+
+/// `fallocate`, on a lazy descriptor.
+pub fn allocate(fd: BorrowedFd, mode: i32, offset: u64, len: u64) -> Served<()> {
+    let grow = mode & libc::FALLOC_FL_KEEP_SIZE == 0;
+    let zero = match mode & !libc::FALLOC_FL_KEEP_SIZE {
+        0 => false,
+        libc::FALLOC_FL_ZERO_RANGE => true,
+        libc::FALLOC_FL_PUNCH_HOLE if !grow => true,
+        _ => return None,
+    };
+    lazy(fd.as_raw_fd())?;
+    serve(fd, |open| {
+        open.flags_for(OFlags::WRONLY).filter(|_| open.is_plain(|| offset.checked_add(len)))?;
+        done(open.ask(FileCall::Allocate { offset, len, zero, grow }, &[])?.outcome)
+    })
+}
+
+/// Brings the kernel's idea of a file up to date, for a call on a real descriptor that relies on it
+/// without asking the node: `mmap`, and the offset after an append. Returns whether the file is on a
+/// mount.
+pub fn refresh(fd: BorrowedFd) -> bool {
+    // The kernel passes an answer on without keeping it if it took in another meanwhile, even an
+    // older one. That other was then asked for before ours, so few such can be left.
+    const TRIES: usize = 16;
+    let remembered = || look(fd).map(|(.., cached)| cached.stx_size);
+    if remembered().is_none() {
+        return false;
+    }
+    for _ in 0..TRIES {
+        let Ok(fresh) = rustix::fs::fstat(fd) else { return false };
+        if remembered() >= Some(fresh.st_size.cast_unsigned()) {
+            break;
+        }
+    }
+    true
+}
+
+/// Whether a descriptor, lazy or real, is on a mount.
+pub fn is_on_mount(fd: BorrowedFd) -> bool {
+    lazy(fd.as_raw_fd()).is_some() || look(fd).is_some()
+}
+
+/// The offset of a descriptor, if its file is on a mount.
+pub fn offset(fd: BorrowedFd) -> Option<u64> {
+    match seek(fd, 0, libc::SEEK_CUR) {
+        Some(offset) => offset.ok(),
+        None => look(fd).and_then(|_| rustix::fs::tell(fd).ok()),
+    }
+}

@@ -1,0 +1,85 @@
+//! Makes calls on an emberfs mount through the process log, at a fraction of the mount's cost.
+//!
+//! ```no_run
+//! use std::io::Write;
+//!
+//! let mut mailbox = emberfs_client::File::append("/mail/ada/inbox")?;
+//! mailbox.write_all(b"From grace ...\n")?;
+//! mailbox.sync_all()?;
+//! # std::io::Result::Ok(())
+//! ```
+//!
+//! There is nothing to set up: the library finds the mounts and their nodes by itself. [`File`] and
+//! the functions beside it work on any file system. [`calls`] is the layer beneath, for those who
+//! have descriptors of their own, as the preloaded library does.
+//!
+//! Invariants:
+//! - *Descriptors are lazy* (R15). `open` gives a placeholder, and the library keeps the offset and
+//!   the flags. Before the kernel is given a call on one, it is upgraded to a real descriptor.
+//! - *The kernel is always a way out.* A call that is unusual, or that the ring cannot take, is left
+//!   to it. That keeps the order of calls too, as the node takes what is in the log before anything
+//!   from the mount (R2).
+//! - [`calls`] never allocates, starts no thread and leaves `errno` alone. It waits without limit for
+//!   no other thread, except one that is in an upgrade and has its signals blocked.
+
+mod cache;
+mod connection;
+mod descriptors;
+mod directory;
+mod file;
+mod io;
+mod locks;
+mod mounts;
+mod open_file;
+mod paths;
+mod process;
+mod settings;
+mod sys;
+mod table;
+mod upgrade;
+
+pub use file::{File, Metadata, hard_link, metadata, remove_file, rename};
+pub use settings::DESCRIPTORS_VARIABLE;
+
+/// System calls, as the library makes them. Each gives `None` if it has done nothing. The call is then
+/// the kernel's to make, after an [`upgrade`](calls::upgrade()) of whatever it names.
+pub mod calls {
+    pub use emberfs_shm::Attributes;
+
+    pub use crate::descriptors::{
+        closing, closing_range, duplicate, forget, get_flags, is_lazy_directory, leave_to_kernel,
+        set_close_on_exec, set_flags,
+    };
+    pub use crate::directory::{change_directory, directory_changed, read_entries};
+    pub use crate::io::{
+        allocate, fstat, is_on_mount, offset, read, refresh, seek, sync, truncate, write, write_as,
+    };
+    pub use crate::locks::{Conflict, flock, lock, test_lock};
+    pub use crate::paths::{
+        At, access, is_mount, link, mkdir, open, readlink, remove, rename, set_attributes, stat,
+        symlink,
+    };
+    pub use crate::settings::{
+        credentials_changed, leave_paths_to_kernel, umask_changed, use_real_descriptors,
+    };
+    pub use crate::upgrade::{
+        before_thread, before_vfork, has_lazy_files, upgrade, upgrade_all, upgrade_directories,
+        upgrade_path,
+    };
+}
+
+use emberfs_types::{Errno, FileId, Inode};
+
+/// The result of a call, or `None` if it is the kernel's to make.
+pub type Served<T> = Option<Result<T, Errno>>;
+
+/// What `stat` tells of a file on a mount.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stat {
+    /// The mount's `st_dev`.
+    pub device: u64,
+    /// The file. Its [`FileId::number`] is `st_ino`.
+    pub file: FileId,
+    /// Its attributes.
+    pub inode: Inode,
+}

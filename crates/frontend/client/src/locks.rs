@@ -1,0 +1,165 @@
+//! `fcntl` locks and `flock`.
+//!
+//! Closing any descriptor of a file drops the process's `fcntl` locks on it. The kernel sees to that
+//! for a real descriptor. For a lazy one the library does, and it remembers which files may be locked
+//! so that no other `close` has to wait for the node.
+
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use emberfs_shm::{FileCall, Outcome, Request};
+use emberfs_types::{Errno, FileId, Lock, LockMode};
+
+use crate::Served;
+use crate::connection::{Retry, conclude, done};
+use crate::open_file::{Backing, OpenFile, serve};
+use crate::table::{Entry, Lazy};
+
+const LOCKED_MAX: usize = 64;
+
+/// A lock in the way may belong to a process that has exited or to a file that has been closed, of
+/// which the node has yet to hear. It looks for such news between any two of its turns, and the third
+/// request in a row always comes a whole turn after the first.
+const TRIES_ON_CONFLICT: usize = 3;
+
+/// The files on which the process may hold an `fcntl` lock.
+pub struct LockedFiles {
+    /// Each is a [`FileId::number`] and the device of its mount, or has the number zero.
+    files: [(AtomicU64, AtomicU64); LOCKED_MAX],
+    /// There were too many, so any file may be locked.
+    overflowed: AtomicBool,
+}
+
+impl Default for LockedFiles {
+    fn default() -> Self {
+        Self {
+            files: [const { (AtomicU64::new(0), AtomicU64::new(0)) }; _],
+            overflowed: false.into(),
+        }
+    }
+}
+
+impl LockedFiles {
+    fn places(&self, file: FileId, device: u64) -> impl Iterator<Item = &AtomicU64> {
+        let is_it = move |it: &&(AtomicU64, AtomicU64)| {
+            it.0.load(SeqCst) == file.number() && it.1.load(SeqCst) == device
+        };
+        self.files.iter().filter(is_it).map(|(number, _)| number)
+    }
+
+    fn insert(&self, file: FileId, device: u64) {
+        if self.places(file, device).next().is_none() {
+            let claim = |it: &&(AtomicU64, _)| {
+                it.0.compare_exchange(0, file.number(), SeqCst, SeqCst).is_ok()
+            };
+            match self.files.iter().find(claim) {
+                Some((_, place)) => place.store(device, SeqCst),
+                None => self.overflowed.store(true, SeqCst),
+            }
+        }
+    }
+
+    /// Returns whether the file may have been locked.
+    fn remove(&self, file: FileId, device: u64) -> bool {
+        let removed = self.places(file, device).map(|number| number.store(0, SeqCst)).count();
+        removed > 0 || self.overflowed.load(SeqCst)
+    }
+
+    /// Notes that the kernel is dropping the locks on the file of a real descriptor.
+    pub fn note_real_close(&self, entry: &Entry, fd: BorrowedFd) {
+        let number = entry.last_real().0.number();
+        if number != 0
+            && self.files.iter().any(|it| it.0.load(SeqCst) == number)
+            && let Some((_, mount, cached)) = crate::open_file::look(fd)
+        {
+            self.remove(FileId::from_number(cached.stx_ino), mount.device);
+        }
+    }
+}
+
+/// Drops the process's `fcntl` locks on a file of which it is closing a lazy descriptor.
+pub fn drop_at_close(lazy: &Lazy) {
+    let (process, key, file) = (lazy.process, lazy.key(), lazy.file());
+    if lazy.is_directory() || !process.locked.remove(file, key.mount.device) {
+        return;
+    }
+    let call = FileCall::Lock { mode: LockMode::Unlocked, start: 0, end: Lock::END, wait: false };
+    let request = Request::File { file, open: lazy.open(), call };
+    process.with_connection(key, |connection| {
+        let ask = || connection.ask(&request, &[], Retry::Briefly).map(|reply| reply.outcome);
+        if ask()? == Outcome::UnknownLockOwner {
+            connection.probe_lock_owner(process)?;
+            ask()?;
+        }
+        Some(())
+    });
+}
+
+impl OpenFile<'_> {
+    fn ask_for_lock(&self, call: FileCall) -> Option<Outcome> {
+        // The kernel keeps a directory's locks to itself.
+        (!self.is_directory()).then_some(())?;
+        let mut outcome = Outcome::Declined;
+        for _ in 0..TRIES_ON_CONFLICT {
+            outcome = self.ask(call, &[])?.outcome;
+            if !matches!(outcome, Outcome::Failed(Errno::EAGAIN) | Outcome::Conflict { .. }) {
+                break;
+            }
+        }
+        Some(outcome)
+    }
+}
+
+/// `F_SETLK`, or `F_SETLKW` if `wait`, from `start` to `end` inclusive.
+pub fn lock(fd: BorrowedFd, mode: LockMode, (start, end): (u64, u64), wait: bool) -> Served<()> {
+    serve(fd, |open| {
+        let (locked, device) = (&open.process.locked, open.connection.key.mount.device);
+        let unlocks = mode == LockMode::Unlocked;
+        if unlocks && (start, end) == (0, Lock::END) {
+            locked.remove(open.file, device);
+        }
+        let outcome =
+            open.ask_for_lock(FileCall::Lock { mode, start, end, wait: wait && !unlocks });
+        if !unlocks {
+            locked.insert(open.file, device);
+        }
+        done(outcome?)
+    })
+}
+
+/// A lock that stands in the way of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields are those of `struct flock`, with an inclusive end")]
+pub struct Conflict {
+    pub mode: LockMode,
+    pub start: u64,
+    pub end: u64,
+    pub pid: u32,
+}
+
+/// `F_GETLK`.
+pub fn test_lock(
+    fd: BorrowedFd,
+    mode: LockMode,
+    (start, end): (u64, u64),
+) -> Served<Option<Conflict>> {
+    serve(fd, |open| {
+        conclude(open.ask_for_lock(FileCall::TestLock { mode, start, end })?, |outcome| {
+            let Outcome::Conflict { mode, start, end, pid } = outcome else { return Some(None) };
+            Some(Some(Conflict { mode, start, end, pid }))
+        })
+    })
+}
+
+/// `flock`.
+pub fn flock(fd: BorrowedFd, mode: LockMode, wait: bool) -> Served<()> {
+    serve(fd, |open| {
+        let unlocks = mode == LockMode::Unlocked;
+        let outcome = open.ask_for_lock(FileCall::Flock { mode, wait: wait && !unlocks })?;
+        if let (Backing::Lazy(lazy), Outcome::Done) = (open.backing, outcome) {
+            lazy.may_hold_flock.store(!unlocks, SeqCst);
+        }
+        done(outcome)
+    })
+}

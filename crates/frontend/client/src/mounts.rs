@@ -1,0 +1,259 @@
+//! The emberfs mounts that this process can see.
+//!
+//! A mount gets a place in the table when it is first used. Of the others only a hash is kept, so
+//! that a process can tell at no cost that a path or a descriptor has nothing to do with any.
+//!
+//! The table may be out of date. A mount that is missing from it is only slower, and the node
+//! refuses a path from a process whose mounts have changed until it has looked again.
+
+use std::ffi::CStr;
+use std::hash::BuildHasher;
+use std::ops::ControlFlow;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::RwLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use emberfs_shm::{Probe, SOCKET, mount_table};
+use rustc_hash::FxBuildHasher;
+use rustix::fs::{Mode, OFlags, open};
+use rustix::io::Errno;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::connection::Retry;
+
+/// A process that uses more mounts than this uses the rest through the kernel.
+pub const MOUNTS_MAX: usize = 8;
+/// Two for each mount that is not in use.
+const HASHES_MAX: usize = 512;
+/// How long after one look at the kernel's table a miss leads to another, in seconds.
+const FRESH_FOR: u64 = 2;
+
+/// A path that needs no allocation.
+#[derive(Clone, Copy)]
+pub struct ShortPath<const N: usize> {
+    bytes: [u8; N],
+    len: usize,
+}
+
+impl<const N: usize> ShortPath<N> {
+    /// `None` if it is too long.
+    pub fn collect(source: impl IntoIterator<Item = u8>) -> Option<Self> {
+        let mut path = Self { bytes: [0; N], len: 0 };
+        for byte in source {
+            *path.bytes.get_mut(path.len)? = byte;
+            path.len += 1;
+        }
+        Some(path)
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..self.len]
+    }
+}
+
+/// Which mount: its place in the table, and the `st_dev` of its files.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct MountId {
+    pub index: usize,
+    pub device: u64,
+}
+
+struct Mount {
+    device: u64,
+    /// `None` if it is no longer listed, as after a `chroot`. Its open files still work.
+    socket: Option<ShortPath<107>>,
+    /// Where all of it appears, if anywhere.
+    point: Option<ShortPath<255>>,
+}
+
+/// What a mount is looked for by.
+#[derive(Clone, Copy)]
+enum Clue<'a> {
+    Device(u64),
+    Path(&'a [u8]),
+    None,
+}
+
+impl Clue<'_> {
+    fn fits(self, mount: &Mount) -> bool {
+        match self {
+            Self::Device(device) => device == mount.device,
+            Self::Path(path) => (mount.point.as_ref())
+                .and_then(|point| path.strip_prefix(point.as_bytes()))
+                .is_some_and(|rest| rest.is_empty() || rest.starts_with(b"/")),
+            Self::None => false,
+        }
+    }
+
+    fn may_fit_one_of(self, hashes: &[u32]) -> bool {
+        match self {
+            Self::Device(device) => hashes.contains(&hash(&device.to_le_bytes())),
+            Self::Path(path) => (1..=path.len())
+                .filter(|&end| path.get(end).is_none_or(|&byte| byte == b'/'))
+                .any(|end| hashes.contains(&hash(&path[..end]))),
+            Self::None => false,
+        }
+    }
+}
+
+fn hash(bytes: &[u8]) -> u32 {
+    FxBuildHasher.hash_one(bytes) as u32
+}
+
+struct Table {
+    used: [Option<Mount>; MOUNTS_MAX],
+    /// Of the devices and paths of the rest.
+    hashes: [u32; HASHES_MAX],
+    hashed: usize,
+}
+
+impl Default for Table {
+    fn default() -> Self {
+        Self { used: Default::default(), hashes: [0; _], hashed: 0 }
+    }
+}
+
+impl Table {
+    fn place(&self, test: impl Fn(Option<&Mount>) -> bool) -> Option<usize> {
+        self.used.iter().position(|mount| test(mount.as_ref()))
+    }
+
+    fn vacancy(&self) -> Option<usize> {
+        self.place(|mount| mount.is_none())
+    }
+
+    fn add(&mut self, mut new: Mount, wanted: Clue) {
+        let known = self.place(|mount| mount.is_some_and(|mount| mount.device == new.device));
+        if let Some(index) = known.or_else(|| self.vacancy().filter(|_| wanted.fits(&new))) {
+            new.point = self.used[index].as_ref().and_then(|old| old.point).or(new.point);
+            self.used[index] = Some(new);
+        } else if self.hashed < HASHES_MAX {
+            let device = hash(&new.device.to_le_bytes());
+            let point = new.point.map_or(device, |point| hash(point.as_bytes()));
+            self.hashes[self.hashed..][..2].copy_from_slice(&[device, point]);
+            self.hashed += 2;
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Mounts {
+    table: RwLock<Table>,
+    /// In seconds of a monotonic clock.
+    fresh_until: AtomicU64,
+}
+
+impl Mounts {
+    /// The mount whose files have this `st_dev`.
+    pub fn by_device(&self, device: u64) -> Option<MountId> {
+        self.find(Clue::Device(device)).map(|(id, _)| id)
+    }
+
+    /// The mount that an absolute path leads into by its spelling, and the rest of the path.
+    pub fn by_path<'a>(&self, path: &'a [u8]) -> Option<(MountId, &'a [u8])> {
+        self.find(Clue::Path(path)).map(|(id, len)| (id, &path[len..]))
+    }
+
+    /// Whether there is any mount at all.
+    pub fn any(&self) -> bool {
+        let any = |table: &Table| table.hashed > 0 || table.used.iter().any(Option::is_some);
+        let any = || self.table.try_read().is_ok_and(|table| any(&table));
+        any() || (self.is_stale() && self.scan() && any())
+    }
+
+    pub fn socket(&self, id: MountId) -> Option<ShortPath<107>> {
+        self.read(id, |mount| mount.socket)
+    }
+
+    /// Where the whole mount appears.
+    pub fn point(&self, id: MountId) -> Option<ShortPath<255>> {
+        self.read(id, |mount| mount.point)
+    }
+
+    /// Opens the path that these reserved names make, from the top of a mount.
+    pub fn open_probe(
+        &self,
+        id: MountId,
+        names: &[Probe],
+        flags: OFlags,
+    ) -> Result<OwnedFd, Errno> {
+        let point = self.point(id).ok_or(Errno::NOENT)?;
+        let names = names.iter().flat_map(|probe| b"/".iter().copied().chain(probe.name()));
+        let path = point.as_bytes().iter().copied().chain(names).chain([0]);
+        let path = ShortPath::<{ 256 + 2 * (1 + Probe::LEN) }>::collect(path);
+        let path = path.as_ref().and_then(|path| CStr::from_bytes_with_nul(path.as_bytes()).ok());
+        open(path.ok_or(Errno::NAMETOOLONG)?, flags, Mode::empty())
+    }
+
+    fn read<T>(&self, id: MountId, read: impl FnOnce(&Mount) -> Option<T>) -> Option<T> {
+        // An upgrade must not fail because another thread is reading the kernel's table.
+        let table = Retry::Briefly.attempt(|| self.table.try_read().ok())?;
+        read(table.used[id.index].as_ref().filter(|mount| mount.device == id.device)?)
+    }
+
+    /// The mount, and the length of its path.
+    fn find(&self, clue: Clue) -> Option<(MountId, usize)> {
+        let search = |table: &Table| {
+            let index = table.place(|mount| mount.is_some_and(|mount| clue.fits(mount)))?;
+            let mount = table.used[index].as_ref()?;
+            Some((
+                MountId { index, device: mount.device },
+                mount.point.as_ref().map_or(0, |it| it.len),
+            ))
+        };
+        let table = self.table.try_read().ok()?;
+        if let found @ Some(_) = search(&table) {
+            return found;
+        }
+        let is_likely = table.hashed > 0 && clue.may_fit_one_of(&table.hashes[..table.hashed]);
+        drop(table);
+        ((is_likely || self.is_stale()) && self.scan_for(clue)).then_some(())?;
+        search(&*self.table.try_read().ok()?)
+    }
+
+    fn is_stale(&self) -> bool {
+        seconds() >= self.fresh_until.load(Relaxed)
+    }
+
+    /// Reads the kernel's table again, unless another call is using this one. Mounts keep their
+    /// places.
+    pub fn scan(&self) -> bool {
+        self.scan_for(Clue::None)
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn scan_for(&self, wanted: Clue) -> bool {
+        let Ok(mut table) = self.table.try_write() else { return false };
+        let file = open(c"/proc/self/mountinfo", OFlags::CLOEXEC, Mode::empty());
+        self.fresh_until.store(seconds() + FRESH_FOR, Relaxed);
+        // A shortage of descriptors says nothing about the mounts, which lazy files still need.
+        if matches!(file, Err(Errno::MFILE | Errno::NFILE)) {
+            return false;
+        }
+        table.hashed = 0;
+        for mount in table.used.iter_mut().flatten() {
+            (mount.socket, mount.point) = (None, None);
+        }
+        let Ok(file) = file else { return true };
+        let _ = mount_table::read(file.as_fd(), |line| {
+            let Some(node) = line.node else { return ControlFlow::Continue(()) };
+            let socket = ShortPath::collect(node.bytes().chain(*b"/").chain(SOCKET.bytes()));
+            let point = ShortPath::collect(line.point.bytes()).filter(|_| line.whole && line.plain);
+            table.add(Mount { device: line.device, socket, point }, wanted);
+            ControlFlow::Continue(())
+        });
+        if table.vacancy().is_none() {
+            match table.place(|mount| mount.is_some_and(|mount| mount.socket.is_none())) {
+                Some(gone) => table.used[gone] = None,
+                None => table.hashed = 0,
+            }
+        }
+        true
+    }
+}
+
+fn seconds() -> u64 {
+    clock_gettime(ClockId::MonotonicCoarse).tv_sec.cast_unsigned()
+}

@@ -1,0 +1,201 @@
+//! One call's view of a descriptor, which hides whether it is lazy or real.
+//!
+//! The library keeps the offset and flags of a lazy descriptor. Those of a real one stay in the
+//! kernel, which moves the offset atomically without asking the node, so processes that share it are
+//! never given the same bytes (R15).
+//!
+//! A real descriptor's number can be closed and reused behind the library's back. The node sees every
+//! such close and refuses the old id, so the library then registers the descriptor anew.
+
+use std::io::IoSlice;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use emberfs_shm::{FileCall, LockProbe, OpenId, Outcome, Probe, Request};
+use emberfs_types::{Errno, FileId};
+use rustix::fs::{AtFlags, OFlags, SeekFrom, Statx, StatxFlags};
+use rustix::fs::{fcntl_getfl, makedev, seek, statx};
+
+use crate::connection::{ChannelKey, Connection, Reply, Retry};
+use crate::mounts::MountId;
+use crate::process::Process;
+use crate::table::{Entry, Grant, Lazy};
+use crate::{Served, descriptors, settings, sys, upgrade};
+
+/// A descriptor, and the connection that serves it.
+pub struct OpenFile<'a> {
+    pub process: &'static Process,
+    pub connection: &'a Connection,
+    pub fd: BorrowedFd<'a>,
+    pub file: FileId,
+    pub backing: Backing<'a>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Backing<'a> {
+    Lazy(&'a Lazy),
+    /// With the kernel's last knowledge of the file.
+    Real(&'a Entry, &'a Statx),
+}
+
+/// What the kernel knows of a real descriptor without asking the file system, if it is on a mount.
+pub fn look(fd: BorrowedFd) -> Option<(&'static Process, MountId, Statx)> {
+    let process = Process::get()?;
+    let entry = process.table.entry(fd.as_raw_fd()).filter(|_| fd.as_raw_fd() >= 0);
+    if entry.is_some_and(Entry::is_foreign) {
+        return None;
+    }
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let cached = statx(fd, c"", flags, StatxFlags::TYPE | StatxFlags::INO).ok()?;
+    if cached.stx_dev_major == 0
+        && matches!(u32::from(cached.stx_mode) & libc::S_IFMT, libc::S_IFREG | libc::S_IFDIR)
+        && let Some(mount) = process.mounts.by_device(makedev(0, cached.stx_dev_minor))
+    {
+        return Some((process, mount, cached));
+    }
+    entry.inspect(|entry| entry.set_foreign());
+    None
+}
+
+/// Makes a call on a descriptor, if it is on a mount.
+pub fn serve<T>(fd: BorrowedFd, call: impl FnOnce(&OpenFile) -> Served<T>) -> Served<T> {
+    if let Some(lazy) = descriptors::lazy(fd.as_raw_fd())
+        && !(settings::is_upgrade_due() && upgrade::upgrade_file(&lazy).is_ok())
+    {
+        let (process, file, backing) = (lazy.process, lazy.file(), Backing::Lazy(&lazy));
+        return process.serve(lazy.key(), |connection| {
+            call(&OpenFile { process, connection, fd, file, backing })
+        });
+    }
+    let (process, mount, cached) = look(fd)?;
+    let file = FileId::from_number(cached.stx_ino);
+    let backing = Backing::Real(process.table.entry(fd.as_raw_fd())?, &cached);
+    process.serve(ChannelKey::of(mount, file.volume), |connection| {
+        call(&OpenFile { process, connection, fd, file, backing })
+    })
+}
+
+impl OpenFile<'_> {
+    pub fn id(&self) -> Option<OpenId> {
+        match self.backing {
+            Backing::Lazy(lazy) => Some(lazy.open()),
+            Backing::Real(entry, _) => entry.real_id(self.file),
+        }
+    }
+
+    pub fn grant(&self) -> &Grant {
+        match self.backing {
+            Backing::Lazy(lazy) => &lazy.grant,
+            Backing::Real(entry, _) => &entry.grant,
+        }
+    }
+
+    /// A lazy descriptor waits a little for a busy ring, since its way out is an upgrade.
+    pub const fn retry(&self) -> Retry {
+        if matches!(self.backing, Backing::Lazy(_)) { Retry::Briefly } else { Retry::Never }
+    }
+
+    pub fn is_directory(&self) -> bool {
+        match self.backing {
+            Backing::Lazy(lazy) => lazy.is_directory(),
+            Backing::Real(_, cached) => u32::from(cached.stx_mode) & libc::S_IFMT == libc::S_IFDIR,
+        }
+    }
+
+    fn flags(&self) -> Option<OFlags> {
+        match self.backing {
+            Backing::Lazy(lazy) => {
+                Some(OFlags::from_bits_retain(lazy.flags.load(SeqCst).cast_unsigned()))
+            }
+            Backing::Real(..) => fcntl_getfl(self.fd).ok(),
+        }
+    }
+
+    /// The flags of a regular file, if it was opened for `access` or for both.
+    pub fn flags_for(&self, access: OFlags) -> Option<OFlags> {
+        let flags = self.flags().filter(|_| !self.is_directory())?;
+        [access, OFlags::RDWR].contains(&(flags & OFlags::ACCMODE)).then_some(flags)
+    }
+
+    /// Makes the descriptor one that the kernel can use.
+    pub fn make_real(&self) -> Result<(), Errno> {
+        match self.backing {
+            Backing::Lazy(lazy) => upgrade::upgrade_file(lazy),
+            Backing::Real(..) => Ok(()),
+        }
+    }
+
+    /// Moves the offset atomically, and gives the new one.
+    pub fn seek(&self, to: SeekFrom) -> Option<u64> {
+        if let Backing::Lazy(lazy) = self.backing
+            && let Some(moved) = lazy.move_offset(|old| match to {
+                SeekFrom::Start(new) => Some(new),
+                SeekFrom::Current(delta) => old.checked_add_signed(delta),
+                _ => None,
+            })
+        {
+            return moved;
+        }
+        seek(self.fd, to).ok()
+    }
+
+    pub fn tell(&self) -> Option<u64> {
+        self.seek(SeekFrom::Current(0))
+    }
+
+    /// Makes a call, after any probe that the node needs first.
+    pub fn ask(&self, call: FileCall, payload: &[IoSlice]) -> Option<Reply<'_>> {
+        let ask = |open| {
+            self.connection.ask(
+                &Request::File { file: self.file, open, call },
+                payload,
+                self.retry(),
+            )
+        };
+        if let Some(open) = self.id() {
+            let reply = ask(open)?;
+            match reply.outcome {
+                Outcome::Unproven => {}
+                Outcome::UnknownLockOwner => {
+                    drop(reply);
+                    self.connection.probe_lock_owner(self.process)?;
+                    return ask(open);
+                }
+                _ => return Some(reply),
+            }
+        }
+        ask(self.register()?)
+    }
+
+    /// Shows the node a real descriptor, with one lock probe for each kind of access that it has.
+    /// The kernel keeps a directory's locks to itself, so a directory cannot be registered.
+    #[cold]
+    fn register(&self) -> Option<OpenId> {
+        static LAST: AtomicU32 = AtomicU32::new(0);
+        let Backing::Real(entry, _) = self.backing else { return None };
+        let kinds: &[i32] = match self.flags().filter(|_| !self.is_directory())? & OFlags::ACCMODE {
+            OFlags::RDONLY => &[libc::F_RDLCK],
+            OFlags::WRONLY => &[libc::F_WRLCK],
+            _ => &[libc::F_RDLCK, libc::F_WRLCK],
+        };
+        let number = LAST.fetch_add(1, Relaxed) % (u32::MAX >> 1) + 1;
+        let probe = LockProbe { channel: self.connection.channel, number };
+        if kinds.iter().any(|&kind| sys::lock(self.fd, kind, probe.range()).is_none()) {
+            entry.set_foreign();
+            return None;
+        }
+        entry.set_real(self.file, probe.open_id());
+        Some(probe.open_id())
+    }
+}
+
+impl Connection {
+    /// Has the kernel tell the node its token for this process as an owner of locks.
+    #[cold]
+    pub fn probe_lock_owner(&self, process: &Process) -> Option<()> {
+        let names = [Probe::Directory, Probe::LockOwner { channel: self.channel }];
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        process.mounts.open_probe(self.key.mount, &names, flags).ok().map(drop)
+    }
+}

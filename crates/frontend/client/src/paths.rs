@@ -1,0 +1,281 @@
+//! Calls on paths. The node walks the whole path, so each takes one round trip.
+
+use std::io::IoSlice;
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+
+use emberfs_shm::{Attributes, Outcome, PathCall, Probe, Request, Start};
+use emberfs_types::{FileId, Kind};
+use rustix::fs::OFlags;
+
+use crate::cache::CachedPath;
+use crate::connection::{ChannelKey, Connection, Reply, Retry, conclude, done};
+use crate::open_file::look;
+use crate::process::Process;
+use crate::table::{Lazy, Opened};
+use crate::{Served, Stat, descriptors, settings, upgrade};
+
+/// The flags of `open` that an open file keeps.
+const KEPT_FLAGS: i32 = libc::O_ACCMODE
+    | libc::O_APPEND
+    | libc::O_DIRECTORY
+    | libc::O_NOFOLLOW
+    | libc::O_NONBLOCK
+    | libc::O_SYNC
+    | LARGE_FILE;
+/// An `open` with any other flag is the kernel's.
+const USUAL_FLAGS: i32 =
+    KEPT_FLAGS | libc::O_CLOEXEC | libc::O_CREAT | libc::O_EXCL | libc::O_NOCTTY | libc::O_TRUNC;
+const LARGE_FILE: i32 = OFlags::LARGEFILE.bits().cast_signed();
+
+/// Whether files with this `st_dev` are on a mount of emberfs.
+pub fn is_mount(device: u64) -> bool {
+    Process::get().is_some_and(|process| process.mounts.by_device(device).is_some())
+}
+
+/// A path, and the directory at which it starts if it is relative. That may be [`rustix::fs::CWD`].
+#[derive(Clone, Copy, Debug)]
+pub struct At<'a>(pub BorrowedFd<'a>, pub &'a [u8]);
+
+/// A path within a mount.
+pub struct Place<'a> {
+    pub process: &'static Process,
+    key: ChannelKey,
+    start: Start,
+    path: &'a [u8],
+    /// The id of the mount that a real start is on.
+    start_mount: Option<u64>,
+    /// Keeps a lazy start open.
+    lazy: Option<Lazy>,
+}
+
+impl<'a> Place<'a> {
+    /// An empty path is allowed only if `may_be_empty`, and then only at a lazy descriptor.
+    pub fn of(At(dir, path): At<'a>, may_be_empty: bool) -> Option<Self> {
+        let fits = path.len() < libc::PATH_MAX as usize && (may_be_empty || !path.is_empty());
+        let process = Process::get().filter(|_| fits && !settings::leaves_paths_to_kernel())?;
+        if path.starts_with(b"/") {
+            let (mount, path) = process.mounts.by_path(path)?;
+            let key = ChannelKey::of(mount, FileId::ROOT.volume);
+            return Some(Self {
+                process,
+                key,
+                start: Start::Mount,
+                path,
+                start_mount: None,
+                lazy: None,
+            });
+        }
+        if let Some(lazy) = descriptors::lazy(dir.as_raw_fd()) {
+            let (key, start) = (lazy.key(), Start::Open(lazy.open(), lazy.file()));
+            let is_usable = lazy.is_directory() || path.is_empty();
+            return is_usable.then_some(Self {
+                process,
+                key,
+                start,
+                path,
+                start_mount: None,
+                lazy: Some(lazy),
+            });
+        }
+        let (_, mount, cached) =
+            (!path.is_empty() && process.mounts.any()).then(|| look(dir))??;
+        let file = FileId::from_number(cached.stx_ino);
+        let start = u32::try_from(dir.as_raw_fd())
+            .map_or(Start::WorkingDirectory(file), |fd| Start::Descriptor(fd, file));
+        let (key, start_mount) = (ChannelKey::of(mount, file.volume), Some(cached.stx_mnt_id));
+        Some(Self { process, key, start, path, start_mount, lazy: None })
+    }
+
+    fn serve<T>(
+        &self,
+        call: PathCall,
+        second: &[u8],
+        finish: impl FnOnce(&Connection, Reply) -> Served<T>,
+    ) -> Served<T> {
+        self.serve_unless_cached(|_| None, (call, second), finish)
+    }
+
+    fn serve_unless_cached<T>(
+        &self,
+        cached: impl FnOnce(&Connection) -> Served<T>,
+        (call, second): (PathCall, &[u8]),
+        finish: impl FnOnce(&Connection, Reply) -> Served<T>,
+    ) -> Served<T> {
+        self.process.serve(self.key, |connection| {
+            cached(connection).or_else(|| {
+                let served = finish(connection, self.ask(connection, call, second)?)?;
+                self.start_mount.inspect(|&id| connection.cache.accept_mount(id));
+                Some(served)
+            })
+        })
+    }
+
+    const fn cached_path(&self, follow: bool) -> CachedPath<'a> {
+        let start = match self.start {
+            Start::Mount => FileId::ROOT,
+            Start::WorkingDirectory(file) | Start::Descriptor(_, file) | Start::Open(_, file) => {
+                file
+            }
+        };
+        CachedPath { start, mount: self.start_mount, path: self.path, follow }
+    }
+
+    /// Makes a call, after a probe if the node does not know the process's present credentials.
+    fn ask<'c>(
+        &self,
+        connection: &'c Connection,
+        call: PathCall,
+        second: &[u8],
+    ) -> Option<Reply<'c>> {
+        let request = Request::Path { start: self.start, call, hints: settings::hints() };
+        let retry = if self.lazy.is_some() { Retry::Briefly } else { Retry::Never };
+        let ask = || connection.ask(&request, &[self.path, b"\0", second].map(IoSlice::new), retry);
+        if let reply @ Some(_) = Some(ask()?).filter(|reply| reply.outcome != Outcome::Unproven) {
+            return reply;
+        }
+        self.authenticate(connection)?;
+        ask()
+    }
+
+    #[cold]
+    fn authenticate(&self, connection: &Connection) -> Option<()> {
+        let (mounts, mount) = (&self.process.mounts, self.key.mount);
+        let known = mounts.point(mount)?;
+        // The path was judged by the old table, so go on only if the mount is where it was.
+        let point = mounts.scan().then(|| mounts.point(mount))??;
+        (point.as_bytes() == known.as_bytes()).then_some(())?;
+        let probe = Probe::Authenticate { channel: connection.channel };
+        let _ = mounts.open_probe(mount, &[probe], OFlags::PATH | OFlags::CLOEXEC);
+        Some(())
+    }
+
+    fn change(&self, call: PathCall, second: &[u8]) -> Served<()> {
+        self.serve(call, second, |_, reply| done(reply.outcome))
+    }
+
+    /// Has the node open a file, which `keep` must find a place for.
+    pub fn open(&self, call: PathCall, keep: impl FnOnce(Opened) -> Option<Lazy>) -> Served<Lazy> {
+        let creates = matches!(call, PathCall::Open { flags, .. } if flags & libc::O_CREAT != 0);
+        let absent = |it: &Connection| {
+            (!creates).then(|| it.cached_absence(self.cached_path(true)))?.map(Err)
+        };
+        self.serve_unless_cached(absent, (call, b""), |connection, reply| {
+            let Outcome::Opened { file, inode, open, token } = reply.outcome else {
+                return conclude(reply.outcome, |_| None);
+            };
+            let is_directory = inode.kind == Kind::Directory;
+            let Some(lazy) = keep(Opened { mount: self.key.mount, file, open, is_directory })
+            else {
+                connection.tell(&Request::Close { open });
+                return None;
+            };
+            if let Some(token) = token {
+                lazy.grant.set(connection.serial, reply.waiter.published.generation, token);
+            }
+            Some(Ok(lazy))
+        })
+    }
+}
+
+impl<'a> At<'a> {
+    fn place(self) -> Option<Place<'a>> {
+        Place::of(self, false)
+    }
+}
+
+/// `stat`, or unless `follow`, `lstat`.
+pub fn stat(at: At, follow: bool) -> Served<Stat> {
+    let place = at.place()?;
+    let cached = |connection: &Connection| connection.cached_stat(place.cached_path(follow));
+    let found =
+        place.serve_unless_cached(cached, (PathCall::Stat { follow }, b""), |_, reply| {
+            conclude(reply.outcome, |outcome| {
+                let Outcome::Found(file, inode) = outcome else { return None };
+                Some((file, inode))
+            })
+        })?;
+    Some(found.map(|(file, inode)| Stat { device: place.key.mount.device, file, inode }))
+}
+
+/// `faccessat`.
+pub fn access(at: At, mask: i32, follow: bool, effective: bool) -> Served<()> {
+    let mask = u8::try_from(mask).ok().filter(|&mask| mask <= 0o7)?;
+    let (place, call) = (at.place()?, PathCall::Access { mask, follow, effective });
+    let cached = |it: &Connection| it.cached_access(place.cached_path(follow), mask, effective);
+    place.serve_unless_cached(cached, (call, b""), |_, reply| done(reply.outcome))
+}
+
+/// `readlinkat`.
+pub fn readlink(at: At, buffer: &mut [u8]) -> Served<usize> {
+    at.place().filter(|_| !buffer.is_empty())?.serve(PathCall::ReadLink, b"", |_, reply| {
+        conclude(reply.outcome, |outcome| {
+            let Outcome::Data(len) = outcome else { return None };
+            let len = buffer.len().min(len as usize);
+            reply.waiter.read(0, &mut buffer[..len]);
+            Some(len)
+        })
+    })
+}
+
+/// `openat`. Gives a placeholder, which must be closed after a call to [`descriptors::closing`].
+pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
+    let has = |flag| flags & flag != 0;
+    let is_usual = flags & !USUAL_FLAGS == 0
+        && if has(libc::O_CREAT) { !has(libc::O_DIRECTORY) } else { !has(libc::O_EXCL) };
+    let place = at.place().filter(|_| is_usual)?;
+    let process = place.process;
+    let new_placeholder = || {
+        let fd = descriptors::new_placeholder(has(libc::O_CLOEXEC))?;
+        Some((process.table.placeholder_entry(fd.as_raw_fd())?, fd))
+    };
+    // An open that changes anything must not then find that it has no descriptor.
+    let mut placeholder =
+        if has(libc::O_CREAT | libc::O_TRUNC) { Some(new_placeholder()?) } else { None };
+    let lazy = place.open(PathCall::Open { flags, mode: mode as u16 }, |opened| {
+        placeholder = placeholder.take().or_else(new_placeholder);
+        let hint = placeholder.as_ref()?.1.as_raw_fd();
+        Lazy::new(process, opened, flags & KEPT_FLAGS | LARGE_FILE, hint)
+    })?;
+    Some(lazy.and_then(|lazy| {
+        let (entry, fd) = placeholder.expect("a lazy file has a placeholder");
+        entry.attach(&lazy);
+        // The C library's own stdio would not see through a placeholder.
+        if settings::wants_real_descriptors() || fd.as_raw_fd() <= libc::STDERR_FILENO {
+            upgrade::upgrade_file(&lazy).inspect_err(|_| drop(entry.detach(process)))?;
+        }
+        Ok(fd)
+    }))
+}
+
+/// `fchmodat`, `fchownat` and `utimensat`. An empty path means the lazy descriptor itself.
+pub fn set_attributes(at: At, attributes: Attributes, follow: bool) -> Served<()> {
+    Place::of(at, true)?.change(PathCall::SetAttributes { attributes, follow }, b"")
+}
+
+/// `mkdirat`.
+pub fn mkdir(at: At, mode: u32) -> Served<()> {
+    at.place()?.change(PathCall::MakeDirectory { mode: mode as u16 }, b"")
+}
+
+/// `symlinkat`.
+pub fn symlink(target: &[u8], at: At) -> Served<()> {
+    at.place().filter(|_| target.len() < libc::PATH_MAX as usize)?.change(PathCall::Symlink, target)
+}
+
+/// `unlink`, or `rmdir` if `directory`.
+pub fn remove(at: At, directory: bool) -> Served<()> {
+    at.place()?.change(PathCall::Remove { directory }, b"")
+}
+
+/// `linkat`.
+pub fn link(from: At, to: At, follow: bool) -> Served<()> {
+    let (from, to) = (from.place()?, to.place()?);
+    (from.key == to.key).then(|| from.change(PathCall::Link { to: to.start, follow }, to.path))?
+}
+
+/// `renameat`, which unless `replace` fails if the new name is taken.
+pub fn rename(from: At, to: At, replace: bool) -> Served<()> {
+    let (from, to) = (from.place()?, to.place()?);
+    let call = PathCall::Rename { to: to.start, replace };
+    (from.key == to.key).then(|| from.change(call, to.path))?
+}

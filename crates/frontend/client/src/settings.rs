@@ -1,0 +1,83 @@
+//! What the program has told the library, through its environment or its calls. Unlike
+//! [`crate::process`], a forked child inherits all of it.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32};
+
+use emberfs_shm::Hints;
+use rustix::process::geteuid;
+
+use crate::process::Process;
+use crate::upgrade::upgrade_all;
+
+/// The environment variable that chooses the kind of descriptors: `lazy`, the default, `real`, or
+/// `mixed`, which tests the upgrade by making one at every few calls.
+pub const DESCRIPTORS_VARIABLE: &str = "EMBERFS_DESCRIPTORS";
+
+const MIXED_PERIOD: u32 = 7;
+const UMASK_UNKNOWN: u32 = u32::MAX;
+
+static IS_REAL: AtomicBool = AtomicBool::new(false);
+static IS_MIXED: AtomicBool = AtomicBool::new(false);
+static LEAVES_PATHS: AtomicBool = AtomicBool::new(false);
+static VERSION: AtomicU32 = AtomicU32::new(0);
+static UMASK: AtomicU32 = AtomicU32::new(UMASK_UNKNOWN);
+
+/// Runs as the library is loaded, since mail servers soon clear their environment.
+pub fn read_environment() {
+    let value = std::env::var_os(DESCRIPTORS_VARIABLE).unwrap_or_default();
+    IS_REAL.store(value == "real", Relaxed);
+    IS_MIXED.store(value == "mixed", Relaxed);
+}
+
+/// Whether the program may bypass the C library, so that every descriptor is upgraded at `open`.
+pub fn wants_real_descriptors() -> bool {
+    IS_REAL.load(SeqCst)
+}
+
+/// Whether this call is to upgrade its descriptor without need.
+pub fn is_upgrade_due() -> bool {
+    static CALLS: AtomicU32 = AtomicU32::new(1);
+    IS_MIXED.load(Relaxed) && CALLS.fetch_add(1, Relaxed).is_multiple_of(MIXED_PERIOD)
+}
+
+/// Upgrades every descriptor, now and from now on.
+pub fn use_real_descriptors() {
+    if Process::get().is_some() {
+        IS_REAL.store(true, SeqCst);
+        upgrade_all();
+    }
+}
+
+/// Leaves all further calls on paths to the kernel. It is for a process whose threads are about to
+/// differ in who they are: the node sees only the main one.
+pub fn leave_paths_to_kernel() {
+    LEAVES_PATHS.store(true, Relaxed);
+}
+
+pub fn leaves_paths_to_kernel() -> bool {
+    LEAVES_PATHS.load(Relaxed)
+}
+
+/// Says that the process may have changed its groups, capabilities, root directory or mounts.
+pub fn credentials_changed() {
+    VERSION.fetch_add(1, SeqCst);
+}
+
+/// Says that the process has set its umask.
+pub fn umask_changed(mask: u32) {
+    // A child of `vfork` has a umask of its own, so the node must look.
+    let known = Process::get().map(|_| mask & 0o777);
+    UMASK.store(known.unwrap_or(UMASK_UNKNOWN), SeqCst);
+    known.is_none().then(credentials_changed);
+}
+
+/// What a call on a path tells the node. A program that bypasses the C library may have changed
+/// anything since its last call.
+pub fn hints() -> Hints {
+    let uid = geteuid().as_raw();
+    if wants_real_descriptors() {
+        return Hints { uid, version: VERSION.fetch_add(1, SeqCst).wrapping_add(1), umask: None };
+    }
+    Hints { uid, version: VERSION.load(SeqCst), umask: UMASK.load(SeqCst).try_into().ok() }
+}

@@ -1,0 +1,344 @@
+//! The descriptor table: what each number is, and the lazy files behind the placeholders.
+//!
+//! The table takes no lock, so a signal handler can use it in the middle of another call. The one
+//! thing that is waited for is an upgrade, and that runs with signals blocked.
+//!
+//! All zeros is an empty table.
+
+use std::ops::Deref;
+use std::os::fd::RawFd;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use emberfs_shm::{Generation, OpenId, WriteToken};
+use emberfs_types::FileId;
+use rustix::thread::nanosleep;
+
+use crate::connection::ChannelKey;
+use crate::mounts::MountId;
+use crate::process::Process;
+
+/// Higher descriptors are used through the kernel.
+const DESCRIPTORS_MAX: usize = 1 << 16;
+const LAZY_FILES_MAX: usize = 1 << 14;
+
+/// The states of an [`Entry`].
+const UNKNOWN: u32 = 0;
+/// Not on a mount. This is never checked again: if it is out of date, calls are only slower.
+const FOREIGN: u32 = 1;
+/// The placeholder is being replaced.
+const BUSY: u32 = 2;
+/// A placeholder. The other bits say which lazy file it stands for.
+const PLACEHOLDER: u32 = 1 << 31;
+
+/// The phases of a [`LazyFile`].
+const LAZY: u8 = 0;
+const UPGRADING: u8 = 1;
+const UPGRADED: u8 = 2;
+
+/// The offset of a file whose upgrade has given its offset to the kernel.
+const IN_KERNEL: u64 = u64::MAX;
+
+pub struct Table {
+    /// How many lazy files there are, and one more than the highest number that has been one.
+    lazy_count: AtomicUsize,
+    end: AtomicUsize,
+    working_directory: Entry,
+    entries: [Entry; DESCRIPTORS_MAX],
+    files: [LazyFile; LAZY_FILES_MAX],
+}
+
+/// One descriptor number, or the working directory.
+pub struct Entry {
+    state: AtomicU32,
+    /// For a real descriptor: its [`FileId::number`] when last seen, and its [`OpenId`] or zero.
+    file: AtomicU64,
+    open: AtomicU64,
+    pub grant: Grant,
+}
+
+/// The node's leave to log writes to a file without waiting.
+pub struct Grant {
+    /// Zero, or the serial number of the connection that it holds for.
+    connection: AtomicU32,
+    generation: AtomicU64,
+    token: AtomicU64,
+}
+
+/// An open file that the kernel knows nothing of.
+pub struct LazyFile {
+    is_taken: AtomicBool,
+    /// One for each placeholder and each call under way.
+    references: AtomicU32,
+    phase: AtomicU8,
+    mount: AtomicU8,
+    device: AtomicU64,
+    file: AtomicU64,
+    open: AtomicU64,
+    offset: AtomicU64,
+    /// As `F_GETFL` gives them.
+    pub flags: AtomicI32,
+    is_directory: AtomicBool,
+    pub may_hold_flock: AtomicBool,
+    pub grant: Grant,
+}
+
+/// A counted reference. Dropping the last one closes the file.
+pub struct Lazy {
+    pub process: &'static Process,
+    index: u32,
+}
+
+fn pause() {
+    let _ = nanosleep(&Duration::from_micros(20).try_into().expect("it is a valid time"));
+}
+
+impl Grant {
+    pub fn set(&self, connection: u32, generation: Generation, token: WriteToken) {
+        self.token.store(token.0, Relaxed);
+        self.generation.store(generation.0, Relaxed);
+        self.connection.store(connection, SeqCst);
+    }
+
+    pub fn get(&self, connection: u32) -> Option<(Generation, WriteToken)> {
+        (self.connection.load(SeqCst) == connection).then(|| {
+            (Generation(self.generation.load(Relaxed)), WriteToken(self.token.load(Relaxed)))
+        })
+    }
+}
+
+impl Entry {
+    /// The state, once no upgrade is changing it.
+    fn settled_state(&self) -> u32 {
+        loop {
+            match self.state.load(SeqCst) {
+                BUSY => pause(),
+                state => return state,
+            }
+        }
+    }
+
+    fn replace_state(&self, process: &'static Process, new: u32) -> Option<Lazy> {
+        loop {
+            let old = self.settled_state();
+            if old == new || self.state.compare_exchange(old, new, SeqCst, SeqCst).is_ok() {
+                return (old & PLACEHOLDER != 0)
+                    .then(|| Lazy { process, index: old ^ PLACEHOLDER });
+            }
+        }
+    }
+
+    pub fn is_placeholder(&self) -> bool {
+        self.state.load(Relaxed) & PLACEHOLDER != 0
+    }
+
+    pub fn is_foreign(&self) -> bool {
+        self.state.load(Relaxed) == FOREIGN
+    }
+
+    /// Leaves a descriptor to the kernel, unless it is a placeholder.
+    pub fn set_foreign(&self) {
+        let _ = self.state.compare_exchange(UNKNOWN, FOREIGN, SeqCst, Relaxed);
+    }
+
+    /// The id of a real descriptor that is now on `file`, if it has one.
+    pub fn real_id(&self, file: FileId) -> Option<OpenId> {
+        let open = self.open.load(SeqCst);
+        (open != 0 && self.file.load(SeqCst) == file.number()).then_some(OpenId(open))
+    }
+
+    /// The file and the id that a real descriptor last had.
+    pub fn last_real(&self) -> (FileId, OpenId) {
+        (FileId::from_number(self.file.load(SeqCst)), OpenId(self.open.load(SeqCst)))
+    }
+
+    pub fn set_real(&self, file: FileId, open: OpenId) {
+        self.grant.connection.store(0, SeqCst);
+        self.file.store(file.number(), SeqCst);
+        self.open.store(open.0, SeqCst);
+    }
+
+    /// The lazy file that the entry stands for.
+    pub fn lazy(&self, process: &'static Process) -> Option<Lazy> {
+        loop {
+            let state = Some(self.settled_state()).filter(|state| state & PLACEHOLDER != 0)?;
+            let index = state ^ PLACEHOLDER;
+            let references = &process.table.files[index as usize].references;
+            let add = |count: u32| (count > 0).then(|| count + 1);
+            if references.fetch_update(SeqCst, SeqCst, add).is_ok() {
+                let lazy = Lazy { process, index };
+                if self.state.load(SeqCst) == state {
+                    return Some(lazy);
+                }
+            }
+        }
+    }
+
+    /// Forgets what the entry was, and gives back its reference if it had one.
+    pub fn detach(&self, process: &'static Process) -> Option<Lazy> {
+        self.replace_state(process, UNKNOWN)
+    }
+
+    /// Makes the entry stand for a lazy file.
+    pub fn attach(&self, lazy: &Lazy) {
+        lazy.references.fetch_add(1, SeqCst);
+        drop(self.replace_state(lazy.process, PLACEHOLDER | lazy.index));
+    }
+}
+
+impl Table {
+    /// The entry of a descriptor, or for `AT_FDCWD` of the working directory.
+    pub fn entry(&self, fd: RawFd) -> Option<&Entry> {
+        if fd == libc::AT_FDCWD {
+            return Some(&self.working_directory);
+        }
+        self.entries.get(usize::try_from(fd).ok()?)
+    }
+
+    /// The entry for a descriptor that is about to be a placeholder.
+    pub fn placeholder_entry(&self, fd: RawFd) -> Option<&Entry> {
+        let entry = self.entry(fd)?;
+        self.end.fetch_max(usize::try_from(fd).map_or(0, |fd| fd + 1), SeqCst);
+        Some(entry)
+    }
+
+    pub fn has_lazy_files(&self) -> bool {
+        self.lazy_count.load(SeqCst) > 0
+    }
+
+    /// The descriptors that may be placeholders.
+    pub fn candidates(&self) -> std::ops::Range<RawFd> {
+        let end = if self.has_lazy_files() { self.end.load(SeqCst) } else { 0 };
+        0..RawFd::try_from(end).expect("the table is small")
+    }
+}
+
+/// What the node has opened.
+#[derive(Clone, Copy)]
+pub struct Opened {
+    pub mount: MountId,
+    pub file: FileId,
+    pub open: OpenId,
+    pub is_directory: bool,
+}
+
+impl Lazy {
+    /// Takes a free place in the table, searching from `hint` on.
+    pub fn new(process: &'static Process, opened: Opened, flags: i32, hint: RawFd) -> Option<Self> {
+        let (table, start) = (process.table, usize::try_from(hint).unwrap_or(0));
+        let mut places = (start..start + LAZY_FILES_MAX).map(|index| index % LAZY_FILES_MAX);
+        let index = places.find(|&index| !table.files[index].is_taken.swap(true, SeqCst))?;
+        table.lazy_count.fetch_add(1, SeqCst);
+        let new = &table.files[index];
+        new.phase.store(LAZY, Relaxed);
+        new.mount.store(opened.mount.index as u8, Relaxed);
+        new.device.store(opened.mount.device, Relaxed);
+        new.file.store(opened.file.number(), Relaxed);
+        new.open.store(opened.open.0, Relaxed);
+        new.offset.store(0, Relaxed);
+        new.flags.store(flags, Relaxed);
+        new.is_directory.store(opened.is_directory, Relaxed);
+        new.may_hold_flock.store(false, Relaxed);
+        new.grant.connection.store(0, Relaxed);
+        new.references.store(1, SeqCst);
+        Some(Self { process, index: index as u32 })
+    }
+
+    /// Calls `replace` for each placeholder of this file, which must make it a real descriptor. Nobody
+    /// can close the placeholder meanwhile.
+    pub fn replace_placeholders(&self, mut replace: impl FnMut(RawFd)) {
+        let (table, state) = (self.process.table, PLACEHOLDER | self.index);
+        for (fd, entry) in table.candidates().zip(&table.entries) {
+            if entry.state.load(SeqCst) == state
+                && entry.state.compare_exchange(state, BUSY, SeqCst, SeqCst).is_ok()
+            {
+                replace(fd);
+                entry.set_real(self.file(), self.open());
+                entry.state.store(UNKNOWN, SeqCst);
+                self.references.fetch_sub(1, SeqCst);
+            }
+        }
+    }
+}
+
+impl LazyFile {
+    pub fn file(&self) -> FileId {
+        FileId::from_number(self.file.load(Relaxed))
+    }
+
+    pub fn open(&self) -> OpenId {
+        OpenId(self.open.load(Relaxed))
+    }
+
+    pub fn key(&self) -> ChannelKey {
+        let (index, device) = (self.mount.load(Relaxed).into(), self.device.load(Relaxed));
+        ChannelKey::of(MountId { index, device }, self.file().volume)
+    }
+
+    pub fn is_directory(&self) -> bool {
+        self.is_directory.load(Relaxed)
+    }
+
+    /// Whether the file has been upgraded. Waits for an upgrade that is under way.
+    pub fn is_upgraded(&self) -> bool {
+        loop {
+            match self.phase.load(SeqCst) {
+                UPGRADING => pause(),
+                phase => return phase == UPGRADED,
+            }
+        }
+    }
+
+    /// Takes the right to upgrade the file. False if another thread has upgraded it.
+    pub fn begin_upgrade(&self) -> bool {
+        while self.phase.compare_exchange(LAZY, UPGRADING, SeqCst, SeqCst).is_err() {
+            if self.is_upgraded() {
+                return false;
+            }
+        }
+        true
+    }
+
+    pub fn end_upgrade(&self, succeeded: bool) {
+        self.phase.store(if succeeded { UPGRADED } else { LAZY }, SeqCst);
+    }
+
+    /// Gives up the offset, for an upgrade that can no longer fail.
+    pub fn take_offset(&self) -> u64 {
+        self.offset.swap(IN_KERNEL, SeqCst)
+    }
+
+    /// Moves the offset to where `change` says, and gives the new one, or `Some(None)` if `change`
+    /// refuses. `None` means that the file has been upgraded, and the kernel has the offset.
+    #[expect(clippy::option_option, reason = "the outer one is that of a served call")]
+    pub fn move_offset(&self, change: impl Fn(u64) -> Option<u64>) -> Option<Option<u64>> {
+        let change =
+            |old| change(old).filter(|&new| old != IN_KERNEL && i64::try_from(new).is_ok());
+        match self.offset.fetch_update(SeqCst, SeqCst, change) {
+            Ok(old) => Some(change(old)),
+            Err(IN_KERNEL) if self.is_upgraded() => None,
+            Err(_) => Some(None),
+        }
+    }
+}
+
+impl Deref for Lazy {
+    type Target = LazyFile;
+
+    fn deref(&self) -> &LazyFile {
+        &self.process.table.files[self.index as usize]
+    }
+}
+
+impl Drop for Lazy {
+    fn drop(&mut self) {
+        if self.references.fetch_sub(1, SeqCst) == 1 {
+            if !self.is_upgraded() {
+                crate::descriptors::close_at_node(self.process, self);
+            }
+            self.process.table.lazy_count.fetch_sub(1, SeqCst);
+            self.is_taken.store(false, SeqCst);
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! Upgrades: turning a placeholder into a real descriptor of the same open file, in place (R15).
+//!
+//! The kernel opens a reserved name, for which the node gives it the lazy file's own handle. That does
+//! not use the ring, so it is also the way out when the ring is busy or the daemon is restarting. An
+//! upgrade that fails leaves the file lazy, and loses nothing.
+
+use std::ffi::CStr;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::sync::atomic::Ordering::SeqCst;
+
+use emberfs_shm::{FileCall, Outcome, Probe, Request};
+use emberfs_types::Errno;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, SeekFrom, StatxFlags};
+use rustix::fs::{fcntl_setfl, fstat, open, seek, statx};
+use rustix::io::Errno as Raw;
+
+use crate::connection::{Retry, conclude};
+use crate::descriptors::{is_placeholder, lazy, replace};
+use crate::paths::At;
+use crate::process::Process;
+use crate::sys::{self, BlockedSignals};
+use crate::table::{Lazy, LazyFile};
+
+/// Whether the process has anything to upgrade.
+pub fn has_lazy_files() -> bool {
+    Process::get().is_some_and(|process| process.table.has_lazy_files())
+}
+
+/// Makes a descriptor real if it is lazy. `AT_FDCWD` stands for the working directory.
+pub fn upgrade(fd: RawFd) -> Result<(), Errno> {
+    match lazy(fd) {
+        Some(lazy) if fd == libc::AT_FDCWD => upgrade_working_directory(&lazy),
+        Some(lazy) => upgrade_file(&lazy),
+        None => Ok(()),
+    }
+}
+
+/// Upgrades whatever the kernel needs in order to follow a path.
+pub fn upgrade_path(At(dir, path): At) -> Result<(), Errno> {
+    if !path.starts_with(b"/") {
+        return upgrade(dir.as_raw_fd());
+    }
+    let mut names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
+    if matches!(names.next(), Some(b"proc" | b"dev"))
+        && names.any(|name| matches!(name, b"fd" | b"fdinfo" | b"cwd"))
+    {
+        upgrade_all();
+    }
+    Ok(())
+}
+
+/// Upgrades every descriptor and the working directory. Those that fail stay lazy, and a child that
+/// inherits them gets `EBADF`.
+pub fn upgrade_all() {
+    upgrade_those(|_| true);
+}
+
+/// Upgrades the directories, which need a path, before the process loses the right to follow it.
+pub fn upgrade_directories() {
+    upgrade_those(LazyFile::is_directory);
+}
+
+fn upgrade_those(is_wanted: impl Fn(&LazyFile) -> bool) {
+    let Some(process) = Process::get().filter(|it| it.table.has_lazy_files()) else { return };
+    let _ = upgrade(libc::AT_FDCWD);
+    for lazy in process.table.candidates().filter_map(lazy).filter(|lazy| is_wanted(lazy)) {
+        let _ = upgrade_file(&lazy);
+    }
+}
+
+#[cold]
+pub fn upgrade_file(lazy: &Lazy) -> Result<(), Errno> {
+    let _signals = BlockedSignals::new();
+    if !lazy.begin_upgrade() {
+        return Ok(());
+    }
+    let real = if lazy.is_directory() {
+        let flags = OFlags::DIRECTORY | status_flags(lazy);
+        open_directory(lazy, true, flags)
+    } else {
+        open_real_file(lazy.process, lazy)
+    };
+    // The node knows that closing this first descriptor must not drop the process's locks.
+    let result = real.map(|real| {
+        let _ = fcntl_setfl(&real, status_flags(lazy));
+        let _ = seek(&real, SeekFrom::Start(lazy.take_offset()));
+        lazy.replace_placeholders(|fd| {
+            if is_placeholder(sys::borrow(fd)) {
+                replace(&real, fd);
+            }
+        });
+    });
+    lazy.end_upgrade(result.is_ok());
+    result
+}
+
+fn status_flags(lazy: &LazyFile) -> OFlags {
+    OFlags::from_bits_retain(lazy.flags.load(SeqCst).cast_unsigned()) - OFlags::NOFOLLOW
+}
+
+/// Why an upgrade failed, as the call that needed it should say.
+fn failure(error: Raw) -> Errno {
+    let is_own = matches!(error, Raw::MFILE | Raw::NFILE | Raw::NOMEM | Raw::TXTBSY);
+    if is_own { Errno(error.raw_os_error()) } else { Errno::EIO }
+}
+
+/// Has the kernel take over the handle of a regular file.
+pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Errno> {
+    let (mount, flags) = (lazy.key().mount, status_flags(lazy) | OFlags::CLOEXEC);
+    let probe = Probe::Upgrade { file: lazy.file(), open: lazy.open() };
+    match process.mounts.open_probe(mount, &[probe], flags) {
+        Err(Raw::ACCESS) => {
+            let flags = flags | OFlags::CREATE | OFlags::EXCL;
+            let real = process.mounts.open_probe(mount, &[Probe::Directory, probe], flags);
+            // The kernel may have been given an older size than it had.
+            real.inspect(|real| _ = fstat(real))
+        }
+        real => real,
+    }
+    .map_err(failure)
+}
+
+/// Opens a lazy directory by the path that it has now. The kernel must have it in its true place.
+#[inline(never)]
+fn open_directory(lazy: &Lazy, upgrade: bool, flags: OFlags) -> Result<OwnedFd, Errno> {
+    /// How often the directory may move between being located and being opened.
+    const TRIES: usize = 4;
+    let (process, key, file) = (lazy.process, lazy.key(), lazy.file());
+    let point = process.mounts.point(key.mount).ok_or(Errno::EIO)?;
+    let mut path = [0; libc::PATH_MAX as usize];
+    let (prefix, rest) = (point.as_bytes().len(), libc::PATH_MAX as usize - point.as_bytes().len());
+    path[..prefix].copy_from_slice(point.as_bytes());
+    let mut error = Errno::EIO;
+    for _ in 0..TRIES {
+        let request = Request::File { file, open: lazy.open(), call: FileCall::Locate { upgrade } };
+        let located = process.with_connection(key, |connection| {
+            let reply = connection.ask(&request, &[], Retry::Briefly)?;
+            conclude(reply.outcome, |outcome| {
+                let Outcome::Data(len) = outcome else { return None };
+                let end = prefix + Some(len as usize).filter(|&len| len < rest)?;
+                reply.waiter.read(0, &mut path[prefix..end]);
+                path[end] = 0;
+                Some(())
+            })
+        });
+        let Some(located) = located else {
+            // A request through the mount waits for a daemon that is restarting.
+            let _ = process.mounts.open_probe(
+                key.mount,
+                &[Probe::Directory],
+                OFlags::PATH | OFlags::CLOEXEC,
+            );
+            process.nodes.retry_now(key);
+            continue;
+        };
+        located?;
+        let path = CStr::from_bytes_until_nul(&path).expect("it ends in a NUL");
+        match open(path, flags | OFlags::CLOEXEC, Mode::empty()) {
+            Ok(real) if is_on(real.as_fd(), key.mount.device, file.number()) => return Ok(real),
+            Ok(_) => error = Errno::ESTALE,
+            Err(raw) => error = Errno(raw.raw_os_error()),
+        }
+    }
+    Err(error)
+}
+
+fn is_on(fd: BorrowedFd, device: u64, inode: u64) -> bool {
+    statx(fd, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO).is_ok_and(
+        |it| {
+            (rustix::fs::makedev(it.stx_dev_major, it.stx_dev_minor), it.stx_ino) == (device, inode)
+        },
+    )
+}
+
+#[cold]
+fn upgrade_working_directory(lazy: &Lazy) -> Result<(), Errno> {
+    let _signals = BlockedSignals::new();
+    let real = open_directory(lazy, false, OFlags::PATH | OFlags::DIRECTORY)?;
+    rustix::process::fchdir(real).map_err(crate::io::errno)?;
+    lazy.process.table.entry(CWD.as_raw_fd()).map(|entry| entry.detach(lazy.process));
+    Ok(())
+}
+
+/// Readies the process for a thread. The working directory is lazy only while there is just one.
+pub fn before_thread() {
+    if let Some(process) = Process::get() {
+        process.has_threads.store(true, SeqCst);
+        let _ = upgrade(libc::AT_FDCWD);
+    }
+}
+
+/// Readies the process for a child that may run in its memory.
+pub fn before_vfork() {
+    upgrade_all();
+    if let Some(process) = Process::get() {
+        process.lends_memory.store(true, SeqCst);
+    }
+}

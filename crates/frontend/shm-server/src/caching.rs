@@ -1,0 +1,92 @@
+//! Attaches entries for the process's cache to a reply, just before the reply is made.
+//!
+//! [`Batch`] asks the engine for each entry afresh, so an entry is true when it is made, however long
+//! the call took. It is asked only about files that the call has reached.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use emberfs_cache::{Batch, Identity, Source};
+use emberfs_shm::{FileCall, READ_MAX, Slot};
+use emberfs_types::{Caller, FileId, Op, Reply};
+
+use crate::Server;
+use crate::channel::ChannelId;
+use crate::credentials::Credentials;
+use crate::directories::list;
+use crate::files::{FileRequest, checked};
+
+impl Credentials {
+    /// Which names a process may look up depends on nothing but its user and groups.
+    fn identity(&self) -> Option<Identity> {
+        let Caller { uid, gid, ref groups, .. } = self.caller;
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let number = hasher.hash_one((uid, gid, groups.as_ref()?));
+        let credentials = emberfs_cache::Credentials { uid, gid, version: self.version };
+        Some(Identity { number, credentials, until: self.until })
+    }
+}
+
+impl Server {
+    /// Attaches the entries for a call on a path. `steps` are its lookups, and its other calls to the
+    /// engine that succeeded.
+    pub(crate) fn attach_for_path(
+        &mut self,
+        (id, slot): (ChannelId, Slot),
+        credentials: &Credentials,
+        steps: &[(FileId, Op)],
+        source: &mut dyn Source,
+    ) {
+        // Without one, the job was the node's own, and may have gone where the process may not.
+        let identity @ Some(_) = credentials.identity() else { return };
+        let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
+        let loggers = &self.open_files.loggers;
+        let mut batch = Batch::new(source, loggers, &credentials.caller, identity, READ_MAX);
+        let only_looks = steps.iter().all(|(_, op)| matches!(op, Op::Lookup(_) | Op::GetAttr));
+        // Such a call has missed the process's cache, perhaps at a name that the node did not look up.
+        if only_looks {
+            for (dir, name) in channel.dentries.names() {
+                batch.add_name(dir, name);
+            }
+        }
+        for (at, (file, op)) in steps.iter().enumerate() {
+            // What a lookup found is out of date if the next step gave the name a file.
+            if !matches!(steps.get(at + 1), Some((_, Op::Create(_)))) {
+                batch.add_after(*file, op);
+            }
+        }
+        if only_looks && let Some((dir, Op::Lookup(name))) = steps.last() {
+            batch.add_following(&mut channel.stat_ahead, *dir, name);
+        }
+        channel.log.receiver.attach(slot, &batch.finish());
+    }
+
+    /// Attaches the entries for a call on an open file that succeeded. A listing comes with its
+    /// encoding, and whether that is the last page.
+    pub(crate) fn attach_for_file(
+        &mut self,
+        request: FileRequest,
+        reply: &Reply,
+        page: (&[u8], bool),
+        source: &mut dyn Source,
+    ) {
+        let FileRequest { channel: id, slot, file, call, since, .. } = request;
+        let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
+        let caller = checked(channel.process);
+        let taken = if let Reply::Data(data) = reply { data.len() } else { page.0.len() };
+        let room = READ_MAX.saturating_sub(taken);
+        let mut batch = Batch::new(source, &self.open_files.loggers, &caller, None, room);
+        match (call, reply) {
+            (FileCall::Read { offset, len }, _) => {
+                batch.add_read(file, (&Op::Read { offset, len }, reply), since);
+            }
+            (FileCall::List { after }, Reply::Listing { entries, .. }) => {
+                batch.add_listing(file, (&list(after), reply), since, page);
+                if let (0, Some((first, _))) = (after, entries.first()) {
+                    channel.stat_ahead.note_listing(file, first.cookie());
+                }
+            }
+            _ => batch.add_after(file, &Op::GetAttr),
+        }
+        channel.log.receiver.attach(slot, &batch.finish());
+    }
+}

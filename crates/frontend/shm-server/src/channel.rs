@@ -1,0 +1,126 @@
+//! What the node knows of one channel. Unlike the log, all of it can be trusted.
+
+use std::io;
+use std::os::fd::OwnedFd;
+
+use bytes::Bytes;
+use emberfs_cache::StatAhead;
+use emberfs_shm::{Counter, Received, SLOTS};
+use emberfs_types::{CallId, Instant, LockOwner, ProcessId};
+use rustix::rand::{GetRandomFlags, getrandom};
+use tracing::warn;
+
+use crate::Counts;
+use crate::credentials::Authenticator;
+use crate::dentries::Dentries;
+use crate::logs::Log;
+use crate::shares::Tenant;
+
+/// Names a channel in probes, and its log in the runtime directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ChannelId(pub u32);
+
+impl ChannelId {
+    /// Where a daemon starts counting, so that its names are not its predecessor's.
+    pub fn random() -> io::Result<Self> {
+        let mut bytes = [0; 4];
+        getrandom(&mut bytes, GetRandomFlags::empty())?;
+        Ok(Self(u32::from_le_bytes(bytes)))
+    }
+}
+
+pub struct Channel {
+    pub process: ProcessId,
+    /// The name of the program, for the operator.
+    pub program: String,
+    /// `None` if an earlier daemon left the channel.
+    pub tenant: Option<Tenant>,
+    pub log: Log,
+    /// `None` once the process has closed it.
+    pub socket: Option<OwnedFd>,
+    pub exited: bool,
+    /// When a record was last taken.
+    pub used: Instant,
+    is_idle: bool,
+
+    /// What has come so far of a write that is too long for one record.
+    pub staged: Vec<u8>,
+    /// By slot, what is left of a read that was too long for one reply.
+    pub unread: [Bytes; SLOTS],
+    /// By slot, the call that waits for a lock.
+    pub lock_waits: [Option<CallId>; SLOTS],
+    /// The kernel's token for the process as an owner of `fcntl` locks.
+    pub lock_owner: Option<LockOwner>,
+    /// Without one, no call on a path is served.
+    pub authenticator: Option<Authenticator>,
+    /// A call on a path has the cache for as long as it runs.
+    pub dentries: Dentries,
+    pub stat_ahead: StatAhead,
+    /// The FUSE requests that the kernel has sent on the process's behalf.
+    pub kernel_requests: u64,
+    pub upgrades: u64,
+}
+
+impl Channel {
+    pub fn new(process: ProcessId, log: Log, socket: Option<OwnedFd>, now: Instant) -> Self {
+        Self {
+            process,
+            program: String::new(),
+            tenant: None,
+            log,
+            socket,
+            exited: false,
+            used: now,
+            is_idle: false,
+            staged: Vec::new(),
+            unread: Default::default(),
+            lock_waits: [None; _],
+            lock_owner: None,
+            authenticator: None,
+            dentries: Dentries::default(),
+            stat_ahead: StatAhead::default(),
+            kernel_requests: 0,
+            upgrades: 0,
+        }
+    }
+
+    /// Whether an earlier daemon left the channel. That daemon may have acted on its records.
+    pub const fn is_leftover(&self) -> bool {
+        self.tenant.is_none()
+    }
+
+    pub fn take(&mut self, now: Instant) -> Option<Received> {
+        let corrupt = |error: &_| warn!(pid = self.process.pid, "{error}");
+        let record = self.log.receiver.take(now).inspect_err(corrupt).ok()??;
+        self.used = now;
+        Some(record)
+    }
+
+    /// Tries to stop being polled.
+    pub fn go_idle(&mut self) -> bool {
+        (self.staged, self.unread) = Default::default();
+        let receiver = &self.log.receiver;
+        self.is_idle = self.socket.is_some() && !receiver.is_closing() && receiver.go_idle();
+        self.is_idle
+    }
+
+    /// Returns whether the channel was idle.
+    pub fn wake(&mut self, now: Instant) -> bool {
+        if self.is_idle {
+            self.log.receiver.wake();
+            self.used = now;
+        }
+        std::mem::take(&mut self.is_idle)
+    }
+
+    pub fn counts(&self) -> Counts {
+        let count = |counter| self.log.receiver.count(counter);
+        Counts {
+            in_process: count(Counter::InProcess),
+            served: count(Counter::Served),
+            passed: count(Counter::Passed),
+            kernel_requests: self.kernel_requests,
+            upgrades: self.upgrades,
+        }
+    }
+}

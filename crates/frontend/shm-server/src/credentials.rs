@@ -1,0 +1,355 @@
+//! A process's credentials and its view of the mount, as the kernel reports them (R16).
+//!
+//! An authentication probe shows that the process, with the credentials that it then had, could reach
+//! the top of the mount. A call on a path is served only under credentials that have been so probed.
+//!
+//! User and group ids are read from a pidfd for every call, after the call was published. Groups,
+//! capabilities, root directory and mounts can only be read from `/proc`, which costs more than the
+//! rest of a call. They are read when the ids or the library's [`Hints::version`] have changed, and
+//! at least every [`RECHECK_AFTER`].
+//!
+//! Nor may a channel *gain* a privilege, so it speaks only for the program that has its
+//! [`ExecCookie`].
+
+use std::io;
+use std::ops::ControlFlow;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use emberfs_shm::{ExecCookie, Hints, Outcome, Start, mount_table};
+use emberfs_types::{Caller, FileId, Instant, ProcessId};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, fstat, makedev, open, openat, statx};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::thread::CapabilitySet;
+
+use crate::channel::ChannelId;
+use crate::shares::{Shares, Tenant};
+use crate::sys::{self, Ids};
+
+/// A process that sees this many mounts is declined: reading its table would hold up the core.
+const MOUNTS_MAX: usize = 512;
+
+/// The longest that a change which bypasses the C library can go unnoticed.
+const RECHECK_AFTER: Duration = Duration::from_millis(10);
+/// How many sets of credentials a process can switch between without a further probe.
+const PROBED_MAX: usize = 64;
+
+const FS_UID: usize = 3;
+const FS_GID: usize = 7;
+
+/// What user 0 is assumed to have by the checks that are made in place of the kernel's.
+const ROOT_CAPABILITIES: CapabilitySet = CapabilitySet::DAC_OVERRIDE
+    .union(CapabilitySet::CHOWN)
+    .union(CapabilitySet::FOWNER)
+    .union(CapabilitySet::FSETID);
+
+/// What the node compares a process's view with, and what it may spend on looking.
+pub struct Host {
+    /// The `st_dev` of the mount. Its name would not do: anyone can give a mount any name.
+    device: u64,
+    user_namespace: Option<Spot>,
+    /// Keeps the kernel from making the namespace's inode afresh for every look at it.
+    _held: Option<OwnedFd>,
+    pub shares: Shares,
+}
+
+impl Host {
+    pub fn of(mount: &Path) -> io::Result<Self> {
+        let namespace = "/proc/self/ns/user";
+        Ok(Self {
+            device: Spot::of(CWD, mount)?.device,
+            user_namespace: Spot::of(CWD, namespace).ok(),
+            _held: open(namespace, OFlags::CLOEXEC, Mode::empty()).ok(),
+            shares: Shares::default(),
+        })
+    }
+
+    /// Whom a process counts against, if it has connected as `uid`.
+    pub fn tenant(&self, process: ProcessId, uid: u32) -> Tenant {
+        let namespace = Spot::of(CWD, format!("/proc/{}/ns/user", process.pid)).ok();
+        if namespace == self.user_namespace { Tenant::User(uid) } else { Tenant::Contained }
+    }
+}
+
+/// A file on a mount.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Spot {
+    mount: u64,
+    device: u64,
+    inode: u64,
+}
+
+impl Spot {
+    /// Asks no file system anything: this very thread may be the one that would have to answer.
+    fn of(dir: impl AsFd, path: impl rustix::path::Arg) -> rustix::io::Result<Self> {
+        let wanted = StatxFlags::INO | StatxFlags::MNT_ID;
+        let found = statx(dir, path, AtFlags::STATX_DONT_SYNC, wanted)?;
+        let device = makedev(found.stx_dev_major, found.stx_dev_minor);
+        Ok(Self { mount: found.stx_mnt_id, device, inode: found.stx_ino })
+    }
+}
+
+#[derive(PartialEq, Eq)]
+struct Identity {
+    ids: Ids,
+    groups: Vec<u32>,
+    permitted: CapabilitySet,
+    effective: CapabilitySet,
+}
+
+/// The mount, as the process sees it.
+#[derive(PartialEq, Eq)]
+struct View {
+    root: Spot,
+    /// The places where the whole mount appears. Empty if one of them is restricted or has another
+    /// mount on it, as a probe does not say through which it came.
+    mounts: Vec<u64>,
+    /// The path of the only one.
+    point: Option<Arc<[u8]>>,
+    /// The mounts on the way to them.
+    above: Vec<u64>,
+}
+
+/// What a call on a path may assume.
+#[derive(Default)]
+pub struct Credentials {
+    pub caller: Caller,
+    /// The process's real user and group are the caller's.
+    pub is_real: bool,
+    /// The process's real user is root, with the capabilities that `access` would give it.
+    pub is_really_root: bool,
+    pub umask: u16,
+    /// Where absolute paths enter the mount.
+    pub point: Option<Arc<[u8]>>,
+    /// The [`Hints::version`] that they were checked for, and when they must be checked again.
+    pub version: u32,
+    pub until: Instant,
+}
+
+/// Credentials with which the process has reached the mount.
+struct Probed {
+    identity: Identity,
+    umask: u16,
+    /// The [`Hints::version`] at the last look at `/proc`, and until when that look holds.
+    version: u32,
+    until: Instant,
+}
+
+/// Finds out who the process of one channel is.
+pub struct Authenticator {
+    process: ProcessId,
+    channel: ChannelId,
+    tenant: Tenant,
+    pidfd: OwnedFd,
+    dir: OwnedFd,
+    status: OwnedFd,
+    timers: OwnedFd,
+    /// The view, and a mount table that reports any change since.
+    view: Option<(View, OwnedFd)>,
+    /// The most recently checked comes first.
+    probed: Vec<Probed>,
+}
+
+impl Authenticator {
+    pub fn new(process: ProcessId, channel: ChannelId, tenant: Tenant) -> Option<Self> {
+        let pid = Pid::from_raw(process.pid.cast_signed())?;
+        let dir =
+            open(format!("/proc/{pid}"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let open = |name| openat(&dir, name, OFlags::CLOEXEC, Mode::empty()).ok();
+        let (status, timers) = (open("status")?, open("timers")?);
+        let pidfd = pidfd_open(pid, PidfdFlags::empty()).ok()?;
+        // If the pid still means this process, it did when the directory was opened.
+        (fstat(&pidfd).ok()?.st_ino == process.started).then_some(())?;
+        let (view, probed) = (None, Vec::new());
+        Some(Self { process, channel, tenant, pidfd, dir, status, timers, view, probed })
+    }
+
+    /// Notes that the process has reached the top of the mount as `caller`.
+    pub fn handle_probe(&mut self, caller: &Caller, host: &mut Host) {
+        self.update_view(host);
+        if let Some((identity, umask)) = self.read_status()
+            && (identity.ids[FS_UID], identity.ids[FS_GID]) == (caller.uid, caller.gid)
+        {
+            self.probed.retain(|probed| probed.identity != identity);
+            self.probed.truncate(PROBED_MAX - 1);
+            self.probed.insert(0, Probed { identity, umask, version: 0, until: Instant(0) });
+        }
+    }
+
+    /// The credentials for a call that was published before `now`.
+    pub fn check(
+        &mut self,
+        hints: Hints,
+        now: Instant,
+        host: &mut Host,
+    ) -> Result<Credentials, Outcome> {
+        let ids = sys::ids(self.pidfd.as_fd()).ok();
+        let latest = self.probed.iter().position(|probed| Some(probed.identity.ids) == ids);
+        let is_fresh = |it: &Probed| it.version == hints.version && now < it.until;
+        let index = match latest.filter(|&index| is_fresh(&self.probed[index])) {
+            Some(index) => index,
+            None => self.recheck(hints.version, now, host).map(|()| 0)?,
+        };
+        let Probed { identity: Identity { ids, groups, permitted, effective }, umask, .. } =
+            &self.probed[index];
+        let (uid, gid) = (ids[FS_UID], ids[FS_GID]);
+        let view = self.view.as_ref().map(|(view, _)| view).filter(|it| !it.mounts.is_empty());
+        let is_usual = uid == hints.uid && (uid != 0 || effective.contains(ROOT_CAPABILITIES));
+        let view = view.filter(|_| is_usual).ok_or(Outcome::Declined)?;
+        let groups = Some(if uid == 0 { Vec::new() } else { groups.clone() });
+        Ok(Credentials {
+            caller: Caller { process: self.process, uid, gid, groups },
+            is_really_root: ids[0] == 0 && permitted.contains(ROOT_CAPABILITIES),
+            is_real: (ids[0], ids[4]) == (uid, gid),
+            umask: hints.umask.unwrap_or(*umask),
+            point: view.point.clone(),
+            version: hints.version,
+            until: self.probed[index].until,
+        })
+    }
+
+    /// Reads `/proc`, and moves the credentials that the process has now to the front.
+    fn recheck(&mut self, version: u32, now: Instant, host: &mut Host) -> Result<(), Outcome> {
+        self.update_view(host);
+        // In a user namespace of its own, a process's ids and capabilities mean something else.
+        let status = self.read_status().filter(|_| self.view.is_some() && self.is_native(host));
+        // An `exec` deletes the cookie before it changes the ids, so it is looked for after them.
+        let status = status.filter(|_| ExecCookie::is_among(self.timers.as_fd(), self.channel.0));
+        let Some((identity, umask)) = status else {
+            self.probed.clear();
+            return Err(Outcome::Declined);
+        };
+        let index = self.probed.iter().position(|probed| probed.identity == identity);
+        self.probed[..=index.ok_or(Outcome::Unproven)?].rotate_right(1);
+        self.probed[0] = Probed { identity, umask, version, until: now + RECHECK_AFTER };
+        Ok(())
+    }
+
+    /// The file at which a path starts, if the kernel shows that the process holds it.
+    pub fn locate(&self, start: Start, host: &Host) -> Option<FileId> {
+        let (spot, claimed) = match start {
+            Start::Mount => return Some(FileId::ROOT),
+            Start::Open(..) => return None,
+            Start::WorkingDirectory(file) => (Spot::of(&self.dir, c"cwd").ok()?, file),
+            Start::Descriptor(fd, file) => (Spot::of(&self.dir, format!("fd/{fd}")).ok()?, file),
+        };
+        let ours = spot.device == host.device && self.view.as_ref()?.0.mounts.contains(&spot.mount);
+        (ours && FileId::from_number(spot.inode) == claimed).then_some(claimed)
+    }
+
+    fn is_native(&self, host: &Host) -> bool {
+        Spot::of(&self.dir, c"ns/user").ok() == host.user_namespace
+    }
+
+    /// Forgets all probes if the view has changed. Mounts that come and go elsewhere do not change it.
+    fn update_view(&mut self, host: &mut Host) {
+        let is_current = |(view, table): &(View, OwnedFd)| {
+            poll(&mut [PollFd::new(table, PollFlags::PRI)], Some(&Timespec::default())) == Ok(0)
+                && Spot::of(&self.dir, c"root") == Ok(view.root)
+        };
+        if self.view.as_ref().is_some_and(is_current) {
+            return;
+        }
+        let old = self.view.take();
+        let table = openat(&self.dir, "mountinfo", OFlags::CLOEXEC, Mode::empty());
+        // Anyone can fill the table of a namespace of their own, with lines of any length.
+        if let Some(table) = table.ok().filter(|_| self.is_native(host)) {
+            let device = host.device;
+            self.view = host.shares.spend(self.tenant, || self.look(table, device)).flatten();
+        }
+        if !matches!((&old, &self.view), (Some((old, _)), Some((new, _))) if old == new) {
+            self.probed.clear();
+        }
+    }
+
+    /// The kernel lists only the mounts that are beneath the process's root directory.
+    fn look(&self, table: OwnedFd, device: u64) -> Option<(View, OwnedFd)> {
+        let root = Spot::of(&self.dir, "root").ok()?;
+        let (mut ours, mut all, mut plain) = (Vec::new(), Vec::new(), true);
+        let mut allowance = MOUNTS_MAX;
+        let visit = |line: mount_table::Line| {
+            let point: Arc<[u8]> = line.point.bytes().collect();
+            if line.device == device && line.whole {
+                ours.push((line.id, point.clone()));
+                plain &= line.plain;
+            }
+            all.push((line.id, line.parent, point));
+            allowance -= 1;
+            if allowance == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        mount_table::read(table.as_fd(), visit).ok()?;
+        let is_covered = all.iter().any(|(_, parent, _)| ours.iter().any(|(id, _)| id == parent));
+        if !plain || is_covered || allowance == 0 {
+            ours.clear();
+        }
+        all.retain(|(.., path)| ours.iter().any(|(_, point)| point.starts_with(path)));
+        let view = View {
+            root,
+            mounts: ours.iter().map(|&(id, _)| id).collect(),
+            point: ours.pop().filter(|_| ours.is_empty()).map(|(_, point)| point),
+            above: all.iter().map(|&(id, ..)| id).collect(),
+        };
+        Some((view, table))
+    }
+
+    fn read_status(&self) -> Option<(Identity, u16)> {
+        let mut text = [0; 4096];
+        let len = rustix::io::pread(&self.status, &mut text, 0).ok()?;
+        parse_status(&text[..len])
+    }
+}
+
+/// `None` if the text is cut short, as it is for a process in hundreds of groups.
+fn parse_status(text: &[u8]) -> Option<(Identity, u16)> {
+    // The fields come in this order. The process chooses its name, but cannot put a newline in it.
+    let mut lines = text.split_inclusive(|&byte| byte == b'\n');
+    let mut field = |name: &[u8]| {
+        let value = lines.find_map(|line| line.strip_prefix(name))?.strip_suffix(b"\n")?;
+        Some(str::from_utf8(value).ok()?.trim())
+    };
+    let numbers = |text: &str| {
+        text.split_whitespace().map(|id| id.parse().ok()).collect::<Option<Vec<u32>>>()
+    };
+    let set = |text| u64::from_str_radix(text, 16).ok().map(CapabilitySet::from_bits_retain);
+    let umask = u16::from_str_radix(field(b"Umask:")?, 8).ok()?;
+    let ids = [numbers(field(b"Uid:")?)?, numbers(field(b"Gid:")?)?].concat().try_into().ok()?;
+    let groups = numbers(field(b"Groups:")?)?;
+    let (permitted, effective) = (set(field(b"CapPrm:")?)?, set(field(b"CapEff:")?)?);
+    Some((Identity { ids, groups, permitted, effective }, umask))
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::{getegid, geteuid, getpid};
+    use rustix::thread::capabilities;
+
+    use super::*;
+
+    #[test]
+    fn the_two_sources_of_a_process_s_ids_agree() {
+        let text = std::fs::read("/proc/self/status").unwrap();
+        let (identity, _) = parse_status(&text).unwrap();
+        assert_eq!(identity.ids[FS_UID], geteuid().as_raw());
+        assert_eq!(identity.ids[FS_GID], getegid().as_raw());
+        assert_eq!(identity.effective, capabilities(None).unwrap().effective);
+        if let Ok(ids) = sys::ids(pidfd_open(getpid(), PidfdFlags::empty()).unwrap().as_fd()) {
+            assert_eq!(ids, identity.ids);
+        }
+    }
+
+    #[test]
+    fn a_status_that_is_cut_short_is_not_believed() {
+        let text =
+            b"Name:\tUid: 0\nUmask:\t0027\nUid:\t1\t2\t3\t4\nGid:\t5\t6\t7\t8\nGroups:\t9 10 \n\
+                     CapPrm:\t0000000000000003\nCapEff:\t0000000000000001\n";
+        let (identity, umask) = parse_status(text).unwrap();
+        assert_eq!(
+            (identity.ids, identity.groups, umask),
+            ([1, 2, 3, 4, 5, 6, 7, 8], vec![9, 10], 0o27)
+        );
+        assert!((0..text.len()).all(|len| parse_status(&text[..len]).is_none()));
+    }
+}

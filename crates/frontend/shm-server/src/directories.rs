@@ -1,0 +1,148 @@
+//! Listing directories, and keeping them in their true places in the kernel's tree.
+//!
+//! The kernel remembers the path of each directory that is in use, for `getcwd` and `..`. So a lazy
+//! directory is upgraded through its present path, which [`Walker::locate`] works out from the open
+//! handle. And a directory that the kernel may know is renamed or removed only by the kernel.
+
+use std::hash::BuildHasher;
+use std::sync::{Mutex, MutexGuard};
+
+use emberfs_shm::READ_MAX;
+use emberfs_types::{Cookie, Entry, Errno, FileId, InodeId, Kind, Name, Op, Reply};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use crate::walk::{Conclusion, Stop, Walker, decline_unless, found};
+
+/// How many names are asked of the engine at once. It gives fewer only at the end of a directory.
+pub const PAGE: u32 = 512;
+/// Beyond this many remembered names, all are forgotten.
+const NAMES_MAX: usize = 1 << 14;
+/// The size of the Bloom filter of the directories that the kernel has been shown.
+const FILTER_WORDS: usize = 1 << 15;
+
+/// What a server remembers about directories, for all its channels.
+pub struct Directories(Mutex<State>);
+
+struct State {
+    /// The name under which each directory was last looked up. It is checked before it is used.
+    names: FxHashMap<FileId, Name>,
+    shown_to_kernel: Vec<u64>,
+}
+
+impl Default for Directories {
+    fn default() -> Self {
+        Self(State { names: FxHashMap::default(), shown_to_kernel: vec![0; FILTER_WORDS] }.into())
+    }
+}
+
+/// The word and the bit that stand for a directory in the filter.
+fn filter_bit(dir: FileId) -> (usize, u64) {
+    let hash = FxBuildHasher.hash_one(dir.number()) as usize;
+    (hash / 64 % FILTER_WORDS, 1 << (hash % 64))
+}
+
+impl Directories {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("a panic ends the daemon")
+    }
+
+    pub fn note_name(&self, dir: FileId, name: &[u8]) {
+        let names = &mut self.state().names;
+        if names.len() == NAMES_MAX {
+            names.clear();
+        }
+        if names.get(&dir).is_none_or(|known| known.as_bytes() != name) {
+            names.extend(Name::new(name).map(|name| (dir, name)));
+        }
+    }
+
+    pub fn note_shown_to_kernel(&self, dir: FileId) {
+        let (word, bit) = filter_bit(dir);
+        self.state().shown_to_kernel[word] |= bit;
+    }
+
+    pub fn kernel_may_know(&self, dir: FileId) -> bool {
+        let (word, bit) = filter_bit(dir);
+        self.state().shown_to_kernel[word] & bit != 0
+    }
+}
+
+impl Walker {
+    /// The path of a directory below the mount, given that of its volume. `ENOENT` if it was removed.
+    pub async fn locate(&self, mut dir: FileId, volume: String) -> Result<Conclusion, Stop> {
+        let mut path = Vec::new();
+        while dir.inode != InodeId::ROOT {
+            let (_, inode) = found(self.call(dir, None, Op::GetAttr).await?);
+            if inode.links == 0 {
+                return Err(Stop::Fail(Errno::ENOENT));
+            }
+            let parent = FileId { inode: inode.parent, ..dir };
+            path = [b"/", self.name_in(parent, dir).await?.as_bytes(), &path].concat();
+            decline_unless(volume.len() + path.len() < libc::PATH_MAX as usize)?;
+            dir = parent;
+        }
+        Ok(Conclusion::Data([volume.trim_end_matches('/').as_bytes(), &path].concat().into()))
+    }
+
+    async fn name_in(&self, parent: FileId, dir: FileId) -> Result<Name, Stop> {
+        let remembered = self.directories.state().names.get(&dir).cloned();
+        if let Some(name) = remembered
+            && let Ok(Reply::Found(file, _)) =
+                self.call(parent, None, Op::Lookup(name.clone())).await
+            && file == dir
+        {
+            return Ok(name);
+        }
+        let mut after = Cookie::START;
+        loop {
+            let list = Op::List { after, limit: PAGE };
+            let Reply::Listing { entries, .. } = self.call(parent, None, list).await? else {
+                unreachable!("the engine answers a listing with one");
+            };
+            if let Some((name, _)) = entries.iter().find(|(_, entry)| entry.inode == dir.inode) {
+                self.directories.note_name(dir, name.as_bytes());
+                return Ok(name.clone());
+            }
+            after = entries.last().ok_or(Stop::Decline)?.0.cookie();
+        }
+    }
+}
+
+/// Asks for the page of a listing that follows a cookie.
+pub const fn list(after: u64) -> Op {
+    Op::List { after: Cookie(after), limit: PAGE }
+}
+
+/// Lays out a page of a listing as `getdents64` would. The offsets are the cookies that the mount
+/// gives, so a listing can go on through a real descriptor. Also returns whether it is the last page.
+pub fn encode_listing(
+    dir: FileId,
+    after: Cookie,
+    parent: InodeId,
+    entries: &[(Name, Entry)],
+) -> (Vec<u8>, bool) {
+    const HEADER: usize = std::mem::offset_of!(libc::dirent64, d_name);
+    let directory = |inode| Entry { inode, kind: Kind::Directory };
+    let dots = [
+        (&b"."[..], Cookie::DOT, directory(dir.inode)),
+        (&b".."[..], Cookie::DOT_DOT, directory(parent)),
+    ];
+    let dots = dots.into_iter().filter(|&(_, cookie, _)| cookie > after);
+    let names = entries.iter().map(|(name, entry)| (name.as_bytes(), name.cookie(), *entry));
+    let (mut out, mut is_last) = (Vec::new(), entries.len() < PAGE as usize);
+    for (name, cookie, entry) in dots.chain(names) {
+        let len = (HEADER + name.len() + 1).next_multiple_of(8);
+        let end = out.len() + len;
+        if end > READ_MAX {
+            is_last = false;
+            break;
+        }
+        out.extend(FileId { inode: entry.inode, ..dir }.number().to_ne_bytes());
+        out.extend(cookie.0.to_ne_bytes());
+        out.extend((len as u16).to_ne_bytes());
+        out.push((entry.kind.mode_bits() >> 12) as u8);
+        out.extend(name);
+        out.resize(end, 0);
+    }
+    (out, is_last)
+}

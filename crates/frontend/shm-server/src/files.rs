@@ -1,0 +1,305 @@
+//! Calls on open files. The right to make them was checked when the file was opened.
+
+use bytes::Bytes;
+use emberfs_cache::{Sequence, Source};
+use emberfs_shm::{FileCall, OpenId, Outcome, READ_MAX, Slot, WriteToken};
+use emberfs_types::{
+    Answer, Arrival, Call, CallId, Caller, Cookie, Epoch, Errno, FileId, Handle, IO_MAX, Lock,
+    LockOwner, Op, ProcessId, Reply, SetAttr, SetTime, Write,
+};
+use tracing::warn;
+
+use crate::channel::{Channel, ChannelId};
+use crate::credentials::Credentials;
+use crate::dentries::Dentries;
+use crate::directories::{encode_listing, list};
+use crate::open_files::{Entry, State};
+use crate::walk::Job;
+use crate::{Awaited, Server, Tree};
+
+/// A call on an open file, as a process asked for it.
+#[derive(Clone, Copy)]
+pub struct FileRequest {
+    pub channel: ChannelId,
+    pub slot: Slot,
+    pub file: FileId,
+    pub open: OpenId,
+    pub call: FileCall,
+    /// The last revocation before the call began.
+    pub since: Sequence,
+}
+
+/// A caller whose rights need no further check.
+pub const fn checked(process: ProcessId) -> Caller {
+    Caller { process, uid: u32::MAX, gid: u32::MAX, groups: None }
+}
+
+/// Nobody keeps a file's set-id bits this way. The library leaves such files to the kernel, which
+/// knows who may.
+const fn write(offset: Option<u64>, data: Bytes, sync: bool) -> Op {
+    Op::Write(Write { offset, data, sync, drop_setid: true })
+}
+
+impl Server {
+    /// An open file, if this channel may use it for `access`.
+    pub(crate) fn open_file(
+        &mut self,
+        id: ChannelId,
+        (file, open): (FileId, OpenId),
+        access: u8,
+    ) -> Option<&mut Entry> {
+        let channel = &self.channels[&id];
+        let is_usable = !channel.is_leftover() && open.channel().is_none_or(|only| only == id.0);
+        let entry = self.open_files.get(channel.process, open).filter(|_| is_usable)?;
+        (entry.open.file == file && entry.open.access & access == access).then_some(entry)
+    }
+
+    /// Lets a process log writes to an open file.
+    pub(crate) fn allow_logging(
+        &mut self,
+        id: ChannelId,
+        file: FileId,
+        open: OpenId,
+    ) -> WriteToken {
+        let process = self.channels[&id].process;
+        if let Some(entry) = self.open_file(id, (file, open), 0)
+            && !std::mem::replace(&mut entry.may_log, true)
+        {
+            self.open_files.loggers.add(file, process, &self.generations);
+        }
+        self.logs.write_token(process, file)
+    }
+
+    /// Begins a write that the process believes to be done. If the file is no longer open, the write
+    /// is lost: it goes to the engine under an epoch that never had a primary, to be refused, which
+    /// fences the process and the file (R6).
+    pub(crate) fn begin_logged_write(
+        &mut self,
+        (id, place): (ChannelId, u64),
+        (file, open, token): (FileId, OpenId, WriteToken),
+        (offset, epoch): (u64, Epoch),
+        data: Bytes,
+    ) {
+        let process = self.channel(id).process;
+        if token != self.logs.write_token(process, file) {
+            warn!(pid = process.pid, "a process logged a write that it may not make");
+            self.channel(id).log.receiver.settle(place);
+            return self.close(id);
+        }
+        let entry = self.open_file(id, (file, open), libc::W_OK as u8);
+        let is_in_time = |entry: &&mut Entry| match &entry.state {
+            State::Closed(ends) => ends.iter().any(|&(log, end)| log == id && place < end),
+            _ => true,
+        };
+        let handle = entry.filter(is_in_time).map(|entry| entry.open.handle);
+        let arrival = Arrival::Logged(if handle.is_some() { epoch } else { Epoch(0) });
+        let op = write(Some(offset), data, false);
+        let call = Call { caller: checked(process), file, handle, op, arrival };
+        self.submit(Awaited::Logged(id, place), call);
+    }
+
+    /// Closes a file if it is lazy, and forgets it.
+    pub(crate) fn close_file(&mut self, open: OpenId) {
+        if let Some(closed) = self.open_files.remove(open) {
+            self.upgrades.forget(closed.process, open);
+            self.release(closed.process, closed.file, closed.handle);
+        }
+    }
+
+    pub(crate) fn release(&mut self, process: ProcessId, file: FileId, handle: Handle) {
+        let (op, arrival) = (Op::Release, Arrival::Waiting);
+        let call = Call { caller: checked(process), file, handle: Some(handle), op, arrival };
+        self.submit(Awaited::Nobody, call);
+    }
+
+    /// Hands a call to the engine. An error is the outcome of a call that needs no engine.
+    pub(crate) fn begin_file_call(
+        &mut self,
+        request: FileRequest,
+        payload: Bytes,
+        tree: Tree,
+    ) -> Result<(), Outcome> {
+        let FileRequest { channel: id, slot, file, open, call, .. } = request;
+        let entry = self.open_file(id, (file, open), call.needs());
+        let entry = entry.filter(|it| !matches!(it.state, State::Closed(_)));
+        let entry = entry.ok_or(Outcome::Unproven)?;
+        let (process, handle) = (entry.open.process, entry.open.handle);
+        let is_allowed = match call {
+            FileCall::Sync => true,
+            // The kernel does not say when a process closes a real directory.
+            _ if entry.open.is_directory && !entry.is_lazy() => false,
+            FileCall::Stat => true,
+            FileCall::List { .. } | FileCall::Locate { .. } => entry.open.is_directory,
+            _ => !entry.open.is_directory,
+        };
+        if !is_allowed || (call.waits() && self.channel(id).log.receiver.is_closing()) {
+            return Err(Outcome::Declined);
+        }
+        match call {
+            FileCall::ReadMore => {
+                let unread = std::mem::take(&mut self.channel(id).unread[slot.index()]);
+                self.reply_with_data(id, slot, unread);
+            }
+            FileCall::Locate { upgrade } => {
+                let volume = (tree.path_of)(file.volume).ok_or(Outcome::Declined)?;
+                if upgrade {
+                    self.upgrades.expect(process, open, None);
+                }
+                let credentials = Credentials { caller: checked(process), ..Default::default() };
+                let directories = self.directories.clone();
+                let job =
+                    Job::new(credentials, Dentries::default(), directories, |it| async move {
+                        it.locate(file, volume).await
+                    });
+                self.advance(id, slot, job, None);
+            }
+            _ => {
+                let op = self.channel(id).operation(call, handle, payload)?;
+                if let FileCall::Write { offset: Some(_), sync: false } = call {
+                    self.permits.want(file.volume, self.now);
+                }
+                // `fstat` through the mount names no handle, and so works on one that is fenced.
+                let handle = (call != FileCall::Stat).then_some(handle);
+                let (caller, arrival) = (checked(process), Arrival::Waiting);
+                let submitted =
+                    self.submit(Awaited::File(request), Call { caller, file, handle, op, arrival });
+                self.channel(id).lock_waits[slot.index()] = call.waits().then_some(submitted);
+            }
+        }
+        Ok(())
+    }
+
+    /// Replies to a call on an open file.
+    pub(crate) fn end_file_call(
+        &mut self,
+        call_id: CallId,
+        request: FileRequest,
+        answer: Answer,
+        source: &mut dyn Source,
+    ) {
+        let FileRequest { channel: id, slot, file, open, call, .. } = request;
+        self.channel(id).lock_waits[slot.index()] = None;
+        // This revokes the file's cache entries, so it comes before new ones are made.
+        let token =
+            matches!(answer, Ok(Reply::Written { .. })).then(|| self.allow_logging(id, file, open));
+        if let (Ok(reply @ Reply::Listing { parent, entries }), FileCall::List { after }) =
+            (&answer, call)
+        {
+            let (data, is_last) = encode_listing(file, Cookie(after), *parent, entries);
+            self.attach_for_file(request, reply, (&data, is_last), source);
+            return self.reply(
+                id,
+                slot,
+                &Outcome::Listed { len: data.len() as u32, is_last },
+                &data,
+            );
+        } else if let Ok(reply) = &answer {
+            self.attach_for_file(request, reply, (&[], false), source);
+        }
+        let outcome = match (answer, call) {
+            (Ok(Reply::Data(data)), _) => return self.reply_with_data(id, slot, data),
+            (Ok(Reply::Written { end }), _) => {
+                let outcome = Outcome::Written { end, token: token.unwrap_or_default() };
+                // The kernel counts the offset after a raw append from the size that it knows (R15).
+                if matches!(call, FileCall::Write { offset: None, .. })
+                    && !self.open_file(id, (file, open), 0).is_some_and(|entry| entry.is_lazy())
+                {
+                    self.raising.insert(call_id, (id, slot, outcome));
+                    return self.raises.push_back((call_id, file, end));
+                }
+                outcome
+            }
+            (Ok(Reply::Found(file, inode)), _) => Outcome::Found(file, inode),
+            (Ok(Reply::Conflict(Some(Lock { mode, start, end, pid, .. }))), _) => {
+                Outcome::Conflict { mode, start, end, pid }
+            }
+            (Ok(_), _) => Outcome::Done,
+            // The kernel may cut short a write that is too far out. And an interrupted wait is either
+            // the process's own doing, or must go on through the mount because the channel is closing.
+            (Err(Errno::EFBIG | Errno::EINTR), _) => Outcome::Declined,
+            (Err(Errno::EAGAIN), _) => Outcome::Failed(Errno::EAGAIN),
+            (Err(errno), _) => {
+                self.channel(id).log.receiver.revoke();
+                Outcome::Failed(errno)
+            }
+        };
+        self.reply(id, slot, &outcome, &[]);
+    }
+
+    /// Replies with as much of `data` as fits the slot, and keeps the rest.
+    pub(crate) fn reply_with_data(&mut self, id: ChannelId, slot: Slot, data: Bytes) {
+        let outcome = Outcome::Data(data.len() as u32);
+        self.reply(id, slot, &outcome, &data[..data.len().min(READ_MAX)]);
+        if data.len() > READ_MAX {
+            let mut rest = data;
+            self.channel(id).unread[slot.index()] = rest.split_off(READ_MAX);
+        }
+    }
+}
+
+impl Channel {
+    /// Keeps the next bytes of a long write. Once any are declined, so is all that follows.
+    fn stage(&mut self, at: u32, len: u32, bytes: &[u8]) -> Outcome {
+        let len = IO_MAX.min(len as usize);
+        if at == 0 {
+            self.staged = Vec::with_capacity(len);
+        }
+        if at as usize != self.staged.len() || self.staged.len() + bytes.len() > len {
+            self.staged = Vec::new();
+            return Outcome::Declined;
+        }
+        self.staged.extend_from_slice(bytes);
+        Outcome::Done
+    }
+
+    /// The engine's operation for a call, or else the outcome of a call that needs none.
+    fn operation(&mut self, call: FileCall, handle: Handle, payload: Bytes) -> Result<Op, Outcome> {
+        let lock = |owner: Option<LockOwner>, mode, start, end| {
+            let owner = owner.ok_or(Outcome::UnknownLockOwner)?;
+            let lock = Lock { owner, mode, start, end, pid: self.process.pid };
+            if start <= end && end <= Lock::END { Ok(lock) } else { Err(Outcome::Declined) }
+        };
+        Ok(match call {
+            FileCall::Write { offset, sync } if offset.is_none_or(|offset| offset <= Lock::END) => {
+                let data = if payload.is_empty() {
+                    std::mem::take(&mut self.staged).into()
+                } else {
+                    payload
+                };
+                if data.is_empty() {
+                    return Err(Outcome::Declined);
+                }
+                write(offset, data, sync)
+            }
+            FileCall::Stage { at, len } => return Err(self.stage(at, len, &payload)),
+            FileCall::Read { offset, len } if offset <= Lock::END && len as usize <= IO_MAX => {
+                Op::Read { offset, len }
+            }
+            FileCall::List { after } => list(after),
+            FileCall::Sync => Op::Sync,
+            FileCall::Stat => Op::GetAttr,
+            FileCall::Truncate { size } => Op::SetAttr(truncation(size)),
+            FileCall::Allocate { offset, len, zero, grow }
+                if len > 0 && offset.checked_add(len).is_some_and(|end| end <= Lock::END) =>
+            {
+                Op::Allocate { offset, len, zero, grow, drop_setid: true }
+            }
+            FileCall::Lock { mode, start, end, wait } => {
+                Op::Lock { lock: lock(self.lock_owner, mode, start, end)?, wait }
+            }
+            FileCall::TestLock { mode, start, end } => {
+                Op::TestLock(lock(self.lock_owner, mode, start, end)?)
+            }
+            FileCall::Flock { mode, wait } => {
+                Op::Lock { lock: lock(Some(LockOwner::Flock(handle)), mode, 0, Lock::END)?, wait }
+            }
+            _ => return Err(Outcome::Declined),
+        })
+    }
+}
+
+/// `ftruncate`, or the `O_TRUNC` of an open that has been checked.
+pub fn truncation(size: u64) -> SetAttr {
+    let mtime = Some(SetTime::Now);
+    SetAttr { size: Some(size), mtime, drop_setid: true, opened: true, ..SetAttr::default() }
+}

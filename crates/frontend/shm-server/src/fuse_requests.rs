@@ -1,0 +1,276 @@
+//! Watches the calls that come through the mount, for probes, upgrades and closes.
+//!
+//! An upgrade gives the kernel the very handle of a lazy file, so its locks and fences carry over.
+//! The library first opens the file's reserved name in the top directory. If the kernel refuses
+//! that, because the file's mode or the process's credentials have changed, the library *creates*
+//! the name in a pseudo directory instead, and the kernel checks nothing. That is only the second
+//! choice because the kernel takes the size in a reply to a create even if it knows a newer one.
+
+use emberfs_fuse::Origin;
+use emberfs_shm::{LockProbe, OpenId, Probe};
+use emberfs_types::{
+    Answer, Call, CallId, Caller, Errno, FileId, Handle, Inode, InodeId, Kind, Lock, LockMode,
+    LockOwner, Op, ProcessId, Reply, Timestamp, VolumeId,
+};
+use rustc_hash::FxHashMap;
+
+use crate::Server;
+use crate::channel::{Channel, ChannelId};
+use crate::open_files::{OpenFile, State};
+
+/// A process's upgrades that have begun beyond this many are forgotten, oldest first.
+const UPGRADES_MAX: usize = 64;
+/// Set in the inode of a lock owner probe, whose other bits are its channel. Without it the inode is
+/// a pseudo directory: one for each pid, since the kernel locks a directory while it creates a file.
+const LOCK_OWNER_INODE: u64 = 1 << 40;
+
+/// What is to become of a call that came through the mount.
+#[derive(Debug)]
+pub enum Intercepted {
+    /// It goes on to the engine, perhaps changed.
+    Passed,
+    /// It has this answer.
+    Answered(Answer),
+    /// It goes on to the engine, changed. The descriptor that it opens is to have this handle.
+    Upgrade(Handle),
+}
+
+/// The upgrades that are under way.
+#[derive(Default)]
+pub struct Upgrades {
+    /// The files whose open is to come: from a given thread, or for a directory from any.
+    expected: FxHashMap<ProcessId, Vec<(OpenId, Option<u32>)>>,
+    /// The opens that the engine has yet to answer.
+    opening: FxHashMap<CallId, (ProcessId, OpenId)>,
+}
+
+impl Upgrades {
+    pub fn expect(&mut self, process: ProcessId, open: OpenId, thread: Option<u32>) {
+        self.forget(process, open);
+        let expected = self.expected.entry(process).or_default();
+        if expected.len() == UPGRADES_MAX {
+            expected.remove(0);
+        }
+        expected.push((open, thread));
+    }
+
+    pub fn forget(&mut self, process: ProcessId, open: OpenId) {
+        self.retain(process, |&(expected, _)| expected != open);
+    }
+
+    fn retain(&mut self, process: ProcessId, keep: impl FnMut(&(OpenId, Option<u32>)) -> bool) {
+        if let Some(expected) = self.expected.get_mut(&process) {
+            expected.retain(keep);
+            if expected.is_empty() {
+                self.expected.remove(&process);
+            }
+        }
+    }
+}
+
+fn pseudo_file(inode: u64) -> Reply {
+    let kind = if inode & LOCK_OWNER_INODE == 0 { Kind::Directory } else { Kind::File };
+    let mode = if kind == Kind::Directory { 0o333 } else { 0 };
+    let file = FileId { volume: VolumeId::RESERVED, inode: InodeId(inode) };
+    Reply::Found(file, Inode::empty(kind, mode, Timestamp::default()))
+}
+
+/// Whether a lock is what the kernel sends for a `close`.
+fn is_close(lock: &Lock) -> bool {
+    (lock.mode, lock.start, lock.end) == (LockMode::Unlocked, 0, Lock::END)
+}
+
+impl Server {
+    /// Must be shown every call through the mount, after the records that came before it have been
+    /// handed to the engine.
+    pub fn intercept(&mut self, id: CallId, call: &mut Call, origin: Origin) -> Intercepted {
+        let process = call.caller.process;
+        // The kernel sends a release in the background, some time after the close that is counted.
+        if let Some(channel) = self.newest_channel(process).filter(|_| call.op != Op::Release) {
+            channel.kernel_requests += 1;
+        }
+        if call.file.volume == VolumeId::RESERVED {
+            return self.serve_pseudo_file(id, call, origin);
+        }
+        let answer = match (&call.op, call.handle) {
+            (Op::Lookup(name), _) => {
+                self.upgrades.retain(process, |&(_, thread)| thread != Some(origin.thread));
+                let probe = Probe::from_name(name.as_bytes()).filter(|_| call.file == FileId::ROOT);
+                probe.and_then(|probe| self.look_up(probe, call, origin))
+            }
+            (Op::Open { .. }, _) => {
+                let expected = self.upgrades.expected.get(&process).cloned().unwrap_or_default();
+                let file = call.file;
+                let upgrade = (expected.into_iter())
+                    .filter(|(_, thread)| thread.is_none_or(|thread| thread == origin.thread))
+                    .find_map(|(open, _)| self.begin_upgrade(id, call, (file, open), origin));
+                return upgrade.unwrap_or(Intercepted::Passed);
+            }
+            (
+                Op::Lock { lock: lock @ Lock { owner: LockOwner::Range(_), .. }, .. },
+                Some(handle),
+            ) => {
+                if is_close(lock) {
+                    self.handle_close(process, handle)
+                } else {
+                    let probe = LockProbe::from_range(lock.start, lock.end);
+                    probe.map(|probe| self.register(probe, call, handle, lock))
+                }
+            }
+            (Op::Release, Some(handle)) => {
+                self.open_files.handle_release(handle);
+                None
+            }
+            _ => None,
+        };
+        answer.map_or(Intercepted::Passed, Intercepted::Answered)
+    }
+
+    /// Must be shown the engine's answer to each call through the mount, before the kernel is.
+    pub fn observe(&mut self, id: CallId, answer: &Answer) {
+        if let Ok(Reply::Found(dir, Inode { kind: Kind::Directory, .. })) = answer {
+            self.directories.note_shown_to_kernel(*dir);
+        }
+        if let Some((process, open)) = self.upgrades.opening.remove(&id)
+            && answer.is_ok()
+        {
+            self.open_files.upgrade(open);
+            if let Some(channel) = self.newest_channel(process) {
+                channel.upgrades += 1;
+            }
+        }
+    }
+
+    /// Whether a process has a channel.
+    pub fn serves(&self, process: ProcessId) -> bool {
+        self.by_process.contains_key(&process)
+    }
+
+    fn newest_channel(&mut self, process: ProcessId) -> Option<&mut Channel> {
+        self.channels.get_mut(self.by_process.get(&process)?.last()?)
+    }
+
+    /// The channel that a probe names, if it is the caller's.
+    fn probed_channel(&mut self, channel: u32, caller: &Caller) -> Option<&mut Channel> {
+        self.channels.get_mut(&ChannelId(channel)).filter(|it| it.process == caller.process)
+    }
+
+    /// Answers the lookup of a reserved name, or turns it into a call for the engine.
+    fn look_up(&mut self, probe: Probe, call: &mut Call, origin: Origin) -> Option<Answer> {
+        let process = call.caller.process;
+        match probe {
+            Probe::Authenticate { channel } => {
+                let channel = self.channels.get_mut(&ChannelId(channel));
+                let own = channel.filter(|channel| channel.process == process);
+                if let Some(authenticator) = own.and_then(|it| it.authenticator.as_mut()) {
+                    authenticator.handle_probe(&call.caller, &mut self.host);
+                }
+            }
+            // A directory that is found under a second name moves there in the kernel's tree.
+            Probe::Upgrade { file, open } => {
+                if self.lazy_file(process, file, open).is_some_and(|it| !it.is_directory) {
+                    self.upgrades.expect(process, open, Some(origin.thread));
+                    (call.file, call.op) = (file, Op::GetAttr);
+                    return None;
+                }
+            }
+            Probe::Directory => return Some(Ok(pseudo_file(u64::from(process.pid) + 1))),
+            Probe::LockOwner { .. } => {}
+        }
+        Some(Err(Errno::ENOENT))
+    }
+
+    fn lazy_file(&mut self, process: ProcessId, file: FileId, open: OpenId) -> Option<OpenFile> {
+        let entry = self.open_files.get(process, open)?;
+        (entry.is_lazy() && entry.open.file == file).then_some(entry.open)
+    }
+
+    /// Turns a call that opens a file into one that only fetches its attributes, since the engine has
+    /// the file open already.
+    fn begin_upgrade(
+        &mut self,
+        id: CallId,
+        call: &mut Call,
+        (file, open): (FileId, OpenId),
+        origin: Origin,
+    ) -> Option<Intercepted> {
+        let process = call.caller.process;
+        let lazy = self.lazy_file(process, file, open)?;
+        let is_first = !self.upgrades.opening.values().any(|&(_, other)| other == open);
+        let is_possible = !lazy.is_directory || matches!(call.op, Op::Open { .. });
+        (is_first && is_possible && lazy.access == origin.access).then_some(())?;
+        self.upgrades.forget(process, open);
+        self.upgrades.opening.insert(id, (process, open));
+        (call.file, call.handle, call.op) = (file, None, Op::GetAttr);
+        Some(Intercepted::Upgrade(lazy.handle))
+    }
+
+    fn serve_pseudo_file(&mut self, id: CallId, call: &mut Call, origin: Origin) -> Intercepted {
+        let inode = call.file.inode.0;
+        Intercepted::Answered(match &call.op {
+            Op::GetAttr => Ok(pseudo_file(inode)),
+            Op::Lookup(_) => Err(Errno::ENOENT),
+            Op::Release => Ok(Reply::Done),
+            Op::Create(create) if call.handle.is_some() => {
+                match Probe::from_name(create.name.as_bytes()) {
+                    Some(Probe::Upgrade { file, open }) => {
+                        let upgrade = self.begin_upgrade(id, call, (file, open), origin);
+                        return upgrade.unwrap_or(Intercepted::Answered(Err(Errno::EPERM)));
+                    }
+                    Some(Probe::LockOwner { channel }) => {
+                        Ok(pseudo_file(LOCK_OWNER_INODE | u64::from(channel)))
+                    }
+                    _ => Err(Errno::EPERM),
+                }
+            }
+            Op::Lock { lock: lock @ Lock { owner: LockOwner::Range(_), .. }, .. }
+                if is_close(lock) =>
+            {
+                if let Some(channel) = self.probed_channel(inode as u32, &call.caller) {
+                    channel.lock_owner = Some(lock.owner);
+                }
+                Ok(Reply::Done)
+            }
+            _ => Err(Errno::EPERM),
+        })
+    }
+
+    /// Registers a real descriptor for the access that the kind of the lock proves.
+    fn register(&mut self, probe: LockProbe, call: &Call, handle: Handle, lock: &Lock) -> Answer {
+        let channel = self.probed_channel(probe.channel, &call.caller).ok_or(Errno::ENOLCK)?;
+        channel.lock_owner = Some(lock.owner);
+        let access = match lock.mode {
+            LockMode::Shared => libc::R_OK as u8,
+            LockMode::Exclusive => libc::W_OK as u8,
+            LockMode::Unlocked => 0,
+        };
+        let (process, file) = (call.caller.process, call.file);
+        let open = OpenFile { process, file, handle, access, is_directory: false };
+        self.open_files.add_real(probe.open_id(), open).then_some(Reply::Done).ok_or(Errno::ENOLCK)
+    }
+
+    /// Takes from a process what it has closed. The release would come too late if another process
+    /// shares the open file, as the parent of one that drops its privileges does.
+    fn handle_close(&mut self, process: ProcessId, handle: Handle) -> Option<Answer> {
+        for open in self.open_files.sharing(handle, process) {
+            let entry = self.open_files.get(process, open).expect("it was just listed");
+            match entry.state {
+                State::Upgraded => {
+                    entry.state = State::Real;
+                    return Some(Ok(Reply::Done));
+                }
+                State::Real if entry.may_log => {
+                    let logs = self.by_process.get(&process).into_iter().flatten().map(|&id| {
+                        let receiver = &self.channels[&id].log.receiver;
+                        receiver.revoke();
+                        (id, receiver.end())
+                    });
+                    entry.state = State::Closed(logs.collect());
+                }
+                State::Real => entry.state = State::Closed(Vec::new()),
+                State::Lazy(_) | State::Closed(_) => {}
+            }
+        }
+        None
+    }
+}

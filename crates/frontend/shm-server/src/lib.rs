@@ -1,0 +1,453 @@
+//! The node's side of the client library: turns the records of process logs into calls, and their
+//! answers into outcomes. It runs on the core thread, and never blocks.
+//!
+//! Invariants:
+//! - *A write that has returned is seen* (R2, R9). [`Server::gather`] gives every record stamped by
+//!   the time that it is told, in order of stamp. The core reads that time after its other inputs,
+//!   and hands these calls to the engine before those. A frozen process delays nobody, since
+//!   publishing a record is a single step.
+//! - *Nothing in a log is trusted* (R16). A call on an open file needs a file that the process has
+//!   opened, and a call on a path is made with the credentials that the kernel reports.
+//! - *Whatever is in doubt is declined*, and the process then asks the kernel. So is every refusal
+//!   of permission: only the kernel knows all the ways in which one can be granted.
+
+#![expect(clippy::result_large_err, reason = "an early outcome goes straight into its reply")]
+
+mod caching;
+mod channel;
+mod credentials;
+mod dentries;
+mod directories;
+mod files;
+mod fuse_requests;
+mod logs;
+mod open_files;
+mod paths;
+mod permits;
+mod shares;
+mod sockets;
+mod status;
+mod sys;
+mod walk;
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use emberfs_cache::{Generations, Source};
+use emberfs_fuse::{FailStop, Handles};
+use emberfs_shm::{ControlPage, Outcome, Received, Request, Slot, Wakeup};
+use emberfs_types::{Answer, Call, CallId, Epoch, FileId, Instant, ProcessId, VolumeId};
+use rustc_hash::FxHashMap;
+use rustix::rand::{GetRandomFlags, getrandom};
+
+use channel::{Channel, ChannelId};
+use credentials::Host;
+pub use dentries::Tree;
+use directories::Directories;
+use files::FileRequest;
+pub use fuse_requests::Intercepted;
+use fuse_requests::Upgrades;
+use logs::Logs;
+use open_files::OpenFiles;
+pub use open_files::discard as discard_open_files;
+use permits::Permits;
+use sockets::Sockets;
+use status::Programs;
+pub use status::{Counts, ProcessStatus, Status};
+use walk::Job;
+
+/// Set in the id of every call from here.
+const OURS: u64 = 1 << 63;
+
+/// A log that has been empty for this long is no longer polled, so idle processes cost nothing.
+const IDLE_AFTER: Duration = Duration::from_secs(2);
+/// How often logs are looked over for idleness and for removal.
+const TIDY_EVERY: Duration = Duration::from_millis(50);
+
+/// While no more calls than this are waiting, their processes poll this many times as long. That
+/// covers a flush to disk, and cannot push the node's own threads off their cores.
+const FEW_WAITING: usize = 4;
+const FEW_WAITING_FACTOR: u32 = 5;
+
+/// What to do with the answer to a call.
+enum Awaited {
+    /// Frees the space of a logged write.
+    Logged(ChannelId, u64),
+    /// Replies to a call on an open file.
+    File(FileRequest),
+    /// Takes a call on a path one step further.
+    Path(ChannelId, Slot, Job),
+    Nobody,
+}
+
+/// Serves the processes of one machine. As a descriptor, it is readable when
+/// [`Server::handle_sockets`] has something to do.
+pub struct Server {
+    sockets: Sockets,
+    logs: Logs,
+    control: ControlPage,
+    generations: Generations,
+    spin: Duration,
+    busy_poll: Duration,
+    fail_stop: FailStop,
+    permits: Permits,
+    host: Host,
+    open_files: OpenFiles,
+    upgrades: Upgrades,
+    directories: Arc<Directories>,
+
+    channels: FxHashMap<ChannelId, Channel>,
+    /// The channels whose logs are polled.
+    awake: Vec<ChannelId>,
+    by_process: FxHashMap<ProcessId, Vec<ChannelId>>,
+    last_channel: ChannelId,
+
+    gathered: Vec<(ChannelId, Received)>,
+    calls: VecDeque<(CallId, Call)>,
+    interrupts: Vec<CallId>,
+    raises: VecDeque<(CallId, FileId, u64)>,
+    /// The appends that have been made, and wait until the kernel knows where they ended.
+    raising: FxHashMap<CallId, (ChannelId, Slot, Outcome)>,
+    awaited: FxHashMap<CallId, Awaited>,
+    last_call: CallId,
+    wakeups: Vec<Wakeup>,
+
+    now: Instant,
+    tidy_at: Instant,
+    asleep: bool,
+    /// Of the channels that are gone.
+    past: Programs,
+}
+
+impl Server {
+    /// Starts to serve the processes that use `mount`. They poll for an answer for `spin` before
+    /// they sleep. The first calls fence whoever logged a write that the last daemon did not make.
+    pub fn start(
+        runtime_dir: &Path,
+        mount: &Path,
+        spin: Duration,
+        fail_stop: FailStop,
+    ) -> io::Result<Self> {
+        let (control, mut key) = (ControlPage::new(spin)?, [0; 16]);
+        getrandom(&mut key, GetRandomFlags::empty())?;
+        let mut server = Self {
+            logs: Logs::open(runtime_dir)?,
+            sockets: Sockets::listen(runtime_dir)?,
+            generations: control.generations(&key),
+            control,
+            spin,
+            busy_poll: Duration::ZERO,
+            fail_stop,
+            permits: Permits::default(),
+            host: Host::of(mount)?,
+            open_files: OpenFiles::recover(runtime_dir)?,
+            upgrades: Upgrades::default(),
+            directories: Arc::default(),
+            channels: FxHashMap::default(),
+            awake: Vec::new(),
+            by_process: FxHashMap::default(),
+            last_channel: ChannelId::random()?,
+            gathered: Vec::new(),
+            calls: VecDeque::new(),
+            interrupts: Vec::new(),
+            raises: VecDeque::new(),
+            raising: FxHashMap::default(),
+            awaited: FxHashMap::default(),
+            last_call: CallId(OURS),
+            wakeups: Vec::new(),
+            now: emberfs_shm::now(),
+            tidy_at: Instant::default(),
+            asleep: false,
+            past: Programs::default(),
+        };
+        for (process, log) in server.logs.leftovers()? {
+            // What it logged is refused, and what it waits for is declined.
+            let id = server.next_channel();
+            server.add(id, Channel::new(process, log, None, server.now));
+            server.close(id);
+        }
+        Ok(server)
+    }
+
+    /// The counters through which the engine revokes what processes have cached. No process trusts
+    /// those of an earlier daemon any more, since its logs have been closed.
+    pub fn generations(&self) -> Generations {
+        self.generations.clone()
+    }
+
+    /// Lets processes poll for so long without yielding. At first they may not.
+    pub const fn allow_busy_polling(&mut self, busy_poll: Duration) {
+        self.busy_poll = busy_poll;
+    }
+
+    /// The processes that have a channel or an open file, and whose exits must be reported.
+    pub fn processes(&self) -> impl Iterator<Item = ProcessId> {
+        self.by_process.keys().copied().chain(self.open_files.processes())
+    }
+
+    /// Whether a call came from here.
+    pub const fn owns(id: CallId) -> bool {
+        id.0 & OURS != 0
+    }
+
+    /// Whether any log that is polled has a record in it.
+    pub fn has_records(&self) -> bool {
+        self.awake.iter().any(|id| self.channels[id].log.receiver.has_more())
+    }
+
+    /// Whether the core may sleep. If so, processes ring the doorbell until [`Self::woke`].
+    pub fn may_sleep(&mut self) -> bool {
+        self.asleep = true;
+        self.control.set_asleep(true);
+        !self.has_records()
+    }
+
+    /// Says that the core is polling.
+    pub fn woke(&mut self) {
+        self.control.set_processor();
+        if std::mem::take(&mut self.asleep) {
+            self.control.set_asleep(false);
+        }
+    }
+
+    /// Takes every record that was stamped by `now`. Returns whether there were any.
+    ///
+    /// A later record must be left even if it is there already: one that came before it, in a log
+    /// that has just been passed, would be missed.
+    pub fn gather(&mut self, now: Instant, handles: &mut Handles, tree: Tree) -> bool {
+        self.now = now;
+        self.control.set_heartbeat(now);
+        let mut gathered = std::mem::take(&mut self.gathered);
+        for &id in &self.awake {
+            let channel = self.channels.get_mut(&id).expect("only channels that exist are awake");
+            while channel.log.receiver.has_more()
+                && let Some(record) = channel.take(now)
+            {
+                gathered.push((id, record));
+            }
+        }
+        let any = !gathered.is_empty();
+        gathered.sort_by_key(|(_, record)| record.stamp);
+        for (id, record) in gathered.drain(..) {
+            self.begin(id, record, handles, tree);
+        }
+        self.gathered = gathered;
+        any
+    }
+
+    fn begin(&mut self, id: ChannelId, record: Received, handles: &mut Handles, tree: Tree) {
+        let Received { place, slot, request, payload, .. } = record;
+        let begun = match (request, slot) {
+            (Request::Logged { file, open, offset, epoch, token }, _) => {
+                return self.begin_logged_write(
+                    (id, place),
+                    (file, open, token),
+                    (offset, epoch),
+                    payload,
+                );
+            }
+            (Request::Close { open }, _) => {
+                self.channel(id).log.receiver.settle(place);
+                let process = self.channel(id).process;
+                if self.open_files.get(process, open).is_some_and(|entry| entry.is_lazy()) {
+                    self.close_file(open);
+                }
+                return;
+            }
+            (Request::Cancel { slot }, _) => {
+                self.channel(id).log.receiver.settle(place);
+                let wait = self.channel(id).lock_waits.get_mut(slot.index()).and_then(Option::take);
+                return self.interrupts.extend(wait);
+            }
+            // The process finds out by itself that its daemon is gone.
+            (_, Some(_)) if self.channel(id).is_leftover() => Err(Outcome::Declined),
+            (Request::File { file, open, call }, Some(slot)) => {
+                let since = self.generations.latest();
+                let request = FileRequest { channel: id, slot, file, open, call, since };
+                self.begin_file_call(request, payload, tree)
+            }
+            (Request::Path { start, call, hints }, Some(slot)) => self
+                .path_job(id, (start, call, hints), payload, handles, tree)
+                .map(|job| self.advance(id, slot, job, None)),
+            (_, None) => unreachable!("the receiver has checked the slot"),
+        };
+        if let (Err(outcome), Some(slot)) = (begun, slot) {
+            self.reply(id, slot, &outcome, &[]);
+        }
+    }
+
+    /// Queues a call for the engine.
+    fn submit(&mut self, awaited: Awaited, call: Call) -> CallId {
+        self.last_call = self.last_call.next();
+        self.awaited.insert(self.last_call, awaited);
+        self.calls.push_back((self.last_call, call));
+        self.last_call
+    }
+
+    /// Every reply to a process goes through here.
+    fn reply(&mut self, id: ChannelId, slot: Slot, outcome: &Outcome, data: &[u8]) {
+        let wakeup = self.channel(id).log.receiver.answer(slot, outcome, data);
+        self.wakeups.extend(wakeup);
+    }
+
+    /// The next wait for a lock that the engine is to interrupt. Its call must have been taken.
+    pub fn next_interrupt(&mut self) -> Option<CallId> {
+        self.interrupts.pop()
+    }
+
+    /// The next call for the engine.
+    pub fn next_call(&mut self) -> Option<(CallId, Call)> {
+        self.calls.pop_front()
+    }
+
+    /// The next append that has been made, with an inode of the kernel's and the size that it must be
+    /// told.
+    pub fn next_raise(&mut self) -> Option<(CallId, FileId, u64)> {
+        self.raises.pop_front()
+    }
+
+    /// Answers such an append, now that the kernel has been told.
+    pub fn handle_raised(&mut self, call: CallId) {
+        let (id, slot, outcome) = self.raising.remove(&call).expect("a size is raised once");
+        self.reply(id, slot, &outcome, &[]);
+    }
+
+    /// Takes the answer to a call from here. There may be a further call afterwards.
+    pub fn handle_answer(&mut self, call: CallId, answer: Answer, source: &mut dyn Source) {
+        match self.awaited.remove(&call).expect("a call is answered once") {
+            Awaited::Logged(id, place) => {
+                let receiver = &mut self.channel(id).log.receiver;
+                receiver.settle(place);
+                // The engine has fenced the process, which must now be made to hear of it.
+                if answer.is_err() {
+                    receiver.revoke();
+                }
+            }
+            Awaited::File(request) => self.end_file_call(call, request, answer, source),
+            Awaited::Path(id, slot, job) => self.advance(id, slot, job, Some((answer, source))),
+            Awaited::Nobody => {}
+        }
+    }
+
+    /// The processes that have been answered in their sleep, and must be woken.
+    pub fn wakeups(&mut self) -> impl Iterator<Item = Wakeup> {
+        self.wakeups.drain(..)
+    }
+
+    /// Ends a turn: shows processes the engine's permits, and looks over the logs.
+    pub fn turn(&mut self, permit: impl Fn(VolumeId) -> Option<(Epoch, Instant)>) {
+        if self.permits.refresh(&self.control, self.now, permit) {
+            self.channels.values().for_each(|channel| channel.log.receiver.revoke());
+        }
+        let factor = if self.awaited.len() <= FEW_WAITING { FEW_WAITING_FACTOR } else { 1 };
+        self.control.set_spin(self.spin * factor);
+        // The page cache invalidator may have been woken on the very processor of whoever waits for it.
+        self.control.set_busy_poll(if self.raising.is_empty() {
+            self.busy_poll
+        } else {
+            Duration::ZERO
+        });
+        if self.now >= self.tidy_at {
+            self.tidy_at = self.now + TIDY_EVERY;
+            self.host.shares.tidy(self.now);
+            for id in std::mem::take(&mut self.awake) {
+                let now = self.now;
+                let channel = self.channel(id);
+                if channel.log.receiver.is_finished() {
+                    self.remove(id);
+                } else if now - channel.used < IDLE_AFTER || !channel.go_idle() {
+                    self.awake.push(id);
+                }
+            }
+        }
+    }
+
+    /// Closes the channels and files of a process that has exited. Its records must have been gathered.
+    pub fn handle_exit(&mut self, process: ProcessId) {
+        for id in self.by_process.get(&process).cloned().unwrap_or_default() {
+            self.channel(id).exited = true;
+            self.close(id);
+        }
+        for open in self.open_files.of_process(process).collect::<Vec<_>>() {
+            self.close_file(open);
+        }
+    }
+
+    /// Takes no more processes or records, so that the daemon can stop without losing a write.
+    pub fn stop(&mut self) {
+        self.sockets.stop_listening();
+        for id in self.channels.keys().copied().collect::<Vec<_>>() {
+            self.close(id);
+        }
+    }
+
+    /// Whether every record has been taken and answered.
+    pub fn is_settled(&self) -> bool {
+        self.awaited.is_empty() && self.raising.is_empty() && !self.has_records()
+    }
+
+    fn channel(&mut self, id: ChannelId) -> &mut Channel {
+        self.channels.get_mut(&id).expect("a channel outlives its calls")
+    }
+
+    fn next_channel(&mut self) -> ChannelId {
+        loop {
+            self.last_channel = ChannelId(self.last_channel.0.wrapping_add(1));
+            if !self.channels.contains_key(&self.last_channel) {
+                return self.last_channel;
+            }
+        }
+    }
+
+    fn add(&mut self, id: ChannelId, channel: Channel) {
+        self.by_process.entry(channel.process).or_default().push(id);
+        self.channels.insert(id, channel);
+        self.awake.push(id);
+    }
+
+    fn wake(&mut self, id: ChannelId) {
+        let now = self.now;
+        if self.channel(id).wake(now) {
+            self.awake.push(id);
+        }
+    }
+
+    /// Lets a channel finish what it has, and then be removed.
+    fn close(&mut self, id: ChannelId) {
+        self.wake(id);
+        self.channel(id).log.receiver.close();
+        let waits = std::mem::take(&mut self.channel(id).lock_waits);
+        self.interrupts.extend(waits.into_iter().flatten());
+    }
+
+    fn remove(&mut self, id: ChannelId) {
+        let channel = self.channels.remove(&id).expect("a channel is removed once");
+        let registered = self.open_files.of_process(channel.process);
+        for open in registered.filter(|open| open.channel() == Some(id.0)).collect::<Vec<_>>() {
+            self.open_files.remove(open);
+        }
+        let siblings = self.by_process.get_mut(&channel.process).expect("every channel is listed");
+        siblings.retain(|&sibling| sibling != id);
+        if siblings.is_empty() {
+            self.by_process.remove(&channel.process);
+        }
+        if let Some(socket) = &channel.socket {
+            self.sockets.forget(socket);
+        }
+        if let Some(tenant) = channel.tenant {
+            self.host.shares.return_channel(tenant);
+        }
+        self.past.add(&channel.program, channel.counts());
+        self.logs.discard(channel.log);
+    }
+}
+
+impl AsFd for Server {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.sockets.as_fd()
+    }
+}

@@ -1,0 +1,219 @@
+//! The files that processes use through their logs.
+//!
+//! A *lazy* file was opened through a log, and the kernel knows nothing of it. It is recorded in a
+//! ledger, because it must outlive the daemon, and it ends when its process closes it or exits. A
+//! *real* file belongs to a kernel descriptor: the kernel ends it, and a new daemon learns of it from
+//! a lock probe. An upgrade turns a lazy file into a real one with the same handle.
+
+use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::path::Path;
+
+use emberfs_cache::Loggers;
+use emberfs_journal::{MappedLedger, OpenError};
+use emberfs_shm::OpenId;
+use emberfs_types::{FileId, Handle, LEDGER_ENTRY_MAX, Ledger, ProcessId};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::channel::ChannelId;
+
+const DIRECTORY: &str = "open-files";
+/// The most lazy files. Further opens go through the mount.
+const LEDGER_SLOTS: u32 = 16_384;
+/// This many of the ledger's slots are kept for processes that have few files open.
+const RESERVED_SLOTS: usize = 8192;
+const FEW_FILES: usize = 16;
+/// A process's files beyond this many are served by the mount.
+const PER_PROCESS_MAX: usize = 1 << 14;
+/// How many registrations one kernel descriptor can have, over all the processes that share it.
+const SHARERS_MAX: usize = 1 << 10;
+
+/// Removes what the daemons of an earlier mount have left.
+pub fn discard(runtime_dir: &Path) -> Result<(), OpenError> {
+    MappedLedger::discard(&runtime_dir.join(DIRECTORY))
+}
+
+/// A file that a process has open.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OpenFile {
+    pub process: ProcessId,
+    pub file: FileId,
+    pub handle: Handle,
+    /// A mask of `R_OK` and `W_OK`.
+    pub access: u8,
+    pub is_directory: bool,
+}
+
+#[derive(Debug)]
+pub enum State {
+    /// Recorded in this slot of the ledger, if one was free.
+    Lazy(Option<u32>),
+    /// Just upgraded. The library is about to close the temporary descriptor that it got, which must
+    /// not drop the process's locks.
+    Upgraded,
+    Real,
+    /// The process has closed a descriptor of the file. It may have another, but must register that
+    /// anew. Only the writes count that it had logged by then, before these places in its logs.
+    Closed(Vec<(ChannelId, u64)>),
+}
+
+#[derive(Debug)]
+pub struct Entry {
+    pub open: OpenFile,
+    pub state: State,
+    /// Whether the process has been allowed to log writes through it.
+    pub may_log: bool,
+}
+
+impl Entry {
+    pub const fn is_lazy(&self) -> bool {
+        matches!(self.state, State::Lazy(_))
+    }
+}
+
+pub struct OpenFiles {
+    /// Processes choose some of the keys, hence the standard hasher.
+    entries: HashMap<OpenId, Entry>,
+    by_process: FxHashMap<ProcessId, HashSet<OpenId>>,
+    /// Only the real files.
+    by_handle: FxHashMap<Handle, Vec<OpenId>>,
+    ledger: MappedLedger,
+    free: Vec<u32>,
+    secret: RandomState,
+    /// Counts the entries whose `may_log` is set.
+    pub loggers: Loggers,
+}
+
+impl OpenFiles {
+    /// Takes over the lazy files of the last daemon.
+    pub fn recover(runtime_dir: &Path) -> io::Result<Self> {
+        let ledger = MappedLedger::with_slots(&runtime_dir.join(DIRECTORY), LEDGER_SLOTS);
+        let ledger = ledger.map_err(io::Error::other)?;
+        let (entries, by_process, by_handle, free, secret, loggers) = Default::default();
+        let mut this = Self { entries, by_process, by_handle, ledger, free, secret, loggers };
+        for slot in (0..LEDGER_SLOTS).rev() {
+            match this.ledger.get(slot) {
+                Some(entry) => {
+                    let (id, open) =
+                        postcard::from_bytes(&entry).expect("the ledger holds only open files");
+                    this.insert(id, open, State::Lazy(Some(slot)));
+                }
+                None => this.free.push(slot),
+            }
+        }
+        Ok(this)
+    }
+
+    pub fn processes(&self) -> impl Iterator<Item = ProcessId> {
+        self.by_process.keys().copied()
+    }
+
+    pub fn of_process(&self, process: ProcessId) -> impl Iterator<Item = OpenId> {
+        self.by_process.get(&process).into_iter().flatten().copied()
+    }
+
+    pub fn count(&self, process: ProcessId) -> usize {
+        self.by_process.get(&process).map_or(0, HashSet::len)
+    }
+
+    /// Whether the process may open another lazy file.
+    pub fn has_room(&self, process: ProcessId) -> bool {
+        let count = self.count(process);
+        count < PER_PROCESS_MAX
+            && self.free.len() > if count < FEW_FILES { 0 } else { RESERVED_SLOTS }
+    }
+
+    /// An open file, if it is this process's.
+    pub fn get(&mut self, process: ProcessId, id: OpenId) -> Option<&mut Entry> {
+        self.entries.get_mut(&id).filter(|entry| entry.open.process == process)
+    }
+
+    /// Records a file that the engine has opened, under an id that cannot be guessed.
+    pub fn add_lazy(&mut self, open: OpenFile) -> OpenId {
+        let (id, slot) = (OpenId::random(self.secret.hash_one(open.handle)), self.free.pop());
+        if let Some(slot) = slot {
+            let mut entry = [0; LEDGER_ENTRY_MAX];
+            let entry = postcard::to_slice(&(id, open), &mut entry).expect("an open file fits");
+            self.ledger.put(slot, entry);
+        }
+        self.insert(id, open, State::Lazy(slot));
+        id
+    }
+
+    /// Registers a kernel descriptor, or adds to the access of one. Returns whether there was room.
+    pub fn add_real(&mut self, id: OpenId, open: OpenFile) -> bool {
+        // The writes that were logged before a close have been taken by the time of a later probe.
+        for closed in self.sharing(open.handle, open.process) {
+            if matches!(self.entries[&closed].state, State::Closed(_)) {
+                self.remove(closed);
+            }
+        }
+        if let Some(Entry { open: known, .. }) = self.entries.get_mut(&id) {
+            let is_same = (known.process, known.handle) == (open.process, open.handle);
+            known.access |= if is_same { open.access } else { 0 };
+            return is_same;
+        }
+        let fits = self.count(open.process) < PER_PROCESS_MAX
+            && self.by_handle.get(&open.handle).map_or(0, Vec::len) < SHARERS_MAX;
+        if fits {
+            self.insert(id, open, State::Real);
+            self.by_handle.entry(open.handle).or_default().push(id);
+        }
+        fits
+    }
+
+    /// Notes that the kernel has taken over the handle of a lazy file.
+    pub fn upgrade(&mut self, id: OpenId) {
+        let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.is_lazy()) else { return };
+        self.by_handle.entry(entry.open.handle).or_default().push(id);
+        if let State::Lazy(Some(slot)) = std::mem::replace(&mut entry.state, State::Upgraded) {
+            self.ledger.clear(slot);
+            self.free.push(slot);
+        }
+    }
+
+    /// The ids under which a process uses a kernel descriptor.
+    pub fn sharing(&self, handle: Handle, process: ProcessId) -> Vec<OpenId> {
+        let all = self.by_handle.get(&handle).into_iter().flatten().copied();
+        all.filter(|id| self.entries[id].open.process == process).collect()
+    }
+
+    /// Forgets a kernel descriptor that nobody has open any more.
+    pub fn handle_release(&mut self, handle: Handle) {
+        for id in self.by_handle.remove(&handle).unwrap_or_default() {
+            self.remove(id);
+        }
+    }
+
+    /// Forgets an open file. Gives it back if it is lazy, since the engine must then be told.
+    pub fn remove(&mut self, id: OpenId) -> Option<OpenFile> {
+        let Entry { open, state, may_log } = self.entries.remove(&id)?;
+        if may_log {
+            self.loggers.remove(open.file, open.process);
+        }
+        let own = self.by_process.get_mut(&open.process).expect("every open file is listed");
+        own.remove(&id);
+        if own.is_empty() {
+            self.by_process.remove(&open.process);
+        }
+        if let State::Lazy(slot) = state {
+            slot.inspect(|&slot| self.ledger.clear(slot));
+            self.free.extend(slot);
+            return Some(open);
+        }
+        if let Some(sharers) = self.by_handle.get_mut(&open.handle) {
+            sharers.retain(|&sharer| sharer != id);
+            if sharers.is_empty() {
+                self.by_handle.remove(&open.handle);
+            }
+        }
+        None
+    }
+
+    fn insert(&mut self, id: OpenId, open: OpenFile, state: State) {
+        self.entries.insert(id, Entry { open, state, may_log: false });
+        self.by_process.entry(open.process).or_default().insert(id);
+    }
+}

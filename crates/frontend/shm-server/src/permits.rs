@@ -1,0 +1,62 @@
+//! Keeps the control page's permits in step with the engine's, for the volumes that are being written.
+//!
+//! That is done in every turn: the engine counts on a permit that it takes back in one turn being
+//! out of use by the next.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use emberfs_shm::ControlPage;
+use emberfs_types::{Epoch, Instant, LEASE_TERM, VolumeId};
+
+/// A volume keeps its place for this long after a write to it that waited and need not have.
+const KEPT_FOR: Duration = LEASE_TERM.saturating_mul(4);
+
+struct Shown {
+    volume: VolumeId,
+    permit: Option<(Epoch, Instant)>,
+    wanted: Instant,
+}
+
+#[derive(Default)]
+pub struct Permits {
+    /// By [`ControlPage::place`].
+    shown: BTreeMap<usize, Shown>,
+}
+
+impl Permits {
+    /// Notes a write that had to wait, so that the next may not have to.
+    pub fn want(&mut self, volume: VolumeId, now: Instant) {
+        let shown = self.shown.entry(ControlPage::place(volume)).or_insert(Shown {
+            volume,
+            permit: None,
+            wanted: now,
+        });
+        if shown.volume == volume {
+            shown.wanted = now;
+        }
+    }
+
+    /// Returns whether the engine has taken a permit back. A process may have read it just before,
+    /// so every log's generation must then move on (R9).
+    pub fn refresh(
+        &mut self,
+        control: &ControlPage,
+        now: Instant,
+        permit: impl Fn(VolumeId) -> Option<(Epoch, Instant)>,
+    ) -> bool {
+        let mut revoked = false;
+        self.shown.retain(|_, shown| {
+            let kept = now - shown.wanted < KEPT_FOR;
+            let permit = permit(shown.volume).filter(|_| kept);
+            if permit != shown.permit {
+                control.set_permit(shown.volume, permit);
+                revoked |=
+                    shown.permit.is_some_and(|(old, _)| permit.is_none_or(|(new, _)| new != old));
+                shown.permit = permit;
+            }
+            kept
+        });
+        revoked
+    }
+}

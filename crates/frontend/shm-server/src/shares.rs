@@ -1,0 +1,115 @@
+//! Keeps one user from taking the channels, or the core's time, that others need.
+//!
+//! Whoever is refused uses the mount. So a limit makes its user slower, and never makes a call fail.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use emberfs_types::Instant;
+use rustix::time::{ClockId, clock_gettime};
+
+/// Processes beyond this many use the mount. Their logs take 650 MiB between them.
+pub const CHANNELS_MAX: usize = 1280;
+/// A user may hold this many channels for each that is still free. Often all the mail is one
+/// user's, who so gets 1,120. A second then gets 140, and a third 18.
+const HELD_PER_FREE: usize = 7;
+/// Accepting a user's processes and reading their mounts may take one part in so many of the core.
+const TIME_SHARE: u32 = 10;
+/// It may use its share of this much time at once, as when a mail server starts.
+const BURST: Duration = Duration::from_secs(10);
+
+/// Whom a process's costs count against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Tenant {
+    User(u32),
+    /// All processes in other user namespaces, where one user can have thousands of ids.
+    Contained,
+}
+
+#[derive(Default)]
+struct Account {
+    channels: usize,
+    /// When its share will have covered all the time that it has used.
+    paid_by: Instant,
+}
+
+#[derive(Default)]
+pub struct Shares {
+    accounts: HashMap<Tenant, Account>,
+    channels: usize,
+}
+
+impl Shares {
+    pub fn has_room(&self, tenant: Tenant) -> bool {
+        let held = self.accounts.get(&tenant).map_or(0, |account| account.channels);
+        held < HELD_PER_FREE * (CHANNELS_MAX - self.channels)
+    }
+
+    pub fn take_channel(&mut self, tenant: Tenant) {
+        self.accounts.entry(tenant).or_default().channels += 1;
+        self.channels += 1;
+    }
+
+    pub fn return_channel(&mut self, tenant: Tenant) {
+        self.accounts.get_mut(&tenant).expect("a holder has an account").channels -= 1;
+        self.channels -= 1;
+    }
+
+    /// Does costly work for a tenant, unless it has had its share of time.
+    pub fn spend<T>(&mut self, tenant: Tenant, work: impl FnOnce() -> T) -> Option<T> {
+        let now = emberfs_shm::now();
+        self.has_time(tenant, now).then(|| {
+            // By the clock on the wall, it would also pay for every thread that had this one's core.
+            let (before, result) = (thread_time(), work());
+            self.charge(tenant, now, thread_time().saturating_sub(before));
+            result
+        })
+    }
+
+    fn has_time(&self, tenant: Tenant, now: Instant) -> bool {
+        self.accounts.get(&tenant).is_none_or(|account| account.paid_by < now + BURST)
+    }
+
+    fn charge(&mut self, tenant: Tenant, now: Instant, used: Duration) {
+        let account = self.accounts.entry(tenant).or_default();
+        account.paid_by = account.paid_by.max(now) + used * TIME_SHARE;
+    }
+
+    /// Forgets those who hold and owe nothing.
+    pub fn tidy(&mut self, now: Instant) {
+        self.accounts.retain(|_, account| account.channels > 0 || account.paid_by > now);
+    }
+}
+
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("time that was used is not negative")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_user_that_takes_all_it_can_leaves_some_for_the_next() {
+        let mut shares = Shares::default();
+        let mut hoard = |user| {
+            let tenant = Tenant::User(user);
+            std::iter::from_fn(|| shares.has_room(tenant).then(|| shares.take_channel(tenant)))
+                .count()
+        };
+        assert_eq!([1, 2, 3, 4, 5].map(&mut hoard), [1120, 140, 18, 2, 0]);
+    }
+
+    #[test]
+    fn a_user_that_never_stops_asking_gets_a_burst_and_then_a_tenth_of_the_time() {
+        let (mut shares, greedy) = (Shares::default(), Tenant::User(1));
+        let step = Duration::from_millis(1);
+        let gets = |&ms: &u32| {
+            let now = Instant::default() + step * ms;
+            shares.tidy(now);
+            assert!(shares.has_time(Tenant::User(2), now));
+            shares.has_time(greedy, now).then(|| shares.charge(greedy, now, step)).is_some()
+        };
+        assert_eq!((0..60_000).filter(gets).count(), 1000 + 6000);
+    }
+}

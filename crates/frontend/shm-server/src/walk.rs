@@ -1,0 +1,303 @@
+//! Walks paths as the kernel would, at a lookup each and no trip back to the process.
+//!
+//! Any step may have to wait for another node, so a walk is a future. It needs no executor: it is
+//! polled once for each answer, and yields only to make its next call.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use emberfs_shm::Outcome;
+use emberfs_types::{
+    Answer, Arrival, Call, Errno, FileId, Handle, Inode, InodeId, Kind, Name, Op, Reply,
+};
+
+use crate::credentials::Credentials;
+use crate::dentries::Dentries;
+use crate::directories::Directories;
+
+/// The kernel's limit on the symbolic links in one path.
+const LINKS_MAX: u32 = 40;
+/// A walk of more steps than this is the kernel's, which takes turns with others.
+const STEPS_MAX: u32 = 128;
+pub const STICKY: u16 = 0o1000;
+
+/// How a call on a path ends.
+pub enum Conclusion {
+    Outcome(Outcome),
+    Data(Bytes),
+    /// The engine has opened the file, as the job's [`Job::opened`] handle.
+    Opened {
+        inode: Inode,
+        access: u8,
+        created: bool,
+    },
+}
+
+/// Why it ends early.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stop {
+    /// Nothing has been changed, and the kernel is to decide.
+    Decline,
+    Fail(Errno),
+}
+
+impl From<Errno> for Stop {
+    /// Only these errors are sure to be the ones that the kernel would give.
+    fn from(errno: Errno) -> Self {
+        match errno {
+            Errno::ENOENT
+            | Errno::EEXIST
+            | Errno::ENOTEMPTY
+            | Errno::ENOTDIR
+            | Errno::ENOSPC
+            | Errno::EIO => Self::Fail(errno),
+            _ => Self::Decline,
+        }
+    }
+}
+
+pub const fn decline_unless(condition: bool) -> Result<(), Stop> {
+    if condition { Ok(()) } else { Err(Stop::Decline) }
+}
+
+pub fn found(reply: Reply) -> (FileId, Inode) {
+    match reply {
+        Reply::Found(file, inode) => (file, inode),
+        other => unreachable!("the engine gave {other:?} in place of a file"),
+    }
+}
+
+/// What a job needs next.
+pub enum Progress {
+    Ask(Call),
+    Done(Conclusion),
+}
+
+/// A call on a path that is under way.
+pub struct Job {
+    future: Pin<Box<dyn Future<Output = Result<Conclusion, Stop>> + Send>>,
+    walker: Arc<Walker>,
+    /// Its lookups, and its other calls that have not failed.
+    pub steps: Vec<(FileId, Op)>,
+}
+
+impl Job {
+    pub fn new<F>(
+        credentials: Credentials,
+        dentries: Dentries,
+        directories: Arc<Directories>,
+        run: impl FnOnce(Arc<Walker>) -> F,
+    ) -> Self
+    where
+        F: Future<Output = Result<Conclusion, Stop>> + Send + 'static,
+    {
+        let state = State { dentries, ..State::default() }.into();
+        let walker = Arc::new(Walker { credentials, directories, state });
+        Self { future: Box::pin(run(walker.clone())), walker, steps: Vec::new() }
+    }
+
+    /// The file that the engine has opened for the job, which must be released or handed over.
+    pub fn opened(&self) -> Option<(FileId, Handle)> {
+        self.walker.state().opened
+    }
+
+    pub fn credentials(&self) -> &Credentials {
+        &self.walker.credentials
+    }
+
+    /// Gives back the dentry cache of a job that has ended.
+    pub fn take_dentries(&self) -> Dentries {
+        std::mem::take(&mut self.walker.state().dentries)
+    }
+
+    /// Starts the job, or gives it the answer to its last call.
+    pub fn advance(&mut self, answer: Option<Answer>) -> Progress {
+        self.steps.pop_if(|(_, op)| matches!(answer, Some(Err(_))) && !matches!(op, Op::Lookup(_)));
+        self.walker.state().answer = answer;
+        let outcome = match self.future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(Ok(conclusion)) => return Progress::Done(conclusion),
+            Poll::Ready(Err(Stop::Decline)) => Outcome::Declined,
+            Poll::Ready(Err(Stop::Fail(errno))) => Outcome::Failed(errno),
+            Poll::Pending => {
+                let (file, handle, op) =
+                    self.walker.state().question.take().expect("a job yields only to ask");
+                self.steps.push((file, op.clone()));
+                let caller = self.walker.credentials.caller.clone();
+                return Progress::Ask(Call { caller, file, handle, op, arrival: Arrival::Waiting });
+            }
+        };
+        Progress::Done(Conclusion::Outcome(outcome))
+    }
+}
+
+/// A file that a walk has reached. Attributes that it did not see are fetched only if they matter.
+#[derive(Clone, Copy)]
+pub struct Reached {
+    pub file: FileId,
+    inode: Option<Inode>,
+}
+
+impl Reached {
+    pub const fn start(file: FileId) -> Self {
+        Self { file, inode: None }
+    }
+}
+
+/// Makes calls on behalf of one process.
+pub struct Walker {
+    pub credentials: Credentials,
+    pub directories: Arc<Directories>,
+    /// Never contended. The lock only lets a server move between threads.
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    dentries: Dentries,
+    question: Option<(FileId, Option<Handle>, Op)>,
+    answer: Option<Answer>,
+    opened: Option<(FileId, Handle)>,
+    steps: u32,
+}
+
+impl Walker {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic ends the daemon")
+    }
+
+    /// A change must be a job's last call, as a job that has made one cannot decline.
+    pub async fn ask(&self, file: FileId, op: Op) -> Result<Reply, Stop> {
+        self.state().steps += 1;
+        decline_unless(self.state().steps <= STEPS_MAX)?;
+        Ok(self.call(file, None, op).await?)
+    }
+
+    /// Makes a call that does not count against the job's limit, and gives its answer as it is.
+    pub async fn call(&self, file: FileId, handle: Option<Handle>, op: Op) -> Answer {
+        self.state().question = Some((file, handle, op));
+        poll_fn(|_| self.state().answer.take().map_or(Poll::Pending, Poll::Ready)).await
+    }
+
+    /// Makes a call that opens a file as `handle`.
+    pub async fn open_with(
+        &self,
+        file: FileId,
+        handle: Handle,
+        op: Op,
+    ) -> Result<(FileId, Inode), Stop> {
+        let (file, inode) = found(self.call(file, Some(handle), op).await?);
+        self.state().opened = Some((file, handle));
+        Ok((file, inode))
+    }
+
+    pub async fn find(&self, file: FileId, op: Op) -> Result<(FileId, Inode), Stop> {
+        self.ask(file, op).await.map(found)
+    }
+
+    pub async fn inode(&self, reached: Reached) -> Result<Inode, Stop> {
+        match reached.inode {
+            Some(inode) => Ok(inode),
+            None => Ok(self.find(reached.file, Op::GetAttr).await?.1),
+        }
+    }
+
+    pub async fn target(&self, link: FileId) -> Result<Bytes, Stop> {
+        match self.ask(link, Op::Read { offset: 0, len: libc::PATH_MAX as u32 }).await? {
+            Reply::Data(target) => Ok(target),
+            other => unreachable!("the engine gave {other:?} in place of data"),
+        }
+    }
+
+    pub fn permits(&self, inode: &Inode, mask: u8) -> bool {
+        emberfs_fs::permits(&self.credentials.caller, inode, mask)
+    }
+
+    async fn search(&self, dir: Reached) -> Result<Inode, Stop> {
+        let inode = self.inode(dir).await?;
+        decline_unless(inode.kind == Kind::Directory && self.permits(&inode, libc::X_OK as u8))?;
+        Ok(inode)
+    }
+
+    pub async fn lookup(&self, dir: Reached, name: &Name) -> Result<(FileId, Inode), Stop> {
+        self.find(dir.file, Op::Lookup(name.clone())).await
+    }
+
+    /// Whether the kernel may want to protect the caller from a file that another user has planted.
+    pub async fn is_suspect(&self, dir: Reached, inode: &Inode) -> Result<bool, Stop> {
+        Ok(inode.uid != self.credentials.caller.uid && self.inode(dir).await?.mode & STICKY != 0)
+    }
+
+    /// Walks a whole path. A symbolic link at its end is followed if `follow`.
+    pub async fn resolve(
+        &self,
+        mut at: Reached,
+        mut rest: Bytes,
+        follow: bool,
+    ) -> Result<Reached, Stop> {
+        let (mut above, mut links) = (Vec::new(), 0);
+        while !rest.is_empty() {
+            let len = rest.iter().position(|&byte| byte == b'/').unwrap_or(rest.len());
+            let component = rest.split_to(len);
+            let slash = !rest.is_empty();
+            rest = rest.slice(usize::from(slash)..);
+            match &*component {
+                b"" => {}
+                b"." => drop(self.search(at).await?),
+                b".." => {
+                    let dir = self.search(at).await?;
+                    // An inode does not say what lies above the top of its volume.
+                    let parent = (at.file.inode != InodeId::ROOT && dir.links > 0)
+                        .then_some(Reached::start(FileId { inode: dir.parent, ..at.file }));
+                    at = above.pop().or(parent).ok_or(Stop::Decline)?;
+                }
+                name => {
+                    let known = self.state().dentries.follow(above.len(), at.file, name);
+                    if let Some(dir) = known {
+                        above.push(std::mem::replace(&mut at, Reached::start(dir)));
+                        continue;
+                    }
+                    let (file, inode) =
+                        self.lookup(at, &Name::try_from(component.clone())?).await?;
+                    if inode.kind == Kind::Directory {
+                        self.state().dentries.extend(above.len(), at.file, name, file);
+                        self.directories.note_name(file, name);
+                    }
+                    if inode.kind == Kind::Symlink && (slash || follow) {
+                        links += 1;
+                        decline_unless(links <= LINKS_MAX && !self.is_suspect(at, &inode).await?)?;
+                        let target = self.target(file).await?;
+                        let mut target = &*target;
+                        if target.starts_with(b"/") {
+                            target = self.inside_mount(target).ok_or(Stop::Decline)?;
+                            at = Reached::start(FileId::ROOT);
+                            above.clear();
+                        }
+                        rest = [target, if slash { b"/" } else { b"" }, &rest].concat().into();
+                    } else if slash && inode.kind != Kind::Directory {
+                        return Err(Stop::Fail(Errno::ENOTDIR));
+                    } else {
+                        above
+                            .push(std::mem::replace(&mut at, Reached { file, inode: Some(inode) }));
+                    }
+                }
+            }
+        }
+        Ok(at)
+    }
+
+    fn inside_mount<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
+        let inside = path.strip_prefix(self.credentials.point.as_deref()?)?;
+        (inside.is_empty() || inside.starts_with(b"/")).then_some(inside)
+    }
+
+    /// Walks to the directory of a path's last component, which must be a plain name.
+    pub async fn parent(&self, start: Reached, mut path: Bytes) -> Result<(Reached, Name), Stop> {
+        let name =
+            path.split_off(path.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1));
+        let name = Name::try_from(name)?;
+        Ok((self.resolve(start, path, true).await?, name))
+    }
+}

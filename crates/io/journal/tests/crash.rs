@@ -1,0 +1,404 @@
+//! Crash injection: random work on a small journal, with a loss of power at every flush point.
+//!
+//! The model is the list of entries appended. After a crash the journal must hold what some prefix
+//! of that list leaves behind, and the prefix must include every entry that was reported flushed.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::rc::Rc;
+
+use emberfs_journal::{Damaged, Flush, Log, Medium, OpenError, PAGE, Recovery, SimMedium};
+use emberfs_types::{
+    Charter, Epoch, Index, Integrity, Journal, JournalCopy, JournalEntry, JournalMark, Placement,
+    Position, Record, Roster, VolumeId,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const SIZE: u64 = 512 << 10;
+const RING_START: u64 = 3 * PAGE;
+
+type Copies = BTreeMap<VolumeId, JournalCopy>;
+
+/// Which flushes the disk ignores.
+type Skip = fn(&Range<u64>) -> bool;
+
+/// A disk that keeps an image of itself from just before every flush.
+struct Watched {
+    disk: SimMedium,
+    images: Rc<RefCell<Vec<SimMedium>>>,
+    skip: Skip,
+}
+
+impl Medium for Watched {
+    fn size(&self) -> u64 {
+        self.disk.size()
+    }
+    fn is_volatile(&self) -> bool {
+        false
+    }
+    fn read(&self, offset: u64, into: &mut [u8]) {
+        self.disk.read(offset, into);
+    }
+    fn write(&mut self, offset: u64, bytes: &[u8]) {
+        self.disk.write(offset, bytes);
+    }
+    fn flush(&mut self, pages: Range<u64>) -> io::Result<()> {
+        self.images.borrow_mut().push(self.disk.clone());
+        if (self.skip)(&pages) { Ok(()) } else { self.disk.flush(pages) }
+    }
+}
+
+/// The same position always has the same body, as when a primary sends a record again.
+fn record(epoch: u64, index: u64, len: usize) -> Record {
+    let mut body = vec![0; len];
+    SmallRng::seed_from_u64(epoch << 32 | index).fill(&mut body[..]);
+    Record { position: Position { epoch: Epoch(epoch), index: Index(index) }, body: body.into() }
+}
+
+fn apply(copies: &mut Copies, volume: VolumeId, entry: &JournalEntry) {
+    let copy = copies.entry(volume).or_default();
+    match entry {
+        JournalEntry::Record(record) => copy.records.push(record.clone()),
+        JournalEntry::Truncate(last) => copy.records.retain(|r| r.position.index <= *last),
+        JournalEntry::Seal(epoch) => copy.sealed = copy.sealed.max(*epoch),
+        JournalEntry::Charter(charter) => copy.charter = Some(charter.clone()),
+    }
+}
+
+#[derive(Default)]
+struct Model {
+    /// What the flushed entries leave behind, and the entries after them.
+    flushed: Copies,
+    unflushed: VecDeque<(JournalMark, VolumeId, JournalEntry)>,
+    latest: Copies,
+    released: BTreeMap<VolumeId, Index>,
+}
+
+impl Model {
+    fn confirm(&mut self, flushed: JournalMark) {
+        while let Some((_, volume, entry)) = self.unflushed.pop_front_if(|e| e.0 <= flushed) {
+            apply(&mut self.flushed, volume, &entry);
+        }
+    }
+
+    fn released(&self, volume: VolumeId) -> Index {
+        self.released.get(&volume).copied().unwrap_or_default()
+    }
+
+    /// What must be the same in two states. Released records may be there or not.
+    fn essence(&self, copies: &Copies) -> Vec<(VolumeId, JournalCopy)> {
+        let essence = copies.iter().map(|(&volume, copy)| {
+            let released = self.released(volume);
+            let first = copy.records.partition_point(|r| r.position.index <= released);
+            let (records, charter) = (copy.records[first..].to_vec(), copy.charter.clone());
+            (volume, JournalCopy { records, charter, ..*copy })
+        });
+        essence.filter(|(_, copy)| *copy != JournalCopy::default()).collect()
+    }
+
+    fn check(&self, disk: SimMedium, seed: u64) -> Result<(), String> {
+        let (_, recovery) = Log::open(disk, seed).map_err(|error| error.to_string())?;
+        // A label that was torn while an empty journal was being made loses nothing.
+        if let Some(damage) = recovery.damage.filter(|_| !self.latest.is_empty()) {
+            return Err(format!("a crash was taken for damage: {damage}"));
+        }
+        let found = self.essence(&recovery.copies);
+        let mut state = self.flushed.clone();
+        for (_, volume, entry) in &self.unflushed {
+            if self.essence(&state) == found {
+                return Ok(());
+            }
+            apply(&mut state, *volume, entry);
+        }
+        (self.essence(&state) == found).then_some(()).ok_or("not a prefix with all flushed".into())
+    }
+
+    /// Volume 0 is stuck: it is seldom written and hardly ever released.
+    fn step(&mut self, log: &mut impl Journal, rng: &mut SmallRng) {
+        let volume = VolumeId(if rng.random_bool(0.05) { 0 } else { rng.random_range(1..4) });
+        let copy = self.latest.get(&volume).cloned().unwrap_or_default();
+        let released = self.released(volume).0;
+        let last = copy.records.last().map_or(0, |r| r.position.index.0).max(released);
+        let entry = match rng.random_range(0..100) {
+            0..4 => JournalEntry::Truncate(Index(rng.random_range(released..=last))),
+            4..8 => {
+                JournalEntry::Seal(Epoch(copy.sealed.0 + rng.random_range(0..3)).min(Epoch(99)))
+            }
+            18..21 => {
+                let path = "/".repeat(rng.random_range(0..300));
+                let placement = Placement { volume, path, ..Placement::default() };
+                let roster = Roster::from(&placement);
+                let (breaches, integrity) = Default::default();
+                JournalEntry::Charter(Charter { placement, roster, breaches, integrity }.into())
+            }
+            8..18 if volume.0 > 0 || rng.random_bool(0.1) => {
+                // Beyond the last record, it stands for an import.
+                let index = Index(rng.random_range(released..=last + 2));
+                self.released.insert(volume, index);
+                return log.release(volume, index);
+            }
+            _ => {
+                let lens = [0, 1, 100, 3969, 4032, 4033, 5000, 9000, 30_000];
+                let len = lens[(last * 7 + u64::from(volume.0)) as usize % lens.len()];
+                JournalEntry::Record(record(copy.sealed.0, last + 1, len))
+            }
+        };
+        let room = log.room();
+        match (log.append(volume, &entry), &entry) {
+            (Ok(mark), _) => {
+                apply(&mut self.latest, volume, &entry);
+                self.unflushed.push_back((mark, volume, entry));
+            }
+            (Err(_), JournalEntry::Record(record)) => {
+                assert!(room == 0 || record.body.len() > room, "there was said to be room");
+            }
+            (Err(_), _) => {}
+        }
+    }
+}
+
+/// Runs generations of a daemon on one disk. Each ends in a kill or a loss of power.
+fn run(seed: u64, skip: Skip) -> Result<(), String> {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let images = Rc::new(RefCell::new(Vec::new()));
+    let crash_at_each = |model: &Model, rng: &mut SmallRng| {
+        let check = |image: SimMedium| model.check(image.crashed(rng.random()), rng.random());
+        images.take().into_iter().try_for_each(check)
+    };
+    let (mut disk, mut model) = (SimMedium::new(SIZE), Model::default());
+    for _ in 0..12 {
+        model.check(disk.clone(), rng.random())?;
+        let watched = Watched { disk, images: images.clone(), skip };
+        let (mut log, recovery) = Log::open(watched, rng.random()).unwrap();
+        crash_at_each(&model, &mut rng)?;
+        // From now on, what was recovered is as good as flushed, and what was not is gone for good.
+        model.unflushed.clear();
+        (model.flushed, model.latest) = (recovery.copies.clone(), recovery.copies);
+        model.check(log.medium().disk.crashed(rng.random()), rng.random())?;
+        for (&volume, &index) in &model.released {
+            log.release(volume, index);
+        }
+
+        let mut under_way = VecDeque::<Flush>::new();
+        for _ in 0..[3, 20, 400][rng.random_range(0..3)] {
+            match rng.random_range(0..10) {
+                0 | 1 => under_way.extend(log.begin_flush()),
+                2 | 3 if !under_way.is_empty() => {
+                    let flush = under_way.pop_front().unwrap();
+                    log.complete(&flush).unwrap();
+                    crash_at_each(&model, &mut rng)?;
+                    model.confirm(flush.mark);
+                }
+                _ => model.step(&mut log, &mut rng),
+            }
+        }
+        let left = &log.medium().disk;
+        disk = if rng.random_bool(0.3) { left.clone() } else { left.crashed(rng.random()) };
+    }
+    Ok(())
+}
+
+#[test]
+fn a_crash_at_any_flush_point_leaves_a_prefix_with_all_that_was_flushed() {
+    for seed in 0..100 {
+        run(seed, |_| false).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+}
+
+#[test]
+fn removing_any_kind_of_flush_is_caught() {
+    let kinds: [(&str, Skip); 4] = [
+        ("entries", |pages| pages.start >= RING_START),
+        ("anchors", |pages| (PAGE..RING_START).contains(&pages.start)),
+        ("the label", |pages| *pages == (0..PAGE)),
+        ("what a killed daemon left", |pages| *pages == (0..SIZE)),
+    ];
+    for (kind, skip) in kinds {
+        assert!((0..100).any(|seed| run(seed, skip).is_err()), "not flushing {kind} went unseen");
+    }
+}
+
+fn open_or_salvage(disk: SimMedium, seed: u64) -> (Log<SimMedium>, Recovery) {
+    match Log::open(disk, seed) {
+        Err(OpenError::Damaged(recovery)) => {
+            (Log::create(SimMedium::new(SIZE), seed, &recovery).unwrap(), recovery)
+        }
+        opened => opened.unwrap(),
+    }
+}
+
+fn open(disk: SimMedium, seed: u64) -> (Log<SimMedium>, Vec<u64>, Option<Damaged>) {
+    let (log, recovery) = open_or_salvage(disk, seed);
+    let records = recovery.copies.get(&VolumeId::ROOT).into_iter().flat_map(|copy| &copy.records);
+    (log, records.map(|record| record.position.index.0).collect(), recovery.damage)
+}
+
+fn append(log: &mut Log<SimMedium>, volume: u32, index: u64, len: usize) -> bool {
+    log.append(VolumeId(volume), &JournalEntry::Record(record(1, index, len))).is_ok()
+}
+
+fn settle(log: &mut Log<SimMedium>) {
+    for _ in 0..1000 {
+        let Some(flush) = log.begin_flush() else { return };
+        log.complete(&flush).unwrap();
+    }
+    panic!("the journal never comes to rest");
+}
+
+#[test]
+fn filling_a_gap_with_the_same_record_does_not_revive_what_lay_beyond() {
+    let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+    assert!(append(&mut log, 0, 1, 4032) && append(&mut log, 0, 2, 4032));
+    let mut disk = log.medium().clone();
+    disk.damage(RING_START + 100);
+    let (mut log, found, damage) = open(disk, 1);
+    assert_eq!((found, damage), (vec![], None));
+    assert!(append(&mut log, 0, 1, 4032));
+    settle(&mut log);
+    assert_eq!(open(log.medium().crashed(1), 1).1, [1]);
+}
+
+#[test]
+fn a_torn_entry_stays_dead_when_later_bytes_happen_to_complete_it() {
+    let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+    assert!(append(&mut log, 0, 1, 64) && append(&mut log, 0, 2, 3905));
+    let mut disk = log.medium().clone();
+    disk.damage(RING_START + PAGE);
+    let (log, found, _) = open(disk, 2);
+    assert_eq!(found, [1]);
+    let mut disk = log.medium().clone();
+    disk.damage(RING_START + PAGE);
+    assert_eq!(open(disk, 3).1, [1]);
+}
+
+#[test]
+fn space_is_not_reused_before_the_anchor_that_frees_it_is_flushed() {
+    // In a smaller journal the reserve alone would keep records off the old tail.
+    let (mut log, ..) = open(SimMedium::new(8 * SIZE), 1);
+    let last = (1..1000).take_while(|&index| append(&mut log, 0, index, 9000)).last().unwrap();
+    settle(&mut log);
+    log.release(VolumeId::ROOT, Index(last - 1));
+    log.append(VolumeId::ROOT, &JournalEntry::Seal(Epoch(1))).unwrap();
+    let first = log.begin_flush().unwrap();
+    log.append(VolumeId::ROOT, &JournalEntry::Seal(Epoch(2))).unwrap();
+    let second = log.begin_flush().unwrap();
+    log.complete(&first).unwrap();
+    let _with_the_anchor = log.begin_flush().unwrap();
+    log.complete(&second).unwrap();
+    for index in 1..1000 {
+        append(&mut log, 1, index, 9000);
+    }
+    assert!((0..20).all(|seed| open(log.medium().crashed(seed), 2).1.contains(&last)));
+}
+
+#[test]
+fn a_stuck_volume_costs_only_its_own_bytes() {
+    for stuck in [1, 20, 50] {
+        let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+        log.append(VolumeId::ROOT, &JournalEntry::Seal(Epoch(7))).unwrap();
+        assert!((1..=stuck).all(|index| append(&mut log, 0, index, 4000)));
+        for index in 1..2000 {
+            assert!(append(&mut log, 1, index, 4000), "full at {index}, with {stuck} stuck");
+            log.release(VolumeId(1), Index(index));
+            settle(&mut log);
+        }
+        let (_, recovery) = Log::open(log.medium().crashed(1), 2).unwrap();
+        let records = (1..=stuck).map(|index| record(1, index, 4000)).collect();
+        assert_eq!(
+            recovery.copies[&VolumeId::ROOT],
+            JournalCopy { sealed: Epoch(7), charter: None, records }
+        );
+    }
+}
+
+#[test]
+fn a_full_journal_still_seals_and_empties_once_released() {
+    let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+    let last = (1..1000).take_while(|&index| append(&mut log, 0, index, 1000)).last().unwrap();
+    settle(&mut log);
+    assert!(log.fill() > 0.99 && log.room() < 1000);
+    for epoch in 1..1000 {
+        log.append(VolumeId::ROOT, &JournalEntry::Seal(Epoch(epoch))).unwrap();
+        settle(&mut log);
+    }
+    log.release(VolumeId::ROOT, Index(last));
+    settle(&mut log);
+    assert!(log.fill() < 0.15);
+}
+
+#[test]
+fn damage_to_a_confirmed_entry_costs_only_that_entry_and_is_reported_once() {
+    let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+    for index in 1..=5 {
+        assert!(append(&mut log, 0, index, 4032));
+        settle(&mut log);
+    }
+    let mut disk = log.medium().clone();
+    disk.damage(RING_START + 2 * PAGE + 500);
+    let (log, found, damage) = open(disk, 2);
+    assert_eq!((found, damage), (vec![1, 2, 4, 5], Some(Damaged::Entries(1))));
+    let (log, found, damage) = open(log.medium().clone(), 3);
+    assert_eq!((found, damage), (vec![1, 2, 4, 5], None));
+
+    let mut disk = log.medium().clone();
+    disk.damage(PAGE + 9);
+    assert_eq!(open(disk.clone(), 4).1, [1, 2, 4, 5], "one anchor is enough");
+    disk.damage(2 * PAGE + 9);
+    let (_, found, damage) = open(disk, 5);
+    assert_eq!((found, damage), (vec![], Some(Damaged::Whole)));
+}
+
+#[test]
+fn a_copy_keeps_knowing_what_damage_may_have_cost_it() {
+    let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+    for volume in [0, 1].map(VolumeId) {
+        let placement = Placement { volume, ..Placement::default() };
+        let integrity = Integrity { is_complete: true, ..Integrity::default() };
+        let (roster, breaches) = (Roster::from(&placement), Vec::new());
+        let charter = Charter { placement, roster, breaches, integrity };
+        log.append(volume, &JournalEntry::Charter(charter.into())).unwrap();
+    }
+    for (volume, index) in [(1, 1), (1, 2), (0, 1), (0, 2)] {
+        settle(&mut log);
+        assert!(append(&mut log, volume, index, 4032));
+    }
+    settle(&mut log);
+    // Volume 1's last record is damaged in its body, and then in its header.
+    for (offset, is_end_known) in [(500, true), (60, false)] {
+        let mut disk = log.medium().clone();
+        disk.damage(RING_START + 2 * PAGE + offset);
+        let (log, _) = open_or_salvage(disk, 2);
+        let copies = Log::open(log.medium().crashed(1), 3).unwrap().1.copies;
+        let [other, damaged] = [0, 1].map(|volume| &copies[&VolumeId(volume)]);
+        assert_eq!((other.records.len(), damaged.records.len()), (2, 1));
+        assert!(other.charter.as_ref().unwrap().integrity.is_complete);
+        let integrity = damaged.charter.as_ref().unwrap().integrity;
+        let known_end = integrity.damaged_through.filter(|_| integrity.is_complete);
+        assert_eq!(known_end, is_end_known.then_some(record(1, 2, 0).position));
+    }
+}
+
+#[test]
+fn an_unknown_version_is_refused() {
+    let mut disk = open(SimMedium::new(SIZE), 1).0.medium().clone();
+    disk.write(16, &[9]);
+    assert_eq!(open(disk.clone(), 2).2, Some(Damaged::Whole), "one byte alone is damage");
+    disk.write(36, &[!9]);
+    assert!(matches!(Log::open(disk, 2), Err(OpenError::UnknownVersion(9))));
+}
+
+#[test]
+fn the_format_does_not_change_without_its_version() {
+    let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+    let Record { position, .. } = record(2, 3, 0);
+    let entry = JournalEntry::Record(Record { position, body: "mail".into() });
+    for entry in [entry, JournalEntry::Seal(Epoch(4)), JournalEntry::Truncate(Index(5))] {
+        log.append(VolumeId(6), &entry).unwrap();
+    }
+    let mut bytes = vec![0; 4 * PAGE as usize];
+    log.medium().read(0, &mut bytes);
+    assert_eq!(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &bytes), 3_029_793_018);
+}

@@ -1,0 +1,324 @@
+//! Does the spells of a round to a cluster, each on a thread of its own, and notes them on a tape.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use emberfs_harness::{Cluster, Direction, SavedDisk};
+use emberfs_history::{Fault, FaultKind};
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::bit_rot;
+use crate::client::Role;
+use crate::clock::Clock;
+use crate::crew::Machine;
+use crate::schedule::{Kind, Round, Spell};
+use crate::tape::{Line, Tape};
+
+/// Flushes are slowed by this much before power is lost, so that there is something to lose.
+const DYING_DISK: Duration = Duration::from_millis(40);
+
+/// Longer than a lease.
+const HUNG_DISK: Duration = Duration::from_secs(6);
+
+/// What each flush of a crawling disk takes, and how many MiB it digests in a second.
+const CRAWLING_FLUSH: Duration = Duration::from_millis(450);
+const CRAWLING_DIGESTION: u64 = 1;
+
+pub struct Injector<'a> {
+    cluster: &'a Cluster,
+    machines: &'a [Machine],
+    /// A path in each volume, from the top of a mount.
+    volumes: &'a [PathBuf],
+    clock: Clock,
+    tape: Tape,
+    /// An earlier state of each node's disk. Its lock also keeps the commands that do and undo
+    /// faults apart: one that asks a daemon something must not have it frozen meanwhile.
+    old_disks: Mutex<BTreeMap<u32, SavedDisk>>,
+}
+
+impl<'a> Injector<'a> {
+    pub fn new(
+        cluster: &'a Cluster,
+        machines: &'a [Machine],
+        volumes: &'a [PathBuf],
+        clock: Clock,
+        tape: Tape,
+    ) -> Self {
+        Self { cluster, machines, volumes, clock, tape, old_disks: Mutex::default() }
+    }
+
+    /// Returns once every spell is undone, which is before the cluster has recovered.
+    pub fn play(&self, round: &Round) -> Result<()> {
+        let mut rng = SmallRng::seed_from_u64(round[0].seed);
+        let mut running: Vec<u32> = self.cluster.nodes().collect();
+        running.shuffle(&mut rng);
+        // A primary has the most to get wrong, so it is usually the first to be struck.
+        let path = self.path(running[0], rng.random_range(0..self.volumes.len()));
+        let primary = self.cluster.locate(&path)?.primary.0;
+        if rng.random_bool(0.7) {
+            running.sort_by_key(|&node| node == primary);
+        }
+        let mut last = running[running.len() - 1];
+        thread::scope(|scope| {
+            let spells = round.iter().enumerate().map(|(number, &spell)| {
+                if spell.kind.stops(usize::MAX) > 0 {
+                    last = running.pop().expect("a round stops no daemon twice");
+                } else if number > 0 && rng.random() {
+                    last = rng.random_range(self.cluster.nodes());
+                }
+                scope.spawn(move || {
+                    thread::sleep(spell.after);
+                    let (Spell { kind, lasts, .. }, now) = (spell, self.clock.now() as f64 / 1e9);
+                    eprintln!("{now:.3} {kind} for {lasts:.1?}, at node {last}");
+                    self.cast(spell, last).with_context(|| format!("in {kind} of node {last}"))
+                })
+            });
+            let spells: Vec<_> = spells.collect();
+            spells.into_iter().try_for_each(|spell| spell.join().expect("it does not panic"))
+        })
+    }
+
+    /// Runs `act`, and notes that the nodes ailed for all that time.
+    pub fn during(
+        &self,
+        nodes: &[u32],
+        kind: FaultKind,
+        act: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let start = self.clock.now();
+        let outcome = act();
+        let end = self.clock.now();
+        for &node in nodes {
+            self.tape.note(&Line::Fault(Fault { node, kind, start, end }))?;
+        }
+        outcome
+    }
+
+    pub fn path(&self, node: u32, volume: usize) -> PathBuf {
+        self.cluster.mount(node).join(&self.volumes[volume])
+    }
+
+    fn cast(&self, Spell { kind, lasts, seed, .. }: Spell, node: u32) -> Result<()> {
+        let cluster = self.cluster;
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let all: Vec<u32> = cluster.nodes().collect();
+        let other = (node + rng.random_range(0..all.len() as u32 - 1)) % all.len() as u32 + 1;
+        let ail = |nodes: &[u32], kind, begin: &dyn Fn() -> Result<()>| {
+            self.during(nodes, kind, || {
+                self.alone(begin)?;
+                thread::sleep(lasts);
+                self.alone(|| cluster.heal(node))
+            })
+        };
+        let cut = |direction| ail(&[node], FaultKind::Cut, &|| cluster.cut(node, None, direction));
+        let slow = |delay| ail(&[node], FaultKind::Disk, &|| cluster.slow_disk(node, delay));
+        match kind {
+            Kind::Freeze => self.during(&[node], FaultKind::Stopped, || {
+                self.alone(|| cluster.pause(node))?;
+                thread::sleep(lasts);
+                self.alone(|| cluster.resume(node))
+            }),
+            Kind::Kill => self.restart(&[node], lasts, || Ok(())),
+            Kind::EmptyDisk => self.restart(&[node], lasts, || cluster.wipe_disk(node)),
+            Kind::OldDisk => self.turn_back(node, lasts, rng.random()),
+            Kind::PowerLoss => self.cut_power(&[node], None, lasts, seed),
+            Kind::Blackout => self.cut_power(&all, None, lasts, seed),
+            Kind::BlackoutEmptyDisk => self.cut_power(&all, Some(node), lasts, seed),
+            Kind::Cut => cut(Direction::Both),
+            Kind::Deaf => cut(Direction::In),
+            Kind::Mute => cut(Direction::Out),
+            Kind::CutLink => {
+                let ways = [Direction::Both, Direction::In, Direction::Out];
+                let direction = ways[rng.random_range(0..ways.len())];
+                ail(&[node, other], FaultKind::Cut, &|| cluster.cut(node, Some(other), direction))
+            }
+            Kind::SlowDisk => slow(Duration::from_millis(rng.random_range(10..100))),
+            Kind::HungDisk => slow(HUNG_DISK),
+            Kind::LaggingDigestion => {
+                let source = if rng.random() { node } else { other };
+                let mut ballast = self.machines[source as usize - 1].start(Role::Ballast)?;
+                ail(&[node], FaultKind::Disk, &|| cluster.slow_digestion(node, 2))?;
+                ballast.join().map(drop)
+            }
+            Kind::FullDisk | Kind::CrawlingDisk => {
+                let mut ballast = self.machines[other as usize - 1].start(Role::Ballast)?;
+                let sicken = || self.sicken(node, kind == Kind::FullDisk, lasts);
+                self.during(&[node], FaultKind::OnlySickDisk, sicken)?;
+                ballast.join().map(drop)
+            }
+            Kind::SickDisks => thread::scope(|scope| {
+                let count = rng.random_range(1..=all.len());
+                let nodes: Vec<u32> = all.choose_multiple(&mut rng, count).copied().collect();
+                let sicken = |node| {
+                    let is_full = rng.random();
+                    scope.spawn(move || self.sicken(node, is_full, lasts))
+                };
+                let faults: Vec<_> = nodes.into_iter().map(sicken).collect();
+                faults.into_iter().try_for_each(|fault| fault.join().expect("it does not panic"))
+            }),
+            Kind::DamagedSegments => self.damage_segments([node, other], lasts, &mut rng),
+            Kind::DamagedIndexes => self.restart(&all, lasts, || {
+                all.iter().try_for_each(|&it| {
+                    let (store, is_spared) = (self.store_dir(it), it != node && it != other);
+                    Ok(bit_rot::damage_index(&store, is_spared, &mut rng)?)
+                })
+            }),
+            Kind::DamagedJournals => self.restart(&all, lasts, || {
+                let dirs: Vec<_> =
+                    all.iter().map(|&it| cluster.node_dir(it).join("data/log")).collect();
+                eprintln!(
+                    "{} records are damaged",
+                    emberfs_journal::damage_records(&dirs, 3, seed)?
+                );
+                Ok(())
+            }),
+            Kind::MissingDisks => self.hide_disks(rng.random::<bool>().then_some(other), lasts),
+            Kind::Moves => {
+                // Other spells may refuse a move, and that breaks no promise.
+                let start = Instant::now();
+                while self.move_any(node, &mut rng).is_ok() && start.elapsed() < lasts {
+                    thread::sleep(Duration::from_millis(rng.random_range(0..400)));
+                }
+                Ok(())
+            }
+        }
+    }
+
+    fn store_dir(&self, node: u32) -> PathBuf {
+        self.cluster.node_dir(node).join("data/store")
+    }
+
+    /// Damages every node's segments. Only on the `victims` does the damage outlast the fault.
+    fn damage_segments(
+        &self,
+        victims: [u32; 2],
+        lasts: Duration,
+        rng: &mut SmallRng,
+    ) -> Result<()> {
+        let all: Vec<u32> = self.cluster.nodes().collect();
+        self.during(&all, FaultKind::Disk, || {
+            let mut passing = Vec::new();
+            for &node in &all {
+                let flips = bit_rot::damage_segments(&self.store_dir(node), rng)?;
+                passing.extend(flips.into_iter().filter(|_| !victims.contains(&node)));
+            }
+            thread::sleep(lasts);
+            Ok(passing.iter().try_for_each(bit_rot::Flips::toggle)?)
+        })
+    }
+
+    /// Restarts every node, and all but the one that is `spared` without its disk, for a while.
+    fn hide_disks(&self, spared: Option<u32>, lasts: Duration) -> Result<()> {
+        let (cluster, all) = (self.cluster, self.cluster.nodes().collect::<Vec<_>>());
+        self.during(&all, FaultKind::Disk, || {
+            let mut disks = Vec::new();
+            self.restart(&all, Duration::ZERO, || {
+                cluster.nodes().filter(|&node| Some(node) != spared).try_for_each(|node| {
+                    disks.push((node, cluster.save_disk(node)?));
+                    cluster.wipe_disk(node)
+                })
+            })?;
+            thread::sleep(lasts);
+            self.restart(&all, Duration::ZERO, || {
+                disks.iter().try_for_each(|(node, disk)| cluster.restore_disk(*node, disk))
+            })
+        })
+    }
+
+    /// Makes a node's disk full, or else very slow, for a while.
+    fn sicken(&self, node: u32, is_full: bool, lasts: Duration) -> Result<()> {
+        let cluster = self.cluster;
+        self.during(&[node], if is_full { FaultKind::FullDisk } else { FaultKind::Disk }, || {
+            if is_full {
+                self.alone(|| cluster.fill_disk(node))?;
+            } else {
+                self.alone(|| cluster.slow_disk(node, CRAWLING_FLUSH))?;
+                self.alone(|| cluster.slow_digestion(node, CRAWLING_DIGESTION))?;
+            }
+            thread::sleep(lasts);
+            self.alone(|| cluster.heal(node))
+        })
+    }
+
+    /// Hands some volume to one of its replicas.
+    pub fn move_any(&self, asked: u32, rng: &mut SmallRng) -> Result<()> {
+        let path = self.path(asked, rng.random_range(0..self.volumes.len()));
+        let replicas = self.cluster.locate(&path)?.replicas;
+        self.cluster.move_volume(&path, replicas.choose(rng).context("it has no replica")?.0)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<u32, SavedDisk>> {
+        self.old_disks.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn alone(&self, act: impl FnOnce() -> Result<()>) -> Result<()> {
+        let _turn = self.lock();
+        act()
+    }
+
+    /// Kills daemons in the same instant, tampers with their disks, and later starts them.
+    fn restart(
+        &self,
+        nodes: &[u32],
+        after: Duration,
+        tamper: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        self.during(nodes, FaultKind::Stopped, || {
+            self.alone(|| self.cluster.kill_together(nodes))?;
+            tamper()?;
+            thread::sleep(after);
+            self.alone(|| nodes.iter().try_for_each(|&node| self.cluster.start(node)))
+        })
+    }
+
+    fn cut_power(
+        &self,
+        nodes: &[u32],
+        wiped: Option<u32>,
+        lasts: Duration,
+        seed: u64,
+    ) -> Result<()> {
+        let cluster = self.cluster;
+        self.during(nodes, FaultKind::Disk, || {
+            self.alone(|| nodes.iter().try_for_each(|&node| cluster.slow_disk(node, DYING_DISK)))?;
+            thread::sleep(5 * DYING_DISK);
+            self.restart(nodes, lasts, || {
+                for &node in nodes {
+                    let journal = cluster.node_dir(node).join("data/log");
+                    emberfs_journal::lose_unflushed(&journal, seed ^ u64::from(node))?;
+                    self.alone(|| cluster.slow_disk(node, Duration::ZERO))?;
+                }
+                wiped.map_or(Ok(()), |node| cluster.wipe_disk(node))
+            })
+        })
+    }
+
+    /// Restarts a node with its disk of a moment ago, or with the one from its last such restart.
+    fn turn_back(&self, node: u32, lasts: Duration, is_recent: bool) -> Result<()> {
+        let kept = self.lock().remove(&node).filter(|_| !is_recent);
+        let old = match kept {
+            Some(old) => old,
+            None => self.save_disk(node)?,
+        };
+        thread::sleep(Duration::from_millis(700));
+        self.restart(&[node], lasts, || self.cluster.restore_disk(node, &old))?;
+        self.lock().insert(node, old);
+        Ok(())
+    }
+
+    fn save_disk(&self, node: u32) -> Result<SavedDisk> {
+        let mut saved = None;
+        self.during(&[node], FaultKind::Stopped, || {
+            self.alone(|| self.cluster.pause(node))?;
+            saved = Some(self.cluster.save_disk(node));
+            self.alone(|| self.cluster.resume(node))
+        })?;
+        saved.expect("it was just tried")
+    }
+}

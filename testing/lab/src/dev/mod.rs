@@ -1,0 +1,240 @@
+//! `emberfs dev`: a whole cluster on one machine, and faults for anyone to try on it.
+//!
+//! The nodes are those of a real server: the same processes, sockets, TLS and files. The commands
+//! that act on a running cluster find it through its directory alone: see [`Layout`].
+
+mod cluster;
+mod faults;
+mod layout;
+mod prepare;
+mod process;
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand, ValueEnum};
+use emberfs_daemon::admin::{self, Request};
+use emberfs_harness::wait_for;
+use emberfs_types::NodeId;
+use rustix::process::Signal;
+
+use self::faults::Faults;
+use self::layout::Layout;
+use self::process::Process;
+use emberfs::Tuning;
+use emberfs::blueprint::Blueprint;
+use emberfs::{list, node_id};
+
+#[derive(Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
+    /// Holds the cluster. Node K is mounted at DIR/mnt/K. Run again, it has the same data
+    #[arg(long, required = true)]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    options: Options,
+}
+
+/// What a cluster remembers of these is used when they are not given again.
+#[derive(Args)]
+struct Options {
+    /// How many nodes to run [default: 3]
+    #[arg(long, value_name = "N")]
+    nodes: Option<u32>,
+    /// Deals the nodes out to this many racks [default: each has its own]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    racks: Option<u32>,
+    /// Keeps node K's journal in DIR2/K. On tmpfs this stands in for persistent memory
+    #[arg(long, value_name = "DIR2")]
+    log_dir: Option<PathBuf>,
+    /// Keeps the map in the etcd with these client URLs, instead of in DIR
+    #[arg(long, value_name = "URLS", value_delimiter = ',')]
+    etcd: Vec<String>,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Starts a node that was killed
+    Start(Target),
+    /// Kills a node's daemon. It stays down until it is started
+    Kill(Target),
+    /// Freezes a node's daemon
+    Pause(Target),
+    /// Lets a frozen daemon go on
+    Resume(Target),
+    /// Silently drops a node's traffic until it is healed, even across its restarts
+    Cut {
+        #[command(flatten)]
+        target: Target,
+        /// Drops only what comes in to the node, or only what goes out
+        #[arg(long, value_name = "WAY")]
+        one_way: Option<Way>,
+        /// Cuts it off from these nodes alone
+        #[arg(long, alias = "from", value_name = "NODES", value_delimiter = ',', value_parser = node_id)]
+        peer: Vec<NodeId>,
+    },
+    /// Slows a node's disk until it is healed
+    Slow {
+        #[command(flatten)]
+        target: Target,
+        /// Adds this many milliseconds to each flush of the journal
+        #[arg(long, value_name = "MS", required_unless_present = "digest_mb")]
+        flush_ms: Option<u64>,
+        /// Holds digestion to this many MiB a second
+        #[arg(long, value_name = "MB")]
+        digest_mb: Option<u32>,
+    },
+    /// Makes a node behave as if its disk were full, until it is healed
+    Fill(Target),
+    /// Ends a node's cuts, and the faults of its disk
+    Heal(Target),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum Way {
+    In,
+    Out,
+}
+
+#[derive(Args)]
+struct Target {
+    /// The node
+    #[arg(value_name = "K", value_parser = node_id)]
+    node: NodeId,
+    /// The directory of the running cluster
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    match arguments.command {
+        None => cluster::run(&arguments.dir.expect("it is required"), &arguments.options),
+        Some(Command::Start(target)) => target.find()?.start(),
+        Some(Command::Kill(target)) => target.find()?.kill(),
+        Some(Command::Pause(target)) => target.find()?.daemon()?.freeze(),
+        Some(Command::Resume(target)) => target.find()?.daemon()?.signal(Signal::CONT),
+        Some(Command::Cut { target, one_way, peer }) => target.find()?.cut(peer, one_way),
+        Some(Command::Slow { target, flush_ms, digest_mb }) => {
+            let bytes_per_second = digest_mb.map(|mb| u64::from(mb) << 20);
+            target.find()?.change_faults(|faults| {
+                faults.slow(target.node, flush_ms.map(Duration::from_millis), bytes_per_second);
+            })
+        }
+        Some(Command::Fill(target)) => {
+            target.find()?.change_faults(|faults| faults.fill(target.node))
+        }
+        Some(Command::Heal(target)) => {
+            target.find()?.change_faults(|faults| faults.heal(target.node))
+        }
+    }
+}
+
+impl Target {
+    fn find(&self) -> Result<Node> {
+        let dir = self.dir.display();
+        ensure!(
+            Blueprint::exists(&self.dir),
+            "{dir} holds no cluster; give the --dir with which `emberfs dev` runs"
+        );
+        let layout = Layout::new(&self.dir)?;
+        ensure!(
+            layout.is_running()?,
+            "the cluster is not running; start it: emberfs dev --dir {dir}"
+        );
+        let all = Blueprint::load(&self.dir)?.nodes.into_keys().collect();
+        let node = Node { id: self.node, all, layout };
+        node.check(self.node)?;
+        Ok(node)
+    }
+}
+
+/// A node of a cluster that runs.
+struct Node {
+    id: NodeId,
+    all: Vec<NodeId>,
+    layout: Layout,
+}
+
+impl Node {
+    fn check(&self, node: NodeId) -> Result<()> {
+        ensure!(
+            self.all.contains(&node),
+            "there is no node {node}; the nodes are {}",
+            list(&self.all)
+        );
+        Ok(())
+    }
+
+    fn daemon(&self) -> Result<Process> {
+        Process::daemon(&self.layout, self.id).with_context(|| {
+            let (node, dir) = (self.id, self.layout.dir().display());
+            format!("node {node} is down; start it: emberfs dev start {node} --dir {dir}")
+        })
+    }
+
+    fn kill(&self) -> Result<()> {
+        self.daemon().map_or(Ok(()), |daemon| daemon.kill())
+    }
+
+    fn start(&self) -> Result<()> {
+        let config = self.layout.load_config(self.id)?;
+        let runtime_dir = config.runtime_dir();
+        let log = || self.layout.log_tail(self.id);
+        match admin::ask_at(&runtime_dir, &Request::Start) {
+            Ok(_) => {}
+            // The supervisor was killed too.
+            Err(admin::Error::Unreachable(_)) => {
+                let request = self.layout.start_request(self.id);
+                fs::write(&request, "")?;
+                wait_for("`emberfs dev` to start the node", || (!request.exists()).then_some(()))?;
+                wait_for("the daemon to start", || self.daemon().ok()).with_context(log)?;
+            }
+            Err(error) => return Err(error).with_context(log),
+        }
+        // A daemon that refuses its data says so within moments, and ends.
+        let outcome = || match self.daemon() {
+            Ok(daemon) if daemon.is_frozen() => Some(true),
+            Ok(_) => admin::ask_at(&runtime_dir, &Request::Status).ok().map(|_| true),
+            Err(_) if config.awaits_index_rebuild() => None,
+            Err(_) => Some(false),
+        };
+        ensure!(
+            wait_for("the daemon to answer", outcome)?,
+            "node {} ended at once:\n{}",
+            self.id,
+            log()
+        );
+        Ok(())
+    }
+
+    fn cut(&self, mut peers: Vec<NodeId>, one_way: Option<Way>) -> Result<()> {
+        peers.iter().try_for_each(|&peer| self.check(peer))?;
+        ensure!(
+            !peers.contains(&self.id),
+            "a node cannot be cut off from itself; name another --peer"
+        );
+        if peers.is_empty() {
+            peers.extend(self.all.iter().filter(|&&peer| peer != self.id));
+        }
+        self.change_faults(|faults| {
+            for peer in peers {
+                if one_way != Some(Way::In) {
+                    faults.cut(self.id, peer);
+                }
+                if one_way != Some(Way::Out) {
+                    faults.cut(peer, self.id);
+                }
+            }
+        })
+    }
+
+    fn change_faults(&self, change: impl FnOnce(&mut Faults)) -> Result<()> {
+        Faults::change(&self.layout, &self.all, change)
+    }
+}

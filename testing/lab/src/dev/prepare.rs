@@ -1,0 +1,128 @@
+//! Writes the files from which a development cluster's nodes start.
+//!
+//! Each run chooses new ports and issues new certificates. The rest of a node's `config.toml` is
+//! kept, with any edits. Paths within the cluster's directory are relative, so it can be moved.
+
+use std::path;
+
+use anyhow::{Result, ensure};
+use emberfs_daemon::Config;
+use emberfs_harness::Port;
+use emberfs_map::Location;
+use emberfs_placement::COPIES;
+use emberfs_types::{Member, MemberState, NodeId};
+
+use super::{Layout, Options};
+use emberfs::blueprint::{self, Blueprint};
+use emberfs::files;
+
+/// More would not fit one machine.
+const NODES_MAX: u32 = 1000;
+
+/// Each node's configuration, and the port that is kept for it even while it is down.
+pub fn nodes(layout: &Layout, options: &Options) -> Result<Vec<(Config, Port)>> {
+    let dir = layout.dir();
+    let is_new = !Blueprint::exists(dir);
+    let mut blueprint = if is_new { new_blueprint(options) } else { Blueprint::load(dir)? };
+
+    let had = blueprint.nodes.len() as u32;
+    let count = options.nodes.unwrap_or(had.max(COPIES as u32));
+    ensure!(
+        (COPIES as u32..=NODES_MAX).contains(&count),
+        "--nodes must be from {COPIES} to {NODES_MAX}, because each file has {COPIES} copies"
+    );
+    ensure!(
+        count >= had,
+        "this cluster has {had} nodes, which may all hold copies; leave out --nodes"
+    );
+    let ports = (0..count).map(|_| Port::reserve()).collect::<Result<Vec<_>, _>>()?;
+    let ids = (1..).map(NodeId);
+    blueprint.nodes =
+        ids.clone().zip(ports.iter().map(|port| port.address().to_string())).collect();
+
+    match &mut blueprint.map {
+        _ if options.etcd.is_empty() => {}
+        Location::Etcd(settings) => settings.endpoints.clone_from(&options.etcd),
+        Location::Embedded(_) => anyhow::bail!(
+            "this cluster's map is in its directory; leave out --etcd, or choose another --dir"
+        ),
+    }
+    let map = seen_from(&blueprint.map, dir).open()?;
+    let rack = |node: NodeId| Some(format!("r{}", (node.0 - 1) % options.racks? + 1));
+    if is_new {
+        let racks = blueprint.nodes.keys().filter_map(|&node| Some((node, rack(node)?)));
+        blueprint.found(dir, &*map, &racks.collect())?;
+    } else {
+        blueprint.save(dir)?;
+        let members = map.members()?;
+        for (&node, address) in &blueprint.nodes {
+            let known = members.iter().find(|member| member.node == node);
+            let rack = rack(node).or_else(|| known?.rack.clone());
+            let state = known.map_or(MemberState::Active, |known| known.state);
+            let member = Member { node, address: address.clone(), rack, state, edition: 0 };
+            map.set_member(&member.replacing(known))?;
+        }
+    }
+    let configure = |(node, port)| Ok((configure(layout, &blueprint, options, node, &port)?, port));
+    ids.zip(ports).map(configure).collect()
+}
+
+fn new_blueprint(options: &Options) -> Blueprint {
+    let cluster = format!("dev-{:08x}", rand::random::<u32>());
+    let map = if options.etcd.is_empty() {
+        Location::Embedded("map".into())
+    } else {
+        Location::Etcd(emberfs::etcd_settings(&cluster, options.etcd.clone()))
+    };
+    Blueprint { cluster, map, nodes: [].into() }
+}
+
+/// The map's location, given the way to the cluster's directory.
+fn seen_from(map: &Location, way: impl AsRef<path::Path>) -> Location {
+    match map {
+        Location::Embedded(dir) => Location::Embedded(way.as_ref().join(dir)),
+        Location::Etcd(_) => map.clone(),
+    }
+}
+
+fn configure(
+    layout: &Layout,
+    blueprint: &Blueprint,
+    options: &Options,
+    node: NodeId,
+    port: &Port,
+) -> Result<Config> {
+    let (path, map) = (layout.config(node), seen_from(&blueprint.map, "../.."));
+    let log_dir = options.log_dir.as_ref().map(|dir| path::absolute(dir.join(node.to_string())));
+    let log_dir = log_dir.transpose()?;
+    let mut config = if path.exists() {
+        layout.load_config(node)?;
+        let kept: Config = toml::from_str(&files::read(&path)?)?;
+        ensure!(
+            log_dir.is_none() || log_dir == kept.log_dir,
+            "node {node}'s journal is in {}, and may hold confirmed writes; leave out --log-dir",
+            kept.log_dir.unwrap_or_else(|| layout.node(node).join("data")).display()
+        );
+        Config { listen: port.address(), map, ..kept }
+    } else {
+        let (cluster, mount) = (blueprint.cluster.clone(), format!("../../mnt/{node}").into());
+        // So that Dovecot can be tried on the cluster as it is.
+        let emberfs::DovecotSettings { fail_stop, lock_files } =
+            emberfs::DovecotSettings::example();
+        Config {
+            fail_stop,
+            lock_files,
+            log_dir,
+            pid_file: Some("pid".into()),
+            restart: false,
+            faults: true,
+            ..Config::new(cluster, node, port.address(), mount, "data".into(), map)
+        }
+    };
+    // The same number on another address, so that one reservation keeps both.
+    config.http = ([127, 0, 0, 2], port.address().port()).into();
+    config.peers.clear();
+    options.tuning.apply(&mut config);
+    files::make_dir(&layout.mount(node))?;
+    blueprint::equip(layout.dir(), &config, &layout.node(node))
+}

@@ -1,0 +1,462 @@
+//! The shell around an engine, as the node has it: gather inputs, read the clock, hand them in, turn,
+//! carry out. A daemon can be killed or frozen between deciding and carrying out, or half way through.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use emberfs_engine::{Admission, Admitted, Config, Message, Output, Recovered};
+use emberfs_journal::{Flush, Log, OpenError, SimMedium};
+use emberfs_store::{Memory, Worker};
+use emberfs_types::{
+    Answer, Arrival, Call, CallId, Event as News, Fetch, Incarnation, NodeId, Op, Role, StoreEvent,
+    StoreJob, Timestamp, VolumeId,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::Path;
+use crate::agenda::Time;
+use crate::caching::{Entries, NodeCaching};
+use crate::kernel::{Notices, Request};
+use crate::machine::{Area, Machine, SharedLedger};
+use crate::world::{Event, World};
+
+/// The mean time from an input to the turn that takes it. Whatever comes meanwhile shares the turn.
+const WAKING: Duration = Duration::from_micros(20);
+
+const INPUTS_PER_TURN: usize = 16;
+
+/// The longest time between the pieces of a write. It is drawn out so that mishaps strike there.
+const PIECE: Duration = Duration::from_millis(3);
+
+/// The mean time that a job of the shared area takes.
+const JOB: Duration = Duration::from_millis(2);
+
+/// Now and then a read takes so long that records are digested and retired meanwhile.
+const SLOW_READ: Duration = Duration::from_millis(60);
+
+pub type Engine = emberfs_engine::Engine<Log<SimMedium>, Area, SharedLedger>;
+
+/// One run of one node's daemon.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Life {
+    pub node: NodeId,
+    incarnation: Incarnation,
+}
+
+/// What a daemon is given, other than by its kernel.
+#[derive(Debug)]
+pub enum Input {
+    Message(NodeId, Box<Message>),
+    News(News),
+    Move(VolumeId, NodeId),
+    GiveUp(NodeId),
+}
+
+/// Something that a turn has decided, and that has yet to be done.
+enum Deed {
+    Output(Output),
+    Publish(Notices),
+    Flush,
+    Answer(CallId, Answer, Option<Entries>),
+}
+
+pub struct Daemon {
+    pub life: Life,
+    pub engine: Engine,
+    pub paused_until: Time,
+    worker: Worker,
+    caching: Option<NodeCaching>,
+    admission: Admission,
+    inputs: Vec<Input>,
+    deeds: VecDeque<Deed>,
+    /// When the earliest turn on the agenda is.
+    turn_at: Time,
+    is_flushing: bool,
+    /// The first is being worked on.
+    jobs: VecDeque<StoreJob>,
+    digested_bytes: usize,
+}
+
+/// Half of all daemons watch the files that are opened through them. Their kernels remember nothing,
+/// so this shows only that the waiting breaks no promise.
+fn role_of(call: &Call, life: Life) -> Role {
+    match call.op {
+        _ if life.incarnation.0.is_multiple_of(2) || matches!(call.arrival, Arrival::Logged(_)) => {
+            Role::None
+        }
+        Op::Open { .. } | Op::Create(_) if call.handle.is_some() => Role::Remember,
+        _ => Role::Plain,
+    }
+}
+
+/// Hands in what admission lets through.
+fn drain(admission: &mut Admission, engine: &mut Engine, life: Life) {
+    while let Some(admitted) = admission.pop() {
+        match admitted {
+            Admitted::Call(id, call) => {
+                let role = role_of(&call, life);
+                engine.handle_kernel_call(id, call, role);
+            }
+            Admitted::Piece(piece) => engine.handle_piece(piece),
+        }
+    }
+}
+
+impl World {
+    pub fn life(&self, node: NodeId) -> Option<Life> {
+        self.machine(node).daemon.as_ref().map(|daemon| daemon.life)
+    }
+
+    fn daemon(&mut self, life: Life) -> Option<&mut Daemon> {
+        self.machine_mut(life.node).daemon.as_mut().filter(|daemon| daemon.life == life)
+    }
+
+    pub fn start_daemon(&mut self, node: NodeId) {
+        if self.machine(node).is_gone || self.life(node).is_some() {
+            return;
+        }
+        if !self.machine(node).is_on {
+            self.boot(node);
+        }
+        trace!(self, "node {node} starts");
+        let (setup, now, seed) = (self.setup, self.now(), self.rng.random());
+        let life = Life { node, incarnation: Incarnation(self.rng.random()) };
+        let machine = self.machine_mut(node);
+        let (log, recovery) = match Log::open(machine.disks.journal.clone(), seed) {
+            Err(OpenError::Damaged(recovery)) => {
+                let blank = SimMedium::new(setup.journal_bytes as u64);
+                (Log::create(blank, seed, &recovery).expect("the entries fit"), recovery)
+            }
+            opened => opened.expect("the disk works"),
+        };
+        let mut worker = Worker::open(machine.disks.store.clone()).unwrap_or_else(|_| {
+            machine.disks.store = Memory::new();
+            Worker::open(machine.disks.store.clone()).expect("an empty store opens")
+        });
+        worker.set_chunk_bytes(setup.chunk_bytes);
+        let config = Config {
+            node,
+            incarnation: life.incarnation,
+            dirsync: setup.dirsync,
+            lock_files: &[],
+            cache_bytes: setup.cache_bytes,
+            log_bytes: setup.history_bytes.unwrap_or(setup.journal_bytes),
+        };
+        let started = machine.clock.read(now);
+        let charters = recovery.copies.values().filter_map(|copy| copy.charter.as_ref());
+        let held = charters.map(|charter| charter.placement.clone()).collect();
+        let recovered = Recovered { journal: recovery.copies, stored: worker.stored(), started };
+        let ledger = machine.ledger.clone();
+        let rng = SmallRng::seed_from_u64(seed).into();
+        let area = Area { reader: worker.reader(), resident: setup.resident, rng };
+        let mut engine = Engine::new(config, log, area, ledger, recovered, started);
+        for process in engine.processes() {
+            if !self.processes.contains_key(&process.pid) {
+                engine.handle_exit(process);
+            }
+        }
+        let caching = setup.has_caches.then(|| self.start_caching(node, &mut engine));
+        self.machine_mut(node).daemon = Some(Daemon {
+            caching,
+            life,
+            engine,
+            paused_until: Time::ZERO,
+            worker,
+            admission: Admission::with_share(setup.piece_bytes),
+            inputs: Vec::new(),
+            deeds: VecDeque::new(),
+            turn_at: Time::MAX,
+            is_flushing: false,
+            jobs: VecDeque::new(),
+            digested_bytes: 0,
+        });
+        self.coverage[Path::Repeats] += self.machine_mut(node).kernel.resend();
+        self.map.recall(node, held);
+        self.watch_map(life);
+        self.report_space(node);
+        self.agenda.after(Duration::from_secs(1), Event::Scrub(life));
+        self.wake(node);
+    }
+
+    /// Ends a daemon at once. What it has written stays in the machine's page cache.
+    pub fn kill_daemon(&mut self, node: NodeId) {
+        let Some(mut daemon) = self.machine_mut(node).daemon.take() else { return };
+        self.machine_mut(node).disks.journal = daemon.engine.journal_mut().medium().clone();
+        let counters = daemon.engine.status().counters;
+        for (path, count) in [
+            (Path::Fences, counters.fences),
+            (Path::Timeouts, counters.timeouts),
+            (Path::SessionsEnded, counters.sessions_ended),
+            (Path::Grants, counters.grants),
+            (Path::LeaseHits, counters.lease_hits),
+            (Path::LeasedWrites, counters.leased_writes),
+            (Path::Recalls, counters.recalls),
+            (Path::Fetches, counters.fetches),
+            (Path::Inheritances, counters.inheritances),
+            (Path::Paced, counters.paced),
+            (Path::Wraps, (daemon.digested_bytes > self.setup.journal_bytes).into()),
+        ] {
+            self.coverage[path] += count;
+        }
+    }
+
+    pub fn give(&mut self, life: Life, input: Input) {
+        if let Some(daemon) = self.daemon(life) {
+            daemon.inputs.push(input);
+            self.wake(life.node);
+        }
+    }
+
+    /// Has the node's daemon take a turn soon.
+    pub fn wake(&mut self, node: NodeId) {
+        let at = self.now() + self.about(WAKING);
+        self.turn_by(node, at);
+    }
+
+    fn turn_by(&mut self, node: NodeId, at: Time) {
+        if let Some(daemon) = &mut self.machine_mut(node).daemon
+            && at < daemon.turn_at
+        {
+            daemon.turn_at = at;
+            let life = daemon.life;
+            self.agenda.at(at, Event::Turn(life));
+        }
+    }
+
+    pub fn resume(&mut self, life: Life) {
+        let now = self.now();
+        if self.daemon(life).is_some_and(|daemon| now >= daemon.paused_until) {
+            trace!(self, "node {} resumes", life.node);
+            self.carry_out(life, usize::MAX);
+            self.wake(life.node);
+        }
+    }
+
+    pub fn turn(&mut self, life: Life) {
+        let now = self.now();
+        let Some(daemon) = self.daemon(life).filter(|daemon| daemon.turn_at == now) else { return };
+        daemon.turn_at = Time::MAX;
+        if now < daemon.paused_until {
+            return;
+        }
+        let undone = self.decide(life);
+        if let Some(done) = self.ambush(life.node, undone) {
+            self.carry_out(life, done);
+            self.strike(life.node);
+        }
+        if self.daemon(life).is_some_and(|daemon| now >= daemon.paused_until) {
+            self.carry_out(life, usize::MAX);
+        }
+    }
+
+    /// If a mishap is to strike in this turn, after how many of its deeds.
+    fn ambush(&mut self, node: NodeId, deeds: usize) -> Option<usize> {
+        let Machine { armed, daemon, kernel, .. } = self.machine(node);
+        let wants_fsync = (*armed)?.wants_fsync;
+        let is_prey = |deed: &Deed| matches!(deed, Deed::Answer(id, ..) if !wants_fsync || kernel.is_fsync(*id));
+        daemon.as_ref()?.deeds.iter().find(|deed| is_prey(deed))?;
+        Some(if wants_fsync { deeds } else { self.rng.random_range(0..=deeds) })
+    }
+
+    /// Runs the engine on all that is waiting for it. Returns how many deeds there are to do.
+    fn decide(&mut self, life: Life) -> usize {
+        let (node, now) = (life.node, self.now());
+        let machine = &mut self.machines[node.0 as usize - 1];
+        let Daemon { engine, admission, caching, inputs, deeds, .. } =
+            machine.daemon.as_mut().expect("it is running");
+        let wall = Timestamp { seconds: now.as_secs().cast_signed(), nanos: now.subsec_nanos() };
+        let clock = machine.clock.read(now);
+        engine.set_time(clock, wall);
+
+        // The processes' logs come first, so that any request about a file finds them drained (R9).
+        let is_logged = |request: &Request| matches!(request, Request::Call(_, call) if matches!(call.arrival, Arrival::Logged(_)));
+        let (mut first, mut last): (Vec<_>, Vec<_>) = machine.kernel.take().partition(is_logged);
+        if self.rng.random() {
+            first.append(&mut last);
+        }
+        // A turn takes only so much from each source. So a daemon that wakes from a pause may answer
+        // calls before it has heard what it missed.
+        let taken = inputs.len().min(self.rng.random_range(1..=INPUTS_PER_TURN));
+        let mut hand_in = |engine: &mut Engine, request: Request| {
+            trace!(self, "node {node} is asked {request}");
+            match request {
+                Request::Call(id, call) => {
+                    if let Some(caching) = caching {
+                        caching.handle_call(id, &call);
+                    }
+                    admission.push(id, *call, clock);
+                    drain(admission, engine, life);
+                }
+                Request::Interrupt(id) => engine.handle_interrupt(id),
+                Request::Exit(process) => {
+                    admission.handle_exit(process);
+                    drain(admission, engine, life);
+                    engine.handle_exit(process);
+                }
+            }
+        };
+        for request in first {
+            hand_in(engine, request);
+        }
+        for input in inputs.drain(..taken) {
+            trace!(self, "node {node} gets {input:?}");
+            match input {
+                Input::Message(from, message) => engine.handle_message(from, *message),
+                Input::News(news) => engine.handle_event(news),
+                Input::GiveUp(node) => engine.give_up_on(node),
+                Input::Move(volume, to) => {
+                    self.coverage[Path::Handovers] +=
+                        u64::from(engine.move_volume(volume, to).is_ok());
+                }
+            }
+        }
+        for request in last {
+            hand_in(engine, request);
+        }
+        admission.admit_share(clock);
+        drain(admission, engine, life);
+
+        let mut deadline = engine.turn();
+        while let Some(output) = engine.poll() {
+            match output {
+                Output::Answer(id, answer) => {
+                    let entries =
+                        caching.as_mut().and_then(|it| it.handle_answer(id, &answer, engine));
+                    deeds.push_back(Deed::Answer(id, answer, entries));
+                }
+                Output::Outdated(outdated) => {
+                    engine.handle_refreshed(&outdated);
+                    deadline = engine.turn();
+                }
+                Output::LockPassed => {}
+                output => deeds.push_back(Deed::Output(output)),
+            }
+        }
+        let deadline = machine.clock.when(deadline.min(admission.deadline().max(clock + PIECE)));
+        let deadline = if inputs.is_empty() { deadline.max(now + WAKING) } else { now + WAKING };
+        deeds.push_back(Deed::Flush);
+        deeds.push_back(Deed::Publish(machine.kernel.notices_of(engine)));
+        engine.use_idle_time();
+        let undone = deeds.len();
+        self.turn_by(node, deadline);
+        undone
+    }
+
+    fn carry_out(&mut self, life: Life, most: usize) {
+        for _ in 0..most {
+            let Some(deed) = self.daemon(life).and_then(|it| it.deeds.pop_front()) else { return };
+            match deed {
+                Deed::Publish(notices) => self.machine_mut(life.node).kernel.notices = notices,
+                Deed::Output(Output::Send(to, message)) => self.send(life.node, to, &message),
+                Deed::Output(Output::Store(job)) => self.submit_job(life, job),
+                Deed::Output(Output::Map(request)) => self.ask_map(life, request),
+                Deed::Output(Output::Remember(entry)) => self.map.remember(life.node, *entry),
+                Deed::Output(Output::StoreDamaged) => self.set_store_aside(life.node),
+                Deed::Flush => self.begin_flush(life),
+                Deed::Answer(id, answer, entries) => {
+                    if let Some(entries) = entries {
+                        self.store_entries(entries);
+                    }
+                    self.answer(life.node, id, answer);
+                }
+                Deed::Output(output) => unreachable!("{output:?} is dealt with in the turn"),
+            }
+        }
+    }
+
+    fn begin_flush(&mut self, life: Life) {
+        let Some(daemon) = self.daemon(life).filter(|daemon| !daemon.is_flushing) else { return };
+        let Some(flush) = daemon.engine.journal_mut().begin_flush() else { return };
+        daemon.is_flushing = true;
+        let extra = self.machine(life.node).slow_journal.extra(self.now());
+        let delay = self.about(self.setup.flush) + extra;
+        self.agenda.after(delay, Event::FlushEnds(life, flush));
+    }
+
+    pub fn end_flush(&mut self, life: Life, flush: &Flush) {
+        let Some(daemon) = self.daemon(life) else { return };
+        daemon.engine.journal_mut().complete(flush).expect("the disk works");
+        daemon.is_flushing = false;
+        self.give(life, Input::News(News::Flushed(flush.mark)));
+    }
+
+    fn submit_job(&mut self, life: Life, job: StoreJob) {
+        if let StoreJob::Fetch(fetch) = job {
+            let delay = self.fetch_step(life);
+            return self.agenda.after(delay, Event::FetchReads(life, fetch));
+        }
+        let Some(daemon) = self.daemon(life) else { return };
+        daemon.jobs.push_back(job);
+        if daemon.jobs.len() == 1 {
+            self.begin_job(life);
+        }
+    }
+
+    /// Fetches have threads of their own. What one has read may be digested over before it reports.
+    pub fn read_for(&mut self, life: Life, fetch: Fetch) {
+        let Some(daemon) = self.daemon(life) else { return };
+        for event in daemon.worker.run(StoreJob::Fetch(fetch)) {
+            let delay = self.fetch_step(life);
+            self.agenda.after(delay, Event::Input(life, Input::News(News::Store(event))));
+        }
+    }
+
+    fn fetch_step(&mut self, life: Life) -> Duration {
+        let mean = if self.rng.random_ratio(1, 32) { SLOW_READ } else { JOB / 4 };
+        self.about(mean) + self.machine(life.node).slow_store.extra(self.now()) / 2
+    }
+
+    fn begin_job(&mut self, life: Life) {
+        let (machine, now) = (self.machine(life.node), self.now());
+        let extra = machine.slow_store.extra(now).max(machine.no_room_until.saturating_sub(now));
+        let delay = self.about(JOB) + extra;
+        self.agenda.after(delay, Event::JobEnds(life));
+    }
+
+    pub fn end_job(&mut self, life: Life) {
+        let Some(daemon) = self.daemon(life) else { return };
+        let job = daemon.jobs.pop_front().expect("a job was begun");
+        if let StoreJob::Digest(_, records) = &job {
+            daemon.digested_bytes += records.iter().map(|it| it.body.len()).sum::<usize>();
+        }
+        let is_import =
+            matches!(job, StoreJob::Import(..) | StoreJob::Unstage(_) | StoreJob::Repair(..));
+        let ends_import = matches!(&job, StoreJob::Import(_, chunk) if chunk.last);
+        let is_patch = matches!(job, StoreJob::Repair(_, _, Some(_)));
+        let events = daemon.worker.run(job);
+        if !daemon.jobs.is_empty() {
+            self.begin_job(life);
+        }
+        self.coverage[Path::Patches] += u64::from(is_patch);
+        self.coverage[Path::Imports] += u64::from(ends_import);
+        self.report(life, events);
+        if is_import {
+            self.strike_amid_imports();
+        }
+    }
+
+    /// Checkpoints and exports have threads of their own, so their reports can be overtaken.
+    fn report(&mut self, life: Life, events: Vec<StoreEvent>) {
+        for event in events {
+            let delay = match event {
+                StoreEvent::Checkpointed(_)
+                | StoreEvent::Exported(..)
+                | StoreEvent::Inspected(..)
+                | StoreEvent::PatchRead(..) => self.about(2 * JOB),
+                _ => JOB / 4,
+            };
+            self.agenda.after(delay, Event::Input(life, Input::News(News::Store(event))));
+        }
+    }
+
+    /// Only a store that has been damaged is scrubbed: any other would cost time and find nothing.
+    pub fn scrub(&mut self, life: Life) {
+        let is_suspect = self.machine(life.node).is_wounded
+            || self.machines.iter().any(|it| !it.damaged.is_empty());
+        let Some(daemon) = self.daemon(life) else { return };
+        let events = if is_suspect { daemon.worker.scrub() } else { Vec::new() };
+        self.report(life, events);
+        self.agenda.after(Duration::from_secs(1), Event::Scrub(life));
+    }
+}

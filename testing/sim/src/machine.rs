@@ -1,0 +1,162 @@
+//! What outlives a daemon: the machine's clock, its disks and its ledger.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use emberfs_journal::{MemoryLedger, SimMedium};
+use emberfs_store::{Memory, Reader};
+use emberfs_types::{Damage, Instant, Ledger, Query, Reading, SharedArea, VolumeId};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::Setup;
+use crate::agenda::Time;
+use crate::daemon::Daemon;
+use crate::kernel::Kernel;
+use crate::mishaps::Ambush;
+
+pub struct Machine {
+    pub boot: u32,
+    pub is_on: bool,
+    /// Destroyed for good.
+    pub is_gone: bool,
+    /// It has lost data, and has not yet been seen to have caught up.
+    pub is_wounded: bool,
+    /// The volumes that have ever had a block damaged here.
+    pub damaged: BTreeSet<VolumeId>,
+    pub clock: Clock,
+    pub kernel: Kernel,
+    pub ledger: SharedLedger,
+    /// While a daemon runs, its engine has the journal, and this has it as it was at the start.
+    pub disks: Disks,
+    /// What a backup would bring back.
+    pub backups: Vec<Disks>,
+    pub daemon: Option<Daemon>,
+    pub armed: Option<Ambush>,
+    pub slow_journal: Slowness,
+    pub slow_store: Slowness,
+    /// Until when the disk has no room at all, so that the shared area's jobs wait.
+    pub no_room_until: Time,
+    pub map_cut_until: Time,
+}
+
+impl Machine {
+    pub fn new(setup: &Setup, rng: &mut SmallRng) -> Self {
+        Self {
+            boot: 0,
+            is_on: false,
+            is_gone: false,
+            is_wounded: false,
+            damaged: BTreeSet::new(),
+            clock: Clock::new(Time::ZERO, rng),
+            kernel: Kernel::default(),
+            ledger: SharedLedger::new(),
+            disks: Disks::empty(setup),
+            backups: Vec::new(),
+            daemon: None,
+            armed: None,
+            slow_journal: Slowness::default(),
+            slow_store: Slowness::default(),
+            no_room_until: Time::ZERO,
+            map_cut_until: Time::ZERO,
+        }
+    }
+}
+
+/// `CLOCK_BOOTTIME`. Any two run within 1% of each other, and often that far apart.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    booted: Time,
+    first_reading: u64,
+    /// How many nanoseconds it counts in a true million.
+    rate: u128,
+}
+
+impl Clock {
+    pub fn new(booted: Time, rng: &mut SmallRng) -> Self {
+        let uptime = if rng.random() { 10_000_000_000 } else { 1 << 50 };
+        Self {
+            booted,
+            first_reading: rng.random_range(1_000_000_000..uptime),
+            rate: rng.random_range(990_000..1_020_000).clamp(1_000_000, 1_010_000),
+        }
+    }
+
+    pub fn read(self, now: Time) -> Instant {
+        let uptime = now.saturating_sub(self.booted).as_nanos() * self.rate / 1_000_000;
+        Instant(self.first_reading + uptime as u64)
+    }
+
+    /// The true time at which it will first read `instant`.
+    pub fn when(self, instant: Instant) -> Time {
+        let uptime = u128::from(instant.0.saturating_sub(self.first_reading));
+        self.booted + Duration::from_nanos((uptime * 1_000_000).div_ceil(self.rate) as u64)
+    }
+}
+
+pub struct Disks {
+    pub journal: SimMedium,
+    pub store: Memory,
+}
+
+impl Disks {
+    pub fn empty(setup: &Setup) -> Self {
+        Self { journal: SimMedium::new(setup.journal_bytes as u64), store: Memory::new() }
+    }
+}
+
+/// A shared area whose caches have no memory: whether they hold something is drawn afresh each time.
+pub struct Area {
+    pub reader: Reader<Memory>,
+    pub resident: f64,
+    pub rng: RefCell<SmallRng>,
+}
+
+impl SharedArea for Area {
+    fn peek(&self, volume: VolumeId, query: &Query) -> Option<Result<Reading, Damage>> {
+        self.reader.peek(volume, query).filter(|_| self.rng.borrow_mut().random_bool(self.resident))
+    }
+}
+
+/// A spell in which a disk takes longer over everything.
+#[derive(Clone, Copy, Default)]
+pub struct Slowness {
+    pub until: Time,
+    pub by: Duration,
+}
+
+impl Slowness {
+    pub fn extra(self, now: Time) -> Duration {
+        self.by.min(self.until.saturating_sub(now))
+    }
+}
+
+/// A ledger that the machine keeps when the engine that wrote it is dropped.
+#[derive(Clone)]
+pub struct SharedLedger(Rc<RefCell<MemoryLedger>>);
+
+impl SharedLedger {
+    pub fn new() -> Self {
+        Self(Rc::new(RefCell::new(MemoryLedger::new(512))))
+    }
+}
+
+impl Ledger for SharedLedger {
+    fn slots(&self) -> u32 {
+        self.0.borrow().slots()
+    }
+
+    fn get(&self, slot: u32) -> Option<Vec<u8>> {
+        self.0.borrow().get(slot)
+    }
+
+    fn put(&mut self, slot: u32, entry: &[u8]) {
+        self.0.borrow_mut().put(slot, entry);
+    }
+
+    fn clear(&mut self, slot: u32) {
+        self.0.borrow_mut().clear(slot);
+    }
+}
