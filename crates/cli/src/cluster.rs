@@ -12,7 +12,7 @@ use emberfs_daemon::admin::{self, Request, Response};
 use emberfs_daemon::{Config, mounts};
 use emberfs_map::Map;
 use emberfs_placement::{Fleet, Step, Target};
-use emberfs_types::{Answer, FileId, Keeping, NodeId, Placement, VolumeId};
+use emberfs_types::{AdminOp, Answer, FileId, NodeId, Placement, VolumeId};
 
 use crate::presence::absent;
 use crate::{list, print, status};
@@ -21,12 +21,12 @@ use crate::{list, print, status};
 const REPEAT: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(20);
 /// Long enough for a takeover to end first, and for the new primary to catch up.
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Nothing tells a slow copy from a stuck one, so the operator is only reminded.
 const REMIND_EVERY: Duration = Duration::from_secs(30);
 /// How long a node that is waited for has to start, before it is looked for.
-const START_PATIENCE: Duration = Duration::from_secs(10);
-const MAP_PATIENCE: Duration = Duration::from_secs(15);
+const START_TIMEOUT: Duration = Duration::from_secs(10);
+const MAP_TIMEOUT: Duration = Duration::from_secs(15);
 const UNDER_WAY_MAX: usize = 256;
 /// A node takes in copies at a fixed rate however many there are, but small ones mostly wait.
 const COPIES_TO_ONE_NODE_MAX: usize = 16;
@@ -37,7 +37,7 @@ pub struct Cluster {
 }
 
 /// A volume on its way to a target.
-struct Journey {
+struct Move {
     target: Target,
     /// The node that is copied from, and those that are copied to, if any.
     source: NodeId,
@@ -46,7 +46,7 @@ struct Journey {
     since: Instant,
     ask_at: Instant,
     remind_at: Instant,
-    knock_at: Instant,
+    probe_at: Instant,
 }
 
 impl Cluster {
@@ -63,20 +63,23 @@ impl Cluster {
     }
 
     pub fn fleet(&self) -> Result<Fleet> {
-        Ok(Fleet::new(&patiently(|| self.map.members())?))
+        Ok(Fleet::new(&with_retries(|| self.map.members())?))
     }
 
     pub fn volumes(&self) -> Result<Vec<Placement>> {
-        Ok(patiently(|| self.map.list())?.into_iter().filter(|found| !found.is_removed()).collect())
+        Ok(with_retries(|| self.map.list())?
+            .into_iter()
+            .filter(|found| !found.is_removed())
+            .collect())
     }
 
     pub fn placement(&self, volume: VolumeId) -> Result<Placement> {
-        patiently(|| self.map.read(volume))?
+        with_retries(|| self.map.read(volume))?
             .with_context(|| format!("the map has no volume {volume}"))
     }
 
     /// Has the node put a step in a volume's stream.
-    pub fn keep(&self, dir: FileId, step: Keeping) -> Result<Answer> {
+    pub fn keep(&self, dir: FileId, step: AdminOp) -> Result<Answer> {
         match admin::ask_at(&self.config.runtime_dir(), &Request::Keep(dir, step))? {
             Response::Kept(answer) => Ok(answer),
             other => bail!("the node answered {other:?}"),
@@ -109,8 +112,8 @@ impl Cluster {
             }
             return Ok(());
         }
-        let mut waiting: VecDeque<_> = targets.into_iter().map(Journey::new).collect();
-        let (mut under_way, mut arrived) = (Vec::<Journey>::new(), 0);
+        let mut waiting: VecDeque<_> = targets.into_iter().map(Move::new).collect();
+        let (mut under_way, mut arrived) = (Vec::<Move>::new(), 0);
         let mut down = BTreeSet::new();
         while !waiting.is_empty() || !under_way.is_empty() {
             for _ in 0..waiting.len() {
@@ -121,21 +124,24 @@ impl Cluster {
                     waiting.push_back(next);
                 }
             }
-            for mut journey in std::mem::take(&mut under_way) {
-                let placement = self.placement(journey.target.volume)?;
+            for mut planned_move in std::mem::take(&mut under_way) {
+                let placement = self.placement(planned_move.target.volume)?;
                 let path = &placement.path;
                 if self
-                    .advance(&mut journey, &placement)
+                    .advance(&mut planned_move, &placement)
                     .with_context(|| format!("cannot move {path}"))?
                 {
                     arrived += 1;
-                    print(&format!("[{arrived}/{total}] {path}: {}.", describe(&journey.target)));
+                    print(&format!(
+                        "[{arrived}/{total}] {path}: {}.",
+                        describe(&planned_move.target)
+                    ));
                 } else {
-                    under_way.push(journey);
+                    under_way.push(planned_move);
                 }
             }
             down.extend(self.absent_destinations(&mut under_way)?);
-            let can_arrive = |it: &Journey| it.destinations().all(|node| !down.contains(&node));
+            let can_arrive = |it: &Move| it.destinations().all(|node| !down.contains(&node));
             under_way.retain(can_arrive);
             waiting.retain(can_arrive);
             thread::sleep(if under_way.is_empty() { Duration::ZERO } else { POLL });
@@ -150,35 +156,37 @@ impl Cluster {
     }
 
     /// The nodes that are down, of those that have been waited for a while.
-    fn absent_destinations(&self, under_way: &mut [Journey]) -> Result<BTreeSet<NodeId>> {
+    fn absent_destinations(&self, under_way: &mut [Move]) -> Result<BTreeSet<NodeId>> {
         let (now, mut awaited) = (Instant::now(), BTreeSet::new());
-        for journey in under_way.iter_mut().filter(|journey| journey.knock_at <= now) {
-            journey.knock_at = now + START_PATIENCE;
-            awaited.extend(journey.destinations());
+        for planned_move in under_way.iter_mut().filter(|planned_move| planned_move.probe_at <= now)
+        {
+            planned_move.probe_at = now + START_TIMEOUT;
+            awaited.extend(planned_move.destinations());
         }
         if awaited.is_empty() {
             return Ok(awaited);
         }
-        let members = patiently(|| self.map.members())?;
+        let members = with_retries(|| self.map.members())?;
         Ok(absent(members.iter().filter(|member| awaited.contains(&member.node))))
     }
 
     /// Asks for the next step if it is time to. Returns whether the volume has arrived.
-    fn advance(&self, journey: &mut Journey, placement: &Placement) -> Result<bool> {
+    fn advance(&self, planned_move: &mut Move, placement: &Placement) -> Result<bool> {
         ensure!(!placement.is_removed(), "it has been removed");
-        let Some(step) = journey.target.next_step(placement) else { return Ok(true) };
+        let Some(step) = planned_move.target.next_step(placement) else { return Ok(true) };
         let now = Instant::now();
-        if journey.step.replace(step) != Some(step) {
-            journey.knock_at = now + START_PATIENCE;
-            (journey.since, journey.ask_at, journey.remind_at) = (now, now, now + REMIND_EVERY);
+        if planned_move.step.replace(step) != Some(step) {
+            planned_move.probe_at = now + START_TIMEOUT;
+            (planned_move.since, planned_move.ask_at, planned_move.remind_at) =
+                (now, now, now + REMIND_EVERY);
         }
         match step {
             Step::HandOver(to) => ensure!(
-                now - journey.since < HANDOVER_PATIENCE,
+                now - planned_move.since < HANDOVER_TIMEOUT,
                 "is node {to} up and in sync? See `emberfs status`"
             ),
-            Step::Replace { joining, .. } if now >= journey.remind_at => {
-                journey.remind_at = now + REMIND_EVERY;
+            Step::Replace { joining, .. } if now >= planned_move.remind_at => {
+                planned_move.remind_at = now + REMIND_EVERY;
                 let Placement { path, primary, .. } = placement;
                 eprintln!(
                     "{path} is not yet on node {joining}; `emberfs status` on node {primary} says why."
@@ -186,8 +194,8 @@ impl Cluster {
             }
             Step::Replace { .. } => {}
         }
-        if now >= journey.ask_at {
-            journey.ask_at = now + REPEAT;
+        if now >= planned_move.ask_at {
+            planned_move.ask_at = now + REPEAT;
             let request =
                 Request::Step { volume: placement.volume, primary: placement.primary, step };
             match admin::ask_at(&self.config.runtime_dir(), &request) {
@@ -199,7 +207,7 @@ impl Cluster {
     }
 }
 
-impl Journey {
+impl Move {
     fn new((from, target): (Placement, Target)) -> Self {
         let new = target.copies.iter().copied().filter(|node| !from.copies.contains(node));
         let (source, newcomers, now) = (from.primary, new.collect(), Instant::now());
@@ -211,7 +219,7 @@ impl Journey {
             since: now,
             ask_at: now,
             remind_at: now,
-            knock_at: now + START_PATIENCE,
+            probe_at: now + START_TIMEOUT,
         }
     }
 
@@ -235,11 +243,11 @@ impl Journey {
 }
 
 /// Repeats a call to the map, so that one election in etcd does not end an hour's work.
-pub fn patiently<T>(call: impl Fn() -> Result<T, emberfs_map::Error>) -> Result<T> {
+pub fn with_retries<T>(call: impl Fn() -> Result<T, emberfs_map::Error>) -> Result<T> {
     let start = Instant::now();
     loop {
         match call() {
-            Err(emberfs_map::Error::Unreachable(_)) if start.elapsed() < MAP_PATIENCE => {
+            Err(emberfs_map::Error::Unreachable(_)) if start.elapsed() < MAP_TIMEOUT => {
                 thread::sleep(REPEAT);
             }
             outcome => return Ok(outcome?),

@@ -23,7 +23,7 @@ const FLUSHES: usize = 200;
 const FLUSHING_MAX: Duration = Duration::from_secs(2);
 /// A disk that takes longer has no cache that survives a power cut, or is shared or failing.
 const FLUSH_SLOW: Duration = Duration::from_millis(5);
-const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const DIALLED_AT_ONCE: usize = 64;
 /// The `f_type`s of tmpfs and ramfs, and of NFS, FUSE and CIFS.
 const VOLATILE: [u64; 2] = [0x0102_1994, 0x8584_58f6];
@@ -256,7 +256,7 @@ fn peers(config: &Config, members: &[Member]) -> Found {
     let answers = |member: &Member| {
         let address = config.peers.get(&member.node).unwrap_or(&member.address);
         let mut addresses = address.to_socket_addrs().into_iter().flatten();
-        addresses.any(|it| TcpStream::connect_timeout(&it, CONNECT_PATIENCE).is_ok())
+        addresses.any(|it| TcpStream::connect_timeout(&it, CONNECT_TIMEOUT).is_ok())
     };
     let others: Vec<_> = members.iter().filter(|member| member.node != config.node).collect();
     let mut silent = Vec::new();

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use emberfs_daemon::moves::{SOCKET, Whereabouts};
+use emberfs_daemon::moves::{Location, SOCKET};
 use emberfs_daemon::{admin, mounts};
 
 /// How often a daemon that is down is tried.
@@ -25,7 +25,7 @@ pub fn run(path: &Path) -> Result<()> {
         let mut reader = BufReader::new(stream);
         let mut line = String::new();
         while reader.read_line(&mut line).is_ok() && line.ends_with('\n') {
-            let news: Whereabouts = serde_json::from_str(&line).map_err(admin::Error::Garbled)?;
+            let news: Location = serde_json::from_str(&line).map_err(admin::Error::Garbled)?;
             let is_new = printed.insert(news.volume, news.clone()) != Some(news);
             if is_new && io::stdout().write_all(line.as_bytes()).is_err() {
                 return Ok(());

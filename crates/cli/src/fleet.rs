@@ -16,7 +16,7 @@ use emberfs_placement::{COPIES, Fleet};
 use emberfs_types::{Member, MemberState, NodeId, Placement};
 use serde::Serialize;
 
-use crate::cluster::{Cluster, patiently};
+use crate::cluster::{Cluster, with_retries};
 use crate::{node_id, print};
 
 const POLL: Duration = Duration::from_millis(250);
@@ -105,7 +105,7 @@ impl Node {
 }
 
 fn list(cluster: &Cluster, json: bool) -> Result<()> {
-    let members = patiently(|| cluster.map.members())?;
+    let members = with_retries(|| cluster.map.members())?;
     let fleet = Fleet::new(&members);
     let shown = |member: Member| {
         let (node, group) = (member.node, fleet.group(member.node).expect("it is a member"));
@@ -136,7 +136,7 @@ impl Subject {
     /// Changes the node's state, and follows the copies that this sets moving.
     fn set(&self, state: MemberState, may_hold_copies: bool) -> Result<()> {
         let (node, cluster) = (self.node, Cluster::behind(&self.mount)?);
-        let members = patiently(|| cluster.map.members())?;
+        let members = with_retries(|| cluster.map.members())?;
         let member = members.iter().find(|member| member.node == node);
         let member =
             member.with_context(|| format!("there is no node {node}: see `emberfs node list`"))?;
@@ -170,7 +170,7 @@ impl Subject {
             return Ok(());
         }
         let changed = Member { state, ..member.clone() }.replacing(Some(member));
-        patiently(|| cluster.map.set_member(&changed))?;
+        with_retries(|| cluster.map.set_member(&changed))?;
         print(&format!("Node {node} is {word}."));
         let total = held.len();
         while !held.is_empty() {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use clap::Args;
-use emberfs_daemon::admin::{self, Difference, Finding, Request, Response, Survey};
+use emberfs_daemon::admin::{self, Difference, Request, Response, Scrub, ScrubResult};
 use emberfs_types::{Block, FileId, InodeId, NodeId, Placement};
 
 use crate::paths::Paths;
@@ -47,7 +47,7 @@ enum Verdict {
     Unknown = 2,
 }
 
-type Findings = BTreeMap<NodeId, Finding>;
+type Findings = BTreeMap<NodeId, ScrubResult>;
 
 pub fn run(arguments: &Arguments) -> ExitCode {
     let verdict = check(arguments).unwrap_or_else(|error| {
@@ -64,7 +64,7 @@ fn check(Arguments { path, all, rate_mb }: &Arguments) -> Result<Verdict> {
     let tops = held.map(|found| node.mount.join(&found.path[1..]));
     let mut worst = Verdict::Agree;
     for path in if *all { tops.collect() } else { vec![path] } {
-        let (placement, findings) = survey(&path, *rate_mb)?;
+        let (placement, findings) = scrub(&path, *rate_mb)?;
         let (verdict, report) = judge(&placement, &findings, |inodes| {
             Paths::find(&node.mount, &placement, inodes, Duration::MAX)
         });
@@ -76,15 +76,16 @@ fn check(Arguments { path, all, rate_mb }: &Arguments) -> Result<Verdict> {
     Ok(worst)
 }
 
-fn survey(path: &Path, mb_per_second: u32) -> Result<(Placement, Findings)> {
+fn scrub(path: &Path, mb_per_second: u32) -> Result<(Placement, Findings)> {
     let mut attempts = 0;
     loop {
         let placement = admin::locate(path)?;
         let (id, volume, primary) = (rand::random(), placement.volume, placement.primary);
-        admin::ask(path, &Request::Survey { id, volume, primary, mb_per_second })?;
+        admin::ask(path, &Request::Scrub { id, volume, primary, mb_per_second })?;
         let findings = follow(path, id, &placement)?;
         attempts += 1;
-        let is_spoiled = findings.is_empty() || findings.values().any(|it| *it == Finding::Missed);
+        let is_spoiled =
+            findings.is_empty() || findings.values().any(|it| *it == ScrubResult::Missed);
         if !is_spoiled || attempts == ATTEMPTS {
             return Ok((placement, findings));
         }
@@ -95,7 +96,7 @@ fn survey(path: &Path, mb_per_second: u32) -> Result<(Placement, Findings)> {
 fn follow(path: &Path, id: u64, placement: &Placement) -> Result<Findings> {
     let (mut known, mut changed) = (Findings::new(), Instant::now());
     let is_over =
-        |known: &Findings, node| !matches!(known.get(node), None | Some(Finding::Reading(_)));
+        |known: &Findings, node| !matches!(known.get(node), None | Some(ScrubResult::Reading(_)));
     while changed.elapsed() < SILENCE && !placement.copies.iter().all(|it| is_over(&known, it)) {
         thread::sleep(POLL);
         let Response::Findings(findings) = admin::ask(path, &Request::Findings(id))? else {
@@ -103,8 +104,9 @@ fn follow(path: &Path, id: u64, placement: &Placement) -> Result<Findings> {
         };
         if findings != known {
             (known, changed) = (findings, Instant::now());
-            let read =
-                |it: &Finding| if let Finding::Reading(bytes) = it { Some(*bytes) } else { None };
+            let read = |it: &ScrubResult| {
+                if let ScrubResult::Reading(bytes) = it { Some(*bytes) } else { None }
+            };
             let least = known.values().filter_map(read).min();
             let line = least.map(|bytes| format!("{}: read {}", placement.path, show::size(bytes)));
             if io::stderr().is_terminal() {
@@ -121,45 +123,45 @@ fn judge(
     findings: &Findings,
     find_paths: impl FnOnce(BTreeSet<InodeId>) -> Paths,
 ) -> (Verdict, String) {
-    let (mut surveys, mut unknown, mut faults) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut scrubs, mut unknown, mut faults) = (Vec::new(), Vec::new(), Vec::new());
     for &node in &placement.copies {
         let problem = match findings.get(&node) {
-            Some(Finding::Done(survey)) => {
-                surveys.push((node, survey));
+            Some(ScrubResult::Done(scrub)) => {
+                scrubs.push((node, scrub));
                 continue;
             }
-            Some(Finding::Ruined) => {
+            Some(ScrubResult::Ruined) => {
                 faults.push(format!("Node {node}'s index is damaged, and is being repaired from its peers. Check its disk, and see `emberfs status` there."));
                 continue;
             }
-            Some(Finding::Missed) => {
+            Some(ScrubResult::Missed) => {
                 "is catching up. Try again when `emberfs status` says that it has"
             }
-            Some(Finding::Superseded) => "was given another fsck meanwhile. Run one at a time",
-            Some(Finding::Reading(_)) | None => {
+            Some(ScrubResult::Superseded) => "was given another fsck meanwhile. Run one at a time",
+            Some(ScrubResult::Reading(_)) | None => {
                 "does not answer, or is far behind. See `emberfs status`"
             }
         };
         unknown.push(format!("Node {node} {problem}."));
     }
-    if surveys.windows(2).any(|pair| pair[0].1.position != pair[1].1.position) {
+    if scrubs.windows(2).any(|pair| pair[0].1.position != pair[1].1.position) {
         unknown.push("A takeover came in between. Try again.".into());
-        surveys.clear();
+        scrubs.clear();
     }
-    let blocks = || surveys.iter().flat_map(|(_, survey)| &survey.damaged);
+    let blocks = || scrubs.iter().flat_map(|(_, scrub)| &scrub.damaged);
     let damaged: BTreeSet<_> = blocks().map(|block| block.inode).collect();
-    let differences = surveys.iter().flat_map(|(_, it)| it.differences(surveys[0].1));
+    let differences = scrubs.iter().flat_map(|(_, it)| it.differences(scrubs[0].1));
     let differing = differences
         .filter_map(|it| if let Difference::File(inode) = it { Some(inode) } else { None });
     let paths = find_paths(differing.chain(damaged.iter().copied()).collect());
     let name_file = |inode| paths.name(FileId { volume: placement.volume, inode });
     let name_block =
         |it: &Block| format!("{} (bytes {} to {})", name_file(it.inode), it.start, it.end);
-    for (node, Survey { damaged_blocks, damaged, .. }) in
-        surveys.iter().filter(|it| it.1.damaged_blocks > 0)
+    for (node, Scrub { damaged_blocks, damaged, .. }) in
+        scrubs.iter().filter(|it| it.1.damaged_blocks > 0)
     {
         let is_everywhere = |block: &Block| {
-            surveys.iter().all(|(_, it)| it.damaged.iter().any(|other| other.overlaps(block)))
+            scrubs.iter().all(|(_, it)| it.damaged.iter().any(|other| other.overlaps(block)))
         };
         let outlook = if damaged.iter().any(is_everywhere) {
             "Some are damaged on every copy that answered: see \"Damaged blocks\" in the runbook"
@@ -175,14 +177,14 @@ fn judge(
     let is_news =
         |it: &Difference| !matches!(it, Difference::File(inode) if damaged.contains(inode));
     let mut differ = false;
-    for (at, (node, survey)) in surveys.iter().enumerate() {
-        for (other, theirs) in &surveys[at + 1..] {
+    for (at, (node, scrub)) in scrubs.iter().enumerate() {
+        for (other, theirs) in &scrubs[at + 1..] {
             let name = |difference| match difference {
                 Difference::File(inode) => name_file(inode),
-                Difference::Notes => "the volume's own notes".into(),
+                Difference::Meta => "the volume's own notes".into(),
                 Difference::Several => "files that cannot be told apart".into(),
             };
-            let found = survey.differences(theirs).into_iter().filter(is_news);
+            let found = scrub.differences(theirs).into_iter().filter(is_news);
             let named = list(found.take(NAMED_MAX).map(name));
             if !named.is_empty() {
                 differ = true;
@@ -195,12 +197,12 @@ fn judge(
     }
 
     let (verdict, headline) = match (faults.is_empty(), unknown.is_empty()) {
-        (true, true) => (Verdict::Agree, format!("all {} copies agree", surveys.len())),
+        (true, true) => (Verdict::Agree, format!("all {} copies agree", scrubs.len())),
         (true, false) => (Verdict::Unknown, "NOT ALL COPIES COULD BE COMPARED".into()),
         (false, _) => (Verdict::Differ, "THE COPIES DIFFER".into()),
     };
     let mut text = format!("volume {}: {headline}", placement.path);
-    if let Some((_, Survey { position, inodes, bytes, .. })) = surveys.first() {
+    if let Some((_, Scrub { position, inodes, bytes, .. })) = scrubs.first() {
         let _ = write!(text, " (position {position}, {inodes} inodes, {})", show::size(*bytes));
     }
     for line in faults.iter().chain(&unknown) {
@@ -216,12 +218,12 @@ mod tests {
     use super::*;
 
     /// A copy whose only file, inode 1, has this hash.
-    fn done(index: u64, hash: u64) -> Finding {
-        let survey = json!({
+    fn done(index: u64, hash: u64) -> ScrubResult {
+        let scrub = json!({
             "position": {"epoch": 1, "index": index}, "inodes": 1, "bytes": 0,
             "damaged_blocks": 0, "damaged": [], "sums": [[0, 0], [hash, hash]],
         });
-        Finding::Done(serde_json::from_value(survey).unwrap())
+        ScrubResult::Done(serde_json::from_value(scrub).unwrap())
     }
 
     #[test]
@@ -231,8 +233,8 @@ mod tests {
             (done(5, 7), Verdict::Agree, "all 3 copies agree"),
             (done(5, 8), Verdict::Differ, "Nodes 2 and 3 differ in inode 1."),
             (done(6, 7), Verdict::Unknown, "takeover"),
-            (Finding::Reading(1), Verdict::Unknown, "Node 3 does not answer"),
-            (Finding::Ruined, Verdict::Differ, "Node 3's index"),
+            (ScrubResult::Reading(1), Verdict::Unknown, "Node 3 does not answer"),
+            (ScrubResult::Ruined, Verdict::Differ, "Node 3's index"),
         ];
         for (third, expected, phrase) in cases {
             let findings = (1..).map(NodeId).zip([done(5, 7), done(5, 7), third]).collect();

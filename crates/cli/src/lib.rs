@@ -6,8 +6,8 @@
 //! The public items are those that `emberfs-lab` needs to set up its development cluster.
 
 mod accept_loss;
-pub mod blueprint;
 mod cluster;
+pub mod cluster_spec;
 mod doctor;
 mod dovecot;
 mod events;

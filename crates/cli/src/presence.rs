@@ -9,23 +9,23 @@ use std::time::Duration;
 
 use emberfs_types::{Member, NodeId};
 
-const PATIENCE: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const AT_ONCE: usize = 256;
 
 /// Those of `members` that take no connection. One that is frozen still does.
 pub fn absent<'a>(members: impl IntoIterator<Item = &'a Member>) -> BTreeSet<NodeId> {
     let members: Vec<_> = members.into_iter().collect();
-    let knock = |some: &[&Member]| {
+    let probe = |some: &[&Member]| {
         thread::scope(|scope| {
             let begin = |&member| scope.spawn(move || (!listens(member)).then_some(member.node));
-            let knocks: Vec<_> = some.iter().map(begin).collect();
-            knocks.into_iter().filter_map(|it| it.join().expect("it does not panic")).collect()
+            let probes: Vec<_> = some.iter().map(begin).collect();
+            probes.into_iter().filter_map(|it| it.join().expect("it does not panic")).collect()
         })
     };
-    members.chunks(AT_ONCE).flat_map::<Vec<_>, _>(knock).collect()
+    members.chunks(AT_ONCE).flat_map::<Vec<_>, _>(probe).collect()
 }
 
 fn listens(member: &Member) -> bool {
     let mut addresses = member.address.to_socket_addrs().into_iter().flatten();
-    addresses.any(|address| TcpStream::connect_timeout(&address, PATIENCE).is_ok())
+    addresses.any(|address| TcpStream::connect_timeout(&address, PROBE_TIMEOUT).is_ok())
 }

@@ -11,7 +11,7 @@ use clap::Args;
 use emberfs_map::Swap;
 use emberfs_types::{MemberState, NodeId, Placement};
 
-use crate::cluster::{Cluster, patiently};
+use crate::cluster::{Cluster, with_retries};
 use crate::{list, node_id, print};
 
 /// How many entries are written side by side.
@@ -29,10 +29,10 @@ pub struct Confirm {
 impl Confirm {
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.mount)?;
-        let mut members = patiently(|| cluster.map.members())?;
+        let mut members = with_retries(|| cluster.map.members())?;
         members.retain(|it| it.state != MemberState::Forgotten && !self.without.contains(&it.node));
         let nodes: Vec<_> = members.iter().map(|member| member.node).collect();
-        let unheard = patiently(|| cluster.map.unheard(&nodes))?;
+        let unheard = with_retries(|| cluster.map.unheard(&nodes))?;
         ensure!(
             unheard.is_empty(),
             "the map has not heard from node {} since it was restored; start what you can, and \
@@ -41,7 +41,7 @@ impl Confirm {
         );
         // A node that has checked in has put back the others that it knows, which may be news.
         let is_known = |node| nodes.contains(&node) || self.without.contains(&node);
-        let now = patiently(|| cluster.map.members())?;
+        let now = with_retries(|| cluster.map.members())?;
         ensure!(
             now.iter().all(|it| it.state == MemberState::Forgotten || is_known(it.node)),
             "nodes are still being put back in the map; try again"
@@ -65,7 +65,7 @@ fn confirm(cluster: &Cluster, entry: &Placement) -> Result<()> {
     let mut old = entry.clone();
     while old.is_restored {
         let new = Placement { is_restored: false, ..old.clone() };
-        old = match patiently(|| cluster.map.swap(&old, &new))? {
+        old = match with_retries(|| cluster.map.swap(&old, &new))? {
             Swap::Won => new,
             Swap::Lost(found) => found,
         };

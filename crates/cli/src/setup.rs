@@ -10,8 +10,8 @@ use emberfs_daemon::Config;
 use emberfs_map::{EtcdSettings, Location};
 use emberfs_types::{Member, MemberState, NodeId};
 
-use crate::blueprint::{self, Blueprint};
-use crate::cluster::patiently;
+use crate::cluster::with_retries;
+use crate::cluster_spec::{self, ClusterSpec};
 use crate::files::{self, SECRET};
 use crate::node_id;
 
@@ -131,7 +131,7 @@ pub fn etcd_settings(cluster: &str, endpoints: Vec<String>) -> EtcdSettings {
 pub fn init(arguments: Init) -> Result<()> {
     let dir = &arguments.dir;
     ensure!(
-        !Blueprint::exists(dir),
+        !ClusterSpec::exists(dir),
         "{} already holds a cluster; prepare its nodes with `emberfs enroll`, or choose another --dir",
         dir.display()
     );
@@ -150,17 +150,17 @@ pub fn init(arguments: Init) -> Result<()> {
         nodes.insert(node, with_port(address.unwrap_or(server).into()));
         racks.extend(rack.map(|rack| (node, rack.to_owned())));
     }
-    let blueprint = Blueprint { cluster: arguments.name, map, nodes };
+    let cluster_spec = ClusterSpec { cluster: arguments.name, map, nodes };
     files::make_dir(dir)?;
-    blueprint.found(dir, &*blueprint.map.open()?, &racks)?;
+    cluster_spec.found(dir, &*cluster_spec.map.open()?, &racks)?;
 
     println!(
         "Founded the cluster {}. Keep {} secret.",
-        blueprint.cluster,
+        cluster_spec.cluster,
         dir.join("ca.key").display()
     );
     println!("Next, prepare each node:");
-    for (node, address) in &blueprint.nodes {
+    for (node, address) in &cluster_spec.nodes {
         println!("  emberfs enroll {node} --dir {}    # {address}", dir.display());
     }
     Ok(())
@@ -169,11 +169,11 @@ pub fn init(arguments: Init) -> Result<()> {
 pub fn enroll(arguments: Enroll) -> Result<()> {
     let Enroll { node, dir, address, rack, out, mount, data_dir, log_dir, tuning } = arguments;
     ensure!(
-        Blueprint::exists(&dir),
+        ClusterSpec::exists(&dir),
         "{} holds no cluster; run `emberfs init` first",
         dir.display()
     );
-    let Blueprint { cluster, mut map, .. } = Blueprint::load(&dir)?;
+    let ClusterSpec { cluster, mut map, .. } = ClusterSpec::load(&dir)?;
     let address = admit(&map, node, address, rack)?;
     let port =
         port_of(&address).with_context(|| format!("{address:?} needs a port, as in host:7400"))?;
@@ -206,7 +206,7 @@ pub fn enroll(arguments: Enroll) -> Result<()> {
     let mut config = Config::new(cluster, node, listen, mount, path::absolute(data_dir)?, map);
     config.log_dir = log_dir.map(path::absolute).transpose()?;
     tuning.apply(&mut config);
-    blueprint::equip(&dir, &config, &out)?;
+    cluster_spec::equip(&dir, &config, &out)?;
 
     println!(
         "Copy {} to the server at {address}, say as /etc/emberfs, and run there:",
@@ -227,7 +227,7 @@ fn admit(
     rack: Option<String>,
 ) -> Result<String> {
     let map = map.open()?;
-    let members = patiently(|| map.members())?;
+    let members = with_retries(|| map.members())?;
     let known = members.iter().find(|member| member.node == node);
     let state = known.map_or(MemberState::Active, |known| known.state);
     ensure!(state != MemberState::Forgotten, "node {node} has been forgotten; choose a new number");
@@ -238,9 +238,9 @@ fn admit(
         rack.is_some() || known.is_some() || members.iter().all(|member| member.rack.is_none()),
         "the other nodes name their racks; give node {node}'s with --rack"
     );
-    let member = Member { node, address, rack, state, edition: 0 }.replacing(known);
+    let member = Member { node, address, rack, state, version: 0 }.replacing(known);
     if known != Some(&member) {
-        patiently(|| map.set_member(&member))?;
+        with_retries(|| map.set_member(&member))?;
     }
     Ok(member.address)
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use emberfs_daemon::admin::{self, Request};
 use emberfs_harness::{Builder, Cluster, Direction, EtcdCluster, deliver, wait_for};
-use emberfs_types::{FileId, Keeping};
+use emberfs_types::{AdminOp, FileId};
 use serde::Deserialize;
 
 const RACKS: u32 = 3;
@@ -336,8 +336,8 @@ fn a_node_is_not_given_up_while_anyone_hears_it() {
     cluster.start(3).unwrap();
     let is_refused = |log: &String| log.contains("node 3, which has been forgotten");
     let refusal = || fs::read_to_string(cluster.node_dir(1).join("log")).ok().filter(is_refused);
-    let knock = || deliver(&cluster.mount(3).join("mail"), b"let me in");
-    assert!(knock().is_err());
+    let try_to_deliver = || deliver(&cluster.mount(3).join("mail"), b"let me in");
+    assert!(try_to_deliver().is_err());
     wait_for("a refusal", refusal).unwrap();
 }
 
@@ -347,7 +347,7 @@ fn a_removal_that_is_cut_short_outlasts_a_takeover_and_is_finished_by_repeating_
     let top = cluster.mount(2).join("a");
     run(&cluster, "volume create @1/a").unwrap();
     let volume = cluster.locate(&cluster.mount(1).join("a")).unwrap().volume;
-    let close = Request::Keep(FileId::root_of(volume), Keeping::Close(volume));
+    let close = Request::Keep(FileId::root_of(volume), AdminOp::Close(volume));
     admin::ask(&cluster.mount(1), &close).unwrap();
     cluster.kill(1).unwrap();
     wait_for("a takeover", || fs::metadata(&top).ok()).unwrap();

@@ -124,7 +124,7 @@ pub(crate) struct Activity {
     waiting: FxHashMap<CallId, Waiting>,
     /// When the core last read its inputs.
     now: Instant,
-    watched_until: Instant,
+    callbacks_until: Instant,
     window_ends: Instant,
     current: Window,
     last: Window,
@@ -149,7 +149,7 @@ impl Activity {
             Op::Write(write) => (write.sync, write.data.len() as u32),
             op => (matches!(op, Op::Sync), 0),
         };
-        if is_fsync || self.now < self.watched_until {
+        if is_fsync || self.now < self.callbacks_until {
             let is_lock =
                 matches!(&call.op, Op::Lock { lock, .. } if lock.mode != LockMode::Unlocked);
             let (since, file, pid) = (self.now, call.file, call.caller.process.pid);
@@ -165,7 +165,7 @@ impl Activity {
             self.fsyncs.record(wait);
             self.failed_fsyncs += u64::from(has_failed);
         }
-        if self.now < self.watched_until {
+        if self.now < self.callbacks_until {
             charge(&mut self.current.processes, call.pid, &call, wait);
             charge(&mut self.current.files, call.file, &call, wait);
         }
@@ -173,7 +173,7 @@ impl Activity {
 
     /// Reports, and keeps watch for a while.
     pub fn look(&mut self) -> Busiest {
-        self.watched_until = self.now + WATCH;
+        self.callbacks_until = self.now + WATCH;
         let processes = self.last.processes.values().copied();
         let files = self.last.files.iter().map(|(&file, &usage)| (file, usage));
         Busiest {

@@ -43,7 +43,7 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// The journal. On tmpfs it stands in for persistent memory, and a reboot is a lost copy.
     pub log_dir: Option<PathBuf>,
-    /// Sockets and the ledger: what outlives the daemon but not the machine. See
+    /// Sockets and the recovery table: what outlives the daemon but not the machine. See
     /// [`Self::runtime_dir`] for the default.
     pub runtime_dir: Option<PathBuf>,
     /// Holds the daemon's pid while it runs.

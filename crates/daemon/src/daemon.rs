@@ -10,7 +10,7 @@ use std::{env, fs, io, panic};
 
 use emberfs_engine::{Engine, Recovered};
 use emberfs_fuse::{DeviceError, Session};
-use emberfs_journal::{FileJournal, MappedLedger};
+use emberfs_journal::{FileJournal, MappedRecoveryTable};
 use emberfs_net::{Credentials, Tls};
 use emberfs_shm::now;
 use emberfs_types::Incarnation;
@@ -104,13 +104,13 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     if let Some(damage) = recovery.damage {
         warn!(?damage, "the journal is damaged; what it has lost will come from the peers");
     }
-    let charters = recovery.copies.values().filter_map(|copy| copy.charter.as_ref());
-    let held = charters.map(|charter| charter.placement.clone());
-    let memory = emberfs_map::Memory::open(held, config.data_dir.join("nodes.json"));
+    let metadata_entries = recovery.copies.values().filter_map(|copy| copy.metadata.as_ref());
+    let held = metadata_entries.map(|metadata| metadata.placement.clone());
+    let memory = emberfs_map::KnownEntries::open(held, config.data_dir.join("nodes.json"));
     let wake = mailboxes.map_waker();
     let map = emberfs_map::Service::start(config.map.open()?, config.node, memory, wake)?;
-    let ledger =
-        MappedLedger::open(&config.runtime_dir()).map_err(|error| Error::Log("ledger", error))?;
+    let recovery_table = MappedRecoveryTable::open(&config.runtime_dir())
+        .map_err(|error| Error::Log("ledger", error))?;
 
     let engine_cache = config.cache_bytes() / ENGINE_CACHE_SHARE;
     let start_store = || {
@@ -143,10 +143,10 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
         log_bytes: config.journal_bytes(),
     };
     let recovered = Recovered { journal: recovery.copies, stored, started };
-    let engine = Engine::new(settings, journal, area, ledger, recovered, now());
+    let engine = Engine::new(settings, journal, area, recovery_table, recovered, now());
     let session = Session::resume(io::stdin().as_fd().try_clone_to_owned()?)?
         .with_fail_stop(config.fail_stop());
-    let (moves, move_feed) = Moves::start(config, map.curiosity())?;
+    let (moves, move_feed) = Moves::start(config, map.scope())?;
     http::start(config, moves)?;
     let parts =
         Parts { engine, session, store, map, move_feed, tls, mailboxes, inboxes, signals, started };

@@ -173,7 +173,7 @@ impl Status {
     fn risks(&self, copy: &VolumeStatus) -> Vec<String> {
         let mut risks = Vec::new();
         let is_behind = !copy.trusted || copy.incomplete || copy.importing_from.is_some();
-        if copy.stranded {
+        if copy.diverged {
             risks.push(
                 "This node was given up, and has confirmed writes that the others went on without. \
                  Its copy is kept, and not used. See \"A node that was given up returns\" in the runbook."

@@ -34,7 +34,7 @@ use tokio::task::JoinHandle;
 use tracing::warn;
 
 use crate::admin::{self, Request, Response, Status};
-use crate::moves::{self, Moves, Whereabouts};
+use crate::moves::{self, Location, Moves};
 use crate::{Config, Error, metrics};
 
 /// For each listening socket.
@@ -201,5 +201,5 @@ async fn locate(State(node): State<Arc<Node>>, uri: Uri) -> Result<impl IntoResp
     else {
         unreachable!("a node answers what it is asked")
     };
-    Ok(([(CONTENT_TYPE, "application/json")], Whereabouts::from(&found).to_line()))
+    Ok(([(CONTENT_TYPE, "application/json")], Location::from(&found).to_line()))
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, io};
 
 use emberfs_fuse::{DeviceError, InvalidatorProcess, Options, Outage, Processes};
-use emberfs_journal::MappedLedger;
+use emberfs_journal::MappedRecoveryTable;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
@@ -29,7 +29,7 @@ pub const INVALIDATOR_VARIABLE: &str = "EMBERFS_INVALIDATOR";
 /// How long calls wait for a daemon that is down.
 const GRACE: Duration = Duration::from_secs(3);
 /// How long a daemon may take to stop before it is killed.
-const STOP_PATIENCE: Duration = Duration::from_secs(10);
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pauses before restarting a daemon that keeps dying. The last is repeated.
 const BACKOFF: [Duration; 3] = [Duration::ZERO, Duration::from_millis(500), Duration::from_secs(5)];
 /// A daemon that has run for this long does not count as one that keeps dying.
@@ -59,7 +59,7 @@ fn claim_and_supervise(config: &Config) -> Result<(), Error> {
     // One that the operator chose may hold files that are not ours. After a daemon's death, a process
     // log may hold a write that is lost.
     let is_orderly = !matches!(outcome, Err(Error::DaemonFailed(_) | Error::Invalidator(_)));
-    if config.runtime_dir.is_none() && is_orderly && !keep_ledger(config) {
+    if config.runtime_dir.is_none() && is_orderly && !keep_recovery_table(config) {
         _ = fs::remove_dir_all(config.runtime_dir());
     }
     outcome
@@ -72,15 +72,15 @@ pub fn invalidator(config: &Config) -> Result<(), Error> {
     emberfs_fuse::run_invalidator(&config.mount, &config.runtime_dir()).map_err(Error::Invalidator)
 }
 
-/// Readies the ledger for another mount. Returns whether that needs it: processes outlive mounts, and
+/// Readies the recovery table for another mount. Returns whether that needs it: processes outlive mounts, and
 /// one that has lost a write must still be told (R6).
-fn keep_ledger(config: &Config) -> bool {
-    let (Ok(mut ledger), Ok(mut processes)) =
-        (MappedLedger::open(&config.runtime_dir()), Processes::new())
+fn keep_recovery_table(config: &Config) -> bool {
+    let (Ok(mut recovery_table), Ok(mut processes)) =
+        (MappedRecoveryTable::open(&config.runtime_dir()), Processes::new())
     else {
         return false;
     };
-    emberfs_engine::end_mount(&mut ledger, |process| processes.watch(process))
+    emberfs_engine::end_mount(&mut recovery_table, |process| processes.watch(process))
 }
 
 fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Error> {
@@ -88,8 +88,11 @@ fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Err
     drop(dirs::claim_data(config)?);
     daemon::load_tls(config)?;
     let mut server = Server::bind(&config.runtime_dir().join(admin::SUPERVISOR_SOCKET))?;
-    let emptied =
-        if keep_ledger(config) { Ok(()) } else { MappedLedger::discard(&config.runtime_dir()) };
+    let emptied = if keep_recovery_table(config) {
+        Ok(())
+    } else {
+        MappedRecoveryTable::discard(&config.runtime_dir())
+    };
     emptied
         .and_then(|()| emberfs_shm_server::discard_open_files(&config.runtime_dir()))
         .map_err(|error| Error::Log("ledger", error))?;
@@ -255,7 +258,7 @@ impl Supervisor<'_> {
             for signal in [Signal::TERM, Signal::CONT] {
                 _ = pidfd_send_signal(&pidfd, signal);
             }
-            let deadline = Instant::now() + STOP_PATIENCE;
+            let deadline = Instant::now() + STOP_TIMEOUT;
             while !wait_until(&mut [PollFd::new(pidfd, PollFlags::IN)], Some(deadline))? {
                 if Instant::now() >= deadline {
                     warn!("the daemon does not stop, so it is killed");

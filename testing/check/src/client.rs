@@ -20,7 +20,7 @@ use rustix::param::page_size;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
-use crate::tape::{Line, Tape};
+use crate::history_log::{HistoryLog, Line};
 
 /// The exit code of a process that did its job, but had a call fail.
 pub const UNSURE: u8 = 3;
@@ -35,7 +35,7 @@ pub enum Role {
         seat: u32,
         /// Keeps to this volume, and so carries on while another has no primary.
         only: Option<u32>,
-        trade: Trade,
+        workload: Workload,
     },
     /// Fills the journals as fast as they let it, with writes that nobody checks.
     Ballast,
@@ -43,10 +43,10 @@ pub enum Role {
 
 /// Which kind of [`Client`] a worker is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Trade {
+pub enum Workload {
     General,
     /// Keeps opening files only to write them.
-    Courier,
+    Deliverer,
     Contender,
 }
 
@@ -69,14 +69,14 @@ pub fn run(orders: &Orders) -> Result<ExitCode> {
     let (mut client, only) = match role {
         Role::Preparer => (Client::preparer(plan), None),
         Role::Auditor => (Client::auditor(plan), None),
-        Role::Worker { seat, only, trade } => {
+        Role::Worker { seat, only, workload } => {
             let volumes = if only.is_some() { 1 } else { plan.volumes };
-            let hire = match trade {
-                Trade::General => Client::worker,
-                Trade::Courier => Client::courier,
-                Trade::Contender => Client::contender,
+            let start_client = match workload {
+                Workload::General => Client::worker,
+                Workload::Deliverer => Client::deliverer,
+                Workload::Contender => Client::contender,
             };
-            (hire(Plan { volumes, ..plan }, by.writer, seat), only)
+            (start_client(Plan { volumes, ..plan }, by.writer, seat), only)
         }
         Role::Ballast => ballast(&orders.dirs),
     };
@@ -86,8 +86,8 @@ pub fn run(orders: &Orders) -> Result<ExitCode> {
         drop(working);
     });
     let mut is_working = matches!(role, Role::Worker { .. });
-    let tape = Tape::open(&orders.out, &by.writer.to_string())?;
-    tape.note(&Line::By(by))?;
+    let log = HistoryLog::open(&orders.out, &by.writer.to_string())?;
+    log.note(&Line::By(by))?;
     let mut files = Files { orders, open: BTreeMap::new() };
     let mut is_sure = true;
     while let Some((rest, planned)) = client.next_step() {
@@ -98,17 +98,17 @@ pub fn run(orders: &Orders) -> Result<ExitCode> {
         }
         let volume = only.unwrap_or(planned.file.volume);
         let step = Step { file: File { volume, ..planned.file }, ..planned };
-        tape.note(&Line::Call(clock.now(), step))?;
+        log.note(&Line::Call(clock.now(), step))?;
         let outcome = files.make(step, client.may_read(planned.file)).unwrap_or_else(|error| {
             Outcome::from_errno(error.raw_os_error().unwrap_or(libc::EPROTO))
         });
         let end = clock.now();
         is_sure &= !outcome.is_in_doubt();
         client.observe(planned, &outcome);
-        tape.note(&Line::Answer(end, outcome))?;
+        log.note(&Line::Answer(end, outcome))?;
     }
     if role == Role::Auditor && is_sure {
-        tape.note(&Line::Audited)?;
+        log.note(&Line::Audited)?;
     }
     Ok(if is_sure { ExitCode::SUCCESS } else { UNSURE.into() })
 }

@@ -15,10 +15,10 @@ use rand::{Rng, SeedableRng};
 
 use crate::bit_rot;
 use crate::client::Role;
+use crate::clients::Machine;
 use crate::clock::Clock;
-use crate::crew::Machine;
-use crate::schedule::{Kind, Round, Spell};
-use crate::tape::{Line, Tape};
+use crate::history_log::{HistoryLog, Line};
+use crate::schedule::{Kind, Round, TimedFault};
 
 /// Flushes are slowed by this much before power is lost, so that there is something to lose.
 const DYING_DISK: Duration = Duration::from_millis(40);
@@ -36,7 +36,7 @@ pub struct Injector<'a> {
     /// A path in each volume, from the top of a mount.
     volumes: &'a [PathBuf],
     clock: Clock,
-    tape: Tape,
+    log: HistoryLog,
     /// An earlier state of each node's disk. Its lock also keeps the commands that do and undo
     /// faults apart: one that asks a daemon something must not have it frozen meanwhile.
     old_disks: Mutex<BTreeMap<u32, SavedDisk>>,
@@ -48,9 +48,9 @@ impl<'a> Injector<'a> {
         machines: &'a [Machine],
         volumes: &'a [PathBuf],
         clock: Clock,
-        tape: Tape,
+        log: HistoryLog,
     ) -> Self {
-        Self { cluster, machines, volumes, clock, tape, old_disks: Mutex::default() }
+        Self { cluster, machines, volumes, clock, log, old_disks: Mutex::default() }
     }
 
     /// Returns once every spell is undone, which is before the cluster has recovered.
@@ -66,21 +66,25 @@ impl<'a> Injector<'a> {
         }
         let mut last = running[running.len() - 1];
         thread::scope(|scope| {
-            let spells = round.iter().enumerate().map(|(number, &spell)| {
-                if spell.kind.stops(usize::MAX) > 0 {
+            let timed_faults = round.iter().enumerate().map(|(number, &timed_fault)| {
+                if timed_fault.kind.stops(usize::MAX) > 0 {
                     last = running.pop().expect("a round stops no daemon twice");
                 } else if number > 0 && rng.random() {
                     last = rng.random_range(self.cluster.nodes());
                 }
                 scope.spawn(move || {
-                    thread::sleep(spell.after);
-                    let (Spell { kind, lasts, .. }, now) = (spell, self.clock.now() as f64 / 1e9);
+                    thread::sleep(timed_fault.after);
+                    let (TimedFault { kind, lasts, .. }, now) =
+                        (timed_fault, self.clock.now() as f64 / 1e9);
                     eprintln!("{now:.3} {kind} for {lasts:.1?}, at node {last}");
-                    self.cast(spell, last).with_context(|| format!("in {kind} of node {last}"))
+                    self.cast(timed_fault, last)
+                        .with_context(|| format!("in {kind} of node {last}"))
                 })
             });
-            let spells: Vec<_> = spells.collect();
-            spells.into_iter().try_for_each(|spell| spell.join().expect("it does not panic"))
+            let timed_faults: Vec<_> = timed_faults.collect();
+            timed_faults
+                .into_iter()
+                .try_for_each(|timed_fault| timed_fault.join().expect("it does not panic"))
         })
     }
 
@@ -95,7 +99,7 @@ impl<'a> Injector<'a> {
         let outcome = act();
         let end = self.clock.now();
         for &node in nodes {
-            self.tape.note(&Line::Fault(Fault { node, kind, start, end }))?;
+            self.log.note(&Line::Fault(Fault { node, kind, start, end }))?;
         }
         outcome
     }
@@ -104,7 +108,7 @@ impl<'a> Injector<'a> {
         self.cluster.mount(node).join(&self.volumes[volume])
     }
 
-    fn cast(&self, Spell { kind, lasts, seed, .. }: Spell, node: u32) -> Result<()> {
+    fn cast(&self, TimedFault { kind, lasts, seed, .. }: TimedFault, node: u32) -> Result<()> {
         let cluster = self.cluster;
         let mut rng = SmallRng::seed_from_u64(seed);
         let all: Vec<u32> = cluster.nodes().collect();

@@ -16,15 +16,15 @@
 
 #![forbid(unsafe_code)]
 
-mod apart;
 mod bit_rot;
 mod client;
+mod clients;
 mod clock;
-mod crew;
+mod distributed;
+mod history_log;
 mod inject;
 mod run;
 mod schedule;
-mod tape;
 mod verdict;
 
 use std::process::ExitCode;
@@ -45,9 +45,9 @@ pub struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Runs this machine's share of the clients, while the faults are done by someone else
-    Record(apart::Record),
+    Record(distributed::Record),
     /// Holds what was recorded against the promises
-    Verify(apart::Verify),
+    Verify(distributed::Verify),
     /// One client process
     #[command(hide = true)]
     Client { orders: String },
@@ -57,8 +57,8 @@ enum Command {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let is_clean = match arguments.command {
         None => run::run(&arguments.run)?,
-        Some(Command::Verify(options)) => apart::verify(&options)?,
-        Some(Command::Record(options)) => apart::record(&options).map(|()| true)?,
+        Some(Command::Verify(options)) => distributed::verify(&options)?,
+        Some(Command::Record(options)) => distributed::record(&options).map(|()| true)?,
         Some(Command::Client { orders }) => return client::run(&serde_json::from_str(&orders)?),
     };
     Ok(if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE })

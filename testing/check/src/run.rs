@@ -14,11 +14,11 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::client::Role;
+use crate::clients::{Load, Machine, Tally, Way};
 use crate::clock::Clock;
-use crate::crew::{Load, Machine, Tally, Way};
+use crate::history_log::{HistoryLog, Recording};
 use crate::inject::Injector;
 use crate::schedule::{self, Kind, Round};
-use crate::tape::{Recording, Tape};
 use crate::verdict;
 
 /// Small, so that the journal wraps, caches evict, and a copy that was away needs a snapshot.
@@ -84,23 +84,23 @@ fn exercise(options: &Options, cluster: &Cluster, rounds: &[Round], out: &Path) 
         Machine::new(&options.load, node, 0, dirs, out.to_owned())
     };
     let machines = cluster.nodes().map(machine).collect::<Result<Vec<_>>>()?;
-    let (clock, tape) = (Clock::kept_in(out)?, Tape::open(out, "faults")?);
-    let injector = Injector::new(cluster, &machines, &volumes, clock, tape);
+    let (clock, log) = (Clock::kept_in(out)?, HistoryLog::open(out, "faults")?);
+    let injector = Injector::new(cluster, &machines, &volumes, clock, log);
     ensure!(machines[0].start(Role::Preparer)?.join()?, "the files could not be made");
 
     let is_over = AtomicBool::new(false);
     let tally = thread::scope(|scope| {
         let goes_on = || !is_over.load(Relaxed);
         let work = |machine| scope.spawn(move || Machine::work(machine, goes_on));
-        let crews: Vec<_> = machines.iter().map(work).collect();
+        let client_groups: Vec<_> = machines.iter().map(work).collect();
         let mut rng = SmallRng::seed_from_u64(!options.load.seed);
         let outcome = begin_calmly(cluster, &injector, &options.load, &mut rng)
             .and_then(|()| torment(cluster, &injector, rounds, &mut rng));
         is_over.store(true, Relaxed);
         outcome?;
         let mut tally = Tally::default();
-        for crew in crews {
-            tally += crew.join().expect("it does not panic")?;
+        for clients in client_groups {
+            tally += clients.join().expect("it does not panic")?;
         }
         anyhow::Ok(tally)
     })?;
@@ -153,7 +153,7 @@ fn torment(
     let mut may_lack_a_copy = false;
     for round in rounds {
         // Some rounds strike while the last is being recovered from, but never at a second disk.
-        let loses_disk = round.iter().any(|spell| spell.kind.loses_disk());
+        let loses_disk = round.iter().any(|timed_fault| timed_fault.kind.loses_disk());
         let is_solitary = round[0].kind.is_solitary();
         if rng.random_bool(0.6) || is_solitary || (loses_disk && may_lack_a_copy) {
             cluster.wait_until_healthy()?;
@@ -224,8 +224,8 @@ fn keep_logs(cluster: &Cluster, out: &Path) -> Result<()> {
 
 fn summarize(rounds: &[Round], Tally { killed, frozen }: Tally) {
     let mut counts = BTreeMap::<Kind, usize>::new();
-    for spell in rounds.iter().flatten() {
-        *counts.entry(spell.kind).or_default() += 1;
+    for timed_fault in rounds.iter().flatten() {
+        *counts.entry(timed_fault.kind).or_default() += 1;
     }
     let counts: Vec<_> = counts.iter().map(|(kind, count)| format!("{count} {kind}")).collect();
     let overlapping = rounds.iter().filter(|round| round.len() > 1).count();

@@ -100,7 +100,7 @@ impl fmt::Display for Kind {
 
 /// One fault, from when it is done until it is undone.
 #[derive(Clone, Copy, Debug)]
-pub struct Spell {
+pub struct TimedFault {
     pub kind: Kind,
     /// From the start of its round.
     pub after: Duration,
@@ -110,7 +110,7 @@ pub struct Spell {
 }
 
 /// Spells that overlap.
-pub type Round = Vec<Spell>;
+pub type Round = Vec<TimedFault>;
 
 /// Deals each kind `repeats` times, into rounds of up to `at_once`.
 pub fn deal(seed: u64, kinds: &[Kind], repeats: usize, at_once: usize, nodes: usize) -> Vec<Round> {
@@ -135,7 +135,7 @@ pub fn deal(seed: u64, kinds: &[Kind], repeats: usize, at_once: usize, nodes: us
                 _ => rng.random_range(5.0..6.5),
             };
             let [after, lasts] = [after, lasts].map(Duration::from_secs_f64);
-            round.push(Spell { kind, after, lasts, seed: rng.random() });
+            round.push(TimedFault { kind, after, lasts, seed: rng.random() });
         }
         rounds.push(round);
     }
@@ -143,7 +143,7 @@ pub fn deal(seed: u64, kinds: &[Kind], repeats: usize, at_once: usize, nodes: us
 }
 
 fn fits(round: &Round, kind: Kind, nodes: usize) -> bool {
-    let kinds = || round.iter().map(|spell| spell.kind).chain([kind]);
+    let kinds = || round.iter().map(|timed_fault| timed_fault.kind).chain([kind]);
     (round.is_empty() || !kinds().any(Kind::is_solitary))
         && kinds().filter(|kind| kind.loses_disk()).count() <= 1
         && kinds().map(|kind| kind.stops(nodes)).sum::<usize>() <= nodes

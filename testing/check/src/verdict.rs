@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use emberfs_history::{Action, Fault, FaultKind, History, Nanos, Operation, Outcome, Step, check};
 
-use crate::tape::Recording;
+use crate::history_log::Recording;
 
 /// How many operations with a wrong error are shown.
 const SHOWN: usize = 3;

@@ -34,21 +34,21 @@ pub use port::Port;
 pub use rustix::process::Signal;
 
 /// How long to wait for what should take seconds. It judges liveness, never speed.
-pub const PATIENCE: Duration = Duration::from_mins(1);
+pub const HANG_TIMEOUT: Duration = Duration::from_mins(1);
 
 /// A file of this name in its directory tells `emberfs dev` to stop, and to delete the directory,
 /// once its standard input ends.
 pub const DISPOSABLE: &str = "delete-when-abandoned";
 
-/// Asks until the answer is `Some`, for at most [`PATIENCE`].
+/// Asks until the answer is `Some`, for at most [`HANG_TIMEOUT`].
 pub fn wait_for<T>(what: &str, mut ask: impl FnMut() -> Option<T>) -> Result<T> {
     let start = Instant::now();
     loop {
         if let Some(answer) = ask() {
             return Ok(answer);
         }
-        if start.elapsed() > PATIENCE {
-            bail!("waited {PATIENCE:?} in vain for {what}");
+        if start.elapsed() > HANG_TIMEOUT {
+            bail!("waited {HANG_TIMEOUT:?} in vain for {what}");
         }
         thread::sleep(Duration::from_millis(20));
     }

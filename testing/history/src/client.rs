@@ -114,12 +114,12 @@ impl Client {
     }
 
     /// A worker that opens its files afresh for each run, as a delivery agent does.
-    pub fn courier(plan: Plan, writer: u32, seat: u32) -> Self {
+    pub fn deliverer(plan: Plan, writer: u32, seat: u32) -> Self {
         Self { is_tidy: true, ..Self::worker(plan, writer, seat) }
     }
 
     /// A worker that mostly reads and fsyncs, so that its node seldom gets a write lease.
-    pub fn visitor(plan: Plan, writer: u32, seat: u32) -> Self {
+    pub fn short_lived(plan: Plan, writer: u32, seat: u32) -> Self {
         Self { temper: Temper::Visiting, ..Self::new(plan, writer, Role::Worker { seat }) }
     }
 

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
 use anyhow::{Context, Result, ensure};
-use emberfs_harness::PATIENCE;
+use emberfs_harness::HANG_TIMEOUT;
 
 use crate::Message;
 
@@ -18,7 +18,7 @@ impl Connection {
     fn open(address: SocketAddr) -> Result<Self> {
         let stream = TcpStream::connect(address)?;
         stream.set_nodelay(true)?;
-        stream.set_read_timeout(Some(PATIENCE))?;
+        stream.set_read_timeout(Some(HANG_TIMEOUT))?;
         Ok(Self(BufReader::new(stream)))
     }
 

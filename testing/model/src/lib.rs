@@ -5,7 +5,7 @@
 //!
 //! - [`volume`]: commit, the volume lease, takeover, handover, and restart with any disk.
 //! - [`leases`]: file leases and the writes under them, over a stream that `volume` vouches for.
-//! - [`heirs`]: a lock that is passed on ahead of the stream.
+//! - [`next_holders`]: a lock that is passed on ahead of the stream.
 //!
 //! None keeps a bag of messages. Whatever a node has ever said can be acted on at any later
 //! time, any number of times, or never, which covers loss, repetition and reordering in far fewer
@@ -16,8 +16,8 @@
 
 #![forbid(unsafe_code)]
 
-pub mod heirs;
 pub mod leases;
+pub mod next_holders;
 pub mod volume;
 
 use std::fmt::{self, Debug, Display};

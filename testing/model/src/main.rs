@@ -2,8 +2,8 @@
 
 use std::process::ExitCode;
 
-use emberfs_model::heirs::Heirs;
 use emberfs_model::leases::Leases;
+use emberfs_model::next_holders::NextHolders;
 use emberfs_model::volume::Volume;
 
 const USAGE: &str = "\
@@ -11,7 +11,7 @@ usage: emberfs-model commit EPOCHS WRITES FAULTS     the volume, without its lea
        emberfs-model volume EPOCHS WRITES FAULTS     the volume, with it
        emberfs-model leases CALLS CALLS LOCAL_WRITES GRANTS TAKEOVERS
        emberfs-model locks  CALLS CALLS LOCAL_WRITES GRANTS TAKEOVERS
-       emberfs-model heirs  TURNS TURNS TURNS TAKEOVERS";
+       emberfs-model next holders  TURNS TURNS TURNS TAKEOVERS";
 
 fn main() -> ExitCode {
     let mut arguments = std::env::args().skip(1);
@@ -25,11 +25,19 @@ fn main() -> ExitCode {
         }
         ("leases" | "locks", &[first, second, local_writes, grants, takeovers]) => {
             let (calls, locks) = ([first, second], name == "locks");
-            Leases { calls, local_writes, grants, takeovers, locks, heirs: locks, flaw: None }
-                .check(threads)
+            Leases {
+                calls,
+                local_writes,
+                grants,
+                takeovers,
+                locks,
+                next_holders: locks,
+                flaw: None,
+            }
+            .check(threads)
         }
         ("heirs", &[first, second, third, takeovers]) => {
-            Heirs { turns: [first, second, third], takeovers, flaw: None }.check(threads)
+            NextHolders { turns: [first, second, third], takeovers, flaw: None }.check(threads)
         }
         _ => {
             eprintln!("{USAGE}");

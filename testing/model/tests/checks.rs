@@ -1,8 +1,8 @@
 //! Each model is right in every state at a small size, and wrong with any one flaw.
 
 use emberfs_model::Verdict;
-use emberfs_model::heirs::{self, Heirs};
 use emberfs_model::leases::{self, Leases};
+use emberfs_model::next_holders::{self, NextHolders};
 use emberfs_model::volume::{self, Volume};
 use emberfs_types::planted::Bug;
 
@@ -18,14 +18,14 @@ const ONE_HOLDER: Leases = Leases {
     grants: 2,
     takeovers: 1,
     locks: false,
-    heirs: false,
+    next_holders: false,
     flaw: None,
 };
 const TWO_HOLDERS: Leases = Leases { calls: [2, 1], ..ONE_HOLDER };
 const LOCKS: Leases = Leases { local_writes: 0, locks: true, ..TWO_HOLDERS };
-const HEIR: Leases = Leases { calls: [2, 0], locks: true, heirs: true, ..ONE_HOLDER };
+const NEXT_HOLDER: Leases = Leases { calls: [2, 0], locks: true, next_holders: true, ..ONE_HOLDER };
 const TWO_TAKEOVERS: Leases = Leases { calls: [2, 0], takeovers: 2, ..ONE_HOLDER };
-const HEIRS: Heirs = Heirs { turns: [2, 1, 1], takeovers: 2, flaw: None };
+const NEXT_HOLDERS: NextHolders = NextHolders { turns: [2, 1, 1], takeovers: 2, flaw: None };
 
 #[track_caller]
 fn assert_sound(verdict: &Verdict) {
@@ -75,13 +75,13 @@ fn a_lease_that_comes_with_a_lock_is_safe() {
 }
 
 #[test]
-fn a_lease_that_an_heir_gets_ahead_of_the_stream_is_safe() {
-    assert_sound(&HEIR.check(THREADS));
+fn a_lease_that_an_next_holder_gets_ahead_of_the_stream_is_safe() {
+    assert_sound(&NEXT_HOLDER.check(THREADS));
 }
 
 #[test]
-fn a_lock_that_is_passed_to_its_heir_has_one_holder() {
-    assert_sound(&HEIRS.check(THREADS));
+fn a_lock_that_is_passed_to_its_next_holder_has_one_holder() {
+    assert_sound(&NEXT_HOLDERS.check(THREADS));
 }
 
 /// One test for each row: the model, its flaw, and the property that must then fail.
@@ -124,13 +124,13 @@ caught! { leases::Leases:
     catches_a_missed_write_appearing: ONE_HOLDER, IgnoreBacklogs => NOT_LATE;
     catches_a_missed_write_appearing_an_epoch_later: TWO_TAKEOVERS, AcceptOldBacklogs => NOT_LATE;
     catches_an_ended_session_coming_back: ONE_HOLDER, HideEndings => NOT_LATE;
-    catches_an_heirs_missed_write_appearing: HEIR, IgnoreHeirs => NOT_LATE;
+    catches_an_next_holders_missed_write_appearing: NEXT_HOLDER, IgnoreNextHolders => NOT_LATE;
 }
 
-caught! { heirs::Heirs:
-    catches_a_lock_granted_before_its_heir_is_named: HEIRS, GrantUnnamedHeir => EXCLUSIVE;
-    catches_a_refused_heir_left_in_the_note: HEIRS, Planted(Bug::KeepRefusedHeir) => FREED;
-    catches_a_forgotten_heir: HEIRS, ForgetHeirs => EXCLUSIVE;
+caught! { next_holders::NextHolders:
+    catches_a_lock_granted_before_its_next_holder_is_named: NEXT_HOLDERS, GrantUnnamedNextHolder => EXCLUSIVE;
+    catches_a_refused_next_holder_left_in_the_note: NEXT_HOLDERS, Planted(Bug::KeepRefusedNextHolder) => FREED;
+    catches_a_forgotten_next_holder: NEXT_HOLDERS, ForgetNextHolders => EXCLUSIVE;
 }
 
 #[test]

@@ -5,15 +5,15 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use emberfs_store::Worker;
-use emberfs_store::{Memory, Reader};
-use emberfs_types::{Cookie, Damage, Entry, Inode, InodeId, Name, NodeId, NoteKey, VolumeId};
+use emberfs_store::{MemoryMedium, Reader};
+use emberfs_types::{Cookie, Damage, Entry, Inode, InodeId, MetaKey, Name, NodeId, VolumeId};
 
 use crate::Failure;
 use crate::world::World;
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Clone, Copy)]
 enum Key {
-    Note(NoteKey),
+    Note(MetaKey),
     File(InodeId),
 }
 
@@ -52,12 +52,12 @@ impl World {
 }
 
 /// The notes, and every file that a name or a note leads to.
-fn read(area: &Reader<Memory>, volume: VolumeId) -> Result<BTreeMap<Key, Item>, Damage> {
+fn read(area: &Reader<MemoryMedium>, volume: VolumeId) -> Result<BTreeMap<Key, Item>, Damage> {
     let mut items = BTreeMap::new();
     let mut unread = vec![InodeId::ROOT];
     for (key, value) in area.notes(volume)? {
         items.insert(Key::Note(key), Item::Note(value));
-        if let NoteKey::Orphan(inode) = key {
+        if let MetaKey::Orphan(inode) = key {
             unread.push(inode);
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use emberfs_engine::{Admission, Admitted, Config, Message, Output, Recovered};
 use emberfs_journal::{Flush, Log, OpenError, SimMedium};
-use emberfs_store::{Memory, Worker};
+use emberfs_store::{MemoryMedium, Worker};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Event as News, Fetch, Incarnation, NodeId, Op, Role, StoreEvent,
     StoreJob, Timestamp, VolumeId,
@@ -15,10 +15,10 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::Path;
-use crate::agenda::Time;
 use crate::caching::{Entries, NodeCaching};
+use crate::event_queue::Time;
 use crate::kernel::{Notices, Request};
-use crate::machine::{Area, Machine, SharedLedger};
+use crate::machine::{Area, Machine, SharedRecoveryTable};
 use crate::world::{Event, World};
 
 /// The mean time from an input to the turn that takes it. Whatever comes meanwhile shares the turn.
@@ -26,8 +26,8 @@ const WAKING: Duration = Duration::from_micros(20);
 
 const INPUTS_PER_TURN: usize = 16;
 
-/// The longest time between the pieces of a write. It is drawn out so that mishaps strike there.
-const PIECE: Duration = Duration::from_millis(3);
+/// The longest time between the pieces of a write. It is drawn out so that faults strike there.
+const FRAGMENT: Duration = Duration::from_millis(3);
 
 /// The mean time that a job of the shared area takes.
 const JOB: Duration = Duration::from_millis(2);
@@ -35,7 +35,7 @@ const JOB: Duration = Duration::from_millis(2);
 /// Now and then a read takes so long that records are digested and retired meanwhile.
 const SLOW_READ: Duration = Duration::from_millis(60);
 
-pub type Engine = emberfs_engine::Engine<Log<SimMedium>, Area, SharedLedger>;
+pub type Engine = emberfs_engine::Engine<Log<SimMedium>, Area, SharedRecoveryTable>;
 
 /// One run of one node's daemon.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,7 +54,7 @@ pub enum Input {
 }
 
 /// Something that a turn has decided, and that has yet to be done.
-enum Deed {
+enum Effect {
     Output(Output),
     Publish(Notices),
     Flush,
@@ -69,7 +69,7 @@ pub struct Daemon {
     caching: Option<NodeCaching>,
     admission: Admission,
     inputs: Vec<Input>,
-    deeds: VecDeque<Deed>,
+    effects: VecDeque<Effect>,
     /// When the earliest turn on the agenda is.
     turn_at: Time,
     is_flushing: bool,
@@ -98,7 +98,7 @@ fn drain(admission: &mut Admission, engine: &mut Engine, life: Life) {
                 let role = role_of(&call, life);
                 engine.handle_kernel_call(id, call, role);
             }
-            Admitted::Piece(piece) => engine.handle_piece(piece),
+            Admitted::Fragment(fragment) => engine.handle_fragment(fragment),
         }
     }
 }
@@ -131,7 +131,7 @@ impl World {
             opened => opened.expect("the disk works"),
         };
         let mut worker = Worker::open(machine.disks.store.clone()).unwrap_or_else(|_| {
-            machine.disks.store = Memory::new();
+            machine.disks.store = MemoryMedium::new();
             Worker::open(machine.disks.store.clone()).expect("an empty store opens")
         });
         worker.set_chunk_bytes(setup.chunk_bytes);
@@ -144,13 +144,13 @@ impl World {
             log_bytes: setup.history_bytes.unwrap_or(setup.journal_bytes),
         };
         let started = machine.clock.read(now);
-        let charters = recovery.copies.values().filter_map(|copy| copy.charter.as_ref());
-        let held = charters.map(|charter| charter.placement.clone()).collect();
+        let metadata_entries = recovery.copies.values().filter_map(|copy| copy.metadata.as_ref());
+        let held = metadata_entries.map(|metadata| metadata.placement.clone()).collect();
         let recovered = Recovered { journal: recovery.copies, stored: worker.stored(), started };
-        let ledger = machine.ledger.clone();
+        let recovery_table = machine.recovery_table.clone();
         let rng = SmallRng::seed_from_u64(seed).into();
         let area = Area { reader: worker.reader(), resident: setup.resident, rng };
-        let mut engine = Engine::new(config, log, area, ledger, recovered, started);
+        let mut engine = Engine::new(config, log, area, recovery_table, recovered, started);
         for process in engine.processes() {
             if !self.processes.contains_key(&process.pid) {
                 engine.handle_exit(process);
@@ -163,9 +163,9 @@ impl World {
             engine,
             paused_until: Time::ZERO,
             worker,
-            admission: Admission::with_share(setup.piece_bytes),
+            admission: Admission::with_share(setup.fragment_bytes),
             inputs: Vec::new(),
-            deeds: VecDeque::new(),
+            effects: VecDeque::new(),
             turn_at: Time::MAX,
             is_flushing: false,
             jobs: VecDeque::new(),
@@ -175,7 +175,7 @@ impl World {
         self.map.recall(node, held);
         self.watch_map(life);
         self.report_space(node);
-        self.agenda.after(Duration::from_secs(1), Event::Scrub(life));
+        self.queue.after(Duration::from_secs(1), Event::Scrub(life));
         self.wake(node);
     }
 
@@ -220,7 +220,7 @@ impl World {
         {
             daemon.turn_at = at;
             let life = daemon.life;
-            self.agenda.at(at, Event::Turn(life));
+            self.queue.at(at, Event::Turn(life));
         }
     }
 
@@ -241,7 +241,7 @@ impl World {
             return;
         }
         let undone = self.decide(life);
-        if let Some(done) = self.ambush(life.node, undone) {
+        if let Some(done) = self.trigger(life.node, undone) {
             self.carry_out(life, done);
             self.strike(life.node);
         }
@@ -250,20 +250,20 @@ impl World {
         }
     }
 
-    /// If a mishap is to strike in this turn, after how many of its deeds.
-    fn ambush(&mut self, node: NodeId, deeds: usize) -> Option<usize> {
+    /// If a fault is to strike in this turn, after how many of its deeds.
+    fn trigger(&mut self, node: NodeId, effects: usize) -> Option<usize> {
         let Machine { armed, daemon, kernel, .. } = self.machine(node);
         let wants_fsync = (*armed)?.wants_fsync;
-        let is_prey = |deed: &Deed| matches!(deed, Deed::Answer(id, ..) if !wants_fsync || kernel.is_fsync(*id));
-        daemon.as_ref()?.deeds.iter().find(|deed| is_prey(deed))?;
-        Some(if wants_fsync { deeds } else { self.rng.random_range(0..=deeds) })
+        let is_prey = |effect: &Effect| matches!(effect, Effect::Answer(id, ..) if !wants_fsync || kernel.is_fsync(*id));
+        daemon.as_ref()?.effects.iter().find(|effect| is_prey(effect))?;
+        Some(if wants_fsync { effects } else { self.rng.random_range(0..=effects) })
     }
 
     /// Runs the engine on all that is waiting for it. Returns how many deeds there are to do.
     fn decide(&mut self, life: Life) -> usize {
         let (node, now) = (life.node, self.now());
         let machine = &mut self.machines[node.0 as usize - 1];
-        let Daemon { engine, admission, caching, inputs, deeds, .. } =
+        let Daemon { engine, admission, caching, inputs, effects, .. } =
             machine.daemon.as_mut().expect("it is running");
         let wall = Timestamp { seconds: now.as_secs().cast_signed(), nanos: now.subsec_nanos() };
         let clock = machine.clock.read(now);
@@ -323,44 +323,46 @@ impl World {
                 Output::Answer(id, answer) => {
                     let entries =
                         caching.as_mut().and_then(|it| it.handle_answer(id, &answer, engine));
-                    deeds.push_back(Deed::Answer(id, answer, entries));
+                    effects.push_back(Effect::Answer(id, answer, entries));
                 }
-                Output::Outdated(outdated) => {
-                    engine.handle_refreshed(&outdated);
+                Output::Invalidation(invalidation) => {
+                    engine.handle_invalidated(&invalidation);
                     deadline = engine.turn();
                 }
                 Output::LockPassed => {}
-                output => deeds.push_back(Deed::Output(output)),
+                output => effects.push_back(Effect::Output(output)),
             }
         }
-        let deadline = machine.clock.when(deadline.min(admission.deadline().max(clock + PIECE)));
+        let deadline = machine.clock.when(deadline.min(admission.deadline().max(clock + FRAGMENT)));
         let deadline = if inputs.is_empty() { deadline.max(now + WAKING) } else { now + WAKING };
-        deeds.push_back(Deed::Flush);
-        deeds.push_back(Deed::Publish(machine.kernel.notices_of(engine)));
+        effects.push_back(Effect::Flush);
+        effects.push_back(Effect::Publish(machine.kernel.notices_of(engine)));
         engine.use_idle_time();
-        let undone = deeds.len();
+        let undone = effects.len();
         self.turn_by(node, deadline);
         undone
     }
 
     fn carry_out(&mut self, life: Life, most: usize) {
         for _ in 0..most {
-            let Some(deed) = self.daemon(life).and_then(|it| it.deeds.pop_front()) else { return };
-            match deed {
-                Deed::Publish(notices) => self.machine_mut(life.node).kernel.notices = notices,
-                Deed::Output(Output::Send(to, message)) => self.send(life.node, to, &message),
-                Deed::Output(Output::Store(job)) => self.submit_job(life, job),
-                Deed::Output(Output::Map(request)) => self.ask_map(life, request),
-                Deed::Output(Output::Remember(entry)) => self.map.remember(life.node, *entry),
-                Deed::Output(Output::StoreDamaged) => self.set_store_aside(life.node),
-                Deed::Flush => self.begin_flush(life),
-                Deed::Answer(id, answer, entries) => {
+            let Some(effect) = self.daemon(life).and_then(|it| it.effects.pop_front()) else {
+                return;
+            };
+            match effect {
+                Effect::Publish(notices) => self.machine_mut(life.node).kernel.notices = notices,
+                Effect::Output(Output::Send(to, message)) => self.send(life.node, to, &message),
+                Effect::Output(Output::Store(job)) => self.submit_job(life, job),
+                Effect::Output(Output::Map(request)) => self.ask_map(life, request),
+                Effect::Output(Output::Remember(entry)) => self.map.remember(life.node, *entry),
+                Effect::Output(Output::StoreDamaged) => self.set_store_aside(life.node),
+                Effect::Flush => self.begin_flush(life),
+                Effect::Answer(id, answer, entries) => {
                     if let Some(entries) = entries {
                         self.store_entries(entries);
                     }
                     self.answer(life.node, id, answer);
                 }
-                Deed::Output(output) => unreachable!("{output:?} is dealt with in the turn"),
+                Effect::Output(output) => unreachable!("{output:?} is dealt with in the turn"),
             }
         }
     }
@@ -371,7 +373,7 @@ impl World {
         daemon.is_flushing = true;
         let extra = self.machine(life.node).slow_journal.extra(self.now());
         let delay = self.about(self.setup.flush) + extra;
-        self.agenda.after(delay, Event::FlushEnds(life, flush));
+        self.queue.after(delay, Event::FlushEnds(life, flush));
     }
 
     pub fn end_flush(&mut self, life: Life, flush: &Flush) {
@@ -384,7 +386,7 @@ impl World {
     fn submit_job(&mut self, life: Life, job: StoreJob) {
         if let StoreJob::Fetch(fetch) = job {
             let delay = self.fetch_step(life);
-            return self.agenda.after(delay, Event::FetchReads(life, fetch));
+            return self.queue.after(delay, Event::FetchReads(life, fetch));
         }
         let Some(daemon) = self.daemon(life) else { return };
         daemon.jobs.push_back(job);
@@ -398,7 +400,7 @@ impl World {
         let Some(daemon) = self.daemon(life) else { return };
         for event in daemon.worker.run(StoreJob::Fetch(fetch)) {
             let delay = self.fetch_step(life);
-            self.agenda.after(delay, Event::Input(life, Input::News(News::Store(event))));
+            self.queue.after(delay, Event::Input(life, Input::News(News::Store(event))));
         }
     }
 
@@ -411,7 +413,7 @@ impl World {
         let (machine, now) = (self.machine(life.node), self.now());
         let extra = machine.slow_store.extra(now).max(machine.no_room_until.saturating_sub(now));
         let delay = self.about(JOB) + extra;
-        self.agenda.after(delay, Event::JobEnds(life));
+        self.queue.after(delay, Event::JobEnds(life));
     }
 
     pub fn end_job(&mut self, life: Life) {
@@ -446,7 +448,7 @@ impl World {
                 | StoreEvent::PatchRead(..) => self.about(2 * JOB),
                 _ => JOB / 4,
             };
-            self.agenda.after(delay, Event::Input(life, Input::News(News::Store(event))));
+            self.queue.after(delay, Event::Input(life, Input::News(News::Store(event))));
         }
     }
 
@@ -457,6 +459,6 @@ impl World {
         let Some(daemon) = self.daemon(life) else { return };
         let events = if is_suspect { daemon.worker.scrub() } else { Vec::new() };
         self.report(life, events);
-        self.agenda.after(Duration::from_secs(1), Event::Scrub(life));
+        self.queue.after(Duration::from_secs(1), Event::Scrub(life));
     }
 }

@@ -14,7 +14,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::Path;
-use crate::agenda::Time;
+use crate::event_queue::Time;
 use crate::machine::Disks;
 use crate::world::{Event, World};
 
@@ -52,7 +52,7 @@ impl World {
             let real = std::mem::replace(&mut self.machine_mut(node).disks, found);
             self.missing_disks.push((node, real));
         }
-        self.agenda.at(until, Event::DisksReturn);
+        self.queue.at(until, Event::DisksReturn);
     }
 
     pub fn return_disks(&mut self) {
@@ -142,7 +142,7 @@ impl World {
             self.flip(node, volume, block, address);
             self.note_fault(node, FaultKind::Disk, until);
             let store = self.machine(node).disks.store.clone();
-            self.agenda.at(until, Event::BlockRecovers(store, address));
+            self.queue.at(until, Event::BlockRecovers(store, address));
         }
     }
 

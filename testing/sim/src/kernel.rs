@@ -11,8 +11,8 @@ use emberfs_types::{
     Answer, Arrival, Call, CallId, Epoch, Errno, FileId, Instant, NodeId, Op, ProcessId, VolumeId,
 };
 
-use crate::agenda::Time;
 use crate::daemon::Engine;
+use crate::event_queue::Time;
 use crate::world::{Event, World};
 use crate::{Failure, Path};
 
@@ -143,7 +143,7 @@ impl World {
         let unanswered = Unanswered { call, since, is_taken: false, is_interrupted: false };
         machine.kernel.unanswered.insert(id, unanswered);
         if machine.daemon.is_none() {
-            self.agenda.after(OUTAGE, Event::Outage(node));
+            self.queue.after(OUTAGE, Event::Outage(node));
         }
         self.wake(node);
         id

@@ -5,8 +5,8 @@
 //! a process and its daemon. A run has four acts:
 //!
 //! 1. The cluster starts, and the workload's files are made.
-//! 2. Workers run while the [`Scenario`]'s mishaps befall the nodes, several at once.
-//! 3. The mishaps end. Now the cluster must recover, and every waiting call must be answered.
+//! 2. Workers run while the [`Scenario`]'s faults befall the nodes, several at once.
+//! 3. The faults end. Now the cluster must recover, and every waiting call must be answered.
 //! 4. Every node reads everything back, the copies are compared, and the history is checked.
 //!
 //! One seed always gives the same run. To watch one: `cargo run -p emberfs-sim -- 17 --trace`.
@@ -17,30 +17,30 @@
 macro_rules! trace {
     ($world:expr, $($line:tt)*) => {
         if $world.is_traced {
-            println!("{:11.6} {:.420}", $world.agenda.now().as_secs_f64(), format!($($line)*));
+            println!("{:11.6} {:.420}", $world.queue.now().as_secs_f64(), format!($($line)*));
         }
     };
 }
 
-mod acts;
-mod agenda;
 mod caching;
 mod copies;
 mod coverage;
 mod daemon;
 mod damage;
+mod event_queue;
+mod faults;
 mod kernel;
 mod machine;
 mod map;
-mod mishaps;
 mod network;
+mod phases;
 mod process;
 mod scenario;
 mod sick_disks;
 mod sweep;
 mod world;
 
-pub use acts::Failure;
 pub use coverage::{Coverage, Path};
-pub use scenario::{Cut, Disk, Mishap, Scenario, Setup, Trouble, Victim};
+pub use phases::Failure;
+pub use scenario::{Cut, Disk, InjectedFault, Scenario, Setup, Trouble, Victim};
 pub use sweep::{Run, Sweep, run, sweep};

@@ -1,21 +1,21 @@
-//! What outlives a daemon: the machine's clock, its disks and its ledger.
+//! What outlives a daemon: the machine's clock, its disks and its recovery table.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use emberfs_journal::{MemoryLedger, SimMedium};
-use emberfs_store::{Memory, Reader};
-use emberfs_types::{Damage, Instant, Ledger, Query, Reading, SharedArea, VolumeId};
+use emberfs_journal::{MemoryRecoveryTable, SimMedium};
+use emberfs_store::{MemoryMedium, Reader};
+use emberfs_types::{Damage, Instant, Query, Reading, RecoveryTable, SharedArea, VolumeId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::Setup;
-use crate::agenda::Time;
 use crate::daemon::Daemon;
+use crate::event_queue::Time;
+use crate::faults::Trigger;
 use crate::kernel::Kernel;
-use crate::mishaps::Ambush;
 
 pub struct Machine {
     pub boot: u32,
@@ -28,13 +28,13 @@ pub struct Machine {
     pub damaged: BTreeSet<VolumeId>,
     pub clock: Clock,
     pub kernel: Kernel,
-    pub ledger: SharedLedger,
+    pub recovery_table: SharedRecoveryTable,
     /// While a daemon runs, its engine has the journal, and this has it as it was at the start.
     pub disks: Disks,
     /// What a backup would bring back.
     pub backups: Vec<Disks>,
     pub daemon: Option<Daemon>,
-    pub armed: Option<Ambush>,
+    pub armed: Option<Trigger>,
     pub slow_journal: Slowness,
     pub slow_store: Slowness,
     /// Until when the disk has no room at all, so that the shared area's jobs wait.
@@ -52,7 +52,7 @@ impl Machine {
             damaged: BTreeSet::new(),
             clock: Clock::new(Time::ZERO, rng),
             kernel: Kernel::default(),
-            ledger: SharedLedger::new(),
+            recovery_table: SharedRecoveryTable::new(),
             disks: Disks::empty(setup),
             backups: Vec::new(),
             daemon: None,
@@ -98,18 +98,18 @@ impl Clock {
 
 pub struct Disks {
     pub journal: SimMedium,
-    pub store: Memory,
+    pub store: MemoryMedium,
 }
 
 impl Disks {
     pub fn empty(setup: &Setup) -> Self {
-        Self { journal: SimMedium::new(setup.journal_bytes as u64), store: Memory::new() }
+        Self { journal: SimMedium::new(setup.journal_bytes as u64), store: MemoryMedium::new() }
     }
 }
 
 /// A shared area whose caches have no memory: whether they hold something is drawn afresh each time.
 pub struct Area {
-    pub reader: Reader<Memory>,
+    pub reader: Reader<MemoryMedium>,
     pub resident: f64,
     pub rng: RefCell<SmallRng>,
 }
@@ -133,17 +133,17 @@ impl Slowness {
     }
 }
 
-/// A ledger that the machine keeps when the engine that wrote it is dropped.
+/// A recovery table that the machine keeps when the engine that wrote it is dropped.
 #[derive(Clone)]
-pub struct SharedLedger(Rc<RefCell<MemoryLedger>>);
+pub struct SharedRecoveryTable(Rc<RefCell<MemoryRecoveryTable>>);
 
-impl SharedLedger {
+impl SharedRecoveryTable {
     pub fn new() -> Self {
-        Self(Rc::new(RefCell::new(MemoryLedger::new(512))))
+        Self(Rc::new(RefCell::new(MemoryRecoveryTable::new(512))))
     }
 }
 
-impl Ledger for SharedLedger {
+impl RecoveryTable for SharedRecoveryTable {
     fn slots(&self) -> u32 {
         self.0.borrow().slots()
     }

@@ -18,7 +18,7 @@ use crate::{Path, Setup};
 const LATENCY: Duration = Duration::from_millis(3);
 
 /// How long the map's client takes to give up on a request, or to try its watch again.
-const PATIENCE: Duration = Duration::from_millis(500);
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Map {
@@ -52,7 +52,7 @@ impl Map {
                 path: format!("/{name}"),
                 junction: Name::new(name.as_bytes()).ok().map(|name| (FileId::ROOT, name)),
                 way: Vec::new(),
-                edition: emberfs_types::Edition::default(),
+                version: emberfs_types::MembershipVersion::default(),
                 is_restored: false,
                 epoch: Epoch(0),
                 primary: copies[0],
@@ -70,7 +70,7 @@ impl Map {
     /// Each volume's entry, or one with later copies that the map has forgotten.
     pub fn truth(&self) -> impl Iterator<Item = &Placement> {
         self.placements.iter().enumerate().map(|(volume, entry)| {
-            self.replaced.get(volume).filter(|it| it.edition > entry.edition).unwrap_or(entry)
+            self.replaced.get(volume).filter(|it| it.version > entry.version).unwrap_or(entry)
         })
     }
 
@@ -122,7 +122,7 @@ impl World {
 
     fn tell(&mut self, life: Life, mean_delay: Duration, event: MapEvent) {
         let delay = self.about(mean_delay);
-        self.agenda.after(delay, Event::Input(life, Input::News(News::Map(event))));
+        self.queue.after(delay, Event::Input(life, Input::News(News::Map(event))));
     }
 
     fn is_noisy(&mut self) -> bool {
@@ -131,15 +131,15 @@ impl World {
 
     pub fn ask_map(&mut self, life: Life, request: MapRequest) {
         if self.reaches_map(life.node) {
-            let mean = if self.is_noisy() { PATIENCE } else { LATENCY };
+            let mean = if self.is_noisy() { REQUEST_TIMEOUT } else { LATENCY };
             let delay = self.about(mean);
-            self.agenda.after(delay, Event::MapAsked(life, request));
+            self.queue.after(delay, Event::MapAsked(life, request));
         } else {
             let volume = match request {
                 MapRequest::Read(volume) => volume,
                 MapRequest::Swap { old, .. } => old.volume,
             };
-            self.tell(life, PATIENCE, MapEvent::Failed(volume));
+            self.tell(life, REQUEST_TIMEOUT, MapEvent::Failed(volume));
         }
     }
 
@@ -164,7 +164,7 @@ impl World {
             answer = MapEvent::Swapped(new);
         }
         if !self.reaches_map(life.node) || self.is_noisy() {
-            self.tell(life, PATIENCE, MapEvent::Failed(volume));
+            self.tell(life, REQUEST_TIMEOUT, MapEvent::Failed(volume));
         } else {
             self.tell(life, LATENCY, answer);
         }
@@ -205,26 +205,26 @@ impl World {
     fn watch_soon(&mut self, node: NodeId) {
         if let Some(life) = self.life(node) {
             let delay = self.about(LATENCY);
-            self.agenda.after(delay, Event::MapWatched(life));
+            self.queue.after(delay, Event::MapWatched(life));
         }
     }
 
     /// Tells a daemon all that the map holds, once it can be reached.
     pub fn watch_map(&mut self, life: Life) {
         if self.reaches_map(life.node) {
-            let mean = if self.is_noisy() { PATIENCE } else { LATENCY };
+            let mean = if self.is_noisy() { REQUEST_TIMEOUT } else { LATENCY };
             for placement in self.map.placements.clone() {
                 self.tell(life, mean, MapEvent::Seen(placement));
             }
             if self.life(life.node) == Some(life) && self.map.unheard.contains(&life.node) {
                 self.map.check_in(life.node);
                 // The operator takes a while, in which the copies that stayed up get there first.
-                let delay = self.about(PATIENCE);
+                let delay = self.about(REQUEST_TIMEOUT);
                 self.calm_at = self.calm_at.max(self.now() + delay);
-                self.agenda.after(delay, Event::MapConfirmed);
+                self.queue.after(delay, Event::MapConfirmed);
             }
         } else if self.life(life.node) == Some(life) {
-            self.agenda.after(PATIENCE, Event::MapWatched(life));
+            self.queue.after(REQUEST_TIMEOUT, Event::MapWatched(life));
         }
     }
 }

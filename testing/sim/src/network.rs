@@ -9,8 +9,8 @@ use emberfs_types::NodeId;
 use rand::Rng;
 
 use crate::Path;
-use crate::agenda::Time;
 use crate::daemon::Input;
+use crate::event_queue::Time;
 use crate::world::{Event, World};
 
 #[derive(Default)]
@@ -61,12 +61,12 @@ impl World {
             if is_lost {
                 return;
             } else if is_repeated {
-                self.agenda.at(belated, Event::Arrival { from, to, message: message.clone() });
+                self.queue.at(belated, Event::Arrival { from, to, message: message.clone() });
             } else if is_late {
                 arrival = belated;
             }
         }
-        self.agenda.at(arrival, Event::Arrival { from, to, message });
+        self.queue.at(arrival, Event::Arrival { from, to, message });
     }
 
     /// A message goes to whichever daemon is running when it arrives.

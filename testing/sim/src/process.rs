@@ -13,8 +13,8 @@ use emberfs_types::{
 };
 use rand::Rng;
 
-use crate::agenda::Time;
 use crate::caching::ProcessCache;
+use crate::event_queue::Time;
 use crate::world::{Event, World};
 use crate::{Failure, Path, Setup};
 
@@ -118,7 +118,7 @@ impl World {
             let is_home = self.map.placements.iter().any(|it| it.primary == node);
             let client = match self.setup {
                 Setup { has_contenders: true, .. } => Client::contender,
-                Setup { has_visitors: true, .. } if !is_home => Client::visitor,
+                Setup { has_short_lived: true, .. } if !is_home => Client::short_lived,
                 _ => Client::worker,
             };
             self.spawn(node, Duty::Work(seat), |writer| client(plan, writer, seat));
@@ -143,7 +143,7 @@ impl World {
         let process = self.process_mut(writer);
         if let Some((rest, step)) = process.client.next_step() {
             (process.step, process.began) = (Some(step), None);
-            return self.agenda.after(rest + SYSTEM_CALL, Event::Step(writer));
+            return self.queue.after(rest + SYSTEM_CALL, Event::Step(writer));
         }
         let (node, id, duty) = (process.node(), process.id(), process.duty);
         self.processes.remove(&writer);
@@ -176,8 +176,8 @@ impl World {
             && self.rng.random_bool(0.2)
         {
             let mean = [self.setup.latency, self.setup.plan.rest][self.rng.random_range(0..2)];
-            let patience = self.about(mean);
-            self.agenda.after(patience, Event::Interrupt(node, id));
+            let wait_max = self.about(mean);
+            self.queue.after(wait_max, Event::Interrupt(node, id));
         }
     }
 

@@ -23,8 +23,8 @@ pub struct Scenario {
     /// The cluster and its workload.
     pub setup: Setup,
     /// What goes wrong.
-    pub mishaps: Vec<Mishap>,
-    /// Whether one node is destroyed for good when the mishaps end, if the fault model allows it.
+    pub faults: Vec<InjectedFault>,
+    /// Whether one node is destroyed for good when the faults end, if the fault model allows it.
     pub loses_a_node: bool,
 }
 
@@ -54,13 +54,13 @@ pub struct Setup {
     pub has_caches: bool,
     /// Whether only the primaries' own processes write much, as in a mail fleet. Nobody may log
     /// while another node has a write lease, so without this few do.
-    pub has_visitors: bool,
+    pub has_short_lived: bool,
     /// Whether every process does nothing but take locks, so that there is always a queue.
     pub has_contenders: bool,
     /// Whether a restored map shows that it was. If not, the copies withstand only one lost disk.
     pub has_snapshots: bool,
     /// How much of a write enters the stream at a time.
-    pub piece_bytes: usize,
+    pub fragment_bytes: usize,
     /// The mean time that a message takes.
     pub latency: Duration,
     /// The mean time that a flush takes.
@@ -69,7 +69,7 @@ pub struct Setup {
 
 /// One thing that goes wrong.
 #[derive(Clone, Copy, Debug)]
-pub struct Mishap {
+pub struct InjectedFault {
     /// Since the workers started.
     pub at: Duration,
     /// How long it lasts.
@@ -80,7 +80,7 @@ pub struct Mishap {
     pub trouble: Trouble,
 }
 
-/// Picks a node, at the time of the mishap.
+/// Picks a node, at the time of the fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Victim {
     /// Whichever the map names as the primary of some volume.
@@ -91,7 +91,7 @@ pub enum Victim {
     Outsider,
     /// Any.
     Any,
-    /// The victim of the mishap before.
+    /// The victim of the fault before.
     Same,
     /// A replica that was not.
     Other,
@@ -123,11 +123,11 @@ pub enum Cut {
     AllButHeartbeats,
 }
 
-/// A kind of mishap. Those that lose data are let off lightly, as with [`Disk::Same`], while an
+/// A kind of fault. Those that lose data are let off lightly, as with [`Disk::Same`], while an
 /// earlier loss is unrepaired: the promises are for the loss of one copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trouble {
-    /// The daemon is killed. Processes, the ledger and unflushed pages survive.
+    /// The daemon is killed. Processes, the recovery table and unflushed pages survive.
     Kill(Disk),
     /// The machine loses power.
     Crash(Disk),
@@ -143,7 +143,7 @@ pub enum Trouble {
     MapCut,
     /// Nobody can.
     MapDown,
-    /// Nobody can, and then it is as it was at some earlier mishap.
+    /// Nobody can, and then it is as it was at some earlier fault.
     MapRestore,
     /// The journal's flushes are slow, or hang.
     SlowJournal,
@@ -259,17 +259,17 @@ impl Scenario {
             Trouble::DamagedIndexes,
         ];
         let seed = self.setup.plan.seed.rotate_left(7) ^ 0xda;
-        self.mishaps.extend(Self::of(seed, &troubles).mishaps.into_iter().step_by(2));
+        self.faults.extend(Self::of(seed, &troubles).faults.into_iter().step_by(2));
         // Most of those are let off, since they find earlier damage unrepaired. This one comes last.
-        let lost_block = Self::of(seed, &[Trouble::BlockLostEverywhere]).mishaps.pop();
-        self.mishaps.extend(lost_block);
+        let lost_block = Self::of(seed, &[Trouble::BlockLostEverywhere]).faults.pop();
+        self.faults.extend(lost_block);
         self
     }
 
     /// A cluster in which nothing goes wrong but that disks are full or slow for a long time.
     pub fn sick_disks(seed: u64) -> Self {
         let setup = Setup::random(seed);
-        Self { setup, mishaps: Vec::new(), loses_a_node: false }.with_sick_disks()
+        Self { setup, faults: Vec::new(), loses_a_node: false }.with_sick_disks()
     }
 
     /// Adds long periods in which disks are full or slow, on one node or on several at once.
@@ -284,7 +284,7 @@ impl Scenario {
             let lasts = millis(rng, &[(100, 3000), (7000, 14_000), (7000, 14_000)]);
             let trouble = pick(rng, &Trouble::SICK_DISKS);
             let trouble = pick(rng, &[trouble, trouble, trouble, Trouble::FullDisk]);
-            self.mishaps.push(Mishap { at, lasts, victim, trouble });
+            self.faults.push(InjectedFault { at, lasts, victim, trouble });
             at += millis(rng, &[(0, 30), (30, 2000)]);
         }
         self
@@ -299,17 +299,17 @@ impl Scenario {
         self.setup.chunk_bytes = pick(rng, &[256, 4 << 10]).max(self.setup.plan.cell_bytes);
         for start in [2, 12].map(Duration::from_secs) {
             let absences = [Trouble::Pause, Trouble::Crash(Disk::Same), Trouble::Misreads];
-            let (away, spell) = (millis(rng, &[(500, 2000)]), millis(rng, &[(1000, 3000)]));
+            let (away, period) = (millis(rng, &[(500, 2000)]), millis(rng, &[(1000, 3000)]));
             let loss = Trouble::LossAmidImports(pick(rng, &[Disk::Empty, Disk::Old]));
             let script = [
                 (start, away, Victim::Replica, pick(rng, &absences)),
-                (start + away / 2, spell, Victim::Same, Trouble::SlowStore),
-                (start + away / 2, spell, Victim::Other, Trouble::SlowStore),
-                (start + away / 2, spell, Victim::Same, Trouble::Misreads),
-                (start + away / 2, 2 * spell, Victim::Primary, loss),
+                (start + away / 2, period, Victim::Same, Trouble::SlowStore),
+                (start + away / 2, period, Victim::Other, Trouble::SlowStore),
+                (start + away / 2, period, Victim::Same, Trouble::Misreads),
+                (start + away / 2, 2 * period, Victim::Primary, loss),
             ];
-            let mishap = |(at, lasts, victim, trouble)| Mishap { at, lasts, victim, trouble };
-            self.mishaps.extend(script.map(mishap));
+            let fault = |(at, lasts, victim, trouble)| InjectedFault { at, lasts, victim, trouble };
+            self.faults.extend(script.map(fault));
         }
         self
     }
@@ -325,8 +325,9 @@ impl Scenario {
             (LEASE_TERM * 3 / 2, Victim::Same, Trouble::Cut(Cut::FromOnePeer)),
             (millis(rng, &[(term - 50, term + 250)]), Victim::Same, Trouble::Cut(Cut::Outgoing)),
         ];
-        let mishaps = script.map(|(lasts, victim, trouble)| Mishap { at, lasts, victim, trouble });
-        self.mishaps.splice(..0, mishaps);
+        let faults =
+            script.map(|(lasts, victim, trouble)| InjectedFault { at, lasts, victim, trouble });
+        self.faults.splice(..0, faults);
         self
     }
 
@@ -349,8 +350,8 @@ impl Scenario {
     /// The same troubles, while the processes on the primary's node log their writes to a few files.
     #[must_use]
     pub const fn logging(mut self) -> Self {
-        let Setup { plan, logging, has_visitors, nodes, .. } = &mut self.setup;
-        (*logging, *has_visitors, *nodes) = (1.0, true, 3);
+        let Setup { plan, logging, has_short_lived, nodes, .. } = &mut self.setup;
+        (*logging, *has_short_lived, *nodes) = (1.0, true, 3);
         (plan.seats, plan.block_files, plan.shared_logs) = (12, 1, 1);
         self
     }
@@ -358,7 +359,7 @@ impl Scenario {
     /// The same troubles, while writes enter in pieces.
     #[must_use]
     pub fn heavy(mut self) -> Self {
-        self.setup.piece_bytes = self.setup.plan.cell_bytes / 4;
+        self.setup.fragment_bytes = self.setup.plan.cell_bytes / 4;
         self
     }
 
@@ -381,14 +382,14 @@ impl Scenario {
 
     /// A busy cluster in which nothing goes wrong but that primaries' disks crawl for a long time.
     pub fn crawling(seed: u64) -> Self {
-        let mishaps = [Trouble::SlowStore, Trouble::SlowJournal].map(|trouble| Mishap {
+        let faults = [Trouble::SlowStore, Trouble::SlowJournal].map(|trouble| InjectedFault {
             at: Duration::from_millis(1500),
             lasts: Duration::from_secs(12),
             victim: if trouble == Trouble::SlowStore { Victim::Primary } else { Victim::Same },
             trouble,
         });
-        let setup = Setup { has_visitors: false, ..Setup::random(seed) };
-        let mut scenario = Self { setup, mishaps: mishaps.into(), loses_a_node: false }.cramped();
+        let setup = Setup { has_short_lived: false, ..Setup::random(seed) };
+        let mut scenario = Self { setup, faults: faults.into(), loses_a_node: false }.cramped();
         scenario.setup.plan.volumes = 3;
         scenario
     }
@@ -397,14 +398,14 @@ impl Scenario {
     pub fn of(seed: u64, troubles: &[Trouble]) -> Self {
         let rng = &mut SmallRng::seed_from_u64(seed.rotate_left(17));
         let mut at = Duration::from_millis(1500);
-        let (mut mishaps, term) = (Vec::new(), LEASE_TERM.as_millis() as u64);
-        while at < Duration::from_secs(16) && mishaps.len() < 12 {
+        let (mut faults, term) = (Vec::new(), LEASE_TERM.as_millis() as u64);
+        while at < Duration::from_secs(16) && faults.len() < 12 {
             let victims =
                 [Victim::Primary, Victim::Primary, Victim::Replica, Victim::Any, Victim::Same];
             // Short of a lease's term, about as long, and well beyond it.
             let lasts =
                 millis(rng, &[(1, 300), (300, 3000), (term - 200, term + 700), (term + 700, 9000)]);
-            mishaps.push(Mishap {
+            faults.push(InjectedFault {
                 at,
                 lasts,
                 victim: pick(rng, &victims),
@@ -423,7 +424,7 @@ impl Scenario {
                 ],
             );
         }
-        Self { setup: Setup::random(seed), mishaps, loses_a_node: false }
+        Self { setup: Setup::random(seed), faults, loses_a_node: false }
     }
 }
 
@@ -451,11 +452,11 @@ impl Setup {
             chunk_bytes: pick(rng, &[4 << 10, 64 << 10, 1 << 20]),
             dirsync: rng.random_bool(0.2),
             logging: pick(rng, &[0.0, 0.5, 1.0]),
-            has_visitors: rng.random_bool(0.3),
+            has_short_lived: rng.random_bool(0.3),
             has_caches: false,
             has_contenders: false,
             has_snapshots: true,
-            piece_bytes: IO_MAX,
+            fragment_bytes: IO_MAX,
             latency: Duration::from_micros(pick(rng, &[50, 500, 4000])),
             flush: Duration::from_micros(pick(rng, &[50, 1000, 6000])),
             resident: pick(rng, &[0.0, 0.7, 1.0]),

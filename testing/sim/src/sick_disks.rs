@@ -10,8 +10,8 @@ use emberfs_history::{Action, FaultKind, Operation, Outcome};
 use emberfs_types::{Errno, Event as News, NodeId, SpaceLevel, StoreEvent};
 use rand::Rng;
 
-use crate::agenda::Time;
 use crate::daemon::Input;
+use crate::event_queue::Time;
 use crate::machine::Slowness;
 use crate::world::{Event, World};
 use crate::{Failure, Path};
@@ -57,7 +57,7 @@ impl World {
         self.note_sickness(node, until, Some(level), false);
         self.coverage[Path::FullDisks] += 1;
         self.report_space(node);
-        self.agenda.at(until, Event::SpaceFreed(node));
+        self.queue.at(until, Event::SpaceFreed(node));
     }
 
     /// Tells a node's daemon how much room its disk has now.

@@ -6,19 +6,19 @@ use std::time::Duration;
 
 use emberfs_history::{Fault, FaultKind, File, History};
 use emberfs_journal::Flush;
-use emberfs_store::{Address, Memory};
+use emberfs_store::{Address, MemoryMedium};
 use emberfs_types::{CallId, Fetch, FileId, MapRequest, NodeId, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::agenda::{Agenda, Time};
 use crate::daemon::{Input, Life};
+use crate::event_queue::{EventQueue, Time};
 use crate::machine::{Disks, Machine};
 use crate::map::Map;
 use crate::network::Network;
 use crate::process::Process;
 use crate::sick_disks::SickDisks;
-use crate::{Coverage, Disk, Failure, Mishap, Setup};
+use crate::{Coverage, Disk, Failure, InjectedFault, Setup};
 
 /// Something that is due. What names a [`Life`] is dropped if that daemon has died meanwhile.
 pub enum Event {
@@ -43,11 +43,11 @@ pub enum Event {
     Outage(NodeId),
     Step(u32),
     Interrupt(NodeId, CallId),
-    Mishap(Mishap),
-    /// A mishap that was waiting for a busy turn has waited long enough.
+    InjectedFault(InjectedFault),
+    /// A fault that was waiting for a busy turn has waited long enough.
     Strike(NodeId),
     /// A byte that was damaged reads correctly again.
-    BlockRecovers(Memory, Address),
+    BlockRecovers(MemoryMedium, Address),
     /// The disks that were missing come back.
     DisksReturn,
     /// A disk that was short of room may have some again.
@@ -60,7 +60,7 @@ pub struct World {
     pub setup: Setup,
     pub is_traced: bool,
     pub rng: SmallRng,
-    pub agenda: Agenda<Event>,
+    pub queue: EventQueue<Event>,
     pub machines: Vec<Machine>,
     pub network: Network,
     pub map: Map,
@@ -77,7 +77,7 @@ pub struct World {
     pub stalked: Option<(NodeId, Disk, Time)>,
     /// The real disks of the nodes that have started without them.
     pub missing_disks: Vec<(NodeId, Disks)>,
-    /// When the last mishap so far will be over.
+    /// When the last fault so far will be over.
     pub calm_at: Time,
     /// Whether anything worse has happened than disks that are slow, and yet work.
     pub is_harmed: bool,
@@ -96,7 +96,7 @@ impl World {
         Self {
             setup,
             is_traced,
-            agenda: Agenda::new(),
+            queue: EventQueue::new(),
             machines: (1..=setup.nodes).map(|_| Machine::new(&setup, &mut rng)).collect(),
             network: Network::default(),
             map: Map::new(&setup, &mut rng),
@@ -119,7 +119,7 @@ impl World {
     }
 
     pub const fn now(&self) -> Time {
-        self.agenda.now()
+        self.queue.now()
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
@@ -154,7 +154,7 @@ impl World {
     }
 
     pub fn run_until(&mut self, limit: Time) {
-        while let Some(event) = self.agenda.advance(limit) {
+        while let Some(event) = self.queue.advance(limit) {
             self.handle(event);
         }
     }
@@ -176,7 +176,7 @@ impl World {
             Event::Outage(node) => self.refuse_calls(node),
             Event::Step(writer) => self.begin_step(writer),
             Event::Interrupt(node, call) => self.interrupt(node, call),
-            Event::Mishap(mishap) => self.befall(mishap),
+            Event::InjectedFault(fault) => self.befall(fault),
             Event::BlockRecovers(store, address) => store.flip(address),
             Event::DisksReturn => self.return_disks(),
             Event::SpaceFreed(node) => self.report_space(node),

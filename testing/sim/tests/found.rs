@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use emberfs_sim::{Cut, Disk, Mishap, Scenario, Setup, Trouble, Victim, sweep};
+use emberfs_sim::{Cut, Disk, InjectedFault, Scenario, Setup, Trouble, Victim, sweep};
 use emberfs_types::CALL_DEADLINE;
 
 /// What goes wrong: when and for how long in milliseconds, and to whom.
@@ -14,12 +14,12 @@ type Script<'a> = &'a [(u64, u64, Victim, Trouble)];
 #[track_caller]
 fn survives(seeds: u64, script: Script<'_>, adjust: impl Fn(&mut Scenario) + Sync) {
     let scenario = |seed| {
-        let mishap = |&(at, lasts, victim, trouble)| {
+        let fault = |&(at, lasts, victim, trouble)| {
             let [at, lasts] = [at, lasts].map(Duration::from_millis);
-            Mishap { at, lasts, victim, trouble }
+            InjectedFault { at, lasts, victim, trouble }
         };
-        let mishaps = script.iter().map(mishap).collect();
-        let mut scenario = Scenario { setup: Setup::random(seed), mishaps, loses_a_node: false };
+        let faults = script.iter().map(fault).collect();
+        let mut scenario = Scenario { setup: Setup::random(seed), faults, loses_a_node: false };
         scenario.setup.plan.volumes = 1;
         adjust(&mut scenario);
         scenario
@@ -29,7 +29,7 @@ fn survives(seeds: u64, script: Script<'_>, adjust: impl Fn(&mut Scenario) + Syn
 }
 
 /// Every process logs its writes, to few files, and recalls are slow.
-fn crowd(scenario: &mut Scenario) {
+fn add_workers(scenario: &mut Scenario) {
     let setup = &mut scenario.setup;
     (setup.logging, setup.latency) = (1.0, Duration::from_millis(4));
     (setup.plan.block_files, setup.plan.shared_logs) = (2, 1);
@@ -38,12 +38,12 @@ fn crowd(scenario: &mut Scenario) {
 
 #[test]
 fn a_logged_write_is_not_overtaken_under_another_nodes_write_lease() {
-    survives(40, &[(3000, 0, Victim::Any, Trouble::Exit)], crowd);
+    survives(40, &[(3000, 0, Victim::Any, Trouble::Exit)], add_workers);
 }
 
 #[test]
 fn other_nodes_wait_for_logged_writes_that_are_held_up_by_a_dead_nodes_lease() {
-    survives(40, &[(1500, 5000, Victim::Replica, Trouble::Crash(Disk::Same))], crowd);
+    survives(40, &[(1500, 5000, Victim::Replica, Trouble::Crash(Disk::Same))], add_workers);
 }
 
 #[test]
@@ -53,9 +53,10 @@ fn a_handover_leaves_no_logged_write_behind_a_full_journal() {
         (1500, 0, Victim::Primary, Trouble::Handover),
     ];
     survives(200, &script, |scenario| {
-        crowd(scenario);
+        add_workers(scenario);
         let setup = &mut scenario.setup;
-        (setup.has_visitors, setup.plan.cell_bytes, setup.journal_bytes) = (true, 9000, 512 << 10);
+        (setup.has_short_lived, setup.plan.cell_bytes, setup.journal_bytes) =
+            (true, 9000, 512 << 10);
     });
 }
 
@@ -67,7 +68,7 @@ fn a_leased_write_does_not_turn_up_after_another_node_has_fsynced_without_it() {
     ];
     survives(300, &script, |scenario| {
         let setup = &mut scenario.setup;
-        (setup.nodes, setup.plan.seats, setup.has_visitors) = (4, 8, false);
+        (setup.nodes, setup.plan.seats, setup.has_short_lived) = (4, 8, false);
         (setup.plan.cell_bytes, setup.plan.rest) = (24, Duration::from_millis(60));
     });
 }

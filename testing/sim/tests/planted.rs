@@ -29,7 +29,7 @@ const fn exposure(bug: Bug) -> (&'static [Trouble], Option<Rule>) {
         Bug::ApplyResendTwice => (&[Trouble::Noise], Some(Rule::Once)),
         Bug::RecoverFromLostCopies => (&[Trouble::MissingDisks], Some(Rule::Durable)),
         Bug::ForgetLostRows => (&[Trouble::DamagedIndexes], Some(Rule::Durable)),
-        Bug::KeepRefusedHeir => (&[Trouble::Cut(Cut::All), Trouble::Handover], None),
+        Bug::KeepRefusedNextHolder => (&[Trouble::Cut(Cut::All), Trouble::Handover], None),
         Bug::SkipCacheDeadline => (&[Trouble::Pause], Some(Rule::Fresh)),
         Bug::CacheDespiteLoggers => (&[Trouble::Pause], None),
     }
@@ -41,12 +41,12 @@ fn every_planted_bug_is_caught() {
     for bug in Bug::ALL {
         let (troubles, rule) = exposure(bug);
         let scenario = |seed| {
-            // With one volume, the mishaps are all aimed where the calls are.
+            // With one volume, the faults are all aimed where the calls are.
             let mut scenario = Scenario::of(seed, troubles);
             scenario.setup.plan.volumes = 1;
             match bug {
                 Bug::SkipEpochCheck => scenario.with_unwitting_primary(),
-                Bug::KeepRefusedHeir => scenario.contended(),
+                Bug::KeepRefusedNextHolder => scenario.contended(),
                 Bug::SkipCacheDeadline | Bug::SkipRevocation | Bug::SkipRevocationOnReturn => {
                     scenario.caching()
                 }
@@ -56,7 +56,7 @@ fn every_planted_bug_is_caught() {
         };
         let breaks_the_rule = |(_, failure): &&(u64, Failure)| match (failure, rule) {
             (Failure::Wrong(report), Some(rule)) => report.count(rule) > 0,
-            (Failure::Stuck { .. }, None) => bug == Bug::KeepRefusedHeir,
+            (Failure::Stuck { .. }, None) => bug == Bug::KeepRefusedNextHolder,
             (Failure::Stale { .. }, None) => bug == Bug::CacheDespiteLoggers,
             _ => false,
         };

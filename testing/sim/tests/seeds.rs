@@ -1,6 +1,6 @@
 //! The cluster keeps its promises under every mix of faults, and the simulator is not vacuous.
 
-use emberfs_sim::{Mishap, Path, Scenario, Trouble, Victim, run, sweep};
+use emberfs_sim::{InjectedFault, Path, Scenario, Trouble, Victim, run, sweep};
 
 #[test]
 fn two_thousand_clusters_keep_every_promise() {
@@ -80,8 +80,8 @@ fn a_primary_whose_disk_crawls_starves_no_node() {
 fn primaries_whose_disks_crawl_starve_no_node_when_they_cannot_hand_over() {
     let with_a_slow_replica = |seed| {
         let mut scenario = Scenario::crawling(seed);
-        let last = scenario.mishaps[scenario.mishaps.len() - 1];
-        scenario.mishaps.push(Mishap { victim: Victim::Other, ..last });
+        let last = scenario.faults[scenario.faults.len() - 1];
+        scenario.faults.push(InjectedFault { victim: Victim::Other, ..last });
         scenario
     };
     let sweep = sweep(0..100, with_a_slow_replica, None, 5);
@@ -102,7 +102,7 @@ fn a_full_or_slow_disk_stops_no_volume_that_has_two_sound_ones() {
 #[test]
 fn a_map_that_goes_back_without_a_trace_breaks_no_promise() {
     // The seeds that restore the map, of the first two thousand.
-    let restores = |it: &Scenario| it.mishaps.iter().any(|it| it.trouble == Trouble::MapRestore);
+    let restores = |it: &Scenario| it.faults.iter().any(|it| it.trouble == Trouble::MapRestore);
     let scenarios: Vec<_> = (0..2000).map(Scenario::random).filter(restores).collect();
     let scenario = |index| scenarios[index as usize].clone().traceless();
     let sweep = sweep(0..scenarios.len() as u64, scenario, None, 5);

@@ -12,15 +12,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use emberfs_daemon::moves::Whereabouts;
+use emberfs_daemon::moves::Location;
 use emberfs_placement::{COPIES, Fleet};
 use emberfs_types::{
-    Errno, FileId, Keeping, MemberState, Name, NodeId, Placement, Reply, Timestamp, VolumeId,
-    Waypoint,
+    AdminOp, Ancestor, Errno, FileId, MemberState, Name, NodeId, Placement, Reply, Timestamp,
+    VolumeId,
 };
 
 use super::batch::{BATCH, Batch};
-use crate::cluster::{Cluster, patiently, wait_for};
+use crate::cluster::{Cluster, wait_for, with_retries};
 use crate::presence::absent;
 use crate::{list, node_id};
 
@@ -70,7 +70,7 @@ impl Census {
     fn number(&mut self, cluster: &Cluster, around: VolumeId) -> Result<VolumeId> {
         if self.reserved.is_empty() || self.reserved.start <= around.0 {
             let (at_least, count) = (self.next, self.wanted.min(BATCH) as u32);
-            self.reserved = match cluster.keep(FileId::ROOT, Keeping::Number { at_least, count })? {
+            self.reserved = match cluster.keep(FileId::ROOT, AdminOp::Number { at_least, count })? {
                 Ok(Reply::Numbered(first)) => first.0..first.0 + count,
                 Err(Errno::ENOSPC) => bail!("the cluster has had the most volumes that it can"),
                 other => {
@@ -108,7 +108,7 @@ impl Create {
 
     /// The fleet, with the nodes that are down left out of the choice if enough others are up.
     fn candidates(&self, cluster: &Cluster) -> Result<Fleet> {
-        let mut members = patiently(|| cluster.map.members())?;
+        let mut members = with_retries(|| cluster.map.members())?;
         let all = Fleet::new(&members);
         if !self.replicas.is_empty() {
             return Ok(all);
@@ -142,7 +142,7 @@ impl Create {
         let covered = fs::symlink_metadata(path)?;
         ensure!(covered.is_dir(), "it is not a directory");
         let above = Path::new(&inside).ancestors().skip(1);
-        let mut way = above.map(|dir| waypoint(&cluster.path(dir))).collect::<Result<Vec<_>>>()?;
+        let mut way = above.map(|dir| ancestor(&cluster.path(dir))).collect::<Result<Vec<_>>>()?;
         let name = Name::new(path.file_name().context("it has no name")?.as_encoded_bytes())?;
         let junction = Some((way[0].dir, name));
         way.reverse();
@@ -183,7 +183,7 @@ impl Create {
 /// Closes the directory that a volume is to cover. Of two who race for one path, only one does.
 fn cover(cluster: &Cluster, dir: FileId, volume: VolumeId) -> Result<()> {
     ensure!(dir != FileId::root_of(dir.volume), "it is one already");
-    let owner = match cluster.keep(dir, Keeping::Close(volume))? {
+    let owner = match cluster.keep(dir, AdminOp::Close(volume))? {
         Ok(Reply::Found(_, closed)) => closed.closed_for().context("it has not been closed")?,
         Err(Errno::ENOTEMPTY) => bail!("it is not empty; choose a new directory, and copy into it"),
         other => bail!("it cannot be seen to be empty ({other:?}); try again"),
@@ -191,7 +191,7 @@ fn cover(cluster: &Cluster, dir: FileId, volume: VolumeId) -> Result<()> {
     if owner == volume {
         return Ok(());
     }
-    match patiently(|| cluster.map.read(owner))? {
+    match with_retries(|| cluster.map.read(owner))? {
         Some(found) if found.is_removed() => bail!("finish `emberfs volume remove` of it first"),
         Some(_) => bail!("it is one already"),
         None => bail!(
@@ -201,10 +201,10 @@ fn cover(cluster: &Cluster, dir: FileId, volume: VolumeId) -> Result<()> {
     }
 }
 
-fn waypoint(dir: &Path) -> Result<Waypoint> {
+fn ancestor(dir: &Path) -> Result<Ancestor> {
     let found = fs::symlink_metadata(dir)?;
     ensure!(found.is_dir(), "{} is a link; give the path that it leads to", dir.display());
-    Ok(Waypoint {
+    Ok(Ancestor {
         dir: FileId::from_number(found.ino()),
         mode: (found.mode() & 0o7777) as u16,
         uid: found.uid(),
@@ -217,9 +217,9 @@ fn waypoint(dir: &Path) -> Result<Waypoint> {
 fn start(cluster: &Cluster, covered: &Metadata, placement: &Placement) -> Result<String> {
     cover(cluster, FileId::from_number(covered.ino()), placement.volume)?;
     // The number is ours alone, so this can lose only to an attempt that seemed to fail.
-    patiently(|| cluster.map.create(placement))?;
+    with_retries(|| cluster.map.create(placement))?;
     inherit(cluster, covered, placement)?;
-    let Whereabouts { volume, path, primary, replicas, .. } = placement.into();
+    let Location { volume, path, primary, replicas, .. } = placement.into();
     let copies = format!("led by node {primary} with replicas on {}", list(replicas));
     Ok(format!("{path} is volume {volume}, {copies}."))
 }
@@ -233,6 +233,6 @@ fn inherit(cluster: &Cluster, covered: &Metadata, placement: &Placement) -> Resu
         format!("{path} is in the map, but are the nodes {nodes} all up?")
     })?;
     let (uid, gid, mode) = (covered.uid(), covered.gid(), covered.mode() as u16);
-    let inherited = cluster.keep(root, Keeping::Inherit { uid, gid, mode })?;
+    let inherited = cluster.keep(root, AdminOp::Inherit { uid, gid, mode })?;
     inherited.map(drop).context("its top is still root's; give it its owner and mode by hand")
 }

@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use emberfs_daemon::admin;
-use emberfs_daemon::moves::Whereabouts;
+use emberfs_daemon::moves::Location;
 use emberfs_placement::Target;
 use emberfs_types::NodeId;
 
@@ -67,9 +67,9 @@ pub enum Command {
     SetTop(set_top::SetTop),
 }
 
-fn table(rows: &[Whereabouts]) -> String {
+fn table(rows: &[Location]) -> String {
     let mut text = String::from("volume  primary  replicas  epoch  path\n");
-    for Whereabouts { volume, path, primary, replicas, epoch } in rows {
+    for Location { volume, path, primary, replicas, epoch } in rows {
         let replicas = list(replicas);
         let _ = writeln!(text, "{volume:<6}  {primary:<7}  {replicas:<8}  {epoch:<5}  {path}");
     }
@@ -78,7 +78,7 @@ fn table(rows: &[Whereabouts]) -> String {
 
 pub fn locate(Locate { path, json }: &Locate) -> Result<()> {
     let placement = admin::locate(path)?;
-    let shown = Whereabouts::from(&placement);
+    let shown = Location::from(&placement);
     print(&if *json { serde_json::to_string(&shown)? } else { table(&[shown]) });
     Ok(())
 }
@@ -90,7 +90,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::SetTop(set_top) => set_top.run()?,
         Command::List { mount, json } => {
             let placements = Cluster::behind(&mount)?.volumes()?;
-            let rows: Vec<_> = placements.iter().map(Whereabouts::from).collect();
+            let rows: Vec<_> = placements.iter().map(Location::from).collect();
             print(&if json { serde_json::to_string(&rows)? } else { table(&rows) });
         }
         Command::Move { paths, to, dry_run } => hand_over(&paths, to, dry_run)?,

@@ -12,10 +12,10 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use emberfs_daemon::admin::{self, Request, Response};
 use emberfs_map::Swap;
-use emberfs_types::{Errno, FileId, Keeping, Placement, VolumeId};
+use emberfs_types::{AdminOp, Errno, FileId, Placement, VolumeId};
 
 use super::batch::Batch;
-use crate::cluster::{Cluster, patiently, wait_for};
+use crate::cluster::{Cluster, wait_for, with_retries};
 
 const HOLDS_FILES: &str = "it holds files; delete them, or give --destroy-files";
 
@@ -36,7 +36,7 @@ impl Remove {
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.paths[0])?;
         let (mut volumes, mut removed) = (BTreeMap::new(), BTreeMap::new());
-        for found in patiently(|| cluster.map.list())? {
+        for found in with_retries(|| cluster.map.list())? {
             if found.is_removed() { &mut removed } else { &mut volumes }
                 .insert(found.path, found.volume);
         }
@@ -72,7 +72,7 @@ impl Remove {
             return Ok(format!("Would remove volume {volume} ({inside})."));
         }
         if !self.destroy_files {
-            match cluster.keep(FileId::root_of(volume), Keeping::Close(volume))? {
+            match cluster.keep(FileId::root_of(volume), AdminOp::Close(volume))? {
                 Ok(_) => {}
                 Err(Errno::ENOTEMPTY) => bail!(HOLDS_FILES),
                 Err(errno) => bail!("it cannot be seen to be empty ({errno}); try again"),
@@ -88,7 +88,7 @@ fn unlist(cluster: &Cluster, volume: VolumeId) -> Result<()> {
     let mut old = cluster.placement(volume)?;
     while !old.is_removed() {
         let new = Placement { epoch: old.epoch.next(), copies: Vec::new(), ..old.clone() };
-        old = match patiently(|| cluster.map.swap(&old, &new))? {
+        old = match with_retries(|| cluster.map.swap(&old, &new))? {
             Swap::Won => new,
             Swap::Lost(found) => found,
         };
@@ -105,7 +105,7 @@ fn uncover(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<String> 
             return None;
         }
         let covered = FileId::from_number(fs::symlink_metadata(cluster.path(inside)).ok()?.ino());
-        cluster.keep(covered, Keeping::Reopen(volume)).ok()?.ok()
+        cluster.keep(covered, AdminOp::Reopen(volume)).ok()?.ok()
     };
     wait_for("the directory under it", reopen).context(
         "the volume is gone, but its directory is still closed; give this command again",

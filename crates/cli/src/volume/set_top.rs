@@ -11,9 +11,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use clap::Args;
 use emberfs_map::Swap;
-use emberfs_types::{FileId, Keeping, Placement, Timestamp, VolumeId, Waypoint};
+use emberfs_types::{AdminOp, Ancestor, FileId, Placement, Timestamp, VolumeId};
 
-use crate::cluster::{Cluster, patiently, wait_for};
+use crate::cluster::{Cluster, wait_for, with_retries};
 use crate::print;
 
 #[derive(Args)]
@@ -45,7 +45,7 @@ impl SetTop {
         let (uid, gid, mode) = attributes()?;
         let (uid, gid) = (self.uid.unwrap_or(uid), self.gid.unwrap_or(gid));
         let mode = self.mode.unwrap_or(mode);
-        (cluster.keep(FileId::ROOT, Keeping::Inherit { uid, gid, mode })?)
+        (cluster.keep(FileId::ROOT, AdminOp::Inherit { uid, gid, mode })?)
             .context("the root volume does not take the change; see `emberfs status`")?;
 
         let now: i64 = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs().try_into()?;
@@ -54,9 +54,9 @@ impl SetTop {
             // Nodes keep the latest setting, so its time must grow even if this clock is behind.
             let seconds = old.way.first().map_or(now, |last| now.max(last.time.seconds + 1));
             let time = Timestamp { seconds, nanos: 0 };
-            let way = vec![Waypoint { dir: FileId::ROOT, mode, uid, gid, time }];
+            let way = vec![Ancestor { dir: FileId::ROOT, mode, uid, gid, time }];
             let new = Placement { way, ..old.clone() };
-            match patiently(|| cluster.map.swap(&old, &new))? {
+            match with_retries(|| cluster.map.swap(&old, &new))? {
                 Swap::Won => break,
                 Swap::Lost(found) => old = found,
             }

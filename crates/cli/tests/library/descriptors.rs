@@ -208,7 +208,7 @@ fn a_write_that_has_returned_is_never_overtaken_by_another_process() {
         };
         (&far).write_all(&[0]).unwrap();
         let child = Child::fork(|| take_turns(&far, 1));
-        near.set_read_timeout(Some(emberfs_harness::PATIENCE)).unwrap();
+        near.set_read_timeout(Some(emberfs_harness::HANG_TIMEOUT)).unwrap();
         take_turns(&near, 0);
         child.wait();
     });

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::process::Command;
 
 use emberfs_daemon::{Config, mounts};
-use emberfs_harness::{Cluster, PATIENCE, Signal};
+use emberfs_harness::{Cluster, HANG_TIMEOUT, Signal};
 use emberfs_types::NodeId;
 
 use crate::{assert_everywhere, config, deliver, mail, small_cluster, wait_for_log};
@@ -89,7 +89,7 @@ fn swap_byte(path: &Path, offset: u64, new: u8) -> u8 {
 #[track_caller]
 fn assert_closes(cluster: &Cluster, bytes: &[u8], reason: &str) {
     let mut socket = TcpStream::connect(config(cluster, 1).listen).unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_read_timeout(Some(HANG_TIMEOUT)).unwrap();
     socket.write_all(bytes).unwrap();
     if let Err(error) = socket.read_to_end(&mut Vec::new()) {
         assert_eq!(error.kind(), ErrorKind::ConnectionReset);

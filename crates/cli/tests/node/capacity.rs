@@ -46,7 +46,7 @@ fn ten_journals_of_mail_pass_through_bounded_memory() {
 }
 
 #[test]
-fn a_crowd_of_callers_each_get_their_own_answers() {
+fn many_callers_each_get_their_own_answers() {
     let cluster = small_cluster().start().unwrap();
     // This gives the node couriers, however few cores there are.
     let config = cluster.node_dir(2).join("config.toml");

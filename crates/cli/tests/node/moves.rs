@@ -9,8 +9,8 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use emberfs_daemon::Config;
-use emberfs_daemon::moves::{SOCKET, Whereabouts};
-use emberfs_harness::{Cluster, EtcdCluster, PATIENCE, Signal, wait_for};
+use emberfs_daemon::moves::{Location, SOCKET};
+use emberfs_harness::{Cluster, EtcdCluster, HANG_TIMEOUT, Signal, wait_for};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::{config, small_cluster};
@@ -18,7 +18,7 @@ use crate::{config, small_cluster};
 /// The status, and the body as it comes.
 fn request(cluster: &Cluster, node: u32, line: &str) -> (u32, BufReader<TcpStream>) {
     let mut stream = TcpStream::connect(cluster.http(node).unwrap()).unwrap();
-    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream.set_read_timeout(Some(HANG_TIMEOUT)).unwrap();
     stream.write_all(format!("{line} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
     let mut reader = BufReader::new(stream);
     let lines = reader.by_ref().lines().map(Result::unwrap);
@@ -28,8 +28,7 @@ fn request(cluster: &Cluster, node: u32, line: &str) -> (u32, BufReader<TcpStrea
 
 /// The path and the primary that the next line gives.
 fn next(reader: &mut impl BufRead) -> (String, u32) {
-    let found: Whereabouts =
-        serde_json::from_str(&reader.lines().next().unwrap().unwrap()).unwrap();
+    let found: Location = serde_json::from_str(&reader.lines().next().unwrap().unwrap()).unwrap();
     (found.path, found.primary.0)
 }
 

@@ -53,9 +53,9 @@ impl Kind {
                     F_WRLCK => libc::LOCK_EX,
                     _ => libc::LOCK_UN,
                 };
-                let patience = if wait { 0 } else { libc::LOCK_NB };
+                let wait_max = if wait { 0 } else { libc::LOCK_NB };
                 // SAFETY: it takes no pointer.
-                let result = unsafe { libc::flock(file.as_raw_fd(), mode | patience) };
+                let result = unsafe { libc::flock(file.as_raw_fd(), mode | wait_max) };
                 return Ok(nix::Error::result(result).map(drop)?);
             }
         };

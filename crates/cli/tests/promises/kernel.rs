@@ -350,7 +350,7 @@ fn a_page_from_before_a_restart_does_not_pass_its_padding_for_an_append() {
 }
 
 /// Thousands of open files, each with a page in the node's kernel.
-fn crowd(cluster: &Cluster, node: u32) -> Vec<File> {
+fn open_many(cluster: &Cluster, node: u32) -> Vec<File> {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
     let create = |name: u32| {
@@ -366,7 +366,7 @@ fn crowd(cluster: &Cluster, node: u32) -> Vec<File> {
 #[test]
 fn no_page_of_thousands_of_files_outlasts_a_frozen_daemon() {
     let cluster = cluster(3);
-    let files = crowd(&cluster, 2);
+    let files = open_many(&cluster, 2);
     let names = [0, 1500, 2999];
     let open = |name: usize| File::create(cluster.mount(1).join(name.to_string())).unwrap();
     cluster.pause(2).unwrap();
@@ -391,7 +391,7 @@ fn no_page_of_thousands_of_files_outlasts_a_frozen_daemon() {
 #[test]
 fn a_node_with_more_open_files_than_its_invalidator_has_threads_gets_through_a_takeover() {
     let cluster = cluster(4);
-    let (_others, file) = (crowd(&cluster, 4), inbox(&cluster, 4).unwrap());
+    let (_others, file) = (open_many(&cluster, 4), inbox(&cluster, 4).unwrap());
     cluster.kill(1).unwrap();
     cluster.wait_for_takeover(2, 1).unwrap();
     assert_eq!(read(&file).unwrap(), "saved");

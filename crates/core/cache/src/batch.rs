@@ -80,7 +80,7 @@ impl<'a> Batch<'a> {
     pub fn add_after(&mut self, file: FileId, op: &Op) {
         match op {
             Op::Lookup(name) => _ = self.add_name_and_attributes(file, name),
-            Op::Release | Op::Read { .. } | Op::List { .. } | Op::Keep(_) => {}
+            Op::Release | Op::Read { .. } | Op::List { .. } | Op::Admin(_) => {}
             Op::Open { access } => {
                 let inode = self.add_attributes(file);
                 if access & R_OK != 0 && inode.is_some_and(|it| is_small_file(&it)) {

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant as Clock};
 
 use bytes::Bytes;
 use emberfs_engine::{Config, Engine, Message, Output, Recovered};
-use emberfs_journal::MemoryLedger;
-use emberfs_store::{Memory, Reader, Worker};
+use emberfs_journal::MemoryRecoveryTable;
+use emberfs_store::{MemoryMedium, Reader, Worker};
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Caller, Create, Edition, Epoch, Event, FileId, Handle,
-    Incarnation, Instant, JournalMark, Kind, MapEvent, MapRequest, Name, NodeId, NullJournal, Op,
-    Placement, RenameMode, Reply, Timestamp, VolumeId, Write,
+    Answer, Arrival, Call, CallId, Caller, Create, Epoch, Event, FileId, Handle, Incarnation,
+    Instant, JournalMark, Kind, MapEvent, MapRequest, MembershipVersion, Name, NodeId, NullJournal,
+    Op, Placement, RenameMode, Reply, Timestamp, VolumeId, Write,
 };
 
 const MAILBOXES: usize = 256;
@@ -21,7 +21,7 @@ const DELIVERIES: u32 = 5000;
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
 struct Node {
-    engine: Engine<NullJournal, Reader<Memory>, MemoryLedger>,
+    engine: Engine<NullJournal, Reader<MemoryMedium>, MemoryRecoveryTable>,
     worker: Worker,
     events: Vec<Event>,
     inbox: Vec<(NodeId, Message)>,
@@ -34,10 +34,10 @@ impl Node {
         let (cache_bytes, log_bytes) = (256 << 20, 256 << 20);
         let config =
             Config { node, incarnation, dirsync: false, lock_files: &[], cache_bytes, log_bytes };
-        let worker = Worker::open(Memory::new()).expect("an empty store opens");
-        let (flushed, ledger) = (JournalMark(0), MemoryLedger::new(1024));
+        let worker = Worker::open(MemoryMedium::new()).expect("an empty store opens");
+        let (flushed, recovery_table) = (JournalMark(0), MemoryRecoveryTable::new(1024));
         let (journal, recovered) = (NullJournal(flushed), Recovered::default());
-        let engine = Engine::new(config, journal, worker.reader(), ledger, recovered, now);
+        let engine = Engine::new(config, journal, worker.reader(), recovery_table, recovered, now);
         let events = vec![Event::Map(MapEvent::Seen(map.clone()))];
         Self { engine, worker, events, inbox: Vec::new(), flushed }
     }
@@ -76,7 +76,7 @@ impl Cluster {
             epoch: Epoch(0),
             primary: NODES[0],
             copies: NODES.into(),
-            edition: Edition::default(),
+            version: MembershipVersion::default(),
             is_restored: false,
         };
         let nodes = NODES.map(|node| Node::new(node, &map, now));

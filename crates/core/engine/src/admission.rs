@@ -6,7 +6,7 @@
 //! write that has not returned is in no order with anyone else's calls, so it can wait here instead,
 //! where mail can pass it. Heavy writes enter the stream a *share* at a time, with a turn of the core
 //! between shares, and none enters for a moment after a light one. A write that is more than a share
-//! enters in [pieces](emberfs_types::Pieces).
+//! enters in [pieces](emberfs_types::Fragments).
 //!
 //! Invariants:
 //! - Only a write whose caller is still waiting is held back.
@@ -46,13 +46,13 @@ const LIGHT_PER_BYTE: Duration = Duration::from_nanos(500);
 pub enum Admitted {
     /// A call.
     Call(CallId, Call),
-    /// For [`Engine::handle_piece`](crate::Engine::handle_piece).
-    Piece(Piece),
+    /// For [`Engine::handle_fragment`](crate::Engine::handle_fragment).
+    Fragment(Fragment),
 }
 
 /// Part of a write that is still held.
 #[derive(Debug)]
-pub struct Piece {
+pub struct Fragment {
     pub(crate) volume: VolumeId,
     pub(crate) data: Bytes,
     pub(crate) range: Range<usize>,
@@ -160,7 +160,7 @@ impl Admission {
             } else {
                 held.entered = range.end;
                 let (volume, data) = (held.call.file.volume, write.data.clone());
-                self.admitted.push_back(Admitted::Piece(Piece { volume, data, range }));
+                self.admitted.push_back(Admitted::Fragment(Fragment { volume, data, range }));
                 self.held.push_front(held);
             }
         }
@@ -184,7 +184,7 @@ mod tests {
 
     const LIGHT: usize = 8 << 10;
     /// Stands for a piece, among callers.
-    const PIECE: u32 = u32::MAX;
+    const FRAGMENT: u32 = u32::MAX;
     const START: Instant = Instant(1 << 40);
 
     fn process(pid: u32) -> ProcessId {
@@ -211,7 +211,7 @@ mod tests {
         admission.admit_share(now);
         let pid = |admitted| match admitted {
             Admitted::Call(_, call) => call.caller.process.pid,
-            Admitted::Piece(_) => PIECE,
+            Admitted::Fragment(_) => FRAGMENT,
         };
         std::iter::from_fn(|| admission.pop()).map(pid).collect()
     }
@@ -237,15 +237,15 @@ mod tests {
         assert_eq!(turn(admission, START, [write(1, 9 * SHARE), write(2, LIGHT)]), [2]);
         for (uncommitted, enters) in [(0, true), (SHARE, true), (2 * SHARE, false), (SHARE, true)] {
             admission.look_ahead(|| uncommitted);
-            assert_eq!(turn(admission, START + PAUSE, []) == [PIECE], enters);
+            assert_eq!(turn(admission, START + PAUSE, []) == [FRAGMENT], enters);
         }
     }
 
     #[test]
     fn mail_passes_between_the_pieces_of_a_large_write() {
         let admission = &mut Admission::default();
-        assert_eq!(turn(admission, START, [write(1, 3 * SHARE), write(2, SHARE)]), [PIECE]);
-        assert_eq!(turn(admission, START, []), [PIECE]);
+        assert_eq!(turn(admission, START, [write(1, 3 * SHARE), write(2, SHARE)]), [FRAGMENT]);
+        assert_eq!(turn(admission, START, []), [FRAGMENT]);
         assert_eq!(turn(admission, START, [write(3, LIGHT)]), [3]);
         assert_eq!(turn(admission, START + PAUSE, []), [1]);
         assert_eq!(turn(admission, START + CARE, []), [2]);

@@ -7,14 +7,14 @@
 use emberfs_cache::{Generations, Sequence, Source, Target, Topic, Validity};
 use emberfs_fs::permits;
 use emberfs_types::{
-    Answer, Arrival, Call, Caller, Errno, FileId, Inode, Instant, Journal, Kind, LEASE_TERM,
-    Ledger, Name, Op, Reply, SharedArea,
+    Answer, Arrival, Call, Caller, Errno, FileId, Inode, Instant, Journal, Kind, LEASE_TERM, Name,
+    Op, RecoveryTable, Reply, SharedArea,
 };
 
 use crate::Engine;
 use crate::primary::Env;
 
-impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
+impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Lets local processes cache answers, which will be revoked through these counters.
     ///
     /// A restarted node takes back its leases without waiting for them to run out. So the shell must
@@ -46,7 +46,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     }
 }
 
-impl<J: Journal, S: SharedArea, L: Ledger> Source for Engine<J, S, L> {
+impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
     fn resolve(&mut self, caller: &Caller, dir: FileId, name: &Name) -> Option<(Target, Validity)> {
         if let Some(target) = self.namespace.target(dir, name) {
             self.namespace.may_search(caller, dir).then_some(())?;

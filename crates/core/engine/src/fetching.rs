@@ -5,7 +5,8 @@
 //! they are: until then this node has no primary for it, and routes keep asking.
 
 use emberfs_types::{
-    Damage, Epoch, Fetch, Journal, Ledger, NodeId, Query, Reading, Record, SharedArea, VolumeId,
+    Damage, Epoch, Fetch, Journal, NodeId, Query, Reading, Record, RecoveryTable, SharedArea,
+    VolumeId,
 };
 
 use crate::Engine;
@@ -20,12 +21,12 @@ pub(crate) struct Promotion {
     pub fallen: Option<NodeId>,
 }
 
-impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
+impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     pub(crate) fn promote(&mut self, volume: VolumeId, promotion: Promotion) {
-        if let Some(notes) = self.area.peek(volume, &Query::Notes) {
+        if let Some(notes) = self.area.peek(volume, &Query::Meta) {
             return self.take_up(volume, promotion, notes);
         }
-        let fetch = Fetch { volume, epoch: promotion.epoch, query: Query::Notes };
+        let fetch = Fetch { volume, epoch: promotion.epoch, query: Query::Meta };
         self.replicator.fetch(self.shared.now, fetch);
         self.promotions.insert(volume, promotion);
     }
@@ -34,7 +35,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         let Self { shared, replicator, area, cache, .. } = self;
         let env = &mut Env { shared, replicator, area };
         let notes = match notes {
-            Ok(Reading::Notes(notes)) => notes,
+            Ok(Reading::Meta(notes)) => notes,
             Ok(other) => unreachable!("{other:?} in place of notes"),
             Err(damage) => {
                 env.report(damage);
@@ -47,8 +48,10 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         self.shared.shape += 1;
         self.shared.revoke_all();
         let (node, now) = (self.shared.config.node, self.shared.now);
-        let route =
-            self.routes.entry(volume).or_insert_with(|| Route::new(volume, now, self.first_ticket));
+        let route = self
+            .routes
+            .entry(volume)
+            .or_insert_with(|| Route::new(volume, now, self.first_request_id));
         route.follow_winner(node, epoch, &mut self.shared);
         route.handle_promoted(&mut self.shared);
     }

@@ -20,7 +20,7 @@ mod fetching;
 mod message;
 mod namespace;
 mod primary;
-mod questions;
+mod queries;
 mod route;
 mod stalls;
 mod status;
@@ -33,23 +33,23 @@ use emberfs_cache::{Generations, Topic};
 use emberfs_fs::Cache;
 use emberfs_replication::{self as replication, Notice, Replicator};
 use emberfs_types::{
-    Answer, Call, CallId, Damage, Epoch, Event, FileId, Incarnation, Instant, Journal, JournalCopy,
-    Ledger, MapEvent, MapRequest, NodeId, Outdated, Placement, ProcessId, Role, SharedArea,
-    StoreEvent, StoreJob, StoredCopy, Timestamp, VolumeId,
+    Answer, Call, CallId, Damage, Epoch, Event, FileId, Incarnation, Instant, Invalidation,
+    Journal, JournalCopy, MapEvent, MapRequest, NodeId, Placement, ProcessId, RecoveryTable, Role,
+    SharedArea, StoreEvent, StoreJob, StoredCopy, Timestamp, VolumeId,
 };
 use rustc_hash::FxHashMap;
 
-pub use admission::{Admission, Admitted, Piece};
+pub use admission::{Admission, Admitted, Fragment};
 pub use emberfs_replication::Refusal;
 pub use message::Message;
 pub use status::{Counters, Status, VolumeUse};
 pub use writers::end_mount;
 
 use fetching::Promotion;
-use message::{Body, Mail, Request, Response, Ticket};
+use message::{Body, Request, RequestId, Response, SessionMessage};
 use namespace::Namespace;
 use primary::Primary;
-use primary::room::Shortage;
+use primary::journal_space::Shortage;
 use route::Route;
 use stalls::Stalls;
 use writers::Writers;
@@ -97,8 +97,8 @@ pub enum Output {
     /// Answer a call.
     Answer(CallId, Answer),
     /// Tell the kernel that a file has changed, before giving any later answer. Calls on other
-    /// machines wait until the shell reports back with [`Engine::handle_refreshed`].
-    Outdated(Outdated),
+    /// machines wait until the shell reports back with [`Engine::handle_invalidated`].
+    Invalidation(Invalidation),
     /// A lock that calls are queueing for has changed hands. This is a hint for scheduling only.
     LockPassed,
     /// Send a message. It may be lost.
@@ -137,13 +137,13 @@ struct Shared {
     origin: Instant,
     outputs: VecDeque<Output>,
     /// Mail from this node to itself.
-    loopback: VecDeque<Mail>,
+    loopback: VecDeque<SessionMessage>,
     counters: Counters,
 }
 
 impl Shared {
     fn send(&mut self, to: NodeId, volume: VolumeId, epoch: Epoch, body: Body) {
-        let mail = Mail { volume, epoch, body };
+        let mail = SessionMessage { volume, epoch, body };
         if to == self.config.node {
             self.loopback.push_back(mail);
         } else {
@@ -199,7 +199,7 @@ pub struct Engine<J, S, L> {
     /// The volumes that are led here, or have been used lately.
     routes: BTreeMap<VolumeId, Route>,
     /// Where a new route starts counting, so that a late reply to a removed route matches nothing.
-    first_ticket: Ticket,
+    first_request_id: RequestId,
     primaries: BTreeMap<VolumeId, Primary>,
     /// The volumes that this node will lead as soon as it has their notes.
     promotions: BTreeMap<VolumeId, Promotion>,
@@ -212,24 +212,24 @@ pub struct Engine<J, S, L> {
     cache: Cache,
 }
 
-impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
+impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Starts a node. It leads nothing and trusts nothing until it has heard from the map (R13).
     pub fn new(
         config: Config,
         journal: J,
         area: S,
-        ledger: L,
+        recovery_table: L,
         recovered: Recovered,
         now: Instant,
     ) -> Self {
         let Config { node, incarnation, log_bytes, .. } = config;
         let Recovered { journal: records, stored, started } = recovered;
         let replication = replication::Config { node, incarnation, log_bytes };
-        let writers = Writers::recover(ledger);
+        let writers = Writers::recover(recovery_table);
         let mut routes: BTreeMap<_, _> =
             writers.volumes().map(|volume| (volume, Route::new(volume, now, 1))).collect();
         for route in routes.values_mut() {
-            route.watch_open_files(&writers);
+            route.register_open_files(&writers);
         }
         Self {
             shared: Shared {
@@ -251,7 +251,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
             },
             namespace: Namespace::default(),
             routes,
-            first_ticket: 1,
+            first_request_id: 1,
             writers,
             primaries: BTreeMap::new(),
             promotions: BTreeMap::new(),
@@ -298,7 +298,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         }
         let volume = call.file.volume;
         let route = self.routes.entry(volume).or_insert_with(|| {
-            let mut route = Route::new(volume, self.shared.now, self.first_ticket);
+            let mut route = Route::new(volume, self.shared.now, self.first_request_id);
             if let Some(row) = self.namespace.row(volume) {
                 route.follow(row.primary, row.epoch, &mut self.shared);
             }
@@ -320,7 +320,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
     }
 
     /// Takes a piece of a write whose call is yet to come. It is of use only to a primary here.
-    pub fn handle_piece(&mut self, Piece { volume, data, range }: Piece) {
+    pub fn handle_fragment(&mut self, Fragment { volume, data, range }: Fragment) {
         self.with_primary(volume, |primary, env| primary.send_ahead(&data, range, env));
     }
 
@@ -458,7 +458,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
                 route.search(&self.namespace, &mut self.shared);
             }
             for (_, idle) in self.routes.extract_if(.., |_, route| route.is_idle(self.shared.now)) {
-                self.first_ticket = self.first_ticket.max(idle.next_ticket());
+                self.first_request_id = self.first_request_id.max(idle.next_request_id());
             }
             self.deliver_loopback();
             let Self { shared, replicator, area, .. } = self;
@@ -498,10 +498,10 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         self.shared.outputs.pop_front()
     }
 
-    /// Takes word that the kernel has been told of an [`Output::Outdated`].
-    pub fn handle_refreshed(&mut self, outdated: &Outdated) {
-        if let Some(route) = self.routes.get_mut(&outdated.file.volume) {
-            route.handle_refreshed(outdated, &mut self.shared);
+    /// Takes word that the kernel has been told of an [`Output::Invalidation`].
+    pub fn handle_invalidated(&mut self, invalidation: &Invalidation) {
+        if let Some(route) = self.routes.get_mut(&invalidation.file.volume) {
+            route.handle_invalidated(invalidation, &mut self.shared);
         }
         self.deliver_loopback();
     }
@@ -588,7 +588,7 @@ impl<J: Journal, S: SharedArea, L: Ledger> Engine<J, S, L> {
         }
     }
 
-    fn deliver(&mut self, from: NodeId, Mail { volume, epoch, body }: Mail) {
+    fn deliver(&mut self, from: NodeId, SessionMessage { volume, epoch, body }: SessionMessage) {
         match body {
             Body::Response(response) => {
                 if let Some(route) = self.routes.get_mut(&volume) {

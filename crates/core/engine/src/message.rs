@@ -7,7 +7,7 @@ use bytes::Bytes;
 use emberfs_lease::GrantNumber;
 use emberfs_replication as replication;
 use emberfs_types::{
-    Answer, Caller, Epoch, Incarnation, Index, Inode, InodeId, Instant, NodeId, Op, Outdated,
+    Answer, Caller, Epoch, Incarnation, Index, Inode, InodeId, Instant, Invalidation, NodeId, Op,
     Position, Role, SessionId, VolumeId,
 };
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ pub struct Message(pub(crate) Kind);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Kind {
     Replication(replication::Message),
-    Session(Mail),
+    Session(SessionMessage),
 }
 
 impl Message {
@@ -40,15 +40,15 @@ impl From<replication::Message> for Message {
     }
 }
 
-impl From<Mail> for Message {
-    fn from(mail: Mail) -> Self {
+impl From<SessionMessage> for Message {
+    fn from(mail: SessionMessage) -> Self {
         Self(Kind::Session(mail))
     }
 }
 
 /// A message between a route and a primary.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Mail {
+pub(crate) struct SessionMessage {
     pub volume: VolumeId,
     pub epoch: Epoch,
     pub body: Body,
@@ -88,21 +88,21 @@ pub(crate) enum InSession {
         /// When the last renewal that was answered was sent: proof that the node is not deaf.
         heard: Instant,
         history: Option<Epoch>,
-        backlog: Option<Backlog>,
+        replay: Option<ReplayQueue>,
         /// Until this primary has first answered: the waits for locks that will be sent again.
-        waiting: Vec<Ticket>,
+        waiting: Vec<RequestId>,
         /// The session's watches, until this primary has confirmed it.
-        watched: Option<(Ticket, Vec<InodeId>)>,
+        callbacks: Option<(RequestId, Vec<InodeId>)>,
     },
-    Ask(Ask),
+    Call(CallRequest),
     /// The node has given the session up, and nothing that it asked in it may be done any more.
     Close,
     /// Gives back file leases, up to these grants, and goes on watching some of the files.
-    Return(Vec<(InodeId, GrantNumber)>, (Ticket, Vec<InodeId>)),
-    /// Ends the watches that were begun before this ticket.
-    Unwatch(Ticket, Vec<InodeId>),
-    /// Answers [`ToSession::Outdated`]: the kernel knows of the file's changes up to this one.
-    Refreshed(InodeId, Index),
+    Return(Vec<(InodeId, GrantNumber)>, (RequestId, Vec<InodeId>)),
+    /// Ends the watches that were begun before this request id.
+    DropCallbacks(RequestId, Vec<InodeId>),
+    /// Answers [`ToSession::Invalidation`]: the kernel knows of the file's changes up to this one.
+    Invalidated(InodeId, Index),
     /// Answers [`ToSession::Orphans`] with those that this node still has open.
     InUse {
         round: u64,
@@ -112,7 +112,7 @@ pub(crate) enum InSession {
 
 /// Leased writes of ended epochs that are not known to be committed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Backlog {
+pub(crate) struct ReplayQueue {
     /// The epoch in which the oldest was made.
     pub since: Epoch,
     /// How many leased writes the session had made with the newest.
@@ -120,7 +120,7 @@ pub(crate) struct Backlog {
 }
 
 /// Numbers a route's calls, in the order that they were first sent.
-pub(crate) type Ticket = u64;
+pub(crate) type RequestId = u64;
 
 /// How many changes a session may have in flight, waits for locks included.
 pub(crate) const SLOTS: u16 = 4096;
@@ -128,32 +128,32 @@ pub(crate) const SLOTS: u16 = 4096;
 /// A call on its way to the primary.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
-pub(crate) struct Ask {
-    pub ticket: Ticket,
+pub(crate) struct CallRequest {
+    pub request_id: RequestId,
     /// How many leased writes the session made before this call. It waits for them all (R2).
     pub after: u64,
-    pub once: Once,
+    pub dedup: Dedup,
     pub caller: Caller,
     pub inode: InodeId,
     pub op: Op,
     pub role: Role,
     /// The caller can bear to hear of a change before it is committed, because its node will fence
     /// it if the change is lost. Honoured only on the primary's own machine.
-    pub hurry: bool,
+    pub allow_unstable: bool,
     /// The caller has heard already: this is a logged write, or a leased one.
-    pub told: bool,
+    pub acknowledged: bool,
     /// Its node watches the file, which it may have begun to do under a lease and so not have said.
-    pub watched: bool,
+    pub has_callback: bool,
     /// It has been sent before.
     pub repeated: bool,
 }
 
 /// What keeps a call from being applied twice (R6).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Once {
+pub(crate) enum Dedup {
     /// Nothing needs to: it changes nothing.
-    Harmless,
-    /// The primary keeps the last ticket and answer of each slot, and a slot has one call at a time.
+    Idempotent,
+    /// The primary keeps the last request id and answer of each slot, and a slot has one call at a time.
     Slot(u16),
     /// It is the session's leased write number `after + 1`, and the primary counts them.
     Leased,
@@ -198,11 +198,11 @@ pub(crate) enum ToSession {
     },
     /// The session is over, and its locks and leases with it.
     Ended,
-    Answered(Answered),
+    CallReply(CallReply),
     /// Asks for file leases back.
     Recall(Vec<(InodeId, GrantNumber)>),
     /// A watched file has changed.
-    Outdated(Outdated),
+    Invalidation(Invalidation),
     /// Asks which of these files, which have no names left, are still open.
     Orphans {
         round: u64,
@@ -210,12 +210,12 @@ pub(crate) enum ToSession {
     },
 }
 
-/// The answer to an [`Ask`].
+/// The answer to an [`CallRequest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Answered {
-    pub ticket: Ticket,
+pub(crate) struct CallReply {
+    pub request_id: RequestId,
     pub answer: Answer,
-    /// The record of a hurried change.
+    /// The record of an unstable change.
     pub unconfirmed: Option<Position>,
     /// How long to keep the answer from the caller, to pace it.
     pub pause: Duration,
@@ -224,10 +224,10 @@ pub(crate) struct Answered {
     pub repeated: bool,
 }
 
-impl Answered {
-    pub fn plain(&Ask { ticket, repeated, .. }: &Ask, answer: Answer) -> Self {
+impl CallReply {
+    pub fn plain(&CallRequest { request_id, repeated, .. }: &CallRequest, answer: Answer) -> Self {
         let (unconfirmed, pause, grants) = (None, Duration::ZERO, Vec::new());
-        Self { ticket, answer, unconfirmed, pause, grants, repeated }
+        Self { request_id, answer, unconfirmed, pause, grants, repeated }
     }
 }
 

@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 
 use emberfs_fs::permits;
 use emberfs_types::{
-    Answer, Call, Caller, Create, Errno, FileId, Inode, InodeId, Kind, Name, Op, Placement, Reply,
-    SetAttr, Timestamp, VolumeId, Waypoint,
+    Ancestor, Answer, Call, Caller, Create, Errno, FileId, Inode, InodeId, Kind, Name, Op,
+    Placement, Reply, SetAttr, Timestamp, VolumeId,
 };
 
 pub(crate) use table::Row;
@@ -61,7 +61,7 @@ impl Namespace {
     }
 
     /// Takes the operator's setting, unless a later one is known. The top stays fixed from then on.
-    fn set_top(&mut self, top: &Waypoint) {
+    fn set_top(&mut self, top: &Ancestor) {
         if self.top_set_at < Some(top.time) {
             let shown = shown(top, None);
             let fixed = self.fixed.entry(FileId::ROOT).or_insert(Fixed { shown, volumes: 0 });
@@ -72,10 +72,10 @@ impl Namespace {
 
     fn attach(&mut self, placement: &Placement) {
         let mut above = None;
-        for waypoint in &placement.way {
-            let shown = shown(waypoint, above);
-            self.fixed.entry(waypoint.dir).or_insert(Fixed { shown, volumes: 0 }).volumes += 1;
-            above = Some(waypoint.dir);
+        for ancestor in &placement.way {
+            let shown = shown(ancestor, above);
+            self.fixed.entry(ancestor.dir).or_insert(Fixed { shown, volumes: 0 }).volumes += 1;
+            above = Some(ancestor.dir);
         }
         for (dir, name, target) in steps(placement) {
             self.names.entry(dir).or_default().insert(name, target);
@@ -83,7 +83,7 @@ impl Namespace {
     }
 
     fn detach(&mut self, placement: &Placement) {
-        for Waypoint { dir, .. } in &placement.way {
+        for Ancestor { dir, .. } in &placement.way {
             if let Some(fixed) = self.fixed.get_mut(dir) {
                 fixed.volumes -= 1;
                 if fixed.volumes == 0 {
@@ -195,8 +195,8 @@ fn steps(placement: &Placement) -> impl Iterator<Item = (FileId, Name, FileId)> 
 }
 
 /// A count of one link tells `find` that the number of subdirectories is not known.
-fn shown(waypoint: &Waypoint, above: Option<FileId>) -> Inode {
-    let &Waypoint { dir, mode, uid, gid, time } = waypoint;
+fn shown(ancestor: &Ancestor, above: Option<FileId>) -> Inode {
+    let &Ancestor { dir, mode, uid, gid, time } = ancestor;
     let parent = above.filter(|above| above.volume == dir.volume).map_or(dir.inode, |it| it.inode);
     Inode { uid, gid, parent, ..Inode::empty(Kind::Directory, mode, time) }
 }

@@ -3,19 +3,19 @@
 //! A process may hear that a write succeeded before it is committed. If the write is then lost, the
 //! process must get an error before any later write of its own is accepted, or its files would hold
 //! a later write without an earlier one. That must hold across a crash of the daemon, so each such
-//! fact is put in the ledger *before* the process hears of it, and a fence is put there before the
+//! fact is put in the recovery table *before* the process hears of it, and a fence is put there before the
 //! fact that it replaces is cleared.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Arrival, Call, EioCause, Epoch, FileId, Handle, Index, InodeId, LEDGER_ENTRY_MAX, Ledger,
-    LockOwner, Name, Op, Position, ProcessId, VolumeId,
+    Arrival, Call, EioCause, Epoch, FileId, Handle, Index, InodeId, LockOwner, Name, Op, Position,
+    ProcessId, RECOVERY_ENTRY_MAX, RecoveryTable, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
-/// An empty slot of the ledger, set aside for one fact.
+/// An empty slot of the recovery table, set aside for one fact.
 #[derive(Debug)]
 pub(crate) struct Slot(u32);
 
@@ -63,12 +63,12 @@ struct Fence {
     /// Handles up to this one were open at the time, and fail for good.
     upto: Handle,
     /// Until the error has been given once, newer handles fail too.
-    told: bool,
+    acknowledged: bool,
 }
 
-/// An entry of the ledger.
+/// An entry of the recovery table.
 #[derive(Debug, Serialize, Deserialize)]
-enum Fact {
+enum RecoveryEntry {
     Open(Handle, FileId),
     /// Appended here as primary. A later primary can say whether it survived.
     Appended(Unconfirmed, Position),
@@ -78,30 +78,38 @@ enum Fact {
     Fence(Scope, Fence),
 }
 
-/// Takes out of a ledger what ends with a mount. Returns whether any process that `is_alive` may have
+/// Takes out of a recovery table what ends with a mount. Returns whether any process that `is_alive` may have
 /// yet to hear of a loss. If none may, the rest is of no use either.
-pub fn end_mount(ledger: &mut impl Ledger, mut is_alive: impl FnMut(ProcessId) -> bool) -> bool {
+pub fn end_mount(
+    recovery_table: &mut impl RecoveryTable,
+    mut is_alive: impl FnMut(ProcessId) -> bool,
+) -> bool {
     let mut is_needed = false;
-    for slot in 0..ledger.slots() {
-        let Some(entry) = ledger.get(slot) else { continue };
+    for slot in 0..recovery_table.slots() {
+        let Some(entry) = recovery_table.get(slot) else { continue };
         let process = match postcard::from_bytes(&entry) {
-            Ok(Fact::Open(..) | Fact::Fence(_, Fence { told: true, .. })) | Err(_) => {
-                ledger.clear(slot);
+            Ok(
+                RecoveryEntry::Open(..) | RecoveryEntry::Fence(_, Fence { acknowledged: true, .. }),
+            )
+            | Err(_) => {
+                recovery_table.clear(slot);
                 None
             }
-            Ok(Fact::Appended(change, _) | Fact::Leased(change)) => change.process,
-            Ok(Fact::Lock(_, locker)) => locker.process,
-            Ok(Fact::Fence(Scope::Process(process, _), _)) => Some(process),
-            Ok(Fact::Fence(..)) => None,
+            Ok(RecoveryEntry::Appended(change, _) | RecoveryEntry::Leased(change)) => {
+                change.process
+            }
+            Ok(RecoveryEntry::Lock(_, locker)) => locker.process,
+            Ok(RecoveryEntry::Fence(Scope::Process(process, _), _)) => Some(process),
+            Ok(RecoveryEntry::Fence(..)) => None,
         };
         is_needed = is_needed || process.is_some_and(&mut is_alive);
     }
     is_needed
 }
 
-/// The ledger, and its contents arranged for use.
+/// The recovery table, and its contents arranged for use.
 pub(crate) struct Writers<L> {
-    ledger: L,
+    recovery_table: L,
     free: Vec<u32>,
     newest: Handle,
     handles: BTreeMap<Handle, (FileId, Option<Slot>)>,
@@ -118,12 +126,12 @@ pub(crate) struct Writers<L> {
     closed_fenced: BTreeSet<(Handle, FileId)>,
 }
 
-impl<L: Ledger> Writers<L> {
+impl<L: RecoveryTable> Writers<L> {
     /// Reads what the previous incarnation left. Its sessions died with it, so whoever relied on
     /// one for a lock or a leased write is fenced.
-    pub fn recover(ledger: L) -> Self {
+    pub fn recover(recovery_table: L) -> Self {
         let mut this = Self {
-            ledger,
+            recovery_table,
             free: Vec::new(),
             newest: Handle::default(),
             handles: BTreeMap::new(),
@@ -136,28 +144,28 @@ impl<L: Ledger> Writers<L> {
             closed_fenced: BTreeSet::new(),
         };
         let (mut writes, mut locks, mut fences) = (Vec::new(), Vec::new(), Vec::new());
-        for slot in (0..this.ledger.slots()).rev() {
-            let Some(entry) = this.ledger.get(slot) else {
+        for slot in (0..this.recovery_table.slots()).rev() {
+            let Some(entry) = this.recovery_table.get(slot) else {
                 this.free.push(slot);
                 continue;
             };
             let slot = Slot(slot);
-            match postcard::from_bytes(&entry).expect("the ledger holds only facts") {
-                Fact::Open(handle, file) => this.track_open(handle, file, Some(slot)),
-                Fact::Appended(change, position) => {
+            match postcard::from_bytes(&entry).expect("the recovery table holds only facts") {
+                RecoveryEntry::Open(handle, file) => this.track_open(handle, file, Some(slot)),
+                RecoveryEntry::Appended(change, position) => {
                     let appended = this.appended.entry(change.volume).or_default();
                     appended.push_back((position, change, slot));
                 }
-                Fact::Leased(change) => writes.push((change, slot)),
-                Fact::Lock(volume, locker) => locks.push((volume, locker, slot)),
-                Fact::Fence(scope, fence) => fences.push((scope, fence, slot)),
+                RecoveryEntry::Leased(change) => writes.push((change, slot)),
+                RecoveryEntry::Lock(volume, locker) => locks.push((volume, locker, slot)),
+                RecoveryEntry::Fence(scope, fence) => fences.push((scope, fence, slot)),
             }
         }
         for appended in this.appended.values_mut() {
             appended.make_contiguous().sort_by_key(|&(position, ..)| position);
         }
         // A crash while a fence was being replaced leaves two. The stricter comes last, and stays.
-        fences.sort_by_key(|(_, fence, _)| (fence.upto, !fence.told));
+        fences.sort_by_key(|(_, fence, _)| (fence.upto, !fence.acknowledged));
         for (scope, fence, slot) in fences {
             this.track_fence(scope, fence, Some(slot));
         }
@@ -173,20 +181,23 @@ impl<L: Ledger> Writers<L> {
 
     /// Sets a slot aside, unless so few are left that they are kept for fences.
     pub fn reserve(&mut self) -> Option<Slot> {
-        let plenty = self.free.len() > self.ledger.slots() as usize / 4;
+        let plenty = self.free.len() > self.recovery_table.slots() as usize / 4;
         plenty.then(|| self.free.pop().map(Slot)).flatten()
     }
 
     pub fn free(&mut self, slot: impl IntoIterator<Item = Slot>) {
         for Slot(slot) in slot {
-            self.ledger.clear(slot);
+            self.recovery_table.clear(slot);
             self.free.push(slot);
         }
     }
 
-    fn put(&mut self, slot: &Slot, fact: &Fact) {
-        let mut entry = [0; LEDGER_ENTRY_MAX];
-        self.ledger.put(slot.0, postcard::to_slice(fact, &mut entry).expect("a fact fits a slot"));
+    fn put(&mut self, slot: &Slot, recovery_entry: &RecoveryEntry) {
+        let mut entry = [0; RECOVERY_ENTRY_MAX];
+        self.recovery_table.put(
+            slot.0,
+            postcard::to_slice(recovery_entry, &mut entry).expect("a fact fits a slot"),
+        );
     }
 
     /// The volumes with which there is unfinished business.
@@ -212,7 +223,7 @@ impl<L: Ledger> Writers<L> {
         // Without a slot, all that is lost is that an unlinked file outlives a restart.
         let slot = self.reserve();
         if let Some(slot) = &slot {
-            self.put(slot, &Fact::Open(handle, file));
+            self.put(slot, &RecoveryEntry::Open(handle, file));
         }
         self.track_open(handle, file, slot);
     }
@@ -248,7 +259,7 @@ impl<L: Ledger> Writers<L> {
     }
 
     pub fn appended(&mut self, slot: Slot, change: Unconfirmed, position: Position) {
-        self.put(&slot, &Fact::Appended(change, position));
+        self.put(&slot, &RecoveryEntry::Appended(change, position));
         self.appended.entry(change.volume).or_default().push_back((position, change, slot));
     }
 
@@ -289,7 +300,7 @@ impl<L: Ledger> Writers<L> {
     }
 
     pub fn leased(&mut self, slot: Slot, change: Unconfirmed) {
-        self.put(&slot, &Fact::Leased(change));
+        self.put(&slot, &RecoveryEntry::Leased(change));
         self.leased.entry(change.volume).or_default().push_back((change, slot));
     }
 
@@ -301,7 +312,7 @@ impl<L: Ledger> Writers<L> {
 
     pub fn locked(&mut self, slot: Slot, call: &Call, owner: LockOwner) {
         let locker = Locker { process: Some(call.caller.process), handle: call.handle };
-        self.put(&slot, &Fact::Lock(call.file.volume, locker));
+        self.put(&slot, &RecoveryEntry::Lock(call.file.volume, locker));
         let older = self.locks.insert((call.file, owner), (locker, slot));
         self.free(older.map(|(_, slot)| slot));
     }
@@ -313,7 +324,10 @@ impl<L: Ledger> Writers<L> {
 
     pub fn made_lock_file(&mut self, slot: Slot, call: &Call, name: &Name, file: FileId) {
         let process = call.caller.process;
-        self.put(&slot, &Fact::Lock(file.volume, Locker { process: Some(process), handle: None }));
+        self.put(
+            &slot,
+            &RecoveryEntry::Lock(file.volume, Locker { process: Some(process), handle: None }),
+        );
         let older = self.lock_files.insert((call.file, name.clone()), (process, file, slot));
         self.free(older.map(|(.., slot)| slot));
     }
@@ -396,16 +410,16 @@ impl<L: Ledger> Writers<L> {
         self.fence(Scope::Process(process, volume), true);
     }
 
-    fn fence(&mut self, scope: Scope, told: bool) {
+    fn fence(&mut self, scope: Scope, acknowledged: bool) {
         if !is_planted(Bug::SkipFence) {
-            self.set_fence(scope, Fence { upto: self.newest, told });
+            self.set_fence(scope, Fence { upto: self.newest, acknowledged });
         }
     }
 
     fn set_fence(&mut self, scope: Scope, fence: Fence) {
         let slot = self.free.pop().map(Slot);
         if let Some(slot) = &slot {
-            self.put(slot, &Fact::Fence(scope, fence));
+            self.put(slot, &RecoveryEntry::Fence(scope, fence));
         }
         self.track_fence(scope, fence, slot);
     }
@@ -422,15 +436,15 @@ impl<L: Ledger> Writers<L> {
 
     /// Lifts the fence of a file that nobody has open, if its error has been reported. Otherwise the
     /// fence waits for the next fsync, which may never come. So such fences may fill only a quarter
-    /// of the ledger, and beyond that the oldest is forgotten, as Linux forgets a writeback error
+    /// of the recovery table, and beyond that the oldest is forgotten, as Linux forgets a writeback error
     /// when it evicts an inode.
     fn retire_file_fence(&mut self, file: FileId) {
         match self.fences.get(&Scope::File(file)) {
-            Some((Fence { told: true, .. }, _)) => self.lift(Scope::File(file)),
+            Some((Fence { acknowledged: true, .. }, _)) => self.lift(Scope::File(file)),
             Some((fence, _)) => _ = self.closed_fenced.insert((fence.upto, file)),
             None => {}
         }
-        if self.closed_fenced.len() > self.ledger.slots() as usize / 4
+        if self.closed_fenced.len() > self.recovery_table.slots() as usize / 4
             && let Some((_, oldest)) = self.closed_fenced.pop_first()
         {
             self.lift(Scope::File(oldest));
@@ -455,7 +469,8 @@ impl<L: Ledger> Writers<L> {
         let file = Scope::File(call.file);
         let stops = |scope| {
             self.fences.get(&scope).is_some_and(|(fence, _)| {
-                call.handle.is_some_and(|handle| handle <= fence.upto) || (writes && !fence.told)
+                call.handle.is_some_and(|handle| handle <= fence.upto)
+                    || (writes && !fence.acknowledged)
             })
         };
         let stopped = stops(process)
@@ -473,8 +488,8 @@ impl<L: Ledger> Writers<L> {
     }
 
     fn tell(&mut self, scope: Scope) {
-        if let Some(&(fence @ Fence { told: false, .. }, _)) = self.fences.get(&scope) {
-            self.set_fence(scope, Fence { told: true, ..fence });
+        if let Some(&(fence @ Fence { acknowledged: false, .. }, _)) = self.fences.get(&scope) {
+            self.set_fence(scope, Fence { acknowledged: true, ..fence });
         }
     }
 

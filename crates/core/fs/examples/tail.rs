@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use emberfs_fs::{Cache, Context, Volume};
-use emberfs_store::{Memory, Worker};
+use emberfs_store::{MemoryMedium, Worker};
 use emberfs_types::{
     Caller, Create, Index, InodeId, Kind, Name, Op, Reply, SessionId, Timestamp, VolumeId, Write,
 };
@@ -21,7 +21,7 @@ fn main() {
 }
 
 fn measure(count: usize) {
-    let area = Worker::open(Memory::new()).expect("an empty store opens").reader();
+    let area = Worker::open(MemoryMedium::new()).expect("an empty store opens").reader();
     let (mut volume, _) = Volume::load(VolumeId::ROOT, Vec::new(), &[], &Cache::new(64 << 20));
     let caller = Caller::default();
     let context = Context {

@@ -5,7 +5,7 @@
 
 use emberfs_types::{Caller, Errno, Inode, Kind, SetAttr, SetTime};
 
-use crate::draft::require;
+use crate::transaction::require;
 
 pub(crate) const READ: u8 = 4;
 pub(crate) const WRITE: u8 = 2;

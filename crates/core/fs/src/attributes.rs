@@ -4,9 +4,9 @@ use emberfs_types::{Errno, Kind, Reply, SetAttr, SetTime, SharedArea};
 
 use crate::access::{self, SET_GID, WRITE};
 use crate::contents::require_regular;
-use crate::draft::{Draft, File, Outcome, require};
+use crate::transaction::{File, Outcome, Transaction, require};
 
-impl<A: SharedArea> Draft<'_, A> {
+impl<A: SharedArea> Transaction<'_, A> {
     /// The only check of the right to read, write or list: those calls come through a handle.
     pub fn open(&mut self, file: &File, wanted: u8) -> Outcome<Reply> {
         require(!file.is_directory() || wanted & WRITE == 0, Errno::EISDIR)?;

@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use emberfs_types::{Change, Errno, IO_MAX, Index, Kind, Query, Reading, Reply, SharedArea, Write};
 
-use crate::draft::{Draft, File, Outcome, require};
+use crate::transaction::{File, Outcome, Transaction, require};
 use crate::{FILE_MAX, access};
 
 pub(crate) fn require_regular(file: &File) -> Result<(), Errno> {
@@ -22,7 +22,7 @@ fn end_of(offset: u64, len: u64) -> Result<u64, Errno> {
     offset.checked_add(len).filter(|&end| end <= FILE_MAX).ok_or(Errno::EFBIG)
 }
 
-impl<A: SharedArea> Draft<'_, A> {
+impl<A: SharedArea> Transaction<'_, A> {
     pub fn read(&mut self, file: &File, offset: u64, len: u32) -> Outcome<Reply> {
         if file.inode.kind != Kind::Symlink {
             require_regular(file)?;
@@ -31,7 +31,7 @@ impl<A: SharedArea> Draft<'_, A> {
         // Bytes wait for their commit even if they are the reader's own. To learn that there are no
         // more is to learn the size, as `fstat` does.
         if offset == 0 || offset < file.inode.size {
-            self.shows = self.volume.last_change(file.id);
+            self.commit_dependency = self.volume.last_change(file.id);
         }
         self.bytes(file, offset, len).map(Reply::Data)
     }
@@ -74,7 +74,7 @@ impl<A: SharedArea> Draft<'_, A> {
             self.drop_setid(file, write.drop_setid);
         }
         // If what lies beneath the write is lost then so is the write, and its author is fenced.
-        self.shows = Index(0);
+        self.commit_dependency = Index(0);
         Ok(Reply::Written { end })
     }
 

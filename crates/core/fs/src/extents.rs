@@ -69,22 +69,22 @@ impl Extents {
 
     /// Whether every byte of `range` is here.
     pub fn cover(&self, range: &Range<u64>) -> bool {
-        self.pieces(range).map(|(piece, _)| piece.len() as u64).sum::<u64>()
+        self.fragments(range).map(|(fragment, _)| fragment.len() as u64).sum::<u64>()
             == range.end - range.start
     }
 
     /// Overwrites `buffer`, which stands for `range`, wherever an extent lies.
     pub fn overlay(&self, range: &Range<u64>, buffer: &mut [u8]) {
-        for (piece, data) in self.pieces(range) {
+        for (fragment, data) in self.fragments(range) {
             match data {
-                Some(data) => buffer[piece].copy_from_slice(data),
-                None => buffer[piece].fill(0),
+                Some(data) => buffer[fragment].copy_from_slice(data),
+                None => buffer[fragment].fill(0),
             }
         }
     }
 
     /// The extents, clipped to `range` and counted from its start, last first.
-    fn pieces(&self, range: &Range<u64>) -> impl Iterator<Item = (Range<usize>, Option<&[u8]>)> {
+    fn fragments(&self, range: &Range<u64>) -> impl Iterator<Item = (Range<usize>, Option<&[u8]>)> {
         let overlapping =
             self.0.range(..range.end).rev().take_while(|(_, extent)| extent.end > range.start);
         overlapping.map(|(&start, extent)| {

@@ -24,15 +24,15 @@ mod access;
 mod attributes;
 mod cache;
 mod contents;
-mod draft;
 mod extents;
 mod fetches;
-mod keeping;
+mod inode_numbers;
 mod listing;
 mod names;
-mod numbers;
 mod tail;
+mod transaction;
 mod volume;
+mod volume_admin;
 
 use emberfs_types::{Answer, Caller, Edit, Index, InodeId, ProcessId, SessionId, Timestamp};
 use smallvec::SmallVec;
@@ -88,7 +88,7 @@ pub struct Plan {
     /// What to add to the stream. A call that fails adds nothing.
     pub edit: Option<Edit>,
     /// The record that must commit before the answer is given, or 0 if it can be given now (R5).
-    pub shows: Index,
+    pub commit_dependency: Index,
     /// The inodes that the edit changes or, if there is none, those that the answer reflects.
     pub touches: SmallVec<[InodeId; 4]>,
 }

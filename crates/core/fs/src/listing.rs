@@ -5,7 +5,7 @@
 
 use emberfs_types::{Cookie, Query, Reading, Reply, SharedArea};
 
-use crate::draft::{Draft, File, Outcome};
+use crate::transaction::{File, Outcome, Transaction};
 
 /// The most names in a page, which keeps a reply well below the size of a read.
 const PAGE_MAX: usize = 2048;
@@ -13,7 +13,7 @@ const PAGE_MAX: usize = 2048;
 /// The fewest names to ask the area for, in case the tail has removed many in a row.
 const BATCH_MIN: usize = 32;
 
-impl<A: SharedArea> Draft<'_, A> {
+impl<A: SharedArea> Transaction<'_, A> {
     pub fn list(&mut self, dir: &File, after: Cookie, limit: usize) -> Outcome<Reply> {
         self.require_open_directory(dir)?;
         self.reveal(dir);

@@ -5,19 +5,19 @@
 
 use bytes::Bytes;
 use emberfs_types::{
-    Change, Create, Entry, Errno, Inode, InodeId, Kind, Name, NoteKey, RenameMode, Reply,
+    Change, Create, Entry, Errno, Inode, InodeId, Kind, MetaKey, Name, RenameMode, Reply,
     SharedArea,
 };
 
 use crate::access::{self, EXECUTE, RUNS_AS_GROUP, SET_GID, WRITE};
-use crate::draft::{Draft, File, Outcome, require};
-use crate::numbers::Numbers;
+use crate::inode_numbers::InodeNumbers;
+use crate::transaction::{File, Outcome, Transaction, require};
 use crate::{LINK_MAX, TARGET_MAX};
 
 /// How many ancestors a rename examines: twice as many as the longest path can name.
 const DEPTH_MAX: usize = 4096;
 
-impl<A: SharedArea> Draft<'_, A> {
+impl<A: SharedArea> Transaction<'_, A> {
     pub fn lookup(&mut self, dir: &File, name: &Name) -> Outcome<Reply> {
         let file = self.search(dir, name)?.ok_or(Errno::ENOENT)?;
         Ok(self.found(&file))
@@ -33,7 +33,8 @@ impl<A: SharedArea> Draft<'_, A> {
         require(!is_device(create.kind) || access::is_exempt(self.caller()), Errno::EPERM)?;
         self.require_space()?;
         let (id, note) = self.volume.numbers.next().ok_or(Errno::ENOSPC)?;
-        self.shows = self.shows.max(Numbers::safe_after(self.volume.applied.next()));
+        self.commit_dependency =
+            self.commit_dependency.max(InodeNumbers::safe_after(self.volume.applied.next()));
 
         let file = File { id, inode: self.new_inode(dir, create) };
         self.attach(dir, &create.name, &file)?;
@@ -227,7 +228,7 @@ impl<A: SharedArea> Draft<'_, A> {
         };
         self.change(file).links = links;
         if links == 0 {
-            self.push(Change::PutNote(NoteKey::Orphan(file.id), Bytes::new()));
+            self.push(Change::PutMeta(MetaKey::Orphan(file.id), Bytes::new()));
         }
         Ok(())
     }

@@ -176,7 +176,7 @@ impl Tail {
                 Change::Punch { inode, start, end } => {
                     self.set_bytes(*inode, *start..*end, None, index)
                 }
-                Change::PutNote(..) | Change::RemoveNote(_) | Change::InPieces(_) => continue,
+                Change::PutMeta(..) | Change::RemoveMeta(_) | Change::Fragmented(_) => continue,
             };
             self.changes.push_back((index, key));
         }

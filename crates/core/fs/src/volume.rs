@@ -9,15 +9,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Change, Damage, Edit, Errno, FileId, Index, Inode, InodeId, Kind, Name, NoteKey, Op, Pieces,
-    Query, Reading, Record, Reply, SharedArea, Timestamp, VolumeId, read_note,
+    Change, Damage, Edit, Errno, FileId, Fragments, Index, Inode, InodeId, Kind, MetaKey, Name, Op,
+    Query, Reading, Record, Reply, SharedArea, Timestamp, VolumeId, read_meta,
 };
 
 use crate::cache::{Cache, Section};
-use crate::draft::{Draft, Outcome};
 use crate::fetches::{Fetches, Miss};
-use crate::numbers::Numbers;
+use crate::inode_numbers::InodeNumbers;
 use crate::tail::Tail;
+use crate::transaction::{Outcome, Transaction};
 use crate::{Author, Context, Plan};
 
 /// About what a change costs the tail, beyond the bytes of a write.
@@ -33,7 +33,7 @@ pub struct Volume {
     pub(crate) id: VolumeId,
     pub(crate) tail: Tail,
     pub(crate) cache: Section,
-    pub(crate) numbers: Numbers,
+    pub(crate) numbers: InodeNumbers,
     pub(crate) next_number: VolumeId,
     pub(crate) applied: Index,
     pub(crate) committed: Index,
@@ -50,15 +50,15 @@ impl Volume {
     /// the volume is told so.
     pub fn load(
         id: VolumeId,
-        notes: Vec<(NoteKey, Bytes)>,
+        notes: Vec<(MetaKey, Bytes)>,
         tail: &[Record],
         cache: &Cache,
-    ) -> (Self, BTreeMap<NoteKey, Bytes>) {
+    ) -> (Self, BTreeMap<MetaKey, Bytes>) {
         let mut volume = Self {
             id,
             tail: Tail::default(),
             cache: cache.section(),
-            numbers: Numbers::default(),
+            numbers: InodeNumbers::default(),
             next_number: VolumeId::ROOT.next(),
             applied: Index(0),
             committed: Index(0),
@@ -68,18 +68,18 @@ impl Volume {
         };
         let mut notes: BTreeMap<_, _> = notes.into_iter().collect();
         for (&key, value) in &notes {
-            volume.put_note(key, value);
+            volume.put_meta(key, value);
         }
-        let mut pieces = Pieces::default();
+        let mut fragments = Fragments::default();
         for record in tail {
             // Joining them would make a takeover as long as a copy of the journal.
-            let (ahead, edit) = pieces.decode_in_place(record);
+            let (ahead, edit) = fragments.decode_in_place(record);
             volume.numbers.enter(record.position.epoch);
-            volume.apply_pieces(record.position.index, &ahead, &edit, None);
+            volume.apply_fragments(record.position.index, &ahead, &edit, None);
             for change in edit.changes {
                 match change {
-                    Change::PutNote(key, value) => notes.insert(key, value),
-                    Change::RemoveNote(key) => notes.remove(&key),
+                    Change::PutMeta(key, value) => notes.insert(key, value),
+                    Change::RemoveMeta(key) => notes.remove(&key),
                     _ => None,
                 };
             }
@@ -97,9 +97,9 @@ impl Volume {
         inode: InodeId,
         op: &Op,
     ) -> Result<Plan, Miss> {
-        let mut draft = Draft::new(self, area, context);
-        let outcome = execute(&mut draft, inode, op);
-        draft.finish(outcome)
+        let mut txn = Transaction::new(self, area, context);
+        let outcome = execute(&mut txn, inode, op);
+        txn.finish(outcome)
     }
 
     /// Plans a lookup whose caller is told only which file the name leads to. So it does not depend
@@ -111,21 +111,21 @@ impl Volume {
         dir: InodeId,
         name: &Name,
     ) -> Result<Plan, Miss> {
-        let mut draft = Draft::new(self, area, context);
-        let outcome = draft.file(dir).and_then(|dir| {
-            let file = draft.search(&dir, name)?.ok_or(Errno::ENOENT)?;
+        let mut txn = Transaction::new(self, area, context);
+        let outcome = txn.file(dir).and_then(|dir| {
+            let file = txn.search(&dir, name)?.ok_or(Errno::ENOENT)?;
             Ok(Reply::Found(FileId { volume: self.id, inode: file.id }, file.inode))
         });
-        draft.finish(outcome)
+        txn.finish(outcome)
     }
 
     /// Takes in the next record of the stream. A change without an author is foreign to everyone.
     /// Returns whether it may change which directory a path leads to, or who may follow it.
     pub fn apply(&mut self, index: Index, edit: &Edit, author: Option<Author>) -> bool {
-        self.apply_pieces(index, &[], edit, author)
+        self.apply_fragments(index, &[], edit, author)
     }
 
-    fn apply_pieces(
+    fn apply_fragments(
         &mut self,
         index: Index,
         ahead: &[Bytes],
@@ -138,8 +138,8 @@ impl Volume {
         let reshapes = self.tail.push(index, ahead, edit, author, self.numbers.first_unused());
         for change in &edit.changes {
             match change {
-                Change::PutNote(key, value) => self.put_note(*key, value),
-                Change::RemoveNote(NoteKey::Orphan(inode)) => _ = self.orphans.remove(inode),
+                Change::PutMeta(key, value) => self.put_meta(*key, value),
+                Change::RemoveMeta(MetaKey::Orphan(inode)) => _ = self.orphans.remove(inode),
                 _ => {}
             }
         }
@@ -148,12 +148,12 @@ impl Volume {
         reshapes
     }
 
-    fn put_note(&mut self, key: NoteKey, value: &[u8]) {
+    fn put_meta(&mut self, key: MetaKey, value: &[u8]) {
         match key {
-            NoteKey::EpochStart(epoch) => self.numbers.enter(epoch),
-            NoteKey::NextInode => self.numbers.restore(read_note(value)),
-            NoteKey::NextVolume => self.next_number = read_note(value),
-            NoteKey::Orphan(inode) => _ = self.orphans.insert(inode),
+            MetaKey::EpochStart(epoch) => self.numbers.enter(epoch),
+            MetaKey::NextInode => self.numbers.restore(read_meta(value)),
+            MetaKey::NextVolume => self.next_number = read_meta(value),
+            MetaKey::Orphan(inode) => _ = self.orphans.insert(inode),
             _ => {}
         }
     }
@@ -268,32 +268,32 @@ impl Volume {
         for &inode in inodes.iter().filter(|inode| self.orphans.contains(inode)) {
             let size = self.inode(area, inode)?.map_or(0, |orphan| orphan.size);
             edit.changes.push(Change::RemoveInode { inode, size });
-            edit.changes.push(Change::RemoveNote(NoteKey::Orphan(inode)));
+            edit.changes.push(Change::RemoveMeta(MetaKey::Orphan(inode)));
         }
         Ok(edit)
     }
 }
 
-fn execute(draft: &mut Draft<'_, impl SharedArea>, inode: InodeId, op: &Op) -> Outcome<Reply> {
-    let file = &draft.file(inode)?;
+fn execute(txn: &mut Transaction<'_, impl SharedArea>, inode: InodeId, op: &Op) -> Outcome<Reply> {
+    let file = &txn.file(inode)?;
     match op {
-        Op::GetAttr => Ok(draft.found(file)),
-        Op::Open { access } => draft.open(file, *access),
-        Op::SetAttr(set) => draft.set_attributes(file, set),
-        Op::Read { offset, len } => draft.read(file, *offset, *len),
-        Op::Write(write) => draft.write(file, write),
+        Op::GetAttr => Ok(txn.found(file)),
+        Op::Open { access } => txn.open(file, *access),
+        Op::SetAttr(set) => txn.set_attributes(file, set),
+        Op::Read { offset, len } => txn.read(file, *offset, *len),
+        Op::Write(write) => txn.write(file, write),
         Op::Allocate { offset, len, zero, grow, drop_setid } => {
-            draft.allocate(file, *offset, *len, *zero, *grow, *drop_setid)
+            txn.allocate(file, *offset, *len, *zero, *grow, *drop_setid)
         }
-        Op::List { after, limit } => draft.list(file, *after, *limit as usize),
-        Op::Lookup(name) => draft.lookup(file, name),
-        Op::Create(create) => draft.create(file, create),
-        Op::Link { name, target } => draft.link(file, name, *target),
-        Op::Remove { name, directory } => draft.remove(file, name, *directory),
+        Op::List { after, limit } => txn.list(file, *after, *limit as usize),
+        Op::Lookup(name) => txn.lookup(file, name),
+        Op::Create(create) => txn.create(file, create),
+        Op::Link { name, target } => txn.link(file, name, *target),
+        Op::Remove { name, directory } => txn.remove(file, name, *directory),
         Op::Rename { name, to_dir, to_name, mode } => {
-            draft.rename(file, name, *to_dir, to_name, *mode)
+            txn.rename(file, name, *to_dir, to_name, *mode)
         }
-        Op::Keep(keeping) => draft.keep(file, *keeping),
+        Op::Admin(keeping) => txn.keep(file, *keeping),
         Op::Release | Op::Sync | Op::Lock { .. } | Op::TestLock(_) => Err(Errno::ENOSYS.into()),
     }
 }

@@ -34,7 +34,7 @@ pub enum Access {
 
 /// What a session has just done that a lease would help it to go on with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Occasion {
+pub enum GrantReason {
     /// It has read the file, and may get a read lease.
     Read,
     /// It has written the file twice running, and may get the write lease.
@@ -51,7 +51,7 @@ struct Lease {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Heat {
+struct Contention {
     until: Instant,
     last: (SessionId, Access),
 }
@@ -65,7 +65,7 @@ pub struct LeaseTable {
     recalled: BTreeSet<(SessionId, InodeId)>,
     /// Those of `recalled` that the holder has yet to be told of.
     unsent: Vec<(SessionId, InodeId)>,
-    hot: BTreeMap<InodeId, Heat>,
+    hot: BTreeMap<InodeId, Contention>,
     granted: GrantNumber,
 }
 
@@ -98,9 +98,11 @@ impl LeaseTable {
     /// Whether a call may go ahead. If not, the leases in its way are recalled.
     pub fn clear(&mut self, now: Instant, inode: InodeId, by: SessionId, access: Access) -> bool {
         let mut clear = true;
-        let mut contended = self.hot.get_mut(&inode).is_some_and(|heat| {
-            let (last, last_access) = std::mem::replace(&mut heat.last, (by, access));
-            now < heat.until && last != by && (access, last_access) != (Access::Read, Access::Read)
+        let mut contended = self.hot.get_mut(&inode).is_some_and(|contention| {
+            let (last, last_access) = std::mem::replace(&mut contention.last, (by, access));
+            now < contention.until
+                && last != by
+                && (access, last_access) != (Access::Read, Access::Read)
         });
         for (&holder, lease) in self.leases.get(&inode).into_iter().flatten() {
             let conflicts = match access {
@@ -117,7 +119,7 @@ impl LeaseTable {
             }
         }
         if contended {
-            self.hot.insert(inode, Heat { until: now + COOLING, last: (by, access) });
+            self.hot.insert(inode, Contention { until: now + COOLING, last: (by, access) });
         }
         clear
     }
@@ -130,10 +132,10 @@ impl LeaseTable {
         now: Instant,
         inode: InodeId,
         to: SessionId,
-        occasion: Occasion,
+        reason: GrantReason,
     ) -> Option<(GrantNumber, bool)> {
-        let write = occasion != Occasion::Read;
-        let is_hot = self.hot.get(&inode).is_some_and(|heat| now < heat.until);
+        let write = reason != GrantReason::Read;
+        let is_hot = self.hot.get(&inode).is_some_and(|contention| now < contention.until);
         let stands_in_the_way = |(&holder, lease): (&SessionId, &Lease)| {
             (holder != to && (write || lease.write)) || self.recalled.contains(&(holder, inode))
         };
@@ -141,7 +143,7 @@ impl LeaseTable {
             Some(holders) => holders.iter().any(stands_in_the_way),
             None => self.leases.len() >= FILES_MAX,
         };
-        if refused || (is_hot && occasion != Occasion::Lock) {
+        if refused || (is_hot && reason != GrantReason::Lock) {
             return None;
         }
         self.granted.0 += 1;
@@ -201,7 +203,7 @@ impl LeaseTable {
 
     /// Forgets the files that have cooled.
     pub fn cool(&mut self, now: Instant) {
-        self.hot.retain(|_, heat| now < heat.until);
+        self.hot.retain(|_, contention| now < contention.until);
     }
 }
 
@@ -217,8 +219,8 @@ mod tests {
     #[test]
     fn a_change_waits_for_every_reader() {
         let mut table = LeaseTable::default();
-        let (a, _) = table.grant(START, FILE, A, Occasion::Read).unwrap();
-        let (b, _) = table.grant(START, FILE, B, Occasion::Read).unwrap();
+        let (a, _) = table.grant(START, FILE, A, GrantReason::Read).unwrap();
+        let (b, _) = table.grant(START, FILE, B, GrantReason::Read).unwrap();
         assert!(table.clear(START, FILE, A, Access::Read));
         assert!(!table.clear(START, FILE, A, Access::Change));
         assert_eq!(table.take_recalls(), [(A, vec![(FILE, a)]), (B, vec![(FILE, b)])].into());
@@ -231,18 +233,18 @@ mod tests {
     #[test]
     fn a_write_lease_keeps_out_other_readers_but_not_its_holder() {
         let mut table = LeaseTable::default();
-        table.grant(START, FILE, A, Occasion::Write).unwrap();
+        table.grant(START, FILE, A, GrantReason::Write).unwrap();
         assert!(table.clear(START, FILE, A, Access::Read));
         assert!(table.clear(START, FILE, A, Access::LeasedWrite));
-        assert_eq!(table.grant(START, FILE, B, Occasion::Read), None);
+        assert_eq!(table.grant(START, FILE, B, GrantReason::Read), None);
         assert!(!table.clear(START, FILE, B, Access::Read));
     }
 
     #[test]
     fn a_return_does_not_cancel_a_grant_that_crossed_it() {
         let mut table = LeaseTable::default();
-        let (first, _) = table.grant(START, FILE, A, Occasion::Read).unwrap();
-        table.grant(START, FILE, A, Occasion::Read).unwrap();
+        let (first, _) = table.grant(START, FILE, A, GrantReason::Read).unwrap();
+        table.grant(START, FILE, A, GrantReason::Read).unwrap();
         table.take_back(FILE, A, first);
         assert!(table.is_leased(FILE));
     }
@@ -250,18 +252,18 @@ mod tests {
     #[test]
     fn a_contended_file_is_not_leased_until_it_cools() {
         let mut table = LeaseTable::default();
-        let (number, _) = table.grant(START, FILE, A, Occasion::Write).unwrap();
+        let (number, _) = table.grant(START, FILE, A, GrantReason::Write).unwrap();
         assert!(!table.clear(START, FILE, B, Access::Change));
         table.take_back(FILE, A, number);
         let mut now = START;
         for session in [A, B, A, B, A] {
             now = now + COOLING / 2;
             assert!(table.clear(now, FILE, session, Access::Change));
-            assert_eq!(table.grant(now, FILE, session, Occasion::Write), None);
+            assert_eq!(table.grant(now, FILE, session, GrantReason::Write), None);
         }
-        let (number, _) = table.grant(now, FILE, A, Occasion::Lock).expect("a lock is enough");
+        let (number, _) = table.grant(now, FILE, A, GrantReason::Lock).expect("a lock is enough");
         table.take_back(FILE, A, number);
         assert!(table.clear(now + COOLING / 2, FILE, A, Access::Change));
-        assert!(table.grant(now + COOLING, FILE, A, Occasion::Write).is_some());
+        assert!(table.grant(now + COOLING, FILE, A, GrantReason::Write).is_some());
     }
 }

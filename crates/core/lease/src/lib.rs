@@ -7,5 +7,5 @@
 pub mod files;
 pub mod locks;
 
-pub use files::{Access, GrantNumber, LeaseTable, Occasion};
+pub use files::{Access, GrantNumber, GrantReason, LeaseTable};
 pub use locks::{Holder, LockTable};

@@ -3,10 +3,10 @@
 //! Held locks never conflict, and those of one owner never overlap. They are kept in the stream as
 //! one note a file, so they survive a takeover. Waiters are not: their calls are sent again.
 //!
-//! The first waiter may be made the *heir*, which puts it in the note as if it held its lock already.
+//! The first waiter may be made the *next holder*, which puts it in the note as if it held its lock already.
 //! It can then be granted without waiting for another note. A table that is restored cannot tell
-//! whether that happened, so it keeps the heir's lock beside those that were in its way, until their
-//! owners' unlocks come again or the heir [turns out](LockTable::resolve_heirs) to be still waiting.
+//! whether that happened, so it keeps the next holder's lock beside those that were in its way, until their
+//! owners' unlocks come again or the next holder [turns out](LockTable::resolve_heirs) to be still waiting.
 //! That is the one exception to the first rule above.
 //!
 //! Waiters are served in order of arrival, and a request does not overtake one that it conflicts
@@ -20,7 +20,7 @@
 use std::collections::{BTreeMap, VecDeque, btree_map};
 
 use emberfs_types::{
-    Change, Errno, InodeId, Lock, LockMode, LockOwner, NoteKey, ProcessId, SessionId, read_note,
+    Change, Errno, InodeId, Lock, LockMode, LockOwner, MetaKey, ProcessId, SessionId, read_meta,
 };
 use serde::{Deserialize, Serialize};
 
@@ -54,8 +54,8 @@ struct Claim {
     /// readers can both upgrade. Here it goes when somebody takes its place.
     #[serde(skip)]
     forfeit: bool,
-    /// If it is an heir's, the number by which its session knows the call.
-    heir: Option<u64>,
+    /// If it is a next holder's, the number by which its session knows the call.
+    next_holder: Option<u64>,
 }
 
 impl Claim {
@@ -66,7 +66,7 @@ impl Claim {
         if lock.start > lock.end || lock.end > Lock::END {
             return Err(Errno::EINVAL);
         }
-        Ok(Self { holder, lock, forfeit: false, heir: None })
+        Ok(Self { holder, lock, forfeit: false, next_holder: None })
     }
 
     fn owner(&self) -> Owner {
@@ -91,7 +91,7 @@ fn is_flock(owner: LockOwner) -> bool {
 #[derive(Debug)]
 struct Waiter<W> {
     claim: Claim,
-    ticket: u64,
+    request_id: u64,
     token: W,
 }
 
@@ -104,9 +104,9 @@ pub struct LockTable<W> {
     queues: BTreeMap<InodeId, VecDeque<Waiter<W>>>,
     /// How many of `held` each process took.
     counts: BTreeMap<Holder, usize>,
-    /// `queues` again, by owner and ticket, for following who waits for whom.
+    /// `queues` again, by owner and request id, for following who waits for whom.
     waits: BTreeMap<(Owner, u64), (InodeId, Claim)>,
-    tickets: u64,
+    request_ids: u64,
 }
 
 impl<W> Default for LockTable<W> {
@@ -116,7 +116,7 @@ impl<W> Default for LockTable<W> {
             queues: BTreeMap::new(),
             counts: BTreeMap::new(),
             waits: BTreeMap::new(),
-            tickets: 0,
+            request_ids: 0,
         }
     }
 }
@@ -124,16 +124,16 @@ impl<W> Default for LockTable<W> {
 impl<W: Clone + Eq> LockTable<W> {
     /// Takes a file's locks from what [`Self::note`] wrote.
     pub fn restore(&mut self, inode: InodeId, note: &[u8]) {
-        self.replace(inode, read_note(note));
+        self.replace(inode, read_meta(note));
     }
 
     /// The change that records a file's locks as they are now.
     pub fn note(&self, inode: InodeId) -> Change {
         let first = self.queues.get(&inode).map(|queue| &queue[0].claim);
-        let heir = first.filter(|claim| claim.heir.is_some());
-        match self.held(inode).iter().chain(heir).collect::<Vec<_>>() {
-            claims if claims.is_empty() => Change::RemoveNote(NoteKey::Locks(inode)),
-            claims => Change::put_note(NoteKey::Locks(inode), &claims),
+        let next_holder = first.filter(|claim| claim.next_holder.is_some());
+        match self.held(inode).iter().chain(next_holder).collect::<Vec<_>>() {
+            claims if claims.is_empty() => Change::RemoveMeta(MetaKey::Locks(inode)),
+            claims => Change::put_meta(MetaKey::Locks(inode), &claims),
         }
     }
 
@@ -142,38 +142,49 @@ impl<W: Clone + Eq> LockTable<W> {
         self.queues.contains_key(&inode)
     }
 
-    /// The first waiter, if it could be made the heir and has not been.
+    /// The first waiter, if it could be made the next holder and has not been.
     ///
     /// It must want an exclusive lock. A shared one can follow a downgrade, and if that were lost
     /// it might be refused the second time, which an unlock never is.
     pub fn candidate(&self, inode: InodeId) -> Option<&W> {
         let Waiter { claim, token, .. } = &self.queues.get(&inode)?[0];
-        (claim.heir.is_none() && claim.lock.mode == LockMode::Exclusive).then_some(token)
+        (claim.next_holder.is_none() && claim.lock.mode == LockMode::Exclusive).then_some(token)
     }
 
-    /// Makes the [candidate](Self::candidate) the heir. The file's note has then changed, as it has
-    /// again when the heir stops waiting.
-    pub fn name_heir(&mut self, inode: InodeId, call: u64) {
-        self.queues.get_mut(&inode).expect("there is a candidate")[0].claim.heir = Some(call);
+    /// Makes the [candidate](Self::candidate) the next holder. The file's note has then changed, as it has
+    /// again when the next holder stops waiting.
+    pub fn name_next_holder(&mut self, inode: InodeId, call: u64) {
+        self.queues.get_mut(&inode).expect("there is a candidate")[0].claim.next_holder =
+            Some(call);
     }
 
-    /// The files and sessions of the restored heirs that have not been resolved.
-    pub fn heirs(&self) -> impl Iterator<Item = (InodeId, SessionId)> {
+    /// The files and sessions of the restored next holders that have not been resolved.
+    pub fn next_holders(&self) -> impl Iterator<Item = (InodeId, SessionId)> {
         self.held.iter().flat_map(|(&inode, held)| {
-            held.iter().filter(|it| it.heir.is_some()).map(move |it| (inode, it.holder.session))
+            held.iter()
+                .filter(|it| it.next_holder.is_some())
+                .map(move |it| (inode, it.holder.session))
         })
     }
 
-    /// Takes a session's word on which of its calls are still `waiting`. Its restored heir loses the
+    /// Takes a session's word on which of its calls are still `waiting`. Its restored next holder loses the
     /// lock if it is among them, and otherwise holds it. Says whether the file's note has changed.
-    pub fn resolve_heirs(&mut self, inode: InodeId, session: SessionId, waiting: &[u64]) -> bool {
-        let (heirs, mut held): (Vec<Claim>, _) = (self.held(inode).iter())
-            .partition(|claim| claim.heir.is_some() && claim.holder.session == session);
-        for heir in heirs.iter().filter(|it| it.heir.is_some_and(|call| !waiting.contains(&call))) {
-            held = with_claim(&held, Claim { heir: None, ..*heir });
+    pub fn resolve_next_holders(
+        &mut self,
+        inode: InodeId,
+        session: SessionId,
+        waiting: &[u64],
+    ) -> bool {
+        let (next_holders, mut held): (Vec<Claim>, _) = (self.held(inode).iter())
+            .partition(|claim| claim.next_holder.is_some() && claim.holder.session == session);
+        for next_holder in next_holders
+            .iter()
+            .filter(|it| it.next_holder.is_some_and(|call| !waiting.contains(&call)))
+        {
+            held = with_claim(&held, Claim { next_holder: None, ..*next_holder });
         }
         self.replace(inode, held);
-        !heirs.is_empty()
+        !next_holders.is_empty()
     }
 
     /// A held lock that stands in the way of `lock`, as for `F_GETLK`.
@@ -233,9 +244,9 @@ impl<W: Clone + Eq> LockTable<W> {
         if queue.len() >= WAITERS_MAX {
             return Err(Errno::ENOLCK);
         }
-        self.tickets += 1;
-        queue.push_back(Waiter { claim, ticket: self.tickets, token });
-        self.waits.insert((claim.owner(), self.tickets), (inode, claim));
+        self.request_ids += 1;
+        queue.push_back(Waiter { claim, request_id: self.request_ids, token });
+        self.waits.insert((claim.owner(), self.request_ids), (inode, claim));
         self.set_forfeit(inode, &claim, true);
         Ok(())
     }
@@ -253,7 +264,9 @@ impl<W: Clone + Eq> LockTable<W> {
             .iter()
             .enumerate()
             .filter(|(place, waiter)| self.admits(held, &waiter.claim, queue.range(..place)))
-            .map(|(place, waiter)| (place, with_claim(held, Claim { heir: None, ..waiter.claim })))
+            .map(|(place, waiter)| {
+                (place, with_claim(held, Claim { next_holder: None, ..waiter.claim }))
+            })
             .find_map(|(place, after)| Some((place, within_limit(after)?)))?;
         self.replace(inode, after);
         let Waiter { claim, token, .. } = self.dequeue(inode, place);
@@ -299,7 +312,7 @@ impl<W: Clone + Eq> LockTable<W> {
             self.counts.contains_key(&claim.holder)
                 || held.iter().any(|held| held.owner() == claim.owner())
         };
-        // Not even a restored heir stands in the way of a downgrade.
+        // Not even a restored next holder stands in the way of a downgrade.
         let is_spanned_by = |held: &Claim| {
             held.owner() == claim.owner()
                 && held.lock.mode == LockMode::Exclusive
@@ -336,7 +349,7 @@ impl<W: Clone + Eq> LockTable<W> {
         if queue.is_empty() {
             self.queues.remove(&inode);
         }
-        self.waits.remove(&(waiter.claim.owner(), waiter.ticket));
+        self.waits.remove(&(waiter.claim.owner(), waiter.request_id));
         self.set_forfeit(inode, &waiter.claim, false);
         waiter
     }

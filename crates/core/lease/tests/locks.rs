@@ -6,7 +6,7 @@ use LockMode::{Exclusive, Shared, Unlocked};
 use emberfs_lease::locks::HELD_MAX;
 use emberfs_lease::{Holder, LockTable};
 use emberfs_types::{
-    Change, Errno, Handle, InodeId, Lock, LockMode, LockOwner, NoteKey, ProcessId, SessionId,
+    Change, Errno, Handle, InodeId, Lock, LockMode, LockOwner, MetaKey, ProcessId, SessionId,
 };
 use proptest::prelude::*;
 
@@ -118,7 +118,7 @@ proptest! {
 
             let note = table.note(FILE);
             table = Table::default();
-            if let Change::PutNote(_, note) = note {
+            if let Change::PutMeta(_, note) = note {
                 table.restore(FILE, &note);
             }
             prop_assert_eq!(&Model::of(&table), &model);
@@ -127,7 +127,7 @@ proptest! {
 
     /// Whatever has been asked for, once those who can run let go, everyone else gets a turn.
     #[test]
-    fn waiters_are_granted_only_what_is_free_and_none_is_stranded(
+    fn waiters_are_granted_only_what_is_free_and_none_is_diverged(
         calls in prop::collection::vec((any_lock(), any::<bool>()), 0..40),
     ) {
         let mut table = Table::default();
@@ -240,7 +240,7 @@ fn an_ended_session_leaves_no_lock_and_no_waiter() {
     block(&mut table, OTHER_FILE, whole(2, Exclusive)).unwrap();
 
     assert_eq!(table.end_session(holder(0).session), [FILE, OTHER_FILE]);
-    assert_eq!(table.note(FILE), Change::RemoveNote(NoteKey::Locks(FILE)));
+    assert_eq!(table.note(FILE), Change::RemoveMeta(MetaKey::Locks(FILE)));
     assert_eq!(grants(&mut table, FILE), [1]);
     assert_eq!(set(&mut table, OTHER_FILE, whole(3, Unlocked)), Ok(true));
     assert_eq!(grants(&mut table, OTHER_FILE), []);
@@ -259,6 +259,6 @@ fn the_largest_note_is_under_64_kb() {
         table.set(FILE, holder, byte(nth)).unwrap();
     }
     assert_eq!(table.set(FILE, holder, byte(HELD_MAX)), Err(Errno::ENOLCK));
-    assert!(matches!(table.note(FILE), Change::PutNote(_, note) if note.len() < 64_000));
+    assert!(matches!(table.note(FILE), Change::PutMeta(_, note) if note.len() < 64_000));
     assert_eq!(table.set(FILE, holder, Lock { mode: Unlocked, ..byte(0) }), Ok(true));
 }

@@ -46,7 +46,7 @@ struct Node {
 
 struct World {
     now: Instant,
-    agenda: BTreeMap<(Instant, u64), (NodeId, Input)>,
+    queue: BTreeMap<(Instant, u64), (NodeId, Input)>,
     serial: u64,
     fleet: Fleet,
     nodes: BTreeMap<NodeId, Node>,
@@ -64,7 +64,7 @@ impl World {
             address: String::new(),
             rack: Some((k / per_rack).to_string()),
             state: MemberState::Active,
-            edition: 0,
+            version: 0,
         };
         let (fleet, now) = (Fleet::new(&(0..nodes).map(member).collect::<Vec<_>>()), Instant(1));
         let start = |node| {
@@ -75,9 +75,9 @@ impl World {
             let (planner, flushing, alarm) = (Planner::new(node, GRACE), JournalMark(0), now);
             (node, Node { core, planner, flushing, alarm, digested, exports, won, peers, sent: 0 })
         };
-        let (agenda, map, orphans, gaps) = Default::default();
+        let (queue, map, orphans, gaps) = Default::default();
         let all = fleet.active().map(start).collect();
-        let mut world = Self { now, agenda, serial: 0, fleet, nodes: all, map, orphans, gaps };
+        let mut world = Self { now, queue, serial: 0, fleet, nodes: all, map, orphans, gaps };
         let mut held = vec![0; nodes as usize + 1];
         for volume in (0..volumes).map(VolumeId) {
             let primary = NodeId(volume.0 % nodes + 1);
@@ -97,7 +97,7 @@ impl World {
 
     fn after(&mut self, delay: Duration, node: NodeId, input: Input) {
         self.serial += 1;
-        self.agenda.insert((self.now + delay, self.serial), (node, input));
+        self.queue.insert((self.now + delay, self.serial), (node, input));
     }
 
     fn tell(&mut self, delay: Duration, node: NodeId, event: Event) {
@@ -112,7 +112,7 @@ impl World {
 
     fn run(&mut self, span: Duration) {
         let end = self.now + span;
-        while let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 < end) {
+        while let Some(next) = self.queue.first_entry().filter(|next| next.key().0 < end) {
             let ((at, _), (id, input)) = next.remove_entry();
             self.now = at;
             if let Input::MapAsked(request) = input {

@@ -16,7 +16,7 @@ fn members(nodes: u32, per_rack: u32) -> Vec<Member> {
         address: String::new(),
         rack: Some((k / per_rack).to_string()),
         state: MemberState::Active,
-        edition: 0,
+        version: 0,
     };
     (0..nodes).map(member).collect()
 }

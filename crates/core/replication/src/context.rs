@@ -7,12 +7,12 @@ use emberfs_types::{
     ExportId, Instant, Journal, JournalMark, MapRequest, NodeId, StoreJob, VolumeId,
 };
 
+use crate::commit::backpressure::{FILL_EASY, FILL_STOP};
 use crate::digest::{Checkpoints, Jobs};
 use crate::disk_health::{DiskMonitor, StoreLoad};
-use crate::heartbeat::Link;
+use crate::election::heartbeat::Link;
 use crate::log::Written;
 use crate::message::{Body, Fill, Health, Message, Topic};
-use crate::pacing::{FILL_EASY, FILL_STOP};
 use crate::{Config, Notice, Output};
 
 /// A node that has not been run for this long was paused, and what it last heard is old.

@@ -10,24 +10,24 @@ use std::time::Duration;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Epoch, Index, Instant, Integrity, JournalCopy, JournalFull, LEASE_TERM, NodeId, Placement,
-    Position, Roster, StoreJob, StoredCopy, VolumeId,
+    Epoch, Index, Instant, Integrity, JournalCopy, JournalFull, LEASE_TERM, Membership, NodeId,
+    Placement, Position, StoreJob, StoredCopy, VolumeId,
 };
 
-use crate::claim::Claim;
+use crate::commit::primary::Leading;
+use crate::commit::replica::Following;
 use crate::context::Cx;
 use crate::digest::Area;
-use crate::erase::Erasure;
-use crate::export::Exports;
-use crate::follow::Following;
-use crate::heartbeat::Promise;
-use crate::import::Imports;
-use crate::lead::Leading;
+use crate::election::heartbeat::Promise;
+use crate::election::pre_vote::Takeover;
+use crate::election::vote::Candidacy;
 use crate::log::Log;
 use crate::map::MapReads;
-use crate::message::{Condition, Topic, Trust};
+use crate::membership::decommission::Erasure;
+use crate::message::{Condition, RecoveryState, Topic};
 use crate::repair::Repairs;
-use crate::takeover::Takeover;
+use crate::resync::export::Exports;
+use crate::resync::import::Imports;
 use crate::transitions::Logged;
 use crate::{Notice, Output, integrity};
 
@@ -38,7 +38,7 @@ pub(crate) enum Role {
     /// No primary is known in the latest epoch.
     Waiting,
     Following(Following),
-    Claiming(Claim),
+    Candidate(Candidacy),
     Leading(Leading),
 }
 
@@ -50,18 +50,18 @@ pub(crate) struct VolumeCopy {
     pub kept: Placement,
     pub is_kept_news: bool,
     /// Which nodes hold the copies. This node may not be one: it may be joining, or have left.
-    pub roster: Roster,
-    /// As in [`Charter`](emberfs_types::Charter).
-    pub breaches: Vec<Position>,
+    pub membership: Membership,
+    /// As in [`CopyMetadata`](emberfs_types::CopyMetadata).
+    pub unclean_elections: Vec<Position>,
     pub integrity: Integrity,
     /// The greatest epoch known to have been claimed.
     pub epoch: Epoch,
     /// The latest primary known to have won, and its epoch.
-    pub reign: Option<(Epoch, NodeId)>,
+    pub last_primary: Option<(Epoch, NodeId)>,
     pub role: Role,
-    pub trust: Trust,
+    pub recovery: RecoveryState,
     /// Whether the map has been read since this node started, and was not restored. Until then the
-    /// copy may have forgotten a seal or a roster, and takes no part in anything (R13).
+    /// copy may have forgotten a seal or a membership, and takes no part in anything (R13).
     pub has_read_map: bool,
     pub map: MapReads,
     pub promise: Promise,
@@ -77,7 +77,7 @@ pub(crate) struct VolumeCopy {
     pub repairs: Repairs,
     pub erasure: Erasure,
     /// Whether it is listed to be advanced in the next turn.
-    pub is_stirred: bool,
+    pub is_dirty: bool,
     /// When it must be advanced even if nothing happens.
     pub deadline: Instant,
 }
@@ -90,26 +90,30 @@ impl VolumeCopy {
         started: Instant,
         now: Instant,
     ) -> Self {
-        let integrity = journal.charter.as_ref().map(|it| it.integrity).unwrap_or_default();
-        let (kept, roster, breaches) = match journal.charter.take() {
-            Some(charter) => (charter.placement, charter.roster, charter.breaches),
-            None => (placement.clone(), Roster::from(&placement), Vec::new()),
+        let integrity = journal.metadata.as_ref().map(|it| it.integrity).unwrap_or_default();
+        let (kept, membership, unclean_elections) = match journal.metadata.take() {
+            Some(metadata) => (metadata.placement, metadata.membership, metadata.unclean_elections),
+            None => (placement.clone(), Membership::from(&placement), Vec::new()),
         };
         let log = Log::recover(placement.volume, journal, stored.digested, now);
         let epoch =
-            placement.epoch.max(log.sealed()).max(log.last().epoch).max(roster.edition.epoch);
+            placement.epoch.max(log.sealed()).max(log.last().epoch).max(membership.version.epoch);
         let mut copy = Self {
             volume: placement.volume,
             kept,
             is_kept_news: false,
-            roster,
-            breaches,
+            membership,
+            unclean_elections,
             integrity,
             placement,
             epoch,
-            reign: None,
+            last_primary: None,
             role: Role::Waiting,
-            trust: if is_planted(Bug::EmptyDiskVotes) { Trust::Proven } else { Trust::Unproven },
+            recovery: if is_planted(Bug::EmptyDiskVotes) {
+                RecoveryState::CaughtUp
+            } else {
+                RecoveryState::Recovering
+            },
             has_read_map: false,
             map: MapReads::new(now),
             promise: Promise { epoch, until: started + LEASE_TERM },
@@ -123,7 +127,7 @@ impl VolumeCopy {
             exports: Exports::default(),
             repairs: Repairs::new(stored.has_lost_rows),
             erasure: Erasure::None,
-            is_stirred: false,
+            is_dirty: false,
             deadline: now,
         };
         copy.set_integrity(integrity::recover(integrity, &copy.log, stored));
@@ -132,7 +136,7 @@ impl VolumeCopy {
 
     /// The other nodes that hold a copy.
     pub fn others(&self, me: NodeId) -> impl Iterator<Item = NodeId> {
-        self.roster.copies.iter().copied().filter(move |&node| node != me)
+        self.membership.copies.iter().copied().filter(move |&node| node != me)
     }
 
     pub fn committed_position(&self) -> Position {
@@ -140,7 +144,7 @@ impl VolumeCopy {
     }
 
     pub fn is_member(&self, cx: &Cx<'_>) -> bool {
-        self.roster.copies.contains(&cx.config.node)
+        self.membership.copies.contains(&cx.config.node)
     }
 
     /// Whether this node neither holds one of the copies nor is on its way to.
@@ -154,7 +158,7 @@ impl VolumeCopy {
             Role::Leading(leading) => leading.peer(node).is_some(),
             Role::Following(following) if following.primary == node => true,
             _ if self.has_left(cx) => self.is_asking(node),
-            _ => self.roster.copies.contains(&node),
+            _ => self.membership.copies.contains(&node),
         }
     }
 
@@ -180,9 +184,9 @@ impl VolumeCopy {
     pub fn advance(&mut self, cx: &mut Cx<'_>) {
         self.credit_checkpoint(cx);
         self.drop_unwritten(cx);
-        let mut deadline = self.linger(cx);
-        if self.has_read_map && !self.is_stranded() {
-            deadline = deadline.min(self.vote(cx)).min(self.take_over(cx)).min(self.claim(cx));
+        let mut deadline = self.advance_group_commit(cx);
+        if self.has_read_map && !self.has_diverged() {
+            deadline = deadline.min(self.vote(cx)).min(self.take_over(cx)).min(self.campaign(cx));
         }
         deadline = deadline.min(self.erase(cx));
         if self.write(cx).is_err() {
@@ -191,7 +195,7 @@ impl VolumeCopy {
         match self.role {
             Role::Leading(_) => deadline = deadline.min(self.lead(cx)),
             Role::Following(_) => self.acknowledge(cx),
-            Role::Waiting | Role::Claiming(_) => {}
+            Role::Waiting | Role::Candidate(_) => {}
         }
         deadline = deadline.min(self.map.advance(cx, self.volume));
         self.deadline = deadline.min(self.import(cx)).min(self.export(cx)).min(self.digest(cx));
@@ -213,30 +217,34 @@ impl VolumeCopy {
     }
 
     pub fn handle_topic(&mut self, cx: &mut Cx<'_>, from: NodeId, topic: Topic) {
-        let is_news = matches!(topic, Topic::Append(_) | Topic::Roster(_));
-        if !self.has_read_map || (self.is_stranded() && !is_news) {
+        let is_news = matches!(topic, Topic::Append(_) | Topic::Membership(_));
+        if !self.has_read_map || (self.has_diverged() && !is_news) {
             return;
         }
         match topic {
             Topic::Append(append) => self.handle_append(cx, from, append),
             Topic::Ack(ack) => self.handle_ack(cx, from, &ack),
             Topic::Mismatch(mismatch) => self.handle_mismatch(cx, from, mismatch),
-            Topic::Outdated(epoch) => self.learn_epoch(cx, epoch),
-            Topic::Seeking(standing, echo) => self.handle_seeking(cx, from, *standing, echo),
-            Topic::Claim(standing) => self.handle_claim(cx, from, &standing),
-            Topic::Vote(standing) => self.handle_vote(cx, from, *standing),
+            Topic::StaleEpoch(epoch) => self.learn_epoch(cx, epoch),
+            Topic::PreVote(state, echo) => self.handle_pre_vote(cx, from, *state, echo),
+            Topic::RequestVote(state) => self.handle_vote_request(cx, from, &state),
+            Topic::Vote(state) => self.handle_vote(cx, from, *state),
             Topic::LostRecords(after, records) => self.handle_lost_records(cx, after, records),
-            Topic::Roster(roster) => self.learn_roster(cx, &roster),
+            Topic::Membership(membership) => self.learn_membership(cx, &membership),
             Topic::Fetch(fetch) => self.handle_fetch(cx, from, &fetch),
-            Topic::Piece(piece) if self.is_abandoned(piece.chunk.snapshot) => {
-                self.imports.handle_refusal(cx.now, piece.transfer);
+            Topic::SnapshotChunk(part) if self.is_abandoned(part.chunk.snapshot) => {
+                self.imports.handle_refusal(cx.now, part.transfer);
             }
-            Topic::Piece(piece) => self.handle_piece(cx, from, piece),
+            Topic::SnapshotChunk(part) => self.handle_snapshot_chunk(cx, from, part),
             Topic::NoExport(transfer) => self.imports.handle_refusal(cx.now, transfer),
             Topic::PatchRequest(request) => self.repairs.handle_request(from, request),
             Topic::Patch(transfer, patch) => self.repairs.handle_patch(from, transfer, patch),
-            Topic::Farewell(farewell) => self.handle_farewell(cx, from, farewell),
-            Topic::Verdict(serial, verdict) => self.handle_verdict(serial, verdict),
+            Topic::DecommissionRequest(request) => {
+                self.handle_decommission_request(cx, from, request)
+            }
+            Topic::DecommissionReply(serial, reply) => {
+                self.handle_decommission_reply(serial, reply)
+            }
             Topic::Warm(ranges) if self.area.is_readable() => {
                 cx.store(StoreJob::Warm(self.volume, ranges));
             }
@@ -248,7 +256,7 @@ impl VolumeCopy {
     pub fn handle_restart(&mut self, cx: &mut Cx<'_>, node: NodeId) {
         match &mut self.role {
             Role::Leading(leading) => leading.forget(cx, node, self.log.last().index),
-            Role::Claiming(claim) => claim.forget(node),
+            Role::Candidate(candidacy) => candidacy.forget(node),
             Role::Waiting | Role::Following(_) => {}
         }
         self.takeover.forget(node);
@@ -274,6 +282,6 @@ impl VolumeCopy {
             }
         }
         self.role = Role::Waiting;
-        self.takeover.make_way(cx.now);
+        self.takeover.back_off(cx.now);
     }
 }

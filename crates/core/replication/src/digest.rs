@@ -8,9 +8,9 @@ use std::time::Duration;
 use emberfs_types::{Index, Instant, Position, Staged, StoreJob, StoredCopy};
 
 use crate::Notice;
+use crate::commit::backpressure::FILL_EASY;
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
-use crate::pacing::FILL_EASY;
 
 /// Records are digested when they weigh this much, or the oldest has waited this long.
 const DIGEST_WEIGHT: u64 = 4 << 20;

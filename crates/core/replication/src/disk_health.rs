@@ -19,10 +19,10 @@ use std::time::Duration;
 
 use emberfs_types::{Instant, SpaceLevel};
 
+use crate::commit::primary::Leading;
+use crate::commit::ship::Peer;
 use crate::context::Cx;
-use crate::lead::Leading;
 use crate::message::Condition;
-use crate::ship::Peer;
 
 /// A disk is slow if this many flushes, or this many reads, each take this long, one after another.
 const SLOW_OPERATION: Duration = Duration::from_millis(250);

@@ -11,11 +11,11 @@
 use emberfs_types::{Index, Integrity, NodeId, Position, Record, StoredCopy};
 use serde::{Deserialize, Serialize};
 
+use crate::commit::ship::BATCH;
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 use crate::log::Log;
-use crate::message::{Standing, Topic};
-use crate::ship::BATCH;
+use crate::message::{Topic, VoterState};
 
 /// Too many copies have lost data for recovery to know that it has every confirmed write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ pub(crate) fn recover(mut integrity: Integrity, log: &Log, stored: StoredCopy) -
 impl VolumeCopy {
     pub fn set_integrity(&mut self, integrity: Integrity) {
         if std::mem::replace(&mut self.integrity, integrity) != integrity {
-            self.keep_charter();
+            self.persist_metadata();
         }
     }
 
@@ -58,27 +58,27 @@ impl VolumeCopy {
 
     /// The loss that the operator would have to accept, if nothing else keeps the volume waiting.
     pub fn loss(&self, cx: &Cx<'_>) -> Option<Loss> {
-        self.takeover.seekers().next()?;
-        let own = self.standing(cx);
-        let accepting = Standing { accepted_loss: Some(Position::default()), ..own.clone() };
+        self.takeover.pre_voters().next()?;
+        let own = self.voter_state(cx);
+        let accepting = VoterState { accepted_loss: Some(Position::default()), ..own.clone() };
         if self.is_agreed(cx, &own) || !self.is_agreed(cx, &accepting) {
             return None;
         }
-        let all = self.takeover.seekers().chain([(cx.config.node, &own)]);
+        let all = self.takeover.pre_voters().chain([(cx.config.node, &own)]);
         let (best, best_node) = all.clone().map(|(node, it)| (it.last, node)).max()?;
         let is_whole = |copy: &NodeId| {
-            all.clone().any(|(node, standing)| node == *copy && standing.has_lost_nothing(best))
+            all.clone().any(|(node, state)| node == *copy && state.has_lost_nothing(best))
         };
-        let nodes = self.roster.copies.iter().copied().filter(|copy| !is_whole(copy)).collect();
+        let nodes = self.membership.copies.iter().copied().filter(|copy| !is_whole(copy)).collect();
         Some(Loss { nodes, best_node, best })
     }
 
     /// Sends a copy that is seeking a primary the next records that it may have lost.
-    pub fn offer_records(&self, cx: &mut Cx<'_>, node: NodeId, standing: &Standing) {
-        if standing.high_water_mark > Some(standing.last) {
-            let records = self.log.continuation(standing.last, &self.integrity, BATCH);
+    pub fn offer_records(&self, cx: &mut Cx<'_>, node: NodeId, state: &VoterState) {
+        if state.high_water_mark > Some(state.last) {
+            let records = self.log.continuation(state.last, &self.integrity, BATCH);
             if !records.is_empty() {
-                cx.send(node, self.volume, Topic::LostRecords(standing.last, records));
+                cx.send(node, self.volume, Topic::LostRecords(state.last, records));
             }
         }
     }

@@ -14,7 +14,7 @@
 //! | `integrity` | recovery when copies have lost data | R17, R18 |
 //! | `handover` | giving the lease up on purpose | R8 |
 //! | `membership` | replacing one copy with another | R8 |
-//! | `roster`, `vouch` | staying right when the map is restored from a backup | R12, R13 |
+//! | `membership`, `admit_restarted_replicas` | staying right when the map is restored from a backup | R12, R13 |
 //! | `erase` | freeing the space of a copy that has left | R14 |
 //! | `digest` | folding records into the shared area, and freeing the journal | R4 |
 //! | `bypass` | deciding records when the journals have no room for them | R1, R4 |
@@ -29,40 +29,28 @@
 
 #![forbid(unsafe_code)]
 
-mod bypass;
-mod claim;
+mod commit;
 mod context;
 mod copy;
 mod digest;
 mod disk_health;
-mod erase;
-mod export;
-mod follow;
-mod handover;
-mod heartbeat;
-mod import;
+mod election;
 mod integrity;
-mod lead;
-mod linger;
 mod log;
 mod map;
 mod membership;
 mod message;
-mod pacing;
 mod repair;
 mod replicator;
-mod roster;
-mod ship;
+mod resync;
 mod status;
-mod takeover;
 mod transitions;
-mod vouch;
 
 use emberfs_types::{
     Epoch, Incarnation, Index, MapRequest, NodeId, Placement, Record, StoreJob, VolumeId,
 };
 
-pub use handover::Refusal;
+pub use election::handover::Refusal;
 pub use integrity::Loss;
 pub use message::Message;
 pub use replicator::Replicator;

@@ -15,12 +15,12 @@ use std::collections::VecDeque;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Charter, Epoch, Index, Instant, Integrity, JournalCopy, JournalEntry, JournalFull, Position,
-    Record, VolumeId,
+    CopyMetadata, Epoch, Index, Instant, Integrity, JournalCopy, JournalEntry, JournalFull,
+    Position, Record, VolumeId,
 };
 
+use crate::commit::backpressure::{FILL_SPARE, NEEDED};
 use crate::context::{Cx, Unflushed};
-use crate::pacing::{FILL_SPARE, NEEDED};
 
 /// What a record costs beyond its body, roughly, in memory and in the journal alike.
 const RECORD_OVERHEAD: u64 = 64;
@@ -38,7 +38,7 @@ pub(crate) struct Written {
     truncations: u64,
     through: Index,
     sealed: Epoch,
-    charters: u64,
+    metadata_entries: u64,
 }
 
 pub(crate) struct Log {
@@ -64,10 +64,10 @@ pub(crate) struct Log {
     /// the record now in its place.
     truncations: u64,
     truncations_flushed: u64,
-    /// A charter that the journal has yet to be told of, and how many it has taken and flushed.
-    owed_charter: Option<Box<Charter>>,
-    charters: u64,
-    charters_flushed: u64,
+    /// Copy metadata that the journal has yet to be told of, and how many it has taken and flushed.
+    unwritten_metadata: Option<Box<CopyMetadata>>,
+    metadata_entries: u64,
+    metadata_flushed: u64,
 }
 
 impl Log {
@@ -106,9 +106,9 @@ impl Log {
             deferred_truncation: None,
             truncations: 0,
             truncations_flushed: 0,
-            owed_charter: None,
-            charters: 0,
-            charters_flushed: 0,
+            unwritten_metadata: None,
+            metadata_entries: 0,
+            metadata_flushed: 0,
         };
         let mut rest = records.drain(first..).peekable();
         while let Some(record) = rest.next_if(|record| follows(log.last(), record.position)) {
@@ -197,13 +197,13 @@ impl Log {
         self.position_at(position.index) == Some(position)
     }
 
-    fn is_amid_pieces(&self, index: Index) -> bool {
-        self.held(index).is_some_and(|held| held.record.is_amid_pieces())
+    fn is_between_fragments(&self, index: Index) -> bool {
+        self.held(index).is_some_and(|held| held.record.is_between_fragments())
     }
 
     /// The last index up to `index` at which a digest may end, or else the base.
     pub fn stop_by(&self, mut index: Index) -> Index {
-        while self.is_amid_pieces(index) {
+        while self.is_between_fragments(index) {
             index.0 -= 1;
         }
         index
@@ -211,7 +211,7 @@ impl Log {
 
     /// The first index from `index` on at which a digest may end, or else the last.
     pub fn stop_from(&self, mut index: Index) -> Index {
-        while self.is_amid_pieces(index) {
+        while self.is_between_fragments(index) {
             index = index.next();
         }
         index.min(self.last().index)
@@ -298,13 +298,13 @@ impl Log {
         self.sealed = self.sealed.max(epoch);
     }
 
-    /// Has a charter written, ahead of any record that has not been.
-    pub fn keep(&mut self, charter: Charter) {
-        self.owed_charter = Some(Box::new(charter));
+    /// Has copy metadata written, ahead of any record that has not been.
+    pub fn keep(&mut self, metadata: CopyMetadata) {
+        self.unwritten_metadata = Some(Box::new(metadata));
     }
 
-    pub fn is_charter_flushed(&self) -> bool {
-        self.owed_charter.is_none() && self.charters_flushed == self.charters
+    pub fn is_metadata_flushed(&self) -> bool {
+        self.unwritten_metadata.is_none() && self.metadata_flushed == self.metadata_entries
     }
 
     /// Drops digested records from memory: those up to `through`, but no more than weigh `limit`.
@@ -325,8 +325,8 @@ impl Log {
         if self.sealed_written < self.sealed {
             self.append(cx, &JournalEntry::Seal(self.sealed))?;
         }
-        if let Some(charter) = self.owed_charter.clone() {
-            self.append(cx, &JournalEntry::Charter(charter))?;
+        if let Some(metadata) = self.unwritten_metadata.clone() {
+            self.append(cx, &JournalEntry::CopyMetadata(metadata))?;
         }
         while let Some(held) = self.held(self.written.next()) {
             let is_spare = |committed| self.written < committed || cx.now - held.arrived < NEEDED;
@@ -344,15 +344,16 @@ impl Log {
             JournalEntry::Record(record) => self.written = record.position.index,
             JournalEntry::Truncate(_) => self.owed_truncation = None,
             JournalEntry::Seal(epoch) => self.sealed_written = *epoch,
-            JournalEntry::Charter(_) => {
-                (self.owed_charter, self.charters) = (None, self.charters + 1);
+            JournalEntry::CopyMetadata(_) => {
+                (self.unwritten_metadata, self.metadata_entries) =
+                    (None, self.metadata_entries + 1);
             }
         }
         let written = Written {
             truncations: self.truncations,
             through: self.written,
             sealed: self.sealed_written,
-            charters: self.charters,
+            metadata_entries: self.metadata_entries,
         };
         cx.unflushed.push_back(Unflushed { mark, at: cx.now, volume: self.volume, written });
         Ok(())
@@ -360,7 +361,7 @@ impl Log {
 
     pub fn handle_flushed(&mut self, written: Written) {
         self.sealed_flushed = written.sealed;
-        self.charters_flushed = written.charters;
+        self.metadata_flushed = written.metadata_entries;
         self.truncations_flushed = written.truncations;
         if written.truncations == self.truncations {
             self.flushed = self.flushed.max(written.through);

@@ -1,7 +1,7 @@
 //! What a copy asks of the map, and makes of its answers.
 //!
 //! Anything heard from the map may be old by the time that it arrives, and the map itself may have
-//! been restored from a backup. So an entry only ever raises the epoch and the roster, and what
+//! been restored from a backup. So an entry only ever raises the epoch and the membership, and what
 //! depends on its being current is done by compare-and-swap.
 //!
 //! A node that starts has only the map's word for who the copies are, and whether the volume has ever
@@ -12,13 +12,13 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Epoch, Instant, LEASE_TERM, MapEvent, MapRequest, Placement, Roster, VolumeId,
+    Epoch, Instant, LEASE_TERM, MapEvent, MapRequest, Membership, Placement, VolumeId,
 };
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
-use crate::heartbeat::Link;
-use crate::message::Trust;
+use crate::election::heartbeat::Link;
+use crate::message::RecoveryState;
 
 /// How long to wait before asking the map again, when it has failed and when it is silent.
 const MAP_RETRY: Duration = Duration::from_millis(100);
@@ -66,7 +66,7 @@ impl VolumeCopy {
             // Probably just late, but only a read can tell.
             MapEvent::Seen(seen) if seen.epoch <= self.placement.epoch => {
                 // If it is wrong, the answer to a swap that put it right may still be on its way.
-                let is_wrong = seen.epoch < self.epoch || seen.copies != self.roster.copies;
+                let is_wrong = seen.epoch < self.epoch || seen.copies != self.membership.copies;
                 if is_wrong || seen != self.placement {
                     self.map.read_by(cx.now);
                 }
@@ -102,13 +102,13 @@ impl VolumeCopy {
     fn adopt(&mut self, cx: &mut Cx<'_>, placement: Placement) {
         self.learn_epoch(cx, placement.epoch);
         self.placement = placement;
-        self.learn_roster(cx, &Roster::from(&self.placement));
+        self.learn_membership(cx, &Membership::from(&self.placement));
         self.complete_replacement(cx);
         // A claim whose answer was lost, as in an election, has been made all the same.
         let Placement { epoch, primary, .. } = self.placement;
         if primary == cx.config.node && self.takeover.asked_for.take_if(|it| *it == epoch).is_some()
         {
-            self.begin_claim(cx, epoch);
+            self.begin_candidacy(cx, epoch);
         }
     }
 
@@ -121,12 +121,12 @@ impl VolumeCopy {
 
     /// The first read of an entry that is not restored. A claim is in the map before any copy seals it, so the epoch
     /// now known is at least any that this node sealed, acknowledged or promised in a past life.
-    /// If the map has been restored that is not so, which is what `vouch` is for.
+    /// If the map has been restored that is not so, which is what `admit_restarted_replicas` is for.
     fn join(&mut self, cx: &mut Cx<'_>) {
         self.has_read_map = true;
         self.promise.epoch = self.epoch;
         if self.epoch == Epoch(0) {
-            self.trust = Trust::Founder;
+            self.recovery = RecoveryState::Bootstrapping;
             self.mark_complete();
             self.promise.until = Instant(0);
             if self.placement.primary != cx.config.node {
@@ -143,19 +143,19 @@ impl VolumeCopy {
         match &mut self.role {
             Role::Leading(leading) => {
                 (new.epoch, new.primary) = (epoch, cx.config.node);
-                // Its claim has said as much as a roster that it has only renewed.
+                // Its claim has said as much as a membership that it has only renewed.
                 let is_renewal =
-                    self.roster.edition.step == 0 && new.copies == self.placement.copies;
+                    self.membership.version.step == 0 && new.copies == self.placement.copies;
                 if is_renewal && self.placement.epoch == epoch {
-                    new.edition = self.placement.edition;
+                    new.version = self.placement.version;
                 }
                 new.is_restored |= self.placement.is_restored && leading.lease(cx.now) <= cx.now;
                 if new == self.placement && !new.is_restored {
-                    leading.vigil.handle_read(cx.now);
+                    leading.leadership.handle_read(cx.now);
                     leading.handover.iter_mut().for_each(|handover| handover.has_read_map = true);
                 }
             }
-            _ if self.roster.is_removed() && !self.placement.is_removed() => {
+            _ if self.membership.is_removed() && !self.placement.is_removed() => {
                 new.epoch = epoch.next();
             }
             _ => return,

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use emberfs_types::{
-    Chunk, Edition, Epoch, ExportId, Incarnation, Index, InodeId, Instant, NodeId, Patch, Position,
-    Record, Roster, SpaceLevel, VolumeId, Wanted,
+    Chunk, Epoch, ExportId, Incarnation, Index, InodeId, Instant, Membership, MembershipVersion,
+    NodeId, Patch, Position, Record, SpaceLevel, VolumeId, Wanted,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -43,27 +43,27 @@ pub(crate) enum Topic {
     Ack(Ack),
     Mismatch(Mismatch),
     /// The receiver spoke in an epoch before this one.
-    Outdated(Epoch),
+    StaleEpoch(Epoch),
     /// The sender's promise is at an end, or nearly, and it looks for a new primary. The echo, as in a
     /// [`Heartbeat`], shows how lately that was so.
-    Seeking(Box<Standing>, Option<Instant>),
-    /// The sender has claimed `Standing::epoch` in the map, and asks the receiver to seal it.
-    Claim(Box<Standing>),
-    /// The sender has durably sealed `Standing::epoch` for the receiver.
-    Vote(Box<Standing>),
+    PreVote(Box<VoterState>, Option<Instant>),
+    /// The sender has claimed `VoterState::epoch` in the map, and asks the receiver to seal it.
+    RequestVote(Box<VoterState>),
+    /// The sender has durably sealed `VoterState::epoch` for the receiver.
+    Vote(Box<VoterState>),
     /// Records that follow this position, for a copy whose journal was damaged.
     LostRecords(Position, Vec<Record>),
-    /// The receiver spoke under a roster before this one.
-    Roster(Roster),
+    /// The receiver spoke under a membership before this one.
+    Membership(Membership),
     Fetch(Box<Fetch>),
-    Piece(Piece),
+    SnapshotChunk(SnapshotChunk),
     /// The sender cannot serve this transfer.
     NoExport(TransferId),
     PatchRequest(PatchRequest),
     Patch(TransferId, Patch),
-    Farewell(Farewell),
+    DecommissionRequest(DecommissionRequest),
     /// The primary's answer to the farewell with this serial number.
-    Verdict(u64, Verdict),
+    DecommissionReply(u64, DecommissionReply),
     /// These ranges (inode, offset, length) are being read on the primary.
     Warm(Vec<(InodeId, u64, u32)>),
 }
@@ -137,16 +137,16 @@ pub(crate) struct Append {
     /// Every copy has flushed this far, so none need keep it in memory for another.
     pub everywhere: Index,
     /// Repeated until the receiver has noted it, and is trusted.
-    pub briefing: Option<Box<Briefing>>,
+    pub update: Option<Box<MembershipUpdate>>,
 }
 
 /// What a replica must know besides the records.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Briefing {
-    pub roster: Roster,
-    pub breaches: Vec<Position>,
+pub(crate) struct MembershipUpdate {
+    pub membership: Membership,
+    pub unclean_elections: Vec<Position>,
     /// Whether the receiver may trust itself once it has caught up.
-    pub is_vouched: bool,
+    pub is_admitted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -158,8 +158,8 @@ pub(crate) struct Ack {
     /// It has the records up to here, if only in memory.
     pub held: Index,
     pub committed: Index,
-    /// The roster that it has been briefed on, once that is durable.
-    pub noted: Option<Edition>,
+    /// The membership that it has been briefed on, once that is durable.
+    pub noted: Option<MembershipVersion>,
     pub trusted: bool,
     pub condition: Condition,
     pub fill: Fill,
@@ -186,22 +186,22 @@ pub(crate) enum Condition {
 
 /// How far a copy's word can be taken (R13).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Trust {
+pub(crate) enum RecoveryState {
     /// It may have lost records that it once acknowledged.
-    Unproven,
+    Recovering,
     /// It found the volume in epoch 0, so there was nothing to lose. That is believed only among
-    /// empty logs, and until a primary's roster is seen: a restored map could say the same.
-    Founder,
+    /// empty logs, and until a primary's membership is seen: a restored map could say the same.
+    Bootstrapping,
     /// It has caught up with a primary since it started.
-    Proven,
+    CaughtUp,
 }
 
 /// What a copy brings to a takeover.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Standing {
+pub(crate) struct VoterState {
     /// The greatest epoch that it knows to have been claimed.
     pub epoch: Epoch,
-    pub roster: Box<Roster>,
+    pub membership: Box<Membership>,
     pub last: Position,
     /// The last position that it may ever have acknowledged. `None` if it has lost data and cannot
     /// tell how much (R17).
@@ -209,16 +209,16 @@ pub(crate) struct Standing {
     /// The operator has told it that every write after this position may be given up.
     pub accepted_loss: Option<Position>,
     pub committed: Position,
-    pub trust: Trust,
+    pub recovery: RecoveryState,
     pub condition: Condition,
     pub release: Option<Release>,
-    /// The greatest epoch whose claimant is known to have given up.
+    /// The greatest epoch whose candidate is known to have given up.
     pub withdrawn: Option<Epoch>,
     /// The copies that an operator has told it will never return.
     pub given_up: SmallVec<[NodeId; 2]>,
 }
 
-impl Standing {
+impl VoterState {
     /// Whether this copy knows that it has lost nothing beyond a log that ends at `last`.
     pub fn has_lost_nothing(&self, last: Position) -> bool {
         self.high_water_mark.is_some_and(|mark| mark <= last)
@@ -237,7 +237,7 @@ pub(crate) struct Release {
 
 /// A node that has left asks the primary whether it may erase its copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Farewell {
+pub(crate) struct DecommissionRequest {
     pub serial: u64,
     /// The copy has nothing committed beyond this.
     pub holds: Index,
@@ -246,7 +246,7 @@ pub(crate) struct Farewell {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Verdict {
+pub(crate) enum DecommissionReply {
     Erase,
     Keep,
 }
@@ -284,7 +284,7 @@ pub(crate) struct Fetch {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Piece {
+pub(crate) struct SnapshotChunk {
     pub transfer: TransferId,
     pub export: ExportId,
     /// The greatest epoch that the source knows. A primary older than that may not have what the

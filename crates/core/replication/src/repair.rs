@@ -15,10 +15,10 @@ use emberfs_types::{
     Block, Damage, DamageReport, ExportId, Index, Instant, NodeId, Patch, StoreJob, VolumeId,
 };
 
+use crate::commit::backpressure::FILL_EASY;
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
 use crate::message::{PatchRequest, Topic, TransferId};
-use crate::pacing::FILL_EASY;
 
 /// More damaged blocks than this are forgotten, and found again by the next read or scrub.
 const BLOCKS_MAX: usize = 1024;
@@ -190,7 +190,7 @@ impl VolumeCopy {
         self.has_read_map
             && self.area.is_readable()
             && !self.is_ahead_of_commit()
-            && !self.is_stranded()
+            && !self.has_diverged()
     }
 
     fn can_repair(&self, cx: &Cx<'_>) -> bool {

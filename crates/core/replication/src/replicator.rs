@@ -8,13 +8,13 @@ use emberfs_types::{
     NodeId, Placement, Position, RECORD_MAX, StoreEvent, StoreJob, StoredCopy, VolumeId,
 };
 
+use crate::commit::backpressure::FILL_STOP;
+use crate::commit::primary::Leading;
 use crate::context::Context;
 use crate::copy::{Role, VolumeCopy};
 use crate::digest::checkpoint;
-use crate::heartbeat::{HEARTBEAT_INTERVAL, Link};
-use crate::lead::Leading;
+use crate::election::heartbeat::{HEARTBEAT_INTERVAL, Link};
 use crate::message::{Body, Heartbeat, Promises, Topic};
-use crate::pacing::FILL_STOP;
 use crate::{Config, Message, Output, Refusal, Status};
 
 /// The most ranges in one hint of what is being read.
@@ -39,15 +39,15 @@ pub struct Replicator<J> {
 struct Copies {
     all: BTreeMap<VolumeId, VolumeCopy>,
     /// Those that have had an input since the last turn.
-    stirred: Vec<VolumeId>,
+    dirty: Vec<VolumeId>,
 }
 
 impl Copies {
     /// A copy, which will be advanced in the next turn.
-    fn stir(&mut self, volume: VolumeId) -> Option<&mut VolumeCopy> {
+    fn mark_dirty(&mut self, volume: VolumeId) -> Option<&mut VolumeCopy> {
         let copy = self.all.get_mut(&volume)?;
-        if !std::mem::replace(&mut copy.is_stirred, true) {
-            self.stirred.push(volume);
+        if !std::mem::replace(&mut copy.is_dirty, true) {
+            self.dirty.push(volume);
         }
         Some(copy)
     }
@@ -98,13 +98,13 @@ impl<J: Journal> Replicator<J> {
             Body::Heartbeat(heartbeat) => self.handle_heartbeat(from, heartbeat, is_for_me),
             _ if !is_for_me => {}
             Body::Promises(promises) => self.handle_promises(from, promises),
-            Body::About(volume, topic) => match (self.copies.stir(volume), topic) {
+            Body::About(volume, topic) => match (self.copies.mark_dirty(volume), topic) {
                 (Some(copy), topic) => copy.handle_topic(&mut self.cx, from, topic),
                 (None, Topic::Fetch(fetch)) => {
                     self.cx.send(from, volume, Topic::NoExport(fetch.transfer));
                 }
                 // Its disk has lost the copy, and the map does not name it.
-                (None, Topic::Seeking(..)) => self.look_up(volume),
+                (None, Topic::PreVote(..)) => self.look_up(volume),
                 (None, _) => {}
             },
         }
@@ -123,7 +123,7 @@ impl<J: Journal> Replicator<J> {
         }
         heartbeat.leads.retain(|&(volume, epoch)| {
             is_for_me
-                && self.copies.stir(volume).is_some_and(|copy| {
+                && self.copies.mark_dirty(volume).is_some_and(|copy| {
                     copy.renew_promise(&mut self.cx, from, epoch, heartbeat.echo)
                 })
         });
@@ -142,8 +142,8 @@ impl<J: Journal> Replicator<J> {
         for (volume, epoch) in promises.given {
             let Some(copy) = self.copies.all.get_mut(&volume) else { continue };
             copy.handle_promise(from, epoch, promises.asked);
-            if matches!(&copy.role, Role::Leading(leading) if leading.has_doubts()) {
-                self.copies.stir(volume);
+            if matches!(&copy.role, Role::Leading(leading) if leading.has_unadmitted_replicas()) {
+                self.copies.mark_dirty(volume);
             }
         }
     }
@@ -157,7 +157,7 @@ impl<J: Journal> Replicator<J> {
                     self.cx.disk.handle_flush(now, now - oldest.at);
                 }
                 while let Some(entry) = self.cx.unflushed.pop_front_if(|entry| entry.mark <= mark) {
-                    if let Some(copy) = self.copies.stir(entry.volume) {
+                    if let Some(copy) = self.copies.mark_dirty(entry.volume) {
                         copy.log.handle_flushed(entry.written);
                     }
                 }
@@ -170,7 +170,7 @@ impl<J: Journal> Replicator<J> {
     fn handle_store(&mut self, event: StoreEvent) {
         let (cx, copies) = (&mut self.cx, &mut self.copies);
         let mut exported = |id, chunk| {
-            if let Some(copy) = cx.exports.get(&id).and_then(|&volume| copies.stir(volume)) {
+            if let Some(copy) = cx.exports.get(&id).and_then(|&volume| copies.mark_dirty(volume)) {
                 copy.handle_exported(cx, id, chunk);
             }
         };
@@ -178,7 +178,7 @@ impl<J: Journal> Replicator<J> {
             StoreEvent::Exported(id, chunk) => exported(id, Some(chunk)),
             StoreEvent::ExportFailed(id) => exported(id, None),
             StoreEvent::Digested(volume, position) => {
-                if let Some(copy) = copies.stir(volume) {
+                if let Some(copy) = copies.mark_dirty(volume) {
                     copy.handle_digested(cx, position.index);
                 }
             }
@@ -186,28 +186,28 @@ impl<J: Journal> Replicator<J> {
                 let weight = cx.checkpoints.handle_checkpointed(cx.now);
                 cx.disk.handle_checkpoint(cx.now, weight, cx.config.log_bytes);
                 for (volume, position) in positions {
-                    if let Some(copy) = copies.stir(volume) {
+                    if let Some(copy) = copies.mark_dirty(volume) {
                         copy.area.durable = copy.area.durable.max(position.index);
                     }
                 }
             }
             StoreEvent::Imported(volume, stored) => {
-                if let Some(copy) = copies.stir(volume) {
+                if let Some(copy) = copies.mark_dirty(volume) {
                     copy.handle_imported(cx, stored);
                 }
             }
             StoreEvent::ImportFailed(volume, stored) => {
-                if let Some(copy) = copies.stir(volume) {
+                if let Some(copy) = copies.mark_dirty(volume) {
                     copy.handle_import_failed(cx, stored);
                 }
             }
             StoreEvent::Unstaged(volume, left) => {
-                if let Some(copy) = copies.stir(volume) {
+                if let Some(copy) = copies.mark_dirty(volume) {
                     copy.handle_unstaged(left);
                 }
             }
             StoreEvent::Erased(volume, next) => {
-                if let Some(copy) = copies.stir(volume) {
+                if let Some(copy) = copies.mark_dirty(volume) {
                     copy.handle_erased(cx, next);
                 }
             }
@@ -216,12 +216,12 @@ impl<J: Journal> Replicator<J> {
                 cx.fetches.end(cx.now);
             }
             StoreEvent::Inspected(volume, report) => {
-                if let Some(copy) = copies.stir(volume) {
+                if let Some(copy) = copies.mark_dirty(volume) {
                     copy.handle_inspected(cx, *report);
                 }
             }
             StoreEvent::PatchRead(volume, id, patch) => {
-                if let Some(copy) = copies.stir(volume) {
+                if let Some(copy) = copies.mark_dirty(volume) {
                     copy.handle_patch_read(cx, id, patch);
                 }
             }
@@ -250,7 +250,7 @@ impl<J: Journal> Replicator<J> {
             }
             MapEvent::Failed(volume) => *volume,
         };
-        if let Some(copy) = self.copies.stir(volume) {
+        if let Some(copy) = self.copies.mark_dirty(volume) {
             copy.handle_map(&mut self.cx, event);
         }
     }
@@ -268,7 +268,7 @@ impl<J: Journal> Replicator<J> {
     /// store is beyond this crate: the node must start again and rebuild its index.
     pub fn handle_damage(&mut self, now: Instant, damage: Damage) {
         self.cx.set_time(now);
-        if let Some(copy) = damage.volume().and_then(|volume| self.copies.stir(volume)) {
+        if let Some(copy) = damage.volume().and_then(|volume| self.copies.mark_dirty(volume)) {
             copy.repairs.note(damage);
         }
     }
@@ -291,9 +291,9 @@ impl<J: Journal> Replicator<J> {
     /// nothing else happens.
     pub fn turn(&mut self, now: Instant) -> Instant {
         self.cx.set_time(now);
-        while let Some(volume) = self.copies.stirred.pop() {
+        while let Some(volume) = self.copies.dirty.pop() {
             let copy = self.copies.all.get_mut(&volume).expect("copies are never removed");
-            copy.is_stirred = false;
+            copy.is_dirty = false;
             copy.advance(&mut self.cx);
             self.deadline = self.deadline.min(copy.deadline);
         }
@@ -398,21 +398,22 @@ impl<J: Journal> Replicator<J> {
 
     /// As [`Self::append`], but a small record waits a moment for others to share its flush, unless
     /// it is [urged](Self::urge).
-    pub fn append_lingering(&mut self, volume: VolumeId, body: Bytes) -> Position {
+    pub fn append_deferred(&mut self, volume: VolumeId, body: Bytes) -> Position {
         self.add_record(volume, body, true)
     }
 
     /// Says that somebody waits for the commit of a record, so that it lingers no longer.
-    pub fn urge(&mut self, volume: VolumeId, index: Index) {
-        if let Some(copy) = self.copies.stir(volume).filter(|it| it.log.last().index < index) {
-            copy.end_lingering(&mut self.cx);
+    pub fn expedite(&mut self, volume: VolumeId, index: Index) {
+        if let Some(copy) = self.copies.mark_dirty(volume).filter(|it| it.log.last().index < index)
+        {
+            copy.end_group_commit(&mut self.cx);
         }
     }
 
-    fn add_record(&mut self, volume: VolumeId, body: Bytes, may_linger: bool) -> Position {
+    fn add_record(&mut self, volume: VolumeId, body: Bytes, may_defer: bool) -> Position {
         assert!(body.len() <= RECORD_MAX, "a record of {} bytes", body.len());
-        let copy = self.copies.stir(volume).filter(|copy| copy.serving().is_some());
-        copy.expect("only a serving primary appends").append(&mut self.cx, body, may_linger)
+        let copy = self.copies.mark_dirty(volume).filter(|copy| copy.serving().is_some());
+        copy.expect("only a serving primary appends").append(&mut self.cx, body, may_defer)
     }
 
     /// Until when this node may answer from its own state, by its own clock.
@@ -470,7 +471,7 @@ impl<J: Journal> Replicator<J> {
     /// That takes as long as the volume takes to copy.
     pub fn hand_over(&mut self, now: Instant, volume: VolumeId, to: NodeId) -> Result<(), Refusal> {
         self.cx.set_time(now);
-        let copy = self.copies.stir(volume).filter(|copy| copy.serving().is_some());
+        let copy = self.copies.mark_dirty(volume).filter(|copy| copy.serving().is_some());
         copy.ok_or(Refusal::NotPrimary)?.begin_handover(&mut self.cx, to)
     }
 
@@ -490,7 +491,7 @@ impl<J: Journal> Replicator<J> {
         joining: NodeId,
     ) -> Result<(), Refusal> {
         self.cx.set_time(now);
-        let copy = self.copies.stir(volume).filter(|copy| copy.serving().is_some());
+        let copy = self.copies.mark_dirty(volume).filter(|copy| copy.serving().is_some());
         copy.ok_or(Refusal::NotPrimary)?.begin_replacement(&mut self.cx, leaving, joining, false)
     }
 
@@ -508,7 +509,7 @@ impl<J: Journal> Replicator<J> {
     /// does nothing, unless that is the [`Loss`](crate::Loss) which the volume now waits for.
     pub fn accept_loss(&mut self, now: Instant, volume: VolumeId, best: Position) -> bool {
         self.cx.set_time(now);
-        let Some(copy) = self.copies.stir(volume) else { return false };
+        let Some(copy) = self.copies.mark_dirty(volume) else { return false };
         let is_expected = copy.loss(&self.cx).is_some_and(|loss| loss.best == best);
         if is_expected {
             copy.takeover.accepted_loss = Some(best);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Loss;
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
-use crate::message::Trust;
+use crate::message::RecoveryState;
 
 /// One node's view of its volumes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +39,7 @@ pub enum RoleName {
     /// It follows a primary.
     Replica,
     /// It has claimed an epoch, and does not serve yet.
+    #[serde(rename = "claiming")]
     Candidate,
     /// It knows of no primary.
     #[default]
@@ -70,7 +71,8 @@ pub struct VolumeStatus {
     /// Whether it cannot be read until an import has been put in place.
     pub incomplete: bool,
     /// Whether it holds confirmed records that the others went on without, and so is not used.
-    pub stranded: bool,
+    #[serde(rename = "stranded")]
+    pub diverged: bool,
     /// How many of its files are waiting for repair.
     pub damaged_files: usize,
     /// Whether rows of its index are waiting for repair.
@@ -167,7 +169,7 @@ impl VolumeCopy {
         let (role, primary, leading) = match &self.role {
             Role::Waiting => (RoleName::Waiting, None, None),
             Role::Following(following) => (RoleName::Replica, Some(following.primary), None),
-            Role::Claiming(_) => (RoleName::Candidate, None, None),
+            Role::Candidate(_) => (RoleName::Candidate, None, None),
             Role::Leading(leading) => {
                 let role = if leading.is_serving { RoleName::Primary } else { RoleName::Candidate };
                 (role, Some(cx.config.node), Some(leading))
@@ -193,13 +195,13 @@ impl VolumeCopy {
             role,
             epoch: self.epoch,
             primary,
-            trusted: self.trust == Trust::Proven,
+            trusted: self.recovery == RecoveryState::CaughtUp,
             last,
             committed: self.committed,
             digested: self.area.digested,
             durable: self.area.durable,
             incomplete: !self.area.is_readable(),
-            stranded: self.is_stranded(),
+            diverged: self.has_diverged(),
             damaged_files: self.repairs.damaged_files(),
             has_lost_rows: self.repairs.has_lost_rows(),
             unrepairable: self.repairs.unrepairable().map(|report| report.files.clone()),
@@ -226,21 +228,22 @@ impl VolumeCopy {
         match &self.role {
             _ if !self.has_read_map && self.placement.is_restored => Some(WaitingFor::Confirmation),
             _ if !self.has_read_map => Some(WaitingFor::Map),
-            _ if self.is_stranded() => None,
+            _ if self.has_diverged() => None,
             Role::Leading(leading) if leading.is_serving && leading.lease(cx.now) > cx.now => None,
             Role::Leading(leading)
-                if leading.peers.iter().any(|peer| !peer.is_vouched && cx.is_live(peer.node)) =>
+                if leading.peers.iter().any(|peer| !peer.is_admitted && cx.is_live(peer.node)) =>
             {
                 let silent = self.others(cx.config.node).filter(|&node| !cx.is_live(node));
                 Some(WaitingFor::Copies(silent.collect()))
             }
-            Role::Claiming(_) if !left.is_zero() => Some(WaitingFor::Promise(left)),
-            Role::Leading(_) | Role::Claiming(_) => Some(WaitingFor::Quorum),
+            Role::Candidate(_) if !left.is_zero() => Some(WaitingFor::Promise(left)),
+            Role::Leading(_) | Role::Candidate(_) => Some(WaitingFor::Quorum),
             Role::Following(following) if cx.is_live(following.primary) => None,
             _ if !left.is_zero() => Some(WaitingFor::Promise(left)),
-            _ if self.is_agreed(cx, &self.standing(cx)) => Some(WaitingFor::Map),
+            _ if self.is_agreed(cx, &self.voter_state(cx)) => Some(WaitingFor::Map),
             _ => {
-                let is_unheard = |copy: &NodeId| self.takeover.seekers().all(|(n, _)| n != *copy);
+                let is_unheard =
+                    |copy: &NodeId| self.takeover.pre_voters().all(|(n, _)| n != *copy);
                 Some(WaitingFor::Copies(self.others(cx.config.node).filter(is_unheard).collect()))
             }
         }

@@ -3,7 +3,7 @@
 //! A copy changes its role in many places. Comparing its state after each step finds every change,
 //! and keeps logging out of the protocol.
 
-use emberfs_types::{Edition, Epoch, NodeId};
+use emberfs_types::{Epoch, MembershipVersion, NodeId};
 use tracing::info;
 
 use crate::copy::{Role, VolumeCopy};
@@ -13,7 +13,7 @@ use crate::copy::{Role, VolumeCopy};
 pub(crate) struct Logged {
     phase: Phase,
     epoch: Epoch,
-    membership_version: Option<Edition>,
+    membership_version: Option<MembershipVersion>,
     members: Vec<NodeId>,
 }
 
@@ -32,14 +32,14 @@ impl VolumeCopy {
         let (volume, epoch) = (self.volume.0, self.epoch);
         let phase = match self.role {
             Role::Leading(_) => Phase::Primary,
-            Role::Claiming(_) => Phase::Candidate,
+            Role::Candidate(_) => Phase::Candidate,
             _ if self.takeover.is_in_pre_vote() => Phase::PreVote,
             Role::Following(_) => Phase::Replica,
             Role::Waiting => Phase::Waiting,
         };
         let logged = &mut self.logged;
         if (phase, epoch) != (logged.phase, logged.epoch) {
-            let primary = self.reign.map(|(_, primary)| primary.0);
+            let primary = self.last_primary.map(|(_, primary)| primary.0);
             match (logged.phase, phase) {
                 (_, Phase::Primary) => info!(volume, %epoch, "election: won"),
                 (_, Phase::Candidate) => info!(volume, %epoch, "election: asking for votes"),
@@ -53,9 +53,9 @@ impl VolumeCopy {
             (logged.phase, logged.epoch) = (phase, epoch);
         }
 
-        let version = Some(self.roster.edition);
+        let version = Some(self.membership.version);
         if std::mem::replace(&mut logged.membership_version, version) != version {
-            let old = std::mem::replace(&mut logged.members, self.roster.copies.clone());
+            let old = std::mem::replace(&mut logged.members, self.membership.copies.clone());
             if !old.is_empty() && old != logged.members {
                 let [from, to] = [&old, &logged.members]
                     .map(|nodes| nodes.iter().map(|node| node.0).collect::<Vec<_>>());
@@ -63,7 +63,7 @@ impl VolumeCopy {
                     volume,
                     ?from,
                     ?to,
-                    joint = self.roster.exchange.is_some(),
+                    joint = self.membership.joint.is_some(),
                     "membership: changed"
                 );
             }

@@ -14,7 +14,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Block, Chunk, Damage, Entry, Index, InodeId, Name, NoteKey, Position, VolumeId,
+    Block, Chunk, Damage, Entry, Index, InodeId, MetaKey, Name, Position, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,7 @@ pub struct Body {
     /// In order of inode, and no two about the same one.
     pub items: Vec<Item<Run>>,
     /// Notes come after all inodes.
-    pub notes: Option<Page<NoteKey, Bytes>>,
+    pub notes: Option<Page<MetaKey, Bytes>>,
     /// The keys among those described whose rows the source has lost, and so may be left out wrongly.
     pub lost: KeyRanges,
 }
@@ -150,7 +150,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Memory, Writer};
+    use crate::{MemoryMedium, Writer};
 
     const UNSTAGED: StoreEvent = StoreEvent::Unstaged(VolumeId::ROOT, None);
 
@@ -180,7 +180,7 @@ mod tests {
             bytes: Bytes::from_static(b"mail"),
             is_damaged: false,
         }];
-        let notes = vec![(NoteKey::NextInode, Bytes::from_static(b"4"))];
+        let notes = vec![(MetaKey::NextInode, Bytes::from_static(b"4"))];
         Body {
             volume: VolumeId::ROOT,
             since: Index(0),
@@ -217,7 +217,7 @@ mod tests {
             let checksum = crc_fast::crc32_iscsi(&body[4..]);
             body[..4].copy_from_slice(&checksum.to_le_bytes());
 
-            let mut writer = Writer::open(Memory::new()).unwrap();
+            let mut writer = Writer::open(MemoryMedium::new()).unwrap();
             let imported = writer.import(VolumeId::ROOT, &sound);
             prop_assert!(matches!(imported, Ok(StoreEvent::Imported(..))));
             prop_assert_eq!(writer.unstage(VolumeId::ROOT), Ok(UNSTAGED));

@@ -17,10 +17,10 @@ pub struct Contents {
     /// Where stored bytes must go, as start and end. The ranges neither overlap nor touch.
     cleared: BTreeMap<u64, u64>,
     /// New bytes, by offset. They do not overlap each other, nor any stored byte that stays.
-    pieces: BTreeMap<u64, Piece>,
+    spans: BTreeMap<u64, Span>,
 }
 
-struct Piece {
+struct Span {
     stamp: Index,
     bytes: Bytes,
 }
@@ -29,7 +29,7 @@ impl Contents {
     /// Adds bytes where there are none.
     pub fn add(&mut self, offset: u64, stamp: Index, bytes: Bytes) {
         if !bytes.is_empty() {
-            self.pieces.insert(offset, Piece { stamp, bytes });
+            self.spans.insert(offset, Span { stamp, bytes });
         }
     }
 
@@ -46,7 +46,7 @@ impl Contents {
         }
         self.split_at(hole.start);
         self.split_at(hole.end);
-        self.pieces.extract_if(hole.clone(), |_, _| true).for_each(drop);
+        self.spans.extract_if(hole.clone(), |_, _| true).for_each(drop);
 
         let Range { mut start, mut end } = hole;
         while let Some((&from, &to)) = self.cleared.range(..=end).next_back()
@@ -59,25 +59,25 @@ impl Contents {
     }
 
     fn split_at(&mut self, offset: u64) {
-        if let Some((&start, piece)) = self.pieces.range_mut(..offset).next_back()
-            && offset - start < piece.bytes.len() as u64
+        if let Some((&start, span)) = self.spans.range_mut(..offset).next_back()
+            && offset - start < span.bytes.len() as u64
         {
-            let (stamp, bytes) = (piece.stamp, piece.bytes.split_off((offset - start) as usize));
-            self.pieces.insert(offset, Piece { stamp, bytes });
+            let (stamp, bytes) = (span.stamp, span.bytes.split_off((offset - start) as usize));
+            self.spans.insert(offset, Span { stamp, bytes });
         }
     }
 
     /// Joins neighbouring pieces under the later stamp. Stored extents are never joined, so a stamp
     /// is late by at most one digest, and an export sends at most that much that it need not.
     pub fn coalesce(&mut self) {
-        if self.pieces.len() < 2 {
+        if self.spans.len() < 2 {
             return;
         }
-        let mut pieces = std::mem::take(&mut self.pieces).into_iter().peekable();
-        while let Some((start, Piece { mut stamp, bytes })) = pieces.next() {
+        let mut spans = std::mem::take(&mut self.spans).into_iter().peekable();
+        while let Some((start, Span { mut stamp, bytes })) = spans.next() {
             let mut len = bytes.len();
             let mut run = vec![bytes];
-            while let Some((_, next)) = pieces.next_if(|(offset, next)| {
+            while let Some((_, next)) = spans.next_if(|(offset, next)| {
                 *offset == start + len as u64 && len + next.bytes.len() <= EXTENT_MAX
             }) {
                 stamp = stamp.max(next.stamp);
@@ -85,7 +85,7 @@ impl Contents {
                 run.push(next.bytes);
             }
             let bytes = if run.len() == 1 { run.remove(0) } else { run.concat().into() };
-            self.pieces.insert(start, Piece { stamp, bytes });
+            self.spans.insert(start, Span { stamp, bytes });
         }
     }
 
@@ -98,7 +98,7 @@ impl Contents {
         inode: InodeId,
     ) -> Result<(), Damage> {
         self.cut(view, batch, volume, inode)?;
-        for (&offset, Piece { stamp, bytes }) in &self.pieces {
+        for (&offset, Span { stamp, bytes }) in &self.spans {
             for start in (0..bytes.len()).step_by(EXTENT_MAX) {
                 let end = bytes.len().min(start + EXTENT_MAX);
                 Extent::put(

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use emberfs_types::{Change, Damage, Edit, InodeId, Pieces, Record, VolumeId};
+use emberfs_types::{Change, Damage, Edit, Fragments, InodeId, Record, VolumeId};
 
 use crate::contents::Contents;
 use crate::key::{self, Key, Versioned};
@@ -12,7 +12,7 @@ pub struct Digest {
     volume: VolumeId,
     rows: BTreeMap<Key, Fate>,
     files: BTreeMap<InodeId, Contents>,
-    pieces: Pieces,
+    pieces: Fragments,
 }
 
 /// What becomes of an inode's, an entry's or a note's row.
@@ -25,7 +25,7 @@ enum Fate {
 
 impl Digest {
     pub fn new(volume: VolumeId) -> Self {
-        Self { volume, rows: BTreeMap::new(), files: BTreeMap::new(), pieces: Pieces::default() }
+        Self { volume, rows: BTreeMap::new(), files: BTreeMap::new(), pieces: Fragments::default() }
     }
 
     pub fn fold(&mut self, record: &Record) {
@@ -52,9 +52,9 @@ impl Digest {
                     self.file(inode).overwrite(offset, index, data.clone());
                 }
                 Change::Punch { inode, start, end } => self.file(inode).punch(start..end),
-                Change::PutNote(note, value) => self.put(key::note(volume, note), value.into()),
-                Change::RemoveNote(note) => self.remove(key::note(volume, note)),
-                Change::InPieces(_) => {}
+                Change::PutMeta(note, value) => self.put(key::note(volume, note), value.into()),
+                Change::RemoveMeta(note) => self.remove(key::note(volume, note)),
+                Change::Fragmented(_) => {}
             }
         }
     }

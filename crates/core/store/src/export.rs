@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Chunk, Damage, ExportId, Index, InodeId, Kind, Name, NoteKey, StoreEvent, VolumeId, Wanted,
+    Chunk, Damage, ExportId, Index, InodeId, Kind, MetaKey, Name, StoreEvent, VolumeId, Wanted,
 };
 
 use crate::chunk::{Body, Item, Page, Run};
@@ -100,7 +100,7 @@ struct Place {
     offset: u64,
     /// How far into it, if it is a directory.
     name: Option<Name>,
-    note: Option<NoteKey>,
+    note: Option<MetaKey>,
 }
 
 struct Budget(usize);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use emberfs_types::{Damage, InodeId, NoteKey, VolumeId};
+use emberfs_types::{Damage, InodeId, MetaKey, VolumeId};
 
 use crate::chunk::{Item, Page};
 use crate::contents::Contents;
@@ -55,7 +55,7 @@ pub fn notes(
     view: &impl View,
     batch: &mut impl Batch,
     volume: VolumeId,
-    page: &Page<NoteKey, Bytes>,
+    page: &Page<MetaKey, Bytes>,
 ) -> Result<(), Damage> {
     let rows = page.rows.iter().map(|(note, value)| (key::note(volume, *note), value.to_vec()));
     replace(view, batch, key::notes(volume, page.after), &rows.collect(), page.ends)

@@ -3,7 +3,7 @@
 //! ```text
 //! 'c' volume                          StoredCopy, and the keys whose rows it has lost
 //! 'f'                                 the format
-//! 's' volume number                   Parcel, of an import that is staged
+//! 's' volume number                   Staged batch, of an import that is staged
 //! 'v' volume 'd' inode cookie name    Entry
 //! 'v' volume 'i' inode                Versioned inode
 //! 'v' volume 'n' note                 the note's bytes
@@ -17,7 +17,7 @@
 
 use std::ops::Range;
 
-use emberfs_types::{Cookie, Damage, Index, Inode, InodeId, Name, NoteKey, VolumeId};
+use emberfs_types::{Cookie, Damage, Index, Inode, InodeId, MetaKey, Name, VolumeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -48,7 +48,7 @@ pub type Key = SmallVec<[u8; 32]>;
 pub enum Table {
     Entries = b'd',
     Inodes = b'i',
-    Notes = b'n',
+    Meta = b'n',
     Extents = b'x',
 }
 
@@ -83,7 +83,7 @@ pub fn groups(volume: VolumeId, table: Table, inodes: &Range<InodeId>) -> Range<
     first(inodes.start)..first(inodes.end)
 }
 
-pub fn parcel(volume: VolumeId, number: u64) -> Key {
+pub fn staged_rows(volume: VolumeId, number: u64) -> Key {
     join(&[b"s", &volume.0.to_be_bytes(), &number.to_be_bytes()])
 }
 
@@ -117,13 +117,13 @@ pub fn listing(volume: VolumeId, dir: InodeId, after: Option<&Name>) -> Range<Ke
     start..cookie(volume, dir, Cookie(u64::MAX))
 }
 
-pub fn note(volume: VolumeId, note: NoteKey) -> Key {
-    join(&[&table(volume, Table::Notes), &encode(&note)])
+pub fn note(volume: VolumeId, note: MetaKey) -> Key {
+    join(&[&table(volume, Table::Meta), &encode(&note)])
 }
 
 /// The keys of a volume's notes, from just after `after` on.
-pub fn notes(volume: VolumeId, after: Option<NoteKey>) -> Range<Key> {
-    let all = table(volume, Table::Notes);
+pub fn notes(volume: VolumeId, after: Option<MetaKey>) -> Range<Key> {
+    let all = table(volume, Table::Meta);
     let end = join(&[&all, &[u8::MAX]]);
     after.map_or(all, |after| following(&note(volume, after)))..end
 }
@@ -153,8 +153,8 @@ pub fn volume_of(key: &[u8]) -> Result<VolumeId, Damage> {
     field(key, 1).map(|bytes| VolumeId(u32::from_be_bytes(bytes)))
 }
 
-pub fn number_of(parcel: &[u8]) -> Result<u64, Damage> {
-    field(parcel, 5).map(u64::from_be_bytes)
+pub fn number_of(staged_rows: &[u8]) -> Result<u64, Damage> {
+    field(staged_rows, 5).map(u64::from_be_bytes)
 }
 
 pub fn is_extent(key: &[u8]) -> bool {
@@ -162,7 +162,7 @@ pub fn is_extent(key: &[u8]) -> bool {
 }
 
 pub fn is_note(key: &[u8]) -> bool {
-    key.get(5) == Some(&(Table::Notes as u8))
+    key.get(5) == Some(&(Table::Meta as u8))
 }
 
 pub fn is_parcel(key: &[u8]) -> bool {
@@ -185,7 +185,7 @@ pub fn name_of(key: &[u8]) -> Result<Name, Damage> {
     Name::new(key.get(GROUP_PREFIX + 8..).unwrap_or_default()).map_err(|_| Damage::Store)
 }
 
-pub fn note_of(key: &[u8]) -> Result<NoteKey, Damage> {
+pub fn note_of(key: &[u8]) -> Result<MetaKey, Damage> {
     decode(key.get(6..).unwrap_or_default())
 }
 

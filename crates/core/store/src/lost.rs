@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::extent::Extent;
 use crate::key::{self, Key};
-use crate::stage::Parcel;
+use crate::stage::StagedRows;
 use crate::{Address, Batch, FORMAT, Fault, Medium, Owner, Rows, View};
 
 /// Ranges of keys, in order and disjoint. Each lies within one table of one volume.
@@ -222,8 +222,8 @@ pub fn record_gaps(medium: &impl Medium, gaps: &[Gap]) -> Result<(), Fault> {
     let copies =
         [key::COPIES, key::SPARE_COPIES].into_iter().find(is_whole).ok_or(Damage::Store)?;
     for (volume, mut copy) in CopyRow::read_all(&view, copies)? {
-        let parcels = key::parcel(volume, 0)..key::parcel(volume, u64::MAX);
-        if copy.stored.staged == Some(Staged::Whole) && !is_whole(&key::borrow(&parcels)) {
+        let staged_batches = key::staged_rows(volume, 0)..key::staged_rows(volume, u64::MAX);
+        if copy.stored.staged == Some(Staged::Whole) && !is_whole(&key::borrow(&staged_batches)) {
             return Err(Damage::Store.into());
         }
         for table in key::tables(volume).iter().filter(|_| !is_planted(Bug::ForgetLostRows)) {
@@ -250,7 +250,7 @@ pub fn blobs_of(key: &[u8], value: &[u8]) -> Result<Vec<(Address, Owner)>, Damag
     if key::is_extent(key) {
         add(key::inode_of(key)?, key::end_of(key)?, value)?;
     } else if key::is_parcel(key) {
-        for (inode, extent) in key::decode::<Parcel>(value)?.extents() {
+        for (inode, extent) in key::decode::<StagedRows>(value)?.extents() {
             add(inode, extent.span.end, &extent.row)?;
         }
     }

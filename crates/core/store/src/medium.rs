@@ -50,7 +50,7 @@ pub trait Medium: Clone {
     fn view(&self) -> impl View;
 
     /// As [`Self::view`], but it gives up rather than wait for a disk or take long.
-    fn glance(&self) -> impl Glance;
+    fn try_read(&self) -> impl NonBlockingRead;
 
     /// A view that never changes, for long walks. What it reads is not worth caching.
     fn snapshot(&self) -> Self::Snapshot;
@@ -89,7 +89,7 @@ impl<V: View> View for &V {
 }
 
 /// A view of what is in memory. A read that needs more fails as if it had met damage.
-pub trait Glance: View {
+pub trait NonBlockingRead: View {
     /// Whether a read has failed for that reason, so that its failure means nothing.
     fn gave_up(&self) -> bool;
 }

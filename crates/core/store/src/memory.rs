@@ -11,11 +11,13 @@ use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 
 use crate::extent::Extent;
 use crate::key::{self, Key};
-use crate::{Address, Batch, Fault, Gap, Glance, Medium, Owner, Rows, View, blobs_of, record_gaps};
+use crate::{
+    Address, Batch, Fault, Gap, Medium, NonBlockingRead, Owner, Rows, View, blobs_of, record_gaps,
+};
 
 /// A disk in memory. Its clones are the same disk; see [`Self::fork`].
 #[derive(Clone, Default)]
-pub struct Memory(Arc<Mutex<Disk>>);
+pub struct MemoryMedium(Arc<Mutex<Disk>>);
 
 #[derive(Clone, Default)]
 struct Disk {
@@ -23,7 +25,7 @@ struct Disk {
     durable: State,
 }
 
-/// All that a [`Memory`] held at one moment.
+/// All that a [`MemoryMedium`] held at one moment.
 #[derive(Clone, Default)]
 pub struct State {
     rows: Map<Key, Bytes>,
@@ -35,7 +37,7 @@ pub struct State {
     damaged: bool,
 }
 
-impl Memory {
+impl MemoryMedium {
     /// An empty disk.
     pub fn new() -> Self {
         Self::default()
@@ -150,14 +152,14 @@ impl State {
     }
 }
 
-impl Medium for Memory {
+impl Medium for MemoryMedium {
     type Snapshot = State;
 
     fn view(&self) -> impl View {
         self.snapshot()
     }
 
-    fn glance(&self) -> impl Glance {
+    fn try_read(&self) -> impl NonBlockingRead {
         self.snapshot()
     }
 
@@ -201,7 +203,7 @@ impl View for State {
     }
 }
 
-impl Glance for State {
+impl NonBlockingRead for State {
     fn gave_up(&self) -> bool {
         false
     }
@@ -225,7 +227,7 @@ impl<I: Iterator<Item = (Key, Bytes)>> Rows for Scan<I> {
 
 /// The state as it will be if the batch is committed.
 struct Draft<'a> {
-    memory: &'a Memory,
+    memory: &'a MemoryMedium,
     state: State,
 }
 

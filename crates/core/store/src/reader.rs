@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Block, Cookie, Damage, Entry, IO_MAX, Inode, InodeId, Name, NoteKey, Query, Reading,
+    Block, Cookie, Damage, Entry, IO_MAX, Inode, InodeId, MetaKey, Name, Query, Reading,
     SharedArea, VolumeId,
 };
 use serde::de::DeserializeOwned;
@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::extent::Extent;
 use crate::key::{self, Table, Versioned};
 use crate::lost::{Checked, LostRows};
-use crate::{Glance, Medium, Rows, View};
+use crate::{Medium, NonBlockingRead, Rows, View};
 
 /// How many rows are preloaded through one view, which keeps old memtables while it lives.
 const PRELOAD_STEP: usize = 4096;
@@ -26,9 +26,9 @@ pub struct Reader<M>(M, Arc<LostRows>);
 
 impl<M: Medium> SharedArea for Reader<M> {
     fn peek(&self, volume: VolumeId, query: &Query) -> Option<Result<Reading, Damage>> {
-        let (lost, glance) = (self.1.get(volume), self.0.glance());
-        let found = Of(Checked::new(&glance, volume, lost), volume).answer(query);
-        (!glance.gave_up()).then_some(found)
+        let (lost, try_read) = (self.1.get(volume), self.0.try_read());
+        let found = Of(Checked::new(&try_read, volume, lost), volume).answer(query);
+        (!try_read.gave_up()).then_some(found)
     }
 }
 
@@ -71,7 +71,7 @@ impl<M: Medium> Reader<M> {
         mut go_on: impl FnMut(usize) -> bool,
     ) -> Result<(), Damage> {
         // The names come just before the inodes.
-        let mut keys = key::table(volume, Table::Entries)..key::table(volume, Table::Notes);
+        let mut keys = key::table(volume, Table::Entries)..key::table(volume, Table::Meta);
         let mut bytes = 0;
         while go_on(std::mem::take(&mut bytes)) {
             let (view, step) = (self.0.view(), keys.clone());
@@ -123,8 +123,8 @@ impl<M: Medium> Reader<M> {
         of.extents(inode, offset, into.len(), |at, extent| extent.copy_to(&of.0, &mut into[at]))
     }
 
-    /// As [`Query::Notes`].
-    pub fn notes(&self, volume: VolumeId) -> Result<Vec<(NoteKey, Bytes)>, Damage> {
+    /// As [`Query::Meta`].
+    pub fn notes(&self, volume: VolumeId) -> Result<Vec<(MetaKey, Bytes)>, Damage> {
         self.of(volume).notes()
     }
 }
@@ -141,7 +141,7 @@ impl<V: View> Of<V> {
             Query::Bytes { inode, offset, len } => {
                 Reading::Bytes(self.bytes(inode, offset, len as usize)?)
             }
-            Query::Notes => Reading::Notes(self.notes()?),
+            Query::Meta => Reading::Meta(self.notes()?),
         })
     }
 
@@ -214,7 +214,7 @@ impl<V: View> Of<V> {
         Ok(())
     }
 
-    fn notes(&self) -> Result<Vec<(NoteKey, Bytes)>, Damage> {
+    fn notes(&self) -> Result<Vec<(MetaKey, Bytes)>, Damage> {
         let keys = key::notes(self.1, None);
         let mut rows = self.0.scan(key::borrow(&keys));
         let mut notes = Vec::new();

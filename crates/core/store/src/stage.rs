@@ -1,16 +1,16 @@
 //! An import, as it lies beside a copy until all of it has come (R14).
 //!
 //! A chunk's bytes are stored at once, as the blobs that they will remain. What would change the
-//! copy's rows is kept in *parcels*, under keys of their own. So staging writes nothing twice but
+//! copy's rows is kept in *staged batches*, under keys of their own. So staging writes nothing twice but
 //! rows, and the copy stays as it was for as long as it may yet lose its source.
 //!
-//! A parcel owns its blobs. It is unpacked or discarded in the batch that removes it, so whatever
+//! A staged batch owns its blobs. It is unpacked or discarded in the batch that removes it, so whatever
 //! a crash leaves, each is dealt with exactly once.
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use emberfs_types::{Damage, InodeId, NoteKey, VolumeId};
+use emberfs_types::{Damage, InodeId, MetaKey, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::{Body, Item, Page, Run};
@@ -23,9 +23,9 @@ pub const ITEMS_PER_BATCH: usize = 256;
 
 /// As much of a chunk as is put in place in one batch.
 #[derive(Serialize, Deserialize)]
-pub enum Parcel {
+pub enum StagedRows {
     Items(Vec<Item<Stored>>),
-    Notes(Page<NoteKey, Bytes>),
+    Meta(Page<MetaKey, Bytes>),
     /// As in [`Body`]. It goes before the items that rest on it.
     Lost(KeyRanges),
 }
@@ -37,29 +37,29 @@ pub struct Stored {
     pub row: Bytes,
 }
 
-impl Parcel {
-    /// Adds a chunk to `batch`, as parcels numbered from `first` on. Returns the next number.
+impl StagedRows {
+    /// Adds a chunk to `batch`, as staged batches numbered from `first` on. Returns the next number.
     pub fn pack(batch: &mut impl Batch, body: Body, first: u64) -> u64 {
         let mut items = body.items.into_iter().map(|item| store(batch, body.volume, item));
         let next_few = || Some(items.by_ref().take(ITEMS_PER_BATCH).collect::<Vec<_>>());
         let lots = std::iter::from_fn(next_few).take_while(|items| !items.is_empty());
         let lost = (!body.lost.is_empty()).then_some(Self::Lost(body.lost));
-        let rows = lots.map(Self::Items).chain(body.notes.map(Self::Notes));
-        let parcels: Vec<_> = lost.into_iter().chain(rows).collect();
-        for (number, parcel) in (first..).zip(&parcels) {
-            batch.put(&key::parcel(body.volume, number), &key::encode(parcel));
+        let rows = lots.map(Self::Items).chain(body.notes.map(Self::Meta));
+        let staged_batches: Vec<_> = lost.into_iter().chain(rows).collect();
+        for (number, staged_rows) in (first..).zip(&staged_batches) {
+            batch.put(&key::staged_rows(body.volume, number), &key::encode(staged_rows));
         }
-        first + parcels.len() as u64
+        first + staged_batches.len() as u64
     }
 
-    /// Has `batch` remove the first parcel from `first` on, and returns it with its number.
+    /// Has `batch` remove the first staged batch from `first` on, and returns it with its number.
     pub fn take(
         view: &impl View,
         batch: &mut impl Batch,
         volume: VolumeId,
         first: u64,
     ) -> Result<Option<(u64, Self)>, Damage> {
-        let keys = key::parcel(volume, first)..key::parcel(volume, u64::MAX);
+        let keys = key::staged_rows(volume, first)..key::staged_rows(volume, u64::MAX);
         let mut rows = view.scan(key::borrow(&keys));
         let Some((key, value)) = rows.next()? else { return Ok(None) };
         batch.delete(key);
@@ -78,7 +78,7 @@ impl Parcel {
             Self::Items(items) => items
                 .iter()
                 .try_for_each(|it| import::item(view, batch, volume, it, !lost.is_empty())),
-            Self::Notes(page) => import::notes(view, batch, volume, page),
+            Self::Meta(page) => import::notes(view, batch, volume, page),
             Self::Lost(inherited) => {
                 lost.extend(inherited.iter().cloned());
                 Ok(())

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use emberfs_types::{StoreEvent, StoreJob, StoredCopy, VolumeId};
 
 use crate::Medium;
-use crate::{Exports, Fault, Memory, OpenError, Reader, Sweep, Writer, read_patch};
+use crate::{Exports, Fault, MemoryMedium, OpenError, Reader, Sweep, Writer, read_patch};
 
 /// How much one step of the scrub reads.
 const SCRUB_STEP: usize = 1 << 20;
 
 /// Runs every [`StoreJob`] to its end, on a medium that never fills up.
-pub struct Worker<M: Medium = Memory> {
+pub struct Worker<M: Medium = MemoryMedium> {
     medium: M,
     writer: Writer<M>,
     exports: Exports<M::Snapshot>,

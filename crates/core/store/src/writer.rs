@@ -18,14 +18,14 @@ use crate::chunk::Body;
 use crate::digest::Digest;
 use crate::extent::Extent;
 use crate::lost::{CopyRow, KeyRanges, LostRows};
-use crate::stage::{ITEMS_PER_BATCH, Parcel};
+use crate::stage::{ITEMS_PER_BATCH, StagedRows};
 use crate::{Batch, Fault, Medium, Move, Reader, View, import, key, patch};
 
 /// The version of the layout of rows, and of chunks.
 pub const FORMAT: u32 = 4;
 
 /// A step of unstaging costs about as much as a digest, so that other volumes get their turns.
-const PARCELS_PER_STEP: usize = 4;
+const BATCHES_PER_STEP: usize = 4;
 
 /// Why a shared area cannot be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,7 +46,7 @@ pub struct Writer<M> {
     copies: BTreeMap<VolumeId, StoredCopy>,
     lost: Arc<LostRows>,
     imports: BTreeMap<VolumeId, Import>,
-    /// For each copy with something staged, a number before which it has no parcel. Without this
+    /// For each copy with something staged, a number before which it has no staged batch. Without this
     /// every step would wade through what the steps before it had deleted.
     unstaged: BTreeMap<VolumeId, u64>,
     /// Whether the medium says what format it has. It is told with the first batch, so that opening
@@ -55,7 +55,7 @@ pub struct Writer<M> {
     broken: bool,
 }
 
-/// What becomes of a parcel.
+/// What becomes of a staged batch.
 #[derive(Clone, Copy)]
 enum Fate {
     Unpack,
@@ -67,7 +67,7 @@ enum Fate {
 struct Import {
     /// Of its last chunk.
     checksum: u32,
-    parcels: u64,
+    staged_batches: u64,
 }
 
 impl<M: Medium> Writer<M> {
@@ -109,7 +109,10 @@ impl<M: Medium> Writer<M> {
         self.unless_broken(|this| {
             let mut copy = this.copy(volume);
             assert!(copy.is_readable(), "digesting into unreadable volume {volume}");
-            assert!(!records.last().is_some_and(Record::is_amid_pieces), "pieces would be lost");
+            assert!(
+                !records.last().is_some_and(Record::is_between_fragments),
+                "pieces would be lost"
+            );
             this.imports.remove(&volume);
             let mut digest = Digest::new(volume);
             let known = copy.digested.index;
@@ -147,13 +150,13 @@ impl<M: Medium> Writer<M> {
             };
             let medium = this.medium.clone();
             let mut batch = medium.batch();
-            let first = this.imports.get(&volume).map_or(0, |import| import.parcels);
-            let parcels = Parcel::pack(&mut batch, body, first);
+            let first = this.imports.get(&volume).map_or(0, |import| import.staged_batches);
+            let staged_batches = StagedRows::pack(&mut batch, body, first);
             this.commit(batch, volume, copy)?;
             if last {
                 this.imports.remove(&volume);
             } else {
-                this.imports.insert(volume, Import { checksum, parcels });
+                this.imports.insert(volume, Import { checksum, staged_batches });
             }
             Ok(StoreEvent::Imported(volume, copy))
         })
@@ -166,8 +169,8 @@ impl<M: Medium> Writer<M> {
             let copy = this.copy(volume);
             let fate =
                 if copy.staged == Some(Staged::Whole) { Fate::Unpack } else { Fate::Discard };
-            for _ in 0..PARCELS_PER_STEP {
-                if !this.take_parcel(volume, copy, fate)? {
+            for _ in 0..BATCHES_PER_STEP {
+                if !this.take_staged_rows(volume, copy, fate)? {
                     let medium = this.medium.clone();
                     this.commit(medium.batch(), volume, StoredCopy { staged: None, ..copy })?;
                     this.unstaged.remove(&volume);
@@ -186,7 +189,7 @@ impl<M: Medium> Writer<M> {
                 && this.imports.contains_key(&volume)
             {
                 let copy = StoredCopy { incomplete: Some(index), ..copy };
-                while this.take_parcel(volume, copy, Fate::Unpack)? {}
+                while this.take_staged_rows(volume, copy, Fate::Unpack)? {}
             }
             Ok(())
         })
@@ -200,7 +203,11 @@ impl<M: Medium> Writer<M> {
         first: InodeId,
     ) -> Result<StoreEvent, Fault> {
         self.unless_broken(|this| {
-            assert_eq!(this.copy(volume).staged, None, "erasing volume {volume} leaks its parcels");
+            assert_eq!(
+                this.copy(volume).staged,
+                None,
+                "erasing volume {volume} leaks its staged batches"
+            );
             let medium = this.medium.clone();
             let mut batch = medium.batch();
             let next = import::erase(&medium.view(), &mut batch, volume, first, ITEMS_PER_BATCH)?;
@@ -250,8 +257,8 @@ impl<M: Medium> Writer<M> {
         })
     }
 
-    /// Unpacks or discards the next parcel, leaving the copy as `copy` says. False if there is none.
-    fn take_parcel(
+    /// Unpacks or discards the next staged batch, leaving the copy as `copy` says. False if there is none.
+    fn take_staged_rows(
         &mut self,
         volume: VolumeId,
         copy: StoredCopy,
@@ -260,13 +267,14 @@ impl<M: Medium> Writer<M> {
         let medium = self.medium.clone();
         let (view, mut batch) = (medium.view(), medium.batch());
         let first = self.unstaged.get(&volume).copied().unwrap_or_default();
-        let Some((number, parcel)) = Parcel::take(&view, &mut batch, volume, first)? else {
+        let Some((number, staged_rows)) = StagedRows::take(&view, &mut batch, volume, first)?
+        else {
             return Ok(false);
         };
         let mut lost = self.lost_ranges(volume);
         match fate {
-            Fate::Unpack => parcel.unpack(&view, &mut batch, volume, &mut lost)?,
-            Fate::Discard => parcel.discard(&mut batch)?,
+            Fate::Unpack => staged_rows.unpack(&view, &mut batch, volume, &mut lost)?,
+            Fate::Discard => staged_rows.discard(&mut batch)?,
         }
         self.commit_row(batch, volume, CopyRow { stored: copy, lost })?;
         self.unstaged.insert(volume, number + 1);

@@ -2,7 +2,7 @@
 
 mod support;
 
-use emberfs_store::{Address, Batch, Gap, Medium, Memory, OpenError, Worker};
+use emberfs_store::{Address, Batch, Gap, Medium, MemoryMedium, OpenError, Worker};
 use emberfs_types::{
     Block, Chunk, Cookie, Damage, DamageReport, ExportId, Index, InodeId, Kind, Name, Query,
     StoreEvent, StoreJob, Wanted,
@@ -12,8 +12,8 @@ use rand::{Rng, SeedableRng};
 use support::{History, VOLUME, export, unstage};
 
 /// A copy of the history as it now stands.
-fn copy_of(history: &History) -> (Memory, Worker) {
-    let disk = Memory::new();
+fn copy_of(history: &History) -> (MemoryMedium, Worker) {
+    let disk = MemoryMedium::new();
     let mut worker = Worker::open(disk.clone()).unwrap();
     worker.run(history.after(Index(0)));
     (disk, worker)
@@ -61,7 +61,7 @@ fn a_sparse_file_costs_only_what_is_written() {
     let (disk, mut source) = copy_of(&history);
     assert_eq!(disk.usage(), (6, 2000));
 
-    let mut behind = Worker::open(Memory::new()).unwrap();
+    let mut behind = Worker::open(MemoryMedium::new()).unwrap();
     assert!(export(&mut source, since(Index(0))).iter().all(|chunk| takes(&mut behind, chunk)));
     let mut bytes = [0; 1002];
     behind.reader().read(VOLUME, file, (1 << 60) - 1, &mut bytes).unwrap();
@@ -204,7 +204,7 @@ fn an_export_copies_what_is_sound_and_never_serves_the_rest() {
         let damage = |end| Damage::Block(VOLUME, Block { inode: file, start: 0, end });
         assert_eq!(chunks[0].damaged, [damage(len as u64)]);
 
-        let mut behind = Worker::open(Memory::new()).unwrap();
+        let mut behind = Worker::open(MemoryMedium::new()).unwrap();
         assert!(chunks.iter().all(|chunk| takes(&mut behind, chunk)));
         let read = |worker: &Worker, offset| {
             let mut bytes = [0; 100];
@@ -217,7 +217,7 @@ fn an_export_copies_what_is_sound_and_never_serves_the_rest() {
 
 /// Every answer of `hurt` is an error, or that of `sound`.
 fn assert_never_wrong(hurt: &Worker, sound: &Worker) {
-    let mut queries = vec![Query::Notes];
+    let mut queries = vec![Query::Meta];
     for inode in (0..200).map(InodeId) {
         queries.extend([
             Query::Inode(inode),
@@ -240,7 +240,7 @@ fn lost_rows_are_never_taken_for_absent_through_digests_and_imports_and_are_repa
         let rng = &mut SmallRng::seed_from_u64(seed);
         let history = History::random(rng, 200);
         let [early, middle] = [50, 120].map(|count| {
-            let disk = Memory::new();
+            let disk = MemoryMedium::new();
             let digest = StoreJob::Digest(VOLUME, history.records[..count].to_vec());
             Worker::open(disk.clone()).unwrap().run(digest);
             disk
@@ -251,11 +251,13 @@ fn lost_rows_are_never_taken_for_absent_through_digests_and_imports_and_are_repa
         middle.lose_rows(&Gap { after: Some(keys[first].clone()), before }).unwrap();
 
         let (_, mut sound) = copy_of(&history);
-        let [mut heir, mut hurt] =
+        let [mut next_holder, mut hurt] =
             [&early, &middle].map(|disk| Worker::open(disk.clone()).unwrap());
         hurt.run(history.after(Index(120)));
-        assert!(export(&mut hurt, since(Index(50))).iter().all(|chunk| takes(&mut heir, chunk)));
-        for (disk, mut copy) in [(early, heir), (middle, hurt)] {
+        assert!(
+            export(&mut hurt, since(Index(50))).iter().all(|chunk| takes(&mut next_holder, chunk))
+        );
+        for (disk, mut copy) in [(early, next_holder), (middle, hurt)] {
             assert_never_wrong(&copy, &sound);
             assert!((0..20).any(|_| is_sound(&repair(&mut copy, &mut sound))), "seed {seed}");
             history.check(&copy.reader(), history.records.len());
@@ -292,7 +294,7 @@ fn a_chunk_that_is_bent_skipped_or_repeated_ends_its_import() {
         Chunk { last: true, ..chunks[1].clone() },
         chunks[2].clone(),
     ];
-    let mut behind = Worker::open(Memory::new()).unwrap();
+    let mut behind = Worker::open(MemoryMedium::new()).unwrap();
     for wrong in &wrong {
         assert!(takes(&mut behind, &chunks[0]));
         assert!(!takes(&mut behind, wrong));
@@ -309,7 +311,7 @@ fn an_import_that_could_not_converge_is_refused() {
     history.append(file, 10);
     let (_, mut source) = copy_of(&history);
 
-    let mut behind = Worker::open(Memory::new()).unwrap();
+    let mut behind = Worker::open(MemoryMedium::new()).unwrap();
     assert!(!takes(&mut behind, &export(&mut source, since(start))[0]), "it leaves too much out");
     assert!(takes(&mut behind, &export(&mut source, since(Index(0)))[0]));
     behind.run(StoreJob::Forfeit(VOLUME));
@@ -320,7 +322,7 @@ fn an_import_that_could_not_converge_is_refused() {
 #[test]
 fn an_incomplete_copy_is_no_source_even_after_a_crash() {
     let (history, _) = one_file(2 << 20);
-    let disk = Memory::new();
+    let disk = MemoryMedium::new();
     let chunks = export(&mut copy_of(&history).1, since(Index(0)));
     let mut worker = Worker::open(disk.clone()).unwrap();
     assert!(takes(&mut worker, &chunks[0]));
@@ -336,7 +338,7 @@ fn an_incomplete_copy_is_no_source_even_after_a_crash() {
 
 #[test]
 fn an_unknown_format_is_refused() {
-    let disk = Memory::new();
+    let disk = MemoryMedium::new();
     let mut batch = disk.batch();
     batch.put(b"f", &[99]);
     batch.commit().unwrap();

@@ -3,7 +3,7 @@
 mod support;
 
 use emberfs_store::Medium;
-use emberfs_store::{Memory, Move, Step, Worker, Writer};
+use emberfs_store::{MemoryMedium, Move, Step, Worker, Writer};
 use emberfs_types::{Index, Staged, StoreEvent, StoreJob, StoredCopy, Wanted};
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
@@ -12,13 +12,13 @@ use support::{History, VOLUME, export, unstage};
 
 /// A copy that digests a history in batches of its own choosing.
 struct Copy {
-    disk: Memory,
+    disk: MemoryMedium,
     worker: Worker,
 }
 
 impl Copy {
     fn new() -> Self {
-        let disk = Memory::new();
+        let disk = MemoryMedium::new();
         Self { worker: Worker::open(disk.clone()).unwrap(), disk }
     }
 
@@ -155,7 +155,7 @@ proptest! {
     fn moving_extents_during_digestion_changes_nothing(seed: u64) {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let mut history = History::random(rng, 120);
-        let disk = Memory::new();
+        let disk = MemoryMedium::new();
         let mut writer = Writer::open(disk.clone()).unwrap();
         for records in history.records.chunks(4) {
             let (view, owners) = (disk.snapshot(), &mut disk.owners().into_iter());

@@ -51,7 +51,7 @@ pub enum Role {
 
 /// News that a file has been changed under this machine's kernel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Outdated {
+pub struct Invalidation {
     /// The file.
     pub file: FileId,
     /// Its size now.
@@ -68,7 +68,7 @@ pub struct Outdated {
     pub position: Position,
 }
 
-impl Outdated {
+impl Invalidation {
     /// This news and what came after it, as one.
     #[must_use]
     pub fn followed_by(self, later: Self) -> Self {
@@ -136,13 +136,13 @@ pub enum Op {
     /// Gives [`Reply::Conflict`].
     TestLock(Lock),
     /// An operator's step in making or removing a volume. It is committed before it is answered.
-    Keep(Keeping),
+    Admin(AdminOp),
 }
 
-/// The arguments of [`Op::Keep`].
+/// The arguments of [`Op::Admin`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants explain their fields")]
-pub enum Keeping {
+pub enum AdminOp {
     /// Uses up `count` numbers for volumes. Gives [`Reply::Numbered`]. Asked of [`FileId::ROOT`].
     Number { at_least: VolumeId, count: u32 },
     /// Closes an empty directory for this volume, unless it is closed. Gives [`Reply::Found`].

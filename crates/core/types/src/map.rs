@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Edition, Epoch, FileId, Name, NodeId, Roster, Timestamp, VolumeId};
+use crate::{Epoch, FileId, Membership, MembershipVersion, Name, NodeId, Timestamp, VolumeId};
 
 /// The map's entry for a volume.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -18,16 +18,16 @@ pub struct Placement {
     /// The directories that `path` leads through, from `/` to the junction's. The root volume has
     /// none, or `/` itself once an operator has set its owner or mode. That overrides the others.
     #[serde(default)]
-    pub way: Vec<Waypoint>,
+    pub way: Vec<Ancestor>,
     /// The greatest epoch claimed so far.
     pub epoch: Epoch,
     /// Who claimed it, and so leads or is about to. In epoch 0, who should lead first.
     pub primary: NodeId,
     /// The nodes that hold a copy, the primary among them.
     pub copies: Vec<NodeId>,
-    /// That of a [`Roster`] with just these copies.
-    #[serde(default)]
-    pub edition: Edition,
+    /// That of a [`Membership`] with just these copies.
+    #[serde(default, rename = "edition")]
+    pub version: MembershipVersion,
     /// Whether it comes from a backup, or from a node's memory, and nobody has confirmed it since.
     /// Its copies may then be former ones. Only the map can say, so no journal or message holds this.
     #[serde(skip)]
@@ -42,7 +42,7 @@ impl Placement {
 
     /// A restored entry with what a node knows better, if it knows anything better.
     pub fn mended(&self, known: &Self) -> Option<Self> {
-        let is_later = Roster::from(known).supersedes(&Roster::from(self));
+        let is_later = Membership::from(known).supersedes(&Membership::from(self));
         let best = if is_later { known } else { self };
         let mended = Self { epoch: self.epoch.max(known.epoch), is_restored: true, ..best.clone() };
         (self.is_restored && mended != *self).then_some(mended)
@@ -51,9 +51,9 @@ impl Placement {
     /// The only nodes that need hear of this taking the place of `old`, unless everyone must, as
     /// when a path changes. The others find a volume by asking those that they know to have held it.
     pub fn audience(&self, old: &Self) -> Option<BTreeSet<NodeId>> {
-        let Self { epoch, primary, copies, edition, is_restored, .. } = self.clone();
+        let Self { epoch, primary, copies, version, is_restored, .. } = self.clone();
         let has_only_moved =
-            *self == Self { epoch, primary, copies, edition, is_restored, ..old.clone() };
+            *self == Self { epoch, primary, copies, version, is_restored, ..old.clone() };
         (has_only_moved && self.is_removed() == old.is_removed())
             .then(|| self.copies.iter().chain(&old.copies).copied().collect())
     }
@@ -61,7 +61,7 @@ impl Placement {
 
 /// A directory above a junction. It is shown like this for as long as a volume lies below it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Waypoint {
+pub struct Ancestor {
     /// The directory.
     pub dir: FileId,
     /// Its permission bits.
@@ -86,8 +86,8 @@ pub struct Member {
     /// What the operator wants of it.
     pub state: MemberState,
     /// How often the entry has been changed. The latest wins, in the map or in a node's memory.
-    #[serde(default)]
-    pub edition: u32,
+    #[serde(default, rename = "edition")]
+    pub version: u32,
 }
 
 impl Member {
@@ -95,8 +95,8 @@ impl Member {
     #[must_use]
     pub fn replacing(self, old: Option<&Self>) -> Self {
         let Some(old) = old else { return self };
-        let same = Self { edition: old.edition, ..self };
-        Self { edition: old.edition + u32::from(same != *old), ..same }
+        let same = Self { version: old.version, ..self };
+        Self { version: old.version + u32::from(same != *old), ..same }
     }
 }
 
@@ -119,7 +119,7 @@ pub enum MapRequest {
     Read(VolumeId),
     /// Stores `new` if the entry is still `old`.
     Swap {
-        /// What the claimant last saw.
+        /// What the candidate last saw.
         old: Box<Placement>,
         /// What it wants.
         new: Box<Placement>,

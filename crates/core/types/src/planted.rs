@@ -29,7 +29,7 @@ pub enum Bug {
     /// A call that is sent again is applied again (R6).
     ApplyResendTwice,
     /// The next in line stops waiting for a lock, and stays in the note (R6).
-    KeepRefusedHeir,
+    KeepRefusedNextHolder,
     /// A process answers from its cache after the lease has run out (R10).
     SkipCacheDeadline,
     /// A primary changes a file without revoking what its own processes have cached.
@@ -58,7 +58,7 @@ impl Bug {
         Self::MoveLeaseEarly,
         Self::SkipRecall,
         Self::ApplyResendTwice,
-        Self::KeepRefusedHeir,
+        Self::KeepRefusedNextHolder,
         Self::SkipCacheDeadline,
         Self::SkipRevocation,
         Self::SkipRevocationOnReturn,

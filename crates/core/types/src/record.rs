@@ -17,7 +17,7 @@ pub const IO_MAX: usize = 1 << 20;
 pub const RECORD_MAX: usize = 2 * IO_MAX;
 
 /// No opening has a larger body, and few other records have one as small.
-const OPENING_MAX: usize = 32;
+const NO_OP_MAX: usize = 32;
 
 /// One atomic step of a stream.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -31,22 +31,22 @@ pub struct Record {
 impl Record {
     /// The first record of an epoch. It notes where the epoch began, so that a deposed primary can
     /// later ask which of its records survived.
-    pub fn opening(position: Position) -> Self {
-        let note = Change::put_note(NoteKey::EpochStart(position.epoch), &position.index);
+    pub fn no_op(position: Position) -> Self {
+        let note = Change::put_meta(MetaKey::EpochStart(position.epoch), &position.index);
         Self { position, body: Edit { changes: vec![note], data: Bytes::new() }.encode() }
     }
 
-    /// Whether a write is still arriving in [`Pieces`] after this record.
-    pub fn is_amid_pieces(&self) -> bool {
+    /// Whether a write is still arriving in [`Fragments`] after this record.
+    pub fn is_between_fragments(&self) -> bool {
         let first = postcard::from_bytes::<(usize, Change)>(&self.body);
-        matches!(first, Ok((1.., Change::InPieces(Stage::Piece | Stage::Aside))))
+        matches!(first, Ok((1.., Change::Fragmented(Stage::Fragment | Stage::Interleaved))))
     }
 
     /// Whether the records before it may stay in a journal until it is there too. So it is with an
-    /// opening, and with the empty edit that drops [`Pieces`].
+    /// opening, and with the empty edit that drops [`Fragments`].
     pub fn makes_room(&self) -> bool {
-        self.body.len() <= OPENING_MAX
-            && (*self == Self::opening(self.position) || self.body == Edit::default().encode())
+        self.body.len() <= NO_OP_MAX
+            && (*self == Self::no_op(self.position) || self.body == Edit::default().encode())
     }
 }
 
@@ -107,23 +107,23 @@ pub enum Change {
     /// Makes `start..end` a hole. A file that shrinks is punched from its new end to its old.
     Punch { inode: InodeId, start: u64, end: u64 },
     /// Creates or replaces a note.
-    PutNote(NoteKey, Bytes),
+    PutMeta(MetaKey, Bytes),
     /// Removes a note.
-    RemoveNote(NoteKey),
-    /// Changes nothing. It comes first, and says what the edit is to a write in [`Pieces`].
-    InPieces(Stage),
+    RemoveMeta(MetaKey),
+    /// Changes nothing. It comes first, and says what the edit is to a write in [`Fragments`].
+    Fragmented(Stage),
 }
 
 impl Change {
-    /// A [`Change::PutNote`] of an encoded value.
-    pub fn put_note(key: NoteKey, value: &impl Serialize) -> Self {
-        Self::PutNote(key, postcard::to_stdvec(value).expect("a vector grows").into())
+    /// A [`Change::PutMeta`] of an encoded value.
+    pub fn put_meta(key: MetaKey, value: &impl Serialize) -> Self {
+        Self::PutMeta(key, postcard::to_stdvec(value).expect("a vector grows").into())
     }
 }
 
-/// Decodes what [`Change::put_note`] encoded. Notes are checksummed wherever they are kept, so one
+/// Decodes what [`Change::put_meta`] encoded. Notes are checksummed wherever they are kept, so one
 /// that does not decode is a bug.
-pub fn read_note<T: DeserializeOwned>(value: &[u8]) -> T {
+pub fn read_meta<T: DeserializeOwned>(value: &[u8]) -> T {
     postcard::from_bytes(value).expect("a note holds what its key says")
 }
 
@@ -141,20 +141,20 @@ pub fn read_note<T: DeserializeOwned>(value: &[u8]) -> T {
 /// Pieces are kept nowhere but in the stream, so a digest never ends [amid](Record::is_amid_pieces)
 /// them, and whoever reads on from a digest's end meets all that a write needs.
 #[derive(Debug, Default)]
-pub struct Pieces(Vec<Bytes>);
+pub struct Fragments(Vec<Bytes>);
 
-/// What an edit is to a write in [`Pieces`].
+/// What an edit is to a write in [`Fragments`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
     /// Its data is the next piece.
-    Piece,
+    Fragment,
     /// It is somebody else's, and more is to come.
-    Aside,
+    Interleaved,
     /// It makes the write. So many bytes of pieces come before its own data.
     End(u32),
 }
 
-impl Pieces {
+impl Fragments {
     /// The edit of the stream's next record, with all its data.
     pub fn decode(&mut self, record: &Record) -> Edit {
         let (mut data, mut edit) = self.decode_in_place(record);
@@ -170,9 +170,11 @@ impl Pieces {
     pub fn decode_in_place(&mut self, record: &Record) -> (Vec<Bytes>, Edit) {
         let mut edit = Edit::decode(&record.body).expect("a record holds an edit");
         match edit.changes.first() {
-            Some(Change::InPieces(Stage::Piece)) => self.0.push(std::mem::take(&mut edit.data)),
-            Some(Change::InPieces(Stage::Aside)) => {}
-            Some(&Change::InPieces(Stage::End(ahead))) => {
+            Some(Change::Fragmented(Stage::Fragment)) => {
+                self.0.push(std::mem::take(&mut edit.data))
+            }
+            Some(Change::Fragmented(Stage::Interleaved)) => {}
+            Some(&Change::Fragmented(Stage::End(ahead))) => {
                 let len: usize = self.0.iter().map(Bytes::len).sum();
                 assert_eq!(len, ahead as usize, "the pieces of {:?}", record.position);
                 return (std::mem::take(&mut self.0), edit);
@@ -185,7 +187,7 @@ impl Pieces {
 
 /// Names a note: a small fact about a volume, which a new primary must know and loads at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum NoteKey {
+pub enum MetaKey {
     /// The index of an epoch's first record.
     EpochStart(Epoch),
     /// The next inode number to give out.
@@ -195,7 +197,7 @@ pub enum NoteKey {
     /// A node's session.
     Session(NodeId),
     /// The last change made through one of a session's slots, and its result.
-    Receipt(NodeId, u16),
+    CachedReply(NodeId, u16),
     /// The locks held on a file.
     Locks(InodeId),
     /// In the root volume, the next number to give to a volume.

@@ -1,4 +1,4 @@
-//! The seams between the pure core and what it keeps: the journal, the shared area and the ledger.
+//! The seams between the pure core and what it keeps: the journal, the shared area and the recovery table.
 //!
 //! What costs only a copy in memory is a trait that the core calls. What waits for a disk is a job
 //! that the core hands out, and an event that it is handed back.
@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Charter, Cookie, Entry, Epoch, Index, Inode, InodeId, MapEvent, Name, NoteKey, Position,
+    Cookie, CopyMetadata, Entry, Epoch, Index, Inode, InodeId, MapEvent, MetaKey, Name, Position,
     Record, VolumeId,
 };
 
@@ -24,8 +24,8 @@ pub enum JournalEntry {
     Truncate(Index),
     /// This copy refuses every epoch before this one.
     Seal(Epoch),
-    /// Replaces the last charter.
-    Charter(Box<Charter>),
+    /// Replaces the last copy metadata.
+    CopyMetadata(Box<CopyMetadata>),
 }
 
 /// The journal has no room until more of it is released.
@@ -82,8 +82,8 @@ impl Journal for NullJournal {
 pub struct JournalCopy {
     /// The greatest epoch sealed.
     pub sealed: Epoch,
-    /// The last charter.
-    pub charter: Option<Box<Charter>>,
+    /// The last copy metadata.
+    pub metadata: Option<Box<CopyMetadata>>,
     /// Records in order of index. The first may be digested already, or may not follow on from the
     /// shared area if that is old; and there may be gaps among those that were released.
     pub records: Vec<Record>,
@@ -196,7 +196,7 @@ pub enum Query {
     /// At most `len` bytes from `offset` on. Holes are zeros, and one at the end is left out.
     Bytes { inode: InodeId, offset: u64, len: u32 },
     /// All the notes, in order of key.
-    Notes,
+    Meta,
 }
 
 /// What a [`Query`] finds. It sees every digest that had been reported when it was made, and
@@ -208,7 +208,7 @@ pub enum Reading {
     Entry(Option<Entry>),
     List(Vec<(Name, Entry)>),
     Bytes(Bytes),
-    Notes(Vec<(NoteKey, Bytes)>),
+    Meta(Vec<(MetaKey, Bytes)>),
 }
 
 /// The shared area as the core may use it: without ever waiting for a disk.
@@ -351,19 +351,19 @@ pub enum Event {
 
 /// A table of small facts about local processes that outlives the daemon but, like the processes,
 /// not the machine. It is never flushed. A slot is written atomically, and writes are ordered.
-pub trait Ledger {
+pub trait RecoveryTable {
     /// How many slots there are.
     fn slots(&self) -> u32;
 
     /// What a slot holds, if anything.
     fn get(&self, slot: u32) -> Option<Vec<u8>>;
 
-    /// Fills an empty slot with 1 to [`LEDGER_ENTRY_MAX`] bytes.
+    /// Fills an empty slot with 1 to [`RECOVERY_ENTRY_MAX`] bytes.
     fn put(&mut self, slot: u32, entry: &[u8]);
 
     /// Empties a slot.
     fn clear(&mut self, slot: u32);
 }
 
-/// The most bytes in a slot of the ledger.
-pub const LEDGER_ENTRY_MAX: usize = 127;
+/// The most bytes in a slot of the recovery table.
+pub const RECOVERY_ENTRY_MAX: usize = 127;

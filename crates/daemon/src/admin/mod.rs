@@ -13,13 +13,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use emberfs_placement::Step;
-use emberfs_types::{Answer, EioCause, FileId, Keeping, NodeId, Placement, VolumeId};
+use emberfs_types::{AdminOp, Answer, EioCause, FileId, NodeId, Placement, VolumeId};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::activity::{Busiest, Histogram};
 use crate::mounts;
-pub use emberfs_rocks::{Difference, Finding, Survey};
+pub use emberfs_rocks::{Difference, Scrub, ScrubResult};
 pub(crate) use server::{Progress, Server};
 
 /// The daemon's socket, in the runtime directory.
@@ -53,8 +53,8 @@ pub enum Request {
     },
     /// Gives [`Response::Activity`], and has the node keep count for a few seconds more.
     Activity,
-    /// Begins to have each copy of a volume surveyed, at one position.
-    Survey {
+    /// Begins to have each copy of a volume scrubbed, at one position.
+    Scrub {
         /// Chosen at random, to ask for the findings by.
         id: u64,
         /// The volume.
@@ -67,7 +67,7 @@ pub enum Request {
     /// Gives [`Response::Findings`].
     Findings(u64),
     /// Takes a step in making or removing a volume. Gives [`Response::Kept`].
-    Keep(FileId, Keeping),
+    Keep(FileId, AdminOp),
     /// Is refused if this node can be heard, here or by any that shares a volume with it.
     RollCall(NodeId),
     /// Says that a node will never return (R13). If a roll call does not find it, this is passed
@@ -113,8 +113,8 @@ pub enum Response {
     Kept(Answer),
     /// Who was busiest in the last second.
     Activity(Busiest),
-    /// The latest that each copy has said of a survey.
-    Findings(BTreeMap<NodeId, Finding>),
+    /// The latest that each copy has said of a scrub.
+    Findings(BTreeMap<NodeId, ScrubResult>),
 }
 
 /// A response, or the reason why the node will not give one.

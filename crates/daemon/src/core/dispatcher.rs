@@ -95,8 +95,8 @@ impl Dispatcher {
         while let Some(event) = store.try_recv() {
             mailboxes.broadcast(|| Input::Event(Event::Store(event.clone())));
         }
-        while let Some((id, finding)) = store.try_recv_finding() {
-            mailboxes.coordinator().post(Notice::Finding(id, finding));
+        while let Some((id, finding)) = store.try_recv_scrub_result() {
+            mailboxes.coordinator().post(Notice::ScrubResult(id, finding));
         }
     }
 }

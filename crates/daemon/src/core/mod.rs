@@ -27,12 +27,12 @@ use std::sync::Arc;
 use std::thread;
 
 use emberfs_fuse::Session;
-use emberfs_journal::{FileJournal, MappedLedger};
+use emberfs_journal::{FileJournal, MappedRecoveryTable};
 use emberfs_net::Tls;
 use emberfs_types::Instant;
 use tracing::{Span, info};
 
-use crate::moves::Herald;
+use crate::moves::MoveFeed;
 use crate::process::StopSignals;
 use crate::{Config, Error};
 use completion::Completions;
@@ -43,7 +43,7 @@ use mount::Mount;
 use shard::Shard;
 use worker::Worker;
 
-type Engine = emberfs_engine::Engine<FileJournal, emberfs_rocks::Reader, MappedLedger>;
+type Engine = emberfs_engine::Engine<FileJournal, emberfs_rocks::Reader, MappedRecoveryTable>;
 
 /// What the core is made from.
 pub struct Parts {
@@ -51,7 +51,7 @@ pub struct Parts {
     pub session: Session,
     pub store: emberfs_rocks::Service,
     pub map: emberfs_map::Service,
-    pub move_feed: Herald,
+    pub move_feed: MoveFeed,
     pub tls: Option<Tls>,
     pub mailboxes: Mailboxes,
     pub inboxes: Inboxes,

@@ -75,8 +75,8 @@ impl AsFd for Mount {
 /// Tells the shards which invalidations the kernel has taken in. Call it after beginning one, and
 /// after hearing from the invalidator.
 pub fn report_invalidations(session: &mut Session, mailboxes: &Mailboxes) {
-    while let Some(outdated) = session.page_cache().pop_invalidated() {
-        mailboxes.owner_of(outdated.file.volume).post(Input::Refreshed(outdated));
+    while let Some(invalidation) = session.page_cache().pop_invalidated() {
+        mailboxes.owner_of(invalidation.file.volume).post(Input::Refreshed(invalidation));
     }
     while let Some(id) = session.page_cache().pop_raised() {
         mailboxes.shard(ShardId::FIRST).post(Input::Raised(id));

@@ -2,7 +2,7 @@
 
 use emberfs_engine::Message;
 use emberfs_placement::Step;
-use emberfs_rocks::{Finding, SurveyOrder};
+use emberfs_rocks::{ScrubRequest, ScrubResult};
 use emberfs_types::{NodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -23,12 +23,12 @@ pub enum Control {
     Missing(NodeId),
     /// Answers that the sender does hear this node.
     Heard(NodeId),
-    /// Asks a volume's primary to choose the position of a survey.
-    BeginSurvey(SurveyOrder),
-    /// Has a copy take a survey, and report to this node.
-    TakeSurvey(SurveyOrder, NodeId),
-    /// What a copy has found in the survey with this id.
-    Found(u64, Finding),
+    /// Asks a volume's primary to choose the position of a scrub.
+    BeginScrub(ScrubRequest),
+    /// Has a copy take a scrub, and report to this node.
+    TakeScrub(ScrubRequest, NodeId),
+    /// What a copy has found in the scrub with this id.
+    Found(u64, ScrubResult),
 }
 
 #[cfg(test)]

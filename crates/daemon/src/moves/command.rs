@@ -16,7 +16,7 @@ use crate::Config;
 use crate::daemon::SUPERVISOR_VARIABLE;
 
 /// A command that takes longer is killed, so that the next can run.
-const PATIENCE: Duration = Duration::from_secs(30);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub fn start(config: &Config, moves: Moves) -> io::Result<()> {
     if !config.on_move.is_empty() {
@@ -53,7 +53,7 @@ fn run(config: &Config, placement: &Placement, leads: bool) -> io::Result<()> {
         // The daemon's own is the mount's device.
         .stdin(Stdio::null())
         .spawn()?;
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + COMMAND_TIMEOUT;
     loop {
         match child.try_wait()? {
             Some(status) if status.success() => return Ok(()),

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 use std::thread;
 
-use emberfs_map::Curiosity;
+use emberfs_map::WatchScope;
 use emberfs_types::{Epoch, MapEvent, NodeId, Placement, VolumeId};
 use futures_util::{Stream, stream};
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,7 @@ const BATCH: usize = 64;
 
 /// A placement as people and scripts see it. They rely on the names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Whereabouts {
+pub struct Location {
     /// The volume.
     pub volume: VolumeId,
     /// Where it appears in the namespace.
@@ -40,7 +40,7 @@ pub struct Whereabouts {
     pub epoch: Epoch,
 }
 
-impl From<&Placement> for Whereabouts {
+impl From<&Placement> for Location {
     fn from(placement: &Placement) -> Self {
         let &Placement { volume, primary, epoch, .. } = placement;
         let replicas = placement.copies.iter().copied().filter(|&node| node != primary).collect();
@@ -48,7 +48,7 @@ impl From<&Placement> for Whereabouts {
     }
 }
 
-impl Whereabouts {
+impl Location {
     pub(crate) fn to_line(&self) -> Vec<u8> {
         let mut line = serde_json::to_vec(self).expect("a location is plain data");
         line.push(b'\n');
@@ -57,9 +57,9 @@ impl Whereabouts {
 }
 
 /// The core's end, which never waits. It holds no more than the map has just sent.
-pub(crate) struct Herald(mpsc::Sender<Placement>);
+pub(crate) struct MoveFeed(mpsc::Sender<Placement>);
 
-impl Herald {
+impl MoveFeed {
     /// Only the watch is passed on, since it alone gives one volume's changes in order.
     pub fn note(&self, event: &MapEvent) {
         if let MapEvent::Seen(placement) = event {
@@ -77,7 +77,7 @@ struct Shared {
     /// These wake the thread that runs `on_move`, and the subscribers.
     changed: Condvar,
     changed_async: Notify,
-    curiosity: Curiosity,
+    scope: WatchScope,
 }
 
 #[derive(Default)]
@@ -101,20 +101,20 @@ impl Known {
 
 impl Moves {
     /// Starts the threads, which last as long as the daemon.
-    pub fn start(config: &Config, curiosity: Curiosity) -> Result<(Self, Herald), Error> {
+    pub fn start(config: &Config, scope: WatchScope) -> Result<(Self, MoveFeed), Error> {
         let (known, changed, changed_async) = Default::default();
-        let moves = Self(Arc::new(Shared { known, changed, changed_async, curiosity }));
-        let (herald, news) = mpsc::channel();
+        let moves = Self(Arc::new(Shared { known, changed, changed_async, scope }));
+        let (sender, news) = mpsc::channel();
         let (keeper, node) = (moves.clone(), config.node);
         let keep = move || news.into_iter().for_each(|placement| keeper.record(placement, node));
         thread::Builder::new().name("moves".into()).spawn(keep)?;
         command::start(config, moves.clone())?;
-        Ok((moves, Herald(herald)))
+        Ok((moves, MoveFeed(sender)))
     }
 
     /// A line of JSON for each volume, and then one for each move, without end.
     pub fn feed(self) -> impl Stream<Item = Vec<u8>> {
-        self.0.curiosity.arouse();
+        self.0.scope.arouse();
         stream::unfold((self, 0), async |(moves, mut version)| {
             let batch = loop {
                 let changed = moves.0.changed_async.notified();
@@ -124,7 +124,7 @@ impl Moves {
                 }
                 changed.await;
             };
-            let lines = batch.iter().flat_map(|it| Whereabouts::from(it).to_line()).collect();
+            let lines = batch.iter().flat_map(|it| Location::from(it).to_line()).collect();
             Some((lines, (moves, version)))
         })
     }
@@ -133,7 +133,7 @@ impl Moves {
         let mut known = self.known();
         let is_news = match known.versions.get(&placement.volume).map(|it| &known.by_version[it]) {
             Some(old) => old.epoch <= placement.epoch && *old != placement,
-            None => placement.copies.contains(&node) || self.0.curiosity.is_aroused(),
+            None => placement.copies.contains(&node) || self.0.scope.is_aroused(),
         };
         if is_news {
             let version = known.version() + 1;

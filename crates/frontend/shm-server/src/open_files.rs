@@ -1,7 +1,7 @@
 //! The files that processes use through their logs.
 //!
 //! A *lazy* file was opened through a log, and the kernel knows nothing of it. It is recorded in a
-//! ledger, because it must outlive the daemon, and it ends when its process closes it or exits. A
+//! recovery table, because it must outlive the daemon, and it ends when its process closes it or exits. A
 //! *real* file belongs to a kernel descriptor: the kernel ends it, and a new daemon learns of it from
 //! a lock probe. An upgrade turns a lazy file into a real one with the same handle.
 
@@ -11,9 +11,9 @@ use std::io;
 use std::path::Path;
 
 use emberfs_cache::Loggers;
-use emberfs_journal::{MappedLedger, OpenError};
+use emberfs_journal::{MappedRecoveryTable, OpenError};
 use emberfs_shm::OpenId;
-use emberfs_types::{FileId, Handle, LEDGER_ENTRY_MAX, Ledger, ProcessId};
+use emberfs_types::{FileId, Handle, ProcessId, RECOVERY_ENTRY_MAX, RecoveryTable};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +21,8 @@ use crate::channel::ChannelId;
 
 const DIRECTORY: &str = "open-files";
 /// The most lazy files. Further opens go through the mount.
-const LEDGER_SLOTS: u32 = 16_384;
-/// This many of the ledger's slots are kept for processes that have few files open.
+const RECOVERY_TABLE_SLOTS: u32 = 16_384;
+/// This many of the recovery table's slots are kept for processes that have few files open.
 const RESERVED_SLOTS: usize = 8192;
 const FEW_FILES: usize = 16;
 /// A process's files beyond this many are served by the mount.
@@ -32,7 +32,7 @@ const SHARERS_MAX: usize = 1 << 10;
 
 /// Removes what the daemons of an earlier mount have left.
 pub fn discard(runtime_dir: &Path) -> Result<(), OpenError> {
-    MappedLedger::discard(&runtime_dir.join(DIRECTORY))
+    MappedRecoveryTable::discard(&runtime_dir.join(DIRECTORY))
 }
 
 /// A file that a process has open.
@@ -48,7 +48,7 @@ pub struct OpenFile {
 
 #[derive(Debug)]
 pub enum State {
-    /// Recorded in this slot of the ledger, if one was free.
+    /// Recorded in this slot of the recovery table, if one was free.
     Lazy(Option<u32>),
     /// Just upgraded. The library is about to close the temporary descriptor that it got, which must
     /// not drop the process's locks.
@@ -79,7 +79,7 @@ pub struct OpenFiles {
     by_process: FxHashMap<ProcessId, HashSet<OpenId>>,
     /// Only the real files.
     by_handle: FxHashMap<Handle, Vec<OpenId>>,
-    ledger: MappedLedger,
+    recovery_table: MappedRecoveryTable,
     free: Vec<u32>,
     secret: RandomState,
     /// Counts the entries whose `may_log` is set.
@@ -89,15 +89,17 @@ pub struct OpenFiles {
 impl OpenFiles {
     /// Takes over the lazy files of the last daemon.
     pub fn recover(runtime_dir: &Path) -> io::Result<Self> {
-        let ledger = MappedLedger::with_slots(&runtime_dir.join(DIRECTORY), LEDGER_SLOTS);
-        let ledger = ledger.map_err(io::Error::other)?;
+        let recovery_table =
+            MappedRecoveryTable::with_slots(&runtime_dir.join(DIRECTORY), RECOVERY_TABLE_SLOTS);
+        let recovery_table = recovery_table.map_err(io::Error::other)?;
         let (entries, by_process, by_handle, free, secret, loggers) = Default::default();
-        let mut this = Self { entries, by_process, by_handle, ledger, free, secret, loggers };
-        for slot in (0..LEDGER_SLOTS).rev() {
-            match this.ledger.get(slot) {
+        let mut this =
+            Self { entries, by_process, by_handle, recovery_table, free, secret, loggers };
+        for slot in (0..RECOVERY_TABLE_SLOTS).rev() {
+            match this.recovery_table.get(slot) {
                 Some(entry) => {
-                    let (id, open) =
-                        postcard::from_bytes(&entry).expect("the ledger holds only open files");
+                    let (id, open) = postcard::from_bytes(&entry)
+                        .expect("the recovery table holds only open files");
                     this.insert(id, open, State::Lazy(Some(slot)));
                 }
                 None => this.free.push(slot),
@@ -134,9 +136,9 @@ impl OpenFiles {
     pub fn add_lazy(&mut self, open: OpenFile) -> OpenId {
         let (id, slot) = (OpenId::random(self.secret.hash_one(open.handle)), self.free.pop());
         if let Some(slot) = slot {
-            let mut entry = [0; LEDGER_ENTRY_MAX];
+            let mut entry = [0; RECOVERY_ENTRY_MAX];
             let entry = postcard::to_slice(&(id, open), &mut entry).expect("an open file fits");
-            self.ledger.put(slot, entry);
+            self.recovery_table.put(slot, entry);
         }
         self.insert(id, open, State::Lazy(slot));
         id
@@ -169,7 +171,7 @@ impl OpenFiles {
         let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.is_lazy()) else { return };
         self.by_handle.entry(entry.open.handle).or_default().push(id);
         if let State::Lazy(Some(slot)) = std::mem::replace(&mut entry.state, State::Upgraded) {
-            self.ledger.clear(slot);
+            self.recovery_table.clear(slot);
             self.free.push(slot);
         }
     }
@@ -199,7 +201,7 @@ impl OpenFiles {
             self.by_process.remove(&open.process);
         }
         if let State::Lazy(slot) = state {
-            slot.inspect(|&slot| self.ledger.clear(slot));
+            slot.inspect(|&slot| self.recovery_table.clear(slot));
             self.free.extend(slot);
             return Some(open);
         }

@@ -100,7 +100,7 @@ fn the_next_daemon_finds_exactly_the_writes_that_had_no_answer() {
 }
 
 #[test]
-fn no_write_is_logged_after_the_node_has_revoked_dozed_or_closed() {
+fn no_write_is_logged_after_the_node_has_revoked_stopped_polling_or_closed() {
     let (_file, sender, mut receiver) = log();
     let log = |generation| sender.log(&write(0), &[], generation).err();
     receiver.revoke();

@@ -113,7 +113,7 @@ pub(crate) mod kind {
     pub const COPY: u16 = 2;
     pub const TRUNCATE: u16 = 3;
     pub const SEAL: u16 = 4;
-    pub const CHARTER: u16 = 5;
+    pub const METADATA: u16 = 5;
 }
 
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]

@@ -1,4 +1,4 @@
-//! What a node keeps in files that it uses like memory: the journal and the ledger.
+//! What a node keeps in files that it uses like memory: the journal and the recovery table.
 //!
 //! [`Log`] is the journal's logic, and does no I/O but through a [`Medium`]. A node runs it as a
 //! [`FileJournal`], which adds a file and the thread that flushes it. The simulator runs the same
@@ -11,18 +11,18 @@ mod aio;
 mod file;
 mod flusher;
 mod format;
-mod ledger;
 mod live;
 mod log;
 mod mapping;
 mod medium;
 mod recover;
+mod recovery_table;
 mod salvage;
 
 pub use file::{FileJournal, Options, lose_unflushed};
 pub use format::PAGE;
-pub use ledger::{MappedLedger, MemoryLedger};
 pub use log::{Flush, Log};
 pub use medium::{Medium, SimMedium};
 pub use recover::{Damaged, OpenError, Recovery};
+pub use recovery_table::{MappedRecoveryTable, MemoryRecoveryTable};
 pub use salvage::{RecordPlace, damage_records, record_places};

@@ -1,5 +1,5 @@
 //! Which entries of the ring still matter: unreleased records, and each volume's greatest seal
-//! and last charter.
+//! and last copy metadata.
 //!
 //! The ring is reclaimed from its tail, a segment at a time. An entry belongs to the segment in
 //! which it starts. A truncation never matters once it is the oldest entry, since all that it
@@ -22,7 +22,7 @@ struct Volume {
     /// In order of index, which copying forward makes differ from the order of address.
     records: VecDeque<(Index, Place)>,
     seal: Option<(Epoch, Place)>,
-    charter: Option<Place>,
+    metadata: Option<Place>,
 }
 
 #[derive(Clone, Debug)]
@@ -79,7 +79,7 @@ impl Live {
         while segments.first + segments.list.len() as u64 <= place.address / segments.size {
             segments.list.push_back(Segment { start: header.start(), live_bytes: 0 });
         }
-        let Volume { records, seal, charter } =
+        let Volume { records, seal, metadata } =
             self.volumes.entry(VolumeId(header.volume.get())).or_default();
         let (epoch, index) = (Epoch(header.epoch.get()), Index(header.index.get()));
         let mut forget_from = |first: Index| {
@@ -108,8 +108,8 @@ impl Live {
                 }
                 segments.keep(place);
             }
-            kind::CHARTER => {
-                if let Some(old) = charter.replace(place) {
+            kind::METADATA => {
+                if let Some(old) = metadata.replace(place) {
                     segments.forget(old);
                 }
                 segments.keep(place);
@@ -149,8 +149,8 @@ impl Live {
         let volume = &self.volumes[&VolumeId(header.volume.get())];
         let place = if header.kind == kind::SEAL {
             volume.seal.map(|(_, place)| place)
-        } else if header.kind == kind::CHARTER {
-            volume.charter
+        } else if header.kind == kind::METADATA {
+            volume.metadata
         } else {
             let index = Index(header.index.get());
             let at = volume.records.binary_search_by_key(&index, |(index, _)| *index);
@@ -159,9 +159,9 @@ impl Live {
         place.is_some_and(|place| header.address == place.address)
     }
 
-    /// The address of a volume's charter.
-    pub fn charter(&self, volume: VolumeId) -> Option<u64> {
-        self.volumes.get(&volume)?.charter.map(|place| place.address)
+    /// The address of a volume's copy metadata.
+    pub fn metadata(&self, volume: VolumeId) -> Option<u64> {
+        self.volumes.get(&volume)?.metadata.map(|place| place.address)
     }
 
     /// Each volume, its greatest seal, and the addresses of its records in order of index.

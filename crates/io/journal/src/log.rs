@@ -178,8 +178,8 @@ impl<M: Medium> Log<M> {
         log.geometry.reserve = geometry.copy_reserve;
         for (&volume, copy) in &recovery.copies {
             let records = copy.records.iter().cloned().map(JournalEntry::Record);
-            let charter = copy.charter.clone().map(JournalEntry::Charter);
-            for entry in records.chain([JournalEntry::Seal(copy.sealed)]).chain(charter) {
+            let metadata = copy.metadata.clone().map(JournalEntry::CopyMetadata);
+            for entry in records.chain([JournalEntry::Seal(copy.sealed)]).chain(metadata) {
                 log.append(volume, &entry).map_err(|JournalFull| OpenError::TooSmall(size))?;
             }
         }
@@ -346,9 +346,9 @@ impl<M: Medium> Journal for Log<M> {
             }
             JournalEntry::Truncate(index) => (kind::TRUNCATE, 0, index.0, &[][..], copy_reserve),
             JournalEntry::Seal(epoch) => (kind::SEAL, epoch.0, 0, &[][..], copy_reserve),
-            JournalEntry::Charter(charter) => {
-                encoded = charter.encode();
-                (kind::CHARTER, 0, 0, &encoded[..], copy_reserve)
+            JournalEntry::CopyMetadata(metadata) => {
+                encoded = metadata.encode();
+                (kind::METADATA, 0, 0, &encoded[..], copy_reserve)
             }
         };
         assert!(body.len() as u64 <= body_max, "a record is at most an eighth of the journal");

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use emberfs_types::{Charter, JournalCopy, RECORD_MAX, Record, VolumeId};
+use emberfs_types::{CopyMetadata, JournalCopy, RECORD_MAX, Record, VolumeId};
 use zerocopy::IntoBytes;
 
 use crate::format::{self, Anchor, Cursor, HEADER, Header, Label, MAGIC, Ring, VERSION};
@@ -32,7 +32,7 @@ pub enum Damaged {
     Entries(u64),
 }
 
-/// Why a journal or ledger could not be opened.
+/// Why a journal or recovery table could not be opened.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     /// Another release wrote it.
@@ -110,7 +110,7 @@ pub(crate) fn chain(
 /// The entries that have been read back.
 pub(crate) struct Replay<'a> {
     pub live: &'a mut Live,
-    /// By address. A record stands in for a charter too.
+    /// By address. A record stands in for copy metadata too.
     pub bodies: BTreeMap<u64, Record>,
     pub end: Cursor,
 }
@@ -128,10 +128,11 @@ impl Replay<'_> {
     pub fn into_copies(self) -> BTreeMap<VolumeId, JournalCopy> {
         let Self { live, mut bodies, .. } = self;
         let copies = live.volumes().map(|(volume, sealed, addresses)| {
-            let charter = live.charter(volume).and_then(|address| bodies.remove(&address));
-            let charter = charter.map(|it| Charter::decode(&it.body).expect("it is checksummed"));
+            let metadata = live.metadata(volume).and_then(|address| bodies.remove(&address));
+            let metadata =
+                metadata.map(|it| CopyMetadata::decode(&it.body).expect("it is checksummed"));
             let records = addresses.filter_map(|address| bodies.remove(&address)).collect();
-            (volume, JournalCopy { sealed, charter: charter.map(Box::new), records })
+            (volume, JournalCopy { sealed, metadata: metadata.map(Box::new), records })
         });
         copies.collect()
     }
@@ -160,10 +161,10 @@ fn confirmed(ring: &Ring<impl Medium>, anchor: Anchor, end: u64) -> u64 {
     let far = (end + ring.capacity.min(2 * RECORD_MAX as u64)).next_multiple_of(PAGE);
     let near = (end / HEADER..far / HEADER).map(|n| n * HEADER);
     let further = (far / PAGE..(end + 2 * ring.capacity) / PAGE).map(|n| n * PAGE);
-    let witness = near
+    let later_entry = near
         .chain(further)
         .filter_map(|address| ring.header(address))
         .filter(|header| header.run == anchor.run && header.confirmed.get() > end)
         .rfind(|header| ring.body(header).is_some());
-    witness.map_or(anchor.resumed, |header| header.confirmed).get()
+    later_entry.map_or(anchor.resumed, |header| header.confirmed).get()
 }

@@ -78,8 +78,8 @@ pub(crate) fn salvage(
         records.retain(|record| !is_doubtful(record.position));
     }
     for (volume, copy) in &mut copies {
-        let Some(charter) = &mut copy.charter else { continue };
-        let integrity = &mut charter.integrity;
+        let Some(metadata) = &mut copy.metadata else { continue };
+        let integrity = &mut metadata.integrity;
         integrity.is_complete &= resumed.as_ref().is_none_or(|it| it.contains(volume));
         integrity.damaged_through = integrity.damaged_through.max(ends[volume]);
         let mut epoch_ends = epoch_ends.remove(volume).into_iter().flatten();

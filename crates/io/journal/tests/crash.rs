@@ -11,8 +11,8 @@ use std::rc::Rc;
 
 use emberfs_journal::{Damaged, Flush, Log, Medium, OpenError, PAGE, Recovery, SimMedium};
 use emberfs_types::{
-    Charter, Epoch, Index, Integrity, Journal, JournalCopy, JournalEntry, JournalMark, Placement,
-    Position, Record, Roster, VolumeId,
+    CopyMetadata, Epoch, Index, Integrity, Journal, JournalCopy, JournalEntry, JournalMark,
+    Membership, Placement, Position, Record, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -64,7 +64,7 @@ fn apply(copies: &mut Copies, volume: VolumeId, entry: &JournalEntry) {
         JournalEntry::Record(record) => copy.records.push(record.clone()),
         JournalEntry::Truncate(last) => copy.records.retain(|r| r.position.index <= *last),
         JournalEntry::Seal(epoch) => copy.sealed = copy.sealed.max(*epoch),
-        JournalEntry::Charter(charter) => copy.charter = Some(charter.clone()),
+        JournalEntry::CopyMetadata(metadata) => copy.metadata = Some(metadata.clone()),
     }
 }
 
@@ -93,8 +93,8 @@ impl Model {
         let essence = copies.iter().map(|(&volume, copy)| {
             let released = self.released(volume);
             let first = copy.records.partition_point(|r| r.position.index <= released);
-            let (records, charter) = (copy.records[first..].to_vec(), copy.charter.clone());
-            (volume, JournalCopy { records, charter, ..*copy })
+            let (records, metadata) = (copy.records[first..].to_vec(), copy.metadata.clone());
+            (volume, JournalCopy { records, metadata, ..*copy })
         });
         essence.filter(|(_, copy)| *copy != JournalCopy::default()).collect()
     }
@@ -130,9 +130,11 @@ impl Model {
             18..21 => {
                 let path = "/".repeat(rng.random_range(0..300));
                 let placement = Placement { volume, path, ..Placement::default() };
-                let roster = Roster::from(&placement);
-                let (breaches, integrity) = Default::default();
-                JournalEntry::Charter(Charter { placement, roster, breaches, integrity }.into())
+                let membership = Membership::from(&placement);
+                let (unclean_elections, integrity) = Default::default();
+                JournalEntry::CopyMetadata(
+                    CopyMetadata { placement, membership, unclean_elections, integrity }.into(),
+                )
             }
             8..18 if volume.0 > 0 || rng.random_bool(0.1) => {
                 // Beyond the last record, it stands for an import.
@@ -309,7 +311,7 @@ fn a_stuck_volume_costs_only_its_own_bytes() {
         let records = (1..=stuck).map(|index| record(1, index, 4000)).collect();
         assert_eq!(
             recovery.copies[&VolumeId::ROOT],
-            JournalCopy { sealed: Epoch(7), charter: None, records }
+            JournalCopy { sealed: Epoch(7), metadata: None, records }
         );
     }
 }
@@ -357,9 +359,9 @@ fn a_copy_keeps_knowing_what_damage_may_have_cost_it() {
     for volume in [0, 1].map(VolumeId) {
         let placement = Placement { volume, ..Placement::default() };
         let integrity = Integrity { is_complete: true, ..Integrity::default() };
-        let (roster, breaches) = (Roster::from(&placement), Vec::new());
-        let charter = Charter { placement, roster, breaches, integrity };
-        log.append(volume, &JournalEntry::Charter(charter.into())).unwrap();
+        let (membership, unclean_elections) = (Membership::from(&placement), Vec::new());
+        let metadata = CopyMetadata { placement, membership, unclean_elections, integrity };
+        log.append(volume, &JournalEntry::CopyMetadata(metadata.into())).unwrap();
     }
     for (volume, index) in [(1, 1), (1, 2), (0, 1), (0, 2)] {
         settle(&mut log);
@@ -374,8 +376,8 @@ fn a_copy_keeps_knowing_what_damage_may_have_cost_it() {
         let copies = Log::open(log.medium().crashed(1), 3).unwrap().1.copies;
         let [other, damaged] = [0, 1].map(|volume| &copies[&VolumeId(volume)]);
         assert_eq!((other.records.len(), damaged.records.len()), (2, 1));
-        assert!(other.charter.as_ref().unwrap().integrity.is_complete);
-        let integrity = damaged.charter.as_ref().unwrap().integrity;
+        assert!(other.metadata.as_ref().unwrap().integrity.is_complete);
+        let integrity = damaged.metadata.as_ref().unwrap().integrity;
         let known_end = integrity.damaged_through.filter(|_| integrity.is_complete);
         assert_eq!(known_end, is_end_known.then_some(record(1, 2, 0).position));
     }

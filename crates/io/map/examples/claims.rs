@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{env, error, thread};
 
 use emberfs_harness::EtcdCluster;
-use emberfs_map::{EtcdSettings, Location, Memory, Service};
+use emberfs_map::{EtcdSettings, KnownEntries, Location, Service};
 use emberfs_types::{LEASE_TERM, MapEvent, MapRequest, NodeId, Placement, VolumeId};
 
 type Result<T> = std::result::Result<T, Box<dyn error::Error>>;
@@ -19,7 +19,7 @@ fn serve(location: &Location) -> Result<Service> {
         map.create(&Placement { volume, copies: vec![NodeId(1)], ..Placement::default() })?;
     }
     let main = thread::current();
-    Ok(Service::start(map, NodeId(1), Memory::default(), move || main.unpark())?)
+    Ok(Service::start(map, NodeId(1), KnownEntries::default(), move || main.unpark())?)
 }
 
 /// Reads and claims each volume, starting over after a failure, as a node does.

@@ -141,7 +141,7 @@ impl Map for Embedded {
     }
 
     fn set_member(&self, member: &Member) -> Result<(), Error> {
-        let is_later = |it: &Member| it.node == member.node && it.edition > member.edition;
+        let is_later = |it: &Member| it.node == member.node && it.version > member.version;
         if self.members()?.iter().any(is_later) {
             return Ok(());
         }
@@ -312,7 +312,7 @@ mod tests {
             path: "/".into(),
             junction: None,
             way: Vec::new(),
-            edition: emberfs_types::Edition::default(),
+            version: emberfs_types::MembershipVersion::default(),
             is_restored: false,
             epoch: Epoch(epoch),
             primary: NodeId(1),

@@ -236,13 +236,13 @@ impl Etcd {
         // How many sendings may have taken effect.
         let mut in_doubt = 0;
         let mut problem = self.last_to_answer().failed("a write is in doubt");
-        for patience in HEDGE_WRITE {
+        for wait_max in HEDGE_WRITE {
             let unchanged = match expected {
                 Some(bytes) => Compare::value(key.clone(), CompareOp::Equal, bytes),
                 None => Compare::version(key.clone(), CompareOp::Equal, 0),
             };
             self.send(Txn::new().when([unchanged]).and_then(puts.clone()), sender.clone());
-            match answers.recv_timeout(patience) {
+            match answers.recv_timeout(wait_max) {
                 Ok(Ok(true)) => return Ok(Swap::Won),
                 Ok(Ok(false)) => {}
                 Ok(Err(error)) => {
@@ -338,7 +338,7 @@ impl Map for Etcd {
             let stored = reply.kvs().first();
             let decode = |it: &KeyValue| format::decode_as(it.value(), Era(0), Entry::member);
             let found = stored.map(decode).transpose()?;
-            if found.is_some_and(|found| found.edition > node.edition || found == *node) {
+            if found.is_some_and(|found| found.version > node.version || found == *node) {
                 return Ok(());
             }
             let since = stored.map_or(0, KeyValue::mod_revision);

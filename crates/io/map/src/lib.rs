@@ -10,7 +10,7 @@
 mod embedded;
 mod etcd;
 mod format;
-mod memory;
+mod restore;
 mod service;
 
 use std::io;
@@ -23,8 +23,8 @@ use serde::{Deserialize, Serialize};
 
 pub use embedded::Embedded;
 pub use etcd::Etcd;
-pub use memory::Memory;
-pub use service::{Curiosity, REQUEST_TIMEOUT, Service};
+pub use restore::KnownEntries;
+pub use service::{REQUEST_TIMEOUT, Service, WatchScope};
 
 /// Why the map gave no answer. A swap or a creation that fails may still have happened.
 #[derive(Debug, thiserror::Error)]
@@ -108,7 +108,7 @@ pub trait Map: Send + Sync {
     /// Every placement, in order of volume.
     fn list(&self) -> Result<Vec<Placement>, Error>;
 
-    /// Stores a node's entry, unless the map has a later edition of it.
+    /// Stores a node's entry, unless the map has a later version of it.
     fn set_member(&self, member: &Member) -> Result<(), Error>;
 
     /// Every member, in order of node.

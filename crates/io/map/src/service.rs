@@ -7,7 +7,7 @@
 //!
 //! Nothing is reported of a volume before the junctions inside it are known, or a lookup would find
 //! the directory that one covers. And after each listing, what the map has forgotten of the node's
-//! [`Memory`] is put back.
+//! [`KnownEntries`] is put back.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -19,7 +19,7 @@ use std::{io, thread};
 use emberfs_types::{MapEvent, MapRequest, Member, NodeId, Placement, VolumeId};
 use tracing::{info, warn};
 
-use crate::{Entry, Error, Map, Memory, Swap, Watch};
+use crate::{Entry, Error, KnownEntries, Map, Swap, Watch};
 
 /// How long a request may take before it is answered with [`MapEvent::Failed`].
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -40,9 +40,9 @@ pub struct Service {
 
 /// A switch that has a service report every claim, even of volumes that are not its node's.
 #[derive(Clone, Default)]
-pub struct Curiosity(Arc<AtomicBool>);
+pub struct WatchScope(Arc<AtomicBool>);
 
-impl Curiosity {
+impl WatchScope {
     /// Turns it on, for good. The whole map is then reported afresh.
     pub fn arouse(&self) {
         self.0.store(true, Relaxed);
@@ -57,8 +57,8 @@ impl Curiosity {
 struct Shared {
     map: Arc<dyn Map>,
     node: NodeId,
-    memory: Memory,
-    curiosity: Curiosity,
+    known: KnownEntries,
+    scope: WatchScope,
     is_down: AtomicBool,
     requests: Mutex<Requests>,
     submitted: Condvar,
@@ -69,15 +69,15 @@ struct Shared {
 }
 
 /// Requests are numbered as they come, so the lowest ticket has the earliest deadline.
-type Ticket = u64;
+type RequestId = u64;
 
 #[derive(Default)]
 struct Requests {
-    last_ticket: Ticket,
+    last_request_id: RequestId,
     /// Not yet taken by a worker.
-    queue: VecDeque<(Ticket, MapRequest)>,
+    queue: VecDeque<(RequestId, MapRequest)>,
     /// Not yet answered. Whoever removes a ticket gives the answer.
-    pending: BTreeMap<Ticket, (VolumeId, Instant)>,
+    pending: BTreeMap<RequestId, (VolumeId, Instant)>,
     /// None is served until the whole map has been reported.
     open: bool,
     stopped: bool,
@@ -89,7 +89,7 @@ impl Service {
     pub fn start(
         map: Arc<dyn Map>,
         node: NodeId,
-        memory: Memory,
+        known: KnownEntries,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let (sender, events) = mpsc::channel();
@@ -97,8 +97,8 @@ impl Service {
         let shared = Arc::new(Shared {
             map,
             node,
-            memory,
-            curiosity: Curiosity::default(),
+            known,
+            scope: WatchScope::default(),
             is_down: AtomicBool::new(false),
             requests: Mutex::default(),
             submitted: Condvar::new(),
@@ -122,8 +122,8 @@ impl Service {
     }
 
     /// The service's switch, for whoever may come to need every claim.
-    pub fn curiosity(&self) -> Curiosity {
-        self.shared.curiosity.clone()
+    pub fn scope(&self) -> WatchScope {
+        self.shared.scope.clone()
     }
 
     /// Whether the watch has failed, and no other has been made since.
@@ -139,19 +139,19 @@ impl Service {
             drop(requests);
             return self.shared.emit(MapEvent::Failed(volume));
         }
-        requests.last_ticket += 1;
-        let ticket = requests.last_ticket;
+        requests.last_request_id += 1;
+        let request_id = requests.last_request_id;
         if requests.pending.is_empty() {
             self.shared.first_pending.notify_one();
         }
-        requests.pending.insert(ticket, (volume, Instant::now() + REQUEST_TIMEOUT));
-        requests.queue.push_back((ticket, request));
+        requests.pending.insert(request_id, (volume, Instant::now() + REQUEST_TIMEOUT));
+        requests.queue.push_back((request_id, request));
         self.shared.submitted.notify_one();
     }
 
     /// Keeps a volume's entry as its copy here knows it, in case the map forgets.
     pub fn remember(&self, entry: Placement) {
-        self.shared.memory.keep_placement(entry);
+        self.shared.known.keep_placement(entry);
     }
 
     /// The next event, if one is ready. Takes no lock and makes no system call.
@@ -191,9 +191,9 @@ impl Shared {
             };
             let next =
                 self.submitted.wait_while(self.lock(), idle).expect(UNPOISONED).queue.pop_front();
-            let Some((ticket, request)) = next else { return };
-            if let Some(event) = self.persist(ticket, &request)
-                && { self.lock().pending.remove(&ticket).is_some() }
+            let Some((request_id, request)) = next else { return };
+            if let Some(event) = self.persist(request_id, &request)
+                && { self.lock().pending.remove(&request_id).is_some() }
             {
                 self.emit(event);
             }
@@ -201,11 +201,11 @@ impl Shared {
     }
 
     /// Tries a request until it has an answer or has expired.
-    fn persist(&self, ticket: Ticket, request: &MapRequest) -> Option<MapEvent> {
+    fn persist(&self, request_id: RequestId, request: &MapRequest) -> Option<MapEvent> {
         let mut in_doubt = false;
         loop {
             let requests = self.lock();
-            if requests.stopped || !requests.pending.contains_key(&ticket) {
+            if requests.stopped || !requests.pending.contains_key(&request_id) {
                 return None;
             }
             drop(requests);
@@ -237,7 +237,8 @@ impl Shared {
     fn expire(&self) {
         let mut requests = self.lock();
         while !requests.stopped {
-            let Some((&ticket, &(volume, deadline))) = requests.pending.first_key_value() else {
+            let Some((&request_id, &(volume, deadline))) = requests.pending.first_key_value()
+            else {
                 requests = self.first_pending.wait(requests).expect(UNPOISONED);
                 continue;
             };
@@ -245,8 +246,8 @@ impl Shared {
                 requests = self.first_pending.wait_timeout(requests, left).expect(UNPOISONED).0;
                 continue;
             }
-            requests.pending.remove(&ticket);
-            requests.queue.pop_front_if(|(queued, _)| *queued == ticket);
+            requests.pending.remove(&request_id);
+            requests.queue.pop_front_if(|(queued, _)| *queued == request_id);
             drop(requests);
             self.emit(MapEvent::Failed(volume));
             requests = self.lock();
@@ -266,7 +267,7 @@ impl Shared {
 
     /// Passes on what a watch reports, until it fails or is no longer the one wanted.
     fn relay_news(&self, last: &mut Option<Box<dyn Watch>>) -> Result<(), Error> {
-        let is_curious = self.curiosity.is_aroused();
+        let is_curious = self.scope.is_aroused();
         if is_curious || !last.as_mut().map_or(Ok(false), |watch| watch.resume())? {
             *last = None;
         }
@@ -279,7 +280,7 @@ impl Shared {
         if self.is_down.swap(false, Relaxed) {
             info!("the map answers again");
         }
-        while !self.lock().stopped && self.curiosity.is_aroused() == is_curious {
+        while !self.lock().stopped && self.scope.is_aroused() == is_curious {
             self.relay(watch.next(WATCH_SLICE)?);
         }
         Ok(())
@@ -287,7 +288,7 @@ impl Shared {
 
     /// Starts a watch, and passes on its listing. That comes in pages, and is never whole in memory.
     fn list(&self, node: Option<NodeId>) -> Result<Box<dyn Watch>, Error> {
-        let (mut watch, mut gaps) = (self.map.watch(node)?, self.memory.gaps());
+        let (mut watch, mut gaps) = (self.map.watch(node)?, self.known.gaps());
         loop {
             let page = watch.next(WATCH_SLICE)?;
             gaps.strike_out(&page);
@@ -307,7 +308,7 @@ impl Shared {
                 Entry::Placement(placement) => placements.push(placement),
             }
         }
-        self.memory.keep_members(&mut members);
+        self.known.keep_members(&mut members);
         if !members.is_empty() && self.members.send(members).is_ok() {
             (self.wake)();
         }

@@ -10,7 +10,7 @@ use std::{fs, thread};
 
 use emberfs_harness::{EtcdCluster, wait_for};
 use emberfs_map::{
-    Embedded, Entry, Error, EtcdSettings, Location, Map, Memory, Service, Swap, Watch,
+    Embedded, Entry, Error, EtcdSettings, KnownEntries, Location, Map, Service, Swap, Watch,
 };
 use emberfs_types::{
     Epoch, FileId, MapEvent, MapRequest, Member, MemberState, Name, NodeId, Placement, VolumeId,
@@ -23,7 +23,7 @@ fn placement(volume: u32, epoch: u64, primary: u32) -> Placement {
         path: format!("/{volume}"),
         junction: Some((FileId::ROOT, Name::new(b"not UTF-8: \xff").unwrap())),
         way: Vec::new(),
-        edition: emberfs_types::Edition::default(),
+        version: emberfs_types::MembershipVersion::default(),
         is_restored: false,
         epoch: Epoch(epoch),
         primary: NodeId(primary),
@@ -41,7 +41,7 @@ fn settings(etcd: &EtcdCluster) -> EtcdSettings {
 }
 
 /// Repeats a call that a busy machine may time out.
-fn patiently<T>(mut call: impl FnMut() -> Result<T, Error>) -> T {
+fn with_retries<T>(mut call: impl FnMut() -> Result<T, Error>) -> T {
     wait_for("the map", || call().ok()).unwrap()
 }
 
@@ -74,7 +74,7 @@ fn check_basics(map: &dyn Map) {
 
     for state in [MemberState::Active, MemberState::Draining] {
         let member =
-            Member { node: NodeId(7), address: "mail7:7400".into(), rack: None, state, edition: 0 };
+            Member { node: NodeId(7), address: "mail7:7400".into(), rack: None, state, version: 0 };
         map.set_member(&member).unwrap();
         assert_eq!(news(), Entry::from(&member));
         assert_eq!(map.members().unwrap(), [member]);
@@ -125,7 +125,7 @@ fn the_map_in_etcd_swaps_lists_and_watches() {
     thread::scope(|scope| {
         for batch in 1..=21 {
             let map = &map;
-            let create = move |volume| _ = patiently(|| map.create(&placement(volume, 0, 1)));
+            let create = move |volume| _ = with_retries(|| map.create(&placement(volume, 0, 1)));
             scope.spawn(move || (batch * 50..(batch + 1) * 50).for_each(create));
         }
     });
@@ -143,26 +143,26 @@ fn the_map_in_etcd_swaps_lists_and_watches() {
 fn a_broken_watch_is_resumed_unless_etcd_has_been_restored() {
     let mut etcd = EtcdCluster::start(&[]).unwrap();
     let map = Location::Etcd(settings(&etcd)).open().unwrap();
-    let create = |volume| _ = patiently(|| map.create(&placement(volume, 0, 1)));
+    let create = |volume| _ = with_retries(|| map.create(&placement(volume, 0, 1)));
     let news = |watch: &mut dyn Watch| {
         wait_for("news", || watch.next(Duration::ZERO).unwrap().pop()).unwrap().placement()
     };
     create(0);
     let backup = etcd.back_up().unwrap();
-    let mut watch = patiently(|| map.watch(Some(NodeId(1))));
+    let mut watch = with_retries(|| map.watch(Some(NodeId(1))));
     assert_eq!(news(&mut *watch), Some(placement(0, 0, 1)));
 
     (0..EtcdCluster::MEMBERS).for_each(|member| etcd.kill(member).unwrap());
     (0..EtcdCluster::MEMBERS).for_each(|member| etcd.restart(member).unwrap());
     create(1);
-    assert!(patiently(|| watch.resume()));
+    assert!(with_retries(|| watch.resume()));
     assert_eq!(news(&mut *watch), Some(placement(1, 0, 1)));
 
     // Before and after another volume has taken the revision that it last heard of.
     etcd.restore(&backup).unwrap();
-    assert!(!patiently(|| watch.resume()));
+    assert!(!with_retries(|| watch.resume()));
     create(2);
-    assert!(!patiently(|| watch.resume()));
+    assert!(!with_retries(|| watch.resume()));
 }
 
 #[test]
@@ -172,8 +172,8 @@ fn entries_are_restored_after_each_restore_of_a_snapshot_and_not_after_a_restart
     let (map, entry) = (location.open().unwrap(), placement(0, 1, 1));
     let restored = Placement { is_restored: true, ..entry.clone() };
     // A client that has just started, as a node's that could be misled has.
-    let read = || patiently(|| location.open()?.read(entry.volume)).unwrap();
-    patiently(|| map.create(&entry));
+    let read = || with_retries(|| location.open()?.read(entry.volume)).unwrap();
+    with_retries(|| map.create(&entry));
     let mut snapshots = vec![etcd.save_snapshot().unwrap()];
 
     // The first snapshot twice, and then one of a map that has been restored before.
@@ -181,16 +181,16 @@ fn entries_are_restored_after_each_restore_of_a_snapshot_and_not_after_a_restart
         (0..EtcdCluster::MEMBERS).for_each(|member| etcd.kill(member).unwrap());
         (0..EtcdCluster::MEMBERS).for_each(|member| etcd.restart(member).unwrap());
         assert_eq!(read(), entry);
-        let mut watch = patiently(|| map.watch(Some(NodeId(1))));
-        patiently(|| watch.next(Duration::ZERO));
+        let mut watch = with_retries(|| map.watch(Some(NodeId(1))));
+        with_retries(|| watch.next(Duration::ZERO));
 
         etcd.restore_snapshot(&snapshots[which]).unwrap();
         assert_eq!(read(), restored);
-        assert!(!patiently(|| watch.resume()));
-        patiently(|| map.check_in(NodeId(1)));
-        assert_eq!(patiently(|| map.unheard(&[NodeId(1), NodeId(2)])), [NodeId(2)]);
-        patiently(|| map.check_in(NodeId(2)));
-        patiently(|| map.swap(&restored, &entry));
+        assert!(!with_retries(|| watch.resume()));
+        with_retries(|| map.check_in(NodeId(1)));
+        assert_eq!(with_retries(|| map.unheard(&[NodeId(1), NodeId(2)])), [NodeId(2)]);
+        with_retries(|| map.check_in(NodeId(2)));
+        with_retries(|| map.swap(&restored, &entry));
         assert_eq!(read(), entry);
         snapshots.push(etcd.save_snapshot().unwrap());
     }
@@ -201,9 +201,9 @@ fn entries_are_restored_after_each_restore_of_a_snapshot_and_not_after_a_restart
 fn an_etcd_that_is_started_empty_has_heard_from_nobody() {
     let etcd = EtcdCluster::start(&[]).unwrap();
     let map = Location::Etcd(settings(&etcd)).open().unwrap();
-    patiently(|| map.create(&Placement { is_restored: true, ..placement(0, 1, 1) }));
-    patiently(|| map.check_in(NodeId(1)));
-    assert_eq!(patiently(|| map.unheard(&[NodeId(1), NodeId(2)])), [NodeId(2)]);
+    with_retries(|| map.create(&Placement { is_restored: true, ..placement(0, 1, 1) }));
+    with_retries(|| map.check_in(NodeId(1)));
+    assert_eq!(with_retries(|| map.unheard(&[NodeId(1), NodeId(2)])), [NodeId(2)]);
 }
 
 #[test]
@@ -227,9 +227,9 @@ fn in_etcd_a_node_hears_of_other_nodes_volumes_only_if_curious() {
         assert_eq!(news(), [Entry::from(new)]);
     }
 
-    let curious = Service::start(map.clone(), NodeId(9), Memory::default(), || ()).unwrap();
+    let curious = Service::start(map.clone(), NodeId(9), KnownEntries::default(), || ()).unwrap();
     wait_to_see(&curious, &moved);
-    curious.curiosity().arouse();
+    curious.scope().arouse();
     wait_to_see(&curious, &moved);
     let again = claim(&moved).1;
     map.swap(&moved, &again).unwrap();
@@ -243,10 +243,11 @@ fn claims_and_news_go_on_whichever_member_of_etcd_is_lost() {
     let map = location.open().unwrap();
     map.create(&placement(0, 0, 1)).unwrap();
     let observer =
-        Service::start(location.open().unwrap(), NodeId(1), Memory::default(), || ()).unwrap();
+        Service::start(location.open().unwrap(), NodeId(1), KnownEntries::default(), || ())
+            .unwrap();
     wait_to_see(&observer, &placement(0, 0, 1));
     let claim_and_see = || {
-        let new = patiently(|| {
+        let new = with_retries(|| {
             let old = map.read(VolumeId::ROOT)?.unwrap();
             let new = claim(&old).1;
             map.swap(&old, &new).map(|_| new)
@@ -376,7 +377,7 @@ fn a_request_that_hangs_fails_once_and_holds_up_no_other() {
     let dir = tempfile::tempdir().unwrap();
     let map = Arc::new(Hanging(Embedded::open(dir.path()).unwrap(), AtomicBool::new(true)));
     (0..=32).for_each(|volume| assert!(map.create(&placement(volume, 0, 1)).unwrap()));
-    let service = Service::start(map.clone(), NodeId(1), Memory::default(), || ()).unwrap();
+    let service = Service::start(map.clone(), NodeId(1), KnownEntries::default(), || ()).unwrap();
 
     service.submit(MapRequest::Read(VolumeId::ROOT));
     let mut expected = BTreeMap::from([(VolumeId::ROOT, MapEvent::Failed(VolumeId::ROOT))]);

@@ -236,10 +236,10 @@ fn bad_bytes_close_that_connection_and_nothing_else() {
 #[test]
 fn silent_unauthenticated_neither_stay_nor_keep_a_peer_out() {
     let (mut one, mut two) = pair(true);
-    let mut crowd: Vec<_> = (0..200).map(|_| TcpStream::connect(two.address()).unwrap()).collect();
+    let mut idle: Vec<_> = (0..200).map(|_| TcpStream::connect(two.address()).unwrap()).collect();
     assert_reaches(&mut one, &mut two);
-    assert!(crowd[..72].iter_mut().all(is_closed));
-    run(&mut one, &mut two, |_, _| crowd.iter_mut().all(is_closed));
+    assert!(idle[..72].iter_mut().all(is_closed));
+    run(&mut one, &mut two, |_, _| idle.iter_mut().all(is_closed));
 }
 
 #[test]

@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use emberfs_store::{Address, Medium, Move, Owner, Step};
 use emberfs_types::StoreEvent;
 
-use crate::janitor::{STEP, TICK, keep_house, report, succeeded};
 use crate::lock;
+use crate::maintenance::{STEP, TICK, keep_house, report, succeeded};
 use crate::segments::Usage;
 use crate::service::Shared;
 

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use emberfs_store::{
-    Address, Batch, Fault, GROUP_PREFIX, Glance, MEDIUM_KEYS, Medium, Owner, Rows, View,
+    Address, Batch, Fault, GROUP_PREFIX, MEDIUM_KEYS, Medium, NonBlockingRead, Owner, Rows, View,
 };
 use emberfs_types::Damage;
 use rocksdb::perf::{PerfContext, PerfMetric};
@@ -22,7 +22,7 @@ use rocksdb::{DB, DBRawIterator, ErrorKind, ReadOptions, WriteBatch, WriteOption
 
 use crate::config::{Config, Sizes, index_options};
 use crate::freeing::HeldTables;
-use crate::glance::InMemory;
+use crate::non_blocking::InMemory;
 use crate::segments::{Pin, Segments, Usage};
 use crate::{OpenError, lock, spare_tables, summary, sys};
 
@@ -197,7 +197,7 @@ impl Medium for Disk {
         Latest { open: &self.0, _pin: self.0.segments.pin(), tombstones: tombstones_passed() }
     }
 
-    fn glance(&self) -> impl Glance {
+    fn try_read(&self) -> impl NonBlockingRead {
         InMemory::new(&self.0.index, &self.0.segments)
     }
 

@@ -14,17 +14,17 @@ mod cleaner;
 mod config;
 mod disk;
 mod freeing;
-mod glance;
-mod janitor;
-mod lanes;
+mod maintenance;
+mod non_blocking;
 mod rebuild;
+mod scrubs;
 mod segments;
 mod service;
 mod space;
 mod spare_tables;
 mod summary;
-mod surveys;
 mod sys;
+mod workers;
 mod writeback;
 
 use std::path::{Path, PathBuf};
@@ -33,11 +33,11 @@ use std::{fs, io};
 
 pub use config::Config;
 pub use disk::Disk;
-pub use emberfs_store::{Difference, Survey};
+pub use emberfs_store::{Difference, Scrub};
 pub use rebuild::{is_rebuild_requested, request_rebuild};
+pub use scrubs::{ScrubRequest, ScrubResult};
 pub use service::{Counters, Service};
 pub use space::Space;
-pub use surveys::{Finding, SurveyOrder};
 
 /// Reads the shared area. It keeps the store open for as long as it lives.
 pub type Reader = emberfs_store::Reader<Disk>;

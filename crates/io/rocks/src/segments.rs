@@ -41,12 +41,12 @@ const GRACE: Duration = Duration::from_millis(2);
 ///
 /// The scheduler often queues a mail process behind digestion although other cores are idle. But on
 /// a busy machine each such favour costs a time slice, so they stop once they have doubled the job.
-struct Manners {
+struct IoLimits {
     began: Instant,
     given: Duration,
 }
 
-impl Manners {
+impl IoLimits {
     fn new() -> Self {
         Self { began: Instant::now(), given: Duration::ZERO }
     }
@@ -146,7 +146,7 @@ impl Segments {
 
     /// Writes blobs one after another, starting `at` the end of what is in use.
     pub fn write(&self, file: &Arc<File>, at: Address, blobs: &[Bytes]) -> io::Result<()> {
-        let (mut end, mut manners, mut blobs) = (at.offset, Manners::new(), blobs);
+        let (mut end, mut limits, mut blobs) = (at.offset, IoLimits::new(), blobs);
         while !blobs.is_empty() {
             let mut bytes = 0;
             let mut slices = Vec::new();
@@ -158,7 +158,7 @@ impl Segments {
                 }
             }
             let mut left = &mut slices[..];
-            manners.give_way();
+            limits.give_way();
             while !left.is_empty() {
                 let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, left, end))?;
                 IoSlice::advance_slices(&mut left, written);

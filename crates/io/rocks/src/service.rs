@@ -3,10 +3,10 @@
 //! ```text
 //!              ┌─▶ checkpoint   waits for the disk
 //! jobs ─┬─▶ digest
-//!       │      ├─▶ survey       reads a snapshot, for fsck
+//!       │      ├─▶ scrub       reads a snapshot, for fsck
 //!       │      └─▶ export       reads snapshots
 //!       ├─▶ fetch               several, for calls that wait
-//!       └─▶ warm                          on their own: writeback, janitor, scrub
+//!       └─▶ warm                          on their own: writeback, maintenance thread, scrub
 //! ```
 //!
 //! Jobs whose order matters pass through the digest thread, which hands on at once whatever would
@@ -27,10 +27,10 @@ use emberfs_types::{Fetch, SpaceLevel, StoreEvent, StoreJob, StoredCopy, VolumeI
 use serde::{Deserialize, Serialize};
 
 use crate::disk::INDEX;
-use crate::lanes::DigestJob;
+use crate::scrubs::{self, Awaited, ScrubRequest, ScrubResult};
 use crate::space::Gauge;
-use crate::surveys::{self, Awaited, Finding, SurveyOrder};
-use crate::{Config, Disk, OpenError, Reader, Space, janitor, lanes, lock, rebuild};
+use crate::workers::DigestJob;
+use crate::{Config, Disk, OpenError, Reader, Space, lock, maintenance, rebuild, workers};
 
 /// How many reads the disk may be given at once.
 const FETCHERS: usize = 16;
@@ -76,7 +76,7 @@ pub struct Service {
     shared: Arc<Shared>,
     queues: Option<Queues>,
     events: Mutex<Receiver<StoreEvent>>,
-    findings: Mutex<Receiver<(u64, Finding)>>,
+    findings: Mutex<Receiver<(u64, ScrubResult)>>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -101,7 +101,7 @@ pub struct Shared {
     wants_reopening: AtomicBool,
     pretends_full: AtomicBool,
     events: Sender<StoreEvent>,
-    findings: Sender<(u64, Finding)>,
+    findings: Sender<(u64, ScrubResult)>,
     wake: Box<dyn Fn() + Send + Sync>,
     stopping: (Mutex<bool>, Condvar),
     panicked: AtomicBool,
@@ -165,28 +165,28 @@ impl Service {
         let (hints, warms) = mpsc::sync_channel(WARM_QUEUE);
         let (to_checkpoint, checkpoints) = mpsc::channel();
         let (to_export, exports) = mpsc::channel();
-        let (to_survey, snapshots) = mpsc::channel();
+        let (to_scrub, snapshots) = mpsc::channel();
         let (fetches, wanted) = mpsc::channel();
         self.queues = Some(Queues { jobs, fetches, hints });
         let wanted = Arc::new(Mutex::new(wanted));
         for _ in 0..FETCHERS {
             let (reader, wanted) = (reader.clone(), Arc::clone(&wanted));
-            self.spawn("fetch", 0, move |it| lanes::fetch(it, &reader, &wanted))?;
+            self.spawn("fetch", 0, move |it| workers::fetch(it, &reader, &wanted))?;
         }
         self.spawn("digest", 5, move |it| {
-            lanes::digest(it, &digests, &to_checkpoint, &to_export, Awaited::new(to_survey));
+            workers::digest(it, &digests, &to_checkpoint, &to_export, Awaited::new(to_scrub));
         })?;
-        self.spawn("checkpoint", 0, move |it| lanes::checkpoint(it, &checkpoints))?;
+        self.spawn("checkpoint", 0, move |it| workers::checkpoint(it, &checkpoints))?;
         self.spawn("writeback", 0, |it| it.disk.segments().writeback.run())?;
-        self.spawn("export", 5, move |it| lanes::export(it, &exports))?;
-        self.spawn("survey", 10, move |it| surveys::read(it, &snapshots))?;
+        self.spawn("export", 5, move |it| workers::export(it, &exports))?;
+        self.spawn("survey", 10, move |it| scrubs::read(it, &snapshots))?;
         let preload = config.cache_bytes / 2;
         self.spawn("warm", 10, move |it| {
-            lanes::preload(it, &reader, preload);
-            lanes::warm(it, &reader, &warms);
+            workers::preload(it, &reader, preload);
+            workers::warm(it, &reader, &warms);
         })?;
-        self.spawn("janitor", 10, janitor::clean)?;
-        self.spawn("scrub", 10, move |it| janitor::scrub(it, &config))
+        self.spawn("maintenance", 10, maintenance::clean)?;
+        self.spawn("scrub", 10, move |it| maintenance::scrub(it, &config))
     }
 
     fn spawn(
@@ -215,14 +215,14 @@ impl Service {
         }
     }
 
-    /// Queues a survey, behind the jobs that have been. It ends any that is under way.
-    pub fn survey(&self, order: SurveyOrder) {
+    /// Queues a scrub, behind the jobs that have been. It ends any that is under way.
+    pub fn scrub(&self, order: ScrubRequest) {
         let Queues { jobs, .. } = self.queues.as_ref().expect("the service is running");
-        drop(jobs.send(DigestJob::Survey(order)));
+        drop(jobs.send(DigestJob::Scrub(order)));
     }
 
-    /// The next news of a survey, with its id.
-    pub fn try_recv_finding(&self) -> Option<(u64, Finding)> {
+    /// The next news of a scrub, with its id.
+    pub fn try_recv_scrub_result(&self) -> Option<(u64, ScrubResult)> {
         lock(&self.findings).try_recv().ok()
     }
 
@@ -289,7 +289,7 @@ impl Shared {
         }
     }
 
-    pub fn report_finding(&self, id: u64, finding: Finding) {
+    pub fn report_scrub_result(&self, id: u64, finding: ScrubResult) {
         if self.findings.send((id, finding)).is_ok() {
             (self.wake)();
         }

@@ -8,7 +8,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
-use emberfs_rocks::{Finding, SurveyOrder, request_rebuild, set_aside};
+use emberfs_rocks::{ScrubRequest, ScrubResult, request_rebuild, set_aside};
 use emberfs_types::{
     Block, Change, Damage, Edit, Epoch, ExportId, Fetch, Index, InodeId, Kind, Position, Query,
     Record, SharedArea, Stage, StoreEvent, StoreJob, Wanted,
@@ -36,14 +36,14 @@ fn damage_reported(store: &mut Store) -> bool {
 }
 
 #[test]
-fn a_survey_that_is_ordered_amid_the_pieces_of_a_write_takes_in_the_write() {
+fn a_scrub_that_is_ordered_amid_the_pieces_of_a_write_takes_in_the_write() {
     let (history, _) = mailboxes(2, 3000);
     let mut edits: Vec<_> =
         history.records.iter().map(|it| Edit::decode(&it.body).unwrap()).collect();
     let at = edits.iter().position(|edit| !edit.data.is_empty()).unwrap();
     let data = edits[at].data.split_to(1000);
-    edits[at].changes.insert(0, Change::InPieces(Stage::End(1000)));
-    edits.insert(at, Edit { changes: vec![Change::InPieces(Stage::Piece)], data });
+    edits[at].changes.insert(0, Change::Fragmented(Stage::End(1000)));
+    edits.insert(at, Edit { changes: vec![Change::Fragmented(Stage::Fragment)], data });
     let record = |(edit, index): (Edit, u64)| {
         let position = Position { index: Index(index), ..history.records[0].position };
         Record { position, body: edit.encode() }
@@ -54,12 +54,12 @@ fn a_survey_that_is_ordered_amid_the_pieces_of_a_write_takes_in_the_write() {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::start(dir.path());
         let at = records[at].position.index;
-        store.service.survey(SurveyOrder { id: 1, volume: VOLUME, at, mb_per_second: 100 });
+        store.service.scrub(ScrubRequest { id: 1, volume: VOLUME, at, mb_per_second: 100 });
         store.service.submit(StoreJob::Digest(VOLUME, records.clone()));
         let mut found = None;
         eventually(|| {
-            found = store.service.try_recv_finding();
-            matches!(found, Some((_, Finding::Done(_))))
+            found = store.service.try_recv_scrub_result();
+            matches!(found, Some((_, ScrubResult::Done(_))))
         });
         found
     });
@@ -67,19 +67,19 @@ fn a_survey_that_is_ordered_amid_the_pieces_of_a_write_takes_in_the_write() {
 }
 
 #[test]
-fn a_survey_does_not_part_an_earlier_epochs_records_from_those_that_commit_them() {
+fn a_scrub_does_not_part_an_earlier_epochs_records_from_those_that_commit_them() {
     let mut records = mailboxes(2, 3000).0.records;
     records.last_mut().unwrap().position.epoch.0 += 1;
     let dir = tempfile::tempdir().unwrap();
     let store = Store::start(dir.path());
-    store.service.survey(SurveyOrder { id: 1, volume: VOLUME, at: Index(1), mb_per_second: 100 });
+    store.service.scrub(ScrubRequest { id: 1, volume: VOLUME, at: Index(1), mb_per_second: 100 });
     store.service.submit(StoreJob::Digest(VOLUME, records));
     let mut found = None;
     eventually(|| {
-        found = store.service.try_recv_finding();
+        found = store.service.try_recv_scrub_result();
         found.is_some()
     });
-    assert_eq!(found, Some((1, Finding::Missed)));
+    assert_eq!(found, Some((1, ScrubResult::Missed)));
 }
 
 #[test]

@@ -30,7 +30,7 @@ impl Checker<'_> {
     }
 
     /// The latest call that shows the change to have been current at or after its start.
-    fn witness(&self, change: Op) -> Op {
+    fn first_observer(&self, change: Op) -> Op {
         self.last_seen[change].unwrap_or(change)
     }
 
@@ -40,8 +40,9 @@ impl Checker<'_> {
         let by_start = Timeline::falling(settled.iter().map(|&it| (self.start(it.1), it)));
         // Of two writes that are each seen after the other was settled, the one that was settled
         // last finds a culprit here other than itself.
-        let by_witness =
-            Timeline::falling(settled.iter().map(|&it| (self.start(self.witness(it.1)), it)));
+        let by_observer = Timeline::falling(
+            settled.iter().map(|&it| (self.start(self.first_observer(it.1)), it)),
+        );
         let mut later_of_writer = BTreeMap::<u32, (Proof, Op)>::new();
         for &(proof, write) in settled.iter().rev() {
             let writer = self.ops[write].by.writer;
@@ -49,7 +50,7 @@ impl Checker<'_> {
                 later_of_writer.get(&writer).copied(),
                 by_start.least_after(self.end(write)).filter(|_| self.is_accepted(write)),
                 // One that is plainly older is reported in its own turn.
-                by_witness.least_after(proof.at).filter(|&(_, other)| {
+                by_observer.least_after(proof.at).filter(|&(_, other)| {
                     !self.is_accepted(other) || self.end(other) >= self.start(write)
                 }),
             ];
@@ -58,7 +59,7 @@ impl Checker<'_> {
                     newer.into_iter().flatten().filter(|it| it.1 != write).min()
                 && its_proof.at < self.start(read)
             {
-                self.missed(read, newer, its_proof, &[write, proof.by, self.witness(newer)]);
+                self.missed(read, newer, its_proof, &[write, proof.by, self.first_observer(newer)]);
             }
             let earliest = later_of_writer.entry(writer).or_insert((proof, write));
             *earliest = (proof, write).min(*earliest);

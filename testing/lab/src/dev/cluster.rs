@@ -18,13 +18,13 @@ use emberfs_daemon::admin::{self, Request, Response};
 use emberfs_daemon::{Config, mounts};
 use emberfs_harness::wait_for;
 use emberfs_placement::Step;
-use emberfs_types::{FileId, Keeping, NodeId, Placement};
+use emberfs_types::{AdminOp, FileId, NodeId, Placement};
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::process::{self, Process};
 use super::{Layout, Options, prepare};
-use emberfs::blueprint::Blueprint;
+use emberfs::cluster_spec::ClusterSpec;
 use emberfs::files;
 
 const TICK: Duration = Duration::from_millis(25);
@@ -44,8 +44,8 @@ pub fn run(dir: &Path, options: &Options) -> Result<()> {
         watch_owner(&abandoned);
     }
 
-    if Blueprint::exists(layout.dir()) {
-        Blueprint::load(layout.dir())?.nodes.keys().try_for_each(|&node| clear(&layout, node))?;
+    if ClusterSpec::exists(layout.dir()) {
+        ClusterSpec::load(layout.dir())?.nodes.keys().try_for_each(|&node| clear(&layout, node))?;
     }
     let _ = fs::remove_file(layout.faults());
     let (configs, _ports): (Vec<_>, Vec<_>) = prepare::nodes(&layout, options)?.into_iter().unzip();
@@ -256,7 +256,7 @@ fn wait_until_ready(layout: &Layout, nodes: &[NodeId]) -> Result<()> {
     insist("its top directory to be opened to all users", first, &|mount| {
         // Only a new cluster's has never been changed.
         if fs::metadata(mount)?.ctime() == 0 {
-            let open_up = Keeping::Inherit { uid: 0, gid: 0, mode: 0o1777 };
+            let open_up = AdminOp::Inherit { uid: 0, gid: 0, mode: 0o1777 };
             let answer = admin::ask(mount, &Request::Keep(FileId::ROOT, open_up))?;
             ensure!(matches!(answer, Response::Kept(Ok(_))), "the node answered {answer:?}");
         }

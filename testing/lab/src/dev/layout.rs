@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use emberfs_daemon::Config;
 use emberfs_types::NodeId;
 
-/// A cluster's directory. Beside the [blueprint](emberfs::blueprint) it holds:
+/// A cluster's directory. Beside the [cluster specification](emberfs::cluster_spec) it holds:
 ///
 /// ```text
 /// lock                 locked while the cluster runs

@@ -24,7 +24,7 @@ use self::faults::Faults;
 use self::layout::Layout;
 use self::process::Process;
 use emberfs::Tuning;
-use emberfs::blueprint::Blueprint;
+use emberfs::cluster_spec::ClusterSpec;
 use emberfs::{list, node_id};
 
 #[derive(Args)]
@@ -139,7 +139,7 @@ impl Target {
     fn find(&self) -> Result<Node> {
         let dir = self.dir.display();
         ensure!(
-            Blueprint::exists(&self.dir),
+            ClusterSpec::exists(&self.dir),
             "{dir} holds no cluster; give the --dir with which `emberfs dev` runs"
         );
         let layout = Layout::new(&self.dir)?;
@@ -147,7 +147,7 @@ impl Target {
             layout.is_running()?,
             "the cluster is not running; start it: emberfs dev --dir {dir}"
         );
-        let all = Blueprint::load(&self.dir)?.nodes.into_keys().collect();
+        let all = ClusterSpec::load(&self.dir)?.nodes.into_keys().collect();
         let node = Node { id: self.node, all, layout };
         node.check(self.node)?;
         Ok(node)

@@ -13,7 +13,7 @@ use emberfs_placement::COPIES;
 use emberfs_types::{Member, MemberState, NodeId};
 
 use super::{Layout, Options};
-use emberfs::blueprint::{self, Blueprint};
+use emberfs::cluster_spec::{self, ClusterSpec};
 use emberfs::files;
 
 /// More would not fit one machine.
@@ -22,10 +22,10 @@ const NODES_MAX: u32 = 1000;
 /// Each node's configuration, and the port that is kept for it even while it is down.
 pub fn nodes(layout: &Layout, options: &Options) -> Result<Vec<(Config, Port)>> {
     let dir = layout.dir();
-    let is_new = !Blueprint::exists(dir);
-    let mut blueprint = if is_new { new_blueprint(options) } else { Blueprint::load(dir)? };
+    let is_new = !ClusterSpec::exists(dir);
+    let mut cluster_spec = if is_new { new_spec(options) } else { ClusterSpec::load(dir)? };
 
-    let had = blueprint.nodes.len() as u32;
+    let had = cluster_spec.nodes.len() as u32;
     let count = options.nodes.unwrap_or(had.max(COPIES as u32));
     ensure!(
         (COPIES as u32..=NODES_MAX).contains(&count),
@@ -37,44 +37,45 @@ pub fn nodes(layout: &Layout, options: &Options) -> Result<Vec<(Config, Port)>> 
     );
     let ports = (0..count).map(|_| Port::reserve()).collect::<Result<Vec<_>, _>>()?;
     let ids = (1..).map(NodeId);
-    blueprint.nodes =
+    cluster_spec.nodes =
         ids.clone().zip(ports.iter().map(|port| port.address().to_string())).collect();
 
-    match &mut blueprint.map {
+    match &mut cluster_spec.map {
         _ if options.etcd.is_empty() => {}
         Location::Etcd(settings) => settings.endpoints.clone_from(&options.etcd),
         Location::Embedded(_) => anyhow::bail!(
             "this cluster's map is in its directory; leave out --etcd, or choose another --dir"
         ),
     }
-    let map = seen_from(&blueprint.map, dir).open()?;
+    let map = seen_from(&cluster_spec.map, dir).open()?;
     let rack = |node: NodeId| Some(format!("r{}", (node.0 - 1) % options.racks? + 1));
     if is_new {
-        let racks = blueprint.nodes.keys().filter_map(|&node| Some((node, rack(node)?)));
-        blueprint.found(dir, &*map, &racks.collect())?;
+        let racks = cluster_spec.nodes.keys().filter_map(|&node| Some((node, rack(node)?)));
+        cluster_spec.found(dir, &*map, &racks.collect())?;
     } else {
-        blueprint.save(dir)?;
+        cluster_spec.save(dir)?;
         let members = map.members()?;
-        for (&node, address) in &blueprint.nodes {
+        for (&node, address) in &cluster_spec.nodes {
             let known = members.iter().find(|member| member.node == node);
             let rack = rack(node).or_else(|| known?.rack.clone());
             let state = known.map_or(MemberState::Active, |known| known.state);
-            let member = Member { node, address: address.clone(), rack, state, edition: 0 };
+            let member = Member { node, address: address.clone(), rack, state, version: 0 };
             map.set_member(&member.replacing(known))?;
         }
     }
-    let configure = |(node, port)| Ok((configure(layout, &blueprint, options, node, &port)?, port));
+    let configure =
+        |(node, port)| Ok((configure(layout, &cluster_spec, options, node, &port)?, port));
     ids.zip(ports).map(configure).collect()
 }
 
-fn new_blueprint(options: &Options) -> Blueprint {
+fn new_spec(options: &Options) -> ClusterSpec {
     let cluster = format!("dev-{:08x}", rand::random::<u32>());
     let map = if options.etcd.is_empty() {
         Location::Embedded("map".into())
     } else {
         Location::Etcd(emberfs::etcd_settings(&cluster, options.etcd.clone()))
     };
-    Blueprint { cluster, map, nodes: [].into() }
+    ClusterSpec { cluster, map, nodes: [].into() }
 }
 
 /// The map's location, given the way to the cluster's directory.
@@ -87,12 +88,12 @@ fn seen_from(map: &Location, way: impl AsRef<path::Path>) -> Location {
 
 fn configure(
     layout: &Layout,
-    blueprint: &Blueprint,
+    cluster_spec: &ClusterSpec,
     options: &Options,
     node: NodeId,
     port: &Port,
 ) -> Result<Config> {
-    let (path, map) = (layout.config(node), seen_from(&blueprint.map, "../.."));
+    let (path, map) = (layout.config(node), seen_from(&cluster_spec.map, "../.."));
     let log_dir = options.log_dir.as_ref().map(|dir| path::absolute(dir.join(node.to_string())));
     let log_dir = log_dir.transpose()?;
     let mut config = if path.exists() {
@@ -105,7 +106,7 @@ fn configure(
         );
         Config { listen: port.address(), map, ..kept }
     } else {
-        let (cluster, mount) = (blueprint.cluster.clone(), format!("../../mnt/{node}").into());
+        let (cluster, mount) = (cluster_spec.cluster.clone(), format!("../../mnt/{node}").into());
         // So that Dovecot can be tried on the cluster as it is.
         let emberfs::DovecotSettings { fail_stop, lock_files } =
             emberfs::DovecotSettings::example();
@@ -124,5 +125,5 @@ fn configure(
     config.peers.clear();
     options.tuning.apply(&mut config);
     files::make_dir(&layout.mount(node))?;
-    blueprint::equip(layout.dir(), &config, &layout.node(node))
+    cluster_spec::equip(layout.dir(), &config, &layout.node(node))
 }

@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use rustix::process::{self, Pid, PidfdFlags, Signal};
 
 use super::Layout;
-use emberfs::blueprint::Blueprint;
+use emberfs::cluster_spec::ClusterSpec;
 
 /// A supervisor, an invalidator or a daemon.
 pub struct Process {
@@ -82,8 +82,8 @@ impl Process {
             .is_ok_and(|s| s.contains("State:\tT"))
     }
 
-    fn has_ended(&self, patience: Timespec) -> bool {
-        poll(&mut [PollFd::new(&self.fd, PollFlags::IN)], Some(&patience)) == Ok(1)
+    fn has_ended(&self, wait_max: Timespec) -> bool {
+        poll(&mut [PollFd::new(&self.fd, PollFlags::IN)], Some(&wait_max)) == Ok(1)
     }
 }
 
@@ -98,12 +98,12 @@ pub fn spawn_supervisor(layout: &Layout, node: NodeId) -> io::Result<Child> {
     command.args(["node", "--config"]).arg(layout.config(node));
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     let cores = thread::available_parallelism()?.get();
-    let is_crowded = Blueprint::load(layout.dir()).is_ok_and(|it| it.nodes.len() > cores);
+    let is_oversubscribed = ClusterSpec::load(layout.dir()).is_ok_and(|it| it.nodes.len() > cores);
     let detach = move || {
         // Either keeps Ctrl-C from it, so that the nodes are stopped in one way only. But the scheduler
         // shares the processors out between sessions first, and in one with all its callers a node
         // could wait seconds for a turn. Under systemd it has its own.
-        if is_crowded { process::setsid().map(drop) } else { process::setpgid(None, None) }?;
+        if is_oversubscribed { process::setsid().map(drop) } else { process::setpgid(None, None) }?;
         Ok(process::set_parent_process_death_signal(Some(Signal::TERM))?)
     };
     // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.

@@ -50,8 +50,8 @@ pub enum Flaw {
     AcceptOldBacklogs,
     /// A call is answered before the end of the session that stood in its way is committed.
     HideEndings,
-    /// A new primary does not wait for the backlog of the heir to a lock.
-    IgnoreHeirs,
+    /// A new primary does not wait for the backlog of the next holder to a lock.
+    IgnoreNextHolders,
 }
 
 /// The model, and how far to follow it.
@@ -67,8 +67,8 @@ pub struct Leases {
     pub takeovers: u8,
     /// Whether the calls may be locks.
     pub locks: bool,
-    /// Whether such a call may be named as the heir first.
-    pub heirs: bool,
+    /// Whether such a call may be named as the next holder first.
+    pub next_holders: bool,
     /// What is wrong with the protocol, if anything.
     pub flaw: Option<Flaw>,
 }
@@ -95,14 +95,14 @@ impl Leases {
 
     fn route_steps(self, state: &State, me: usize, steps: &mut Vec<Step>) {
         let route = &state.routes[me];
-        for (ticket, call) in (0..).zip(&route.calls) {
-            steps.push(Step::Execute { route: me, ticket, grant: true });
-            if self.heirs && call.kind == Kind::Lock && state.named_heir().is_none() {
-                steps.push(Step::NameHeir(me, ticket));
+        for (request_id, call) in (0..).zip(&route.calls) {
+            steps.push(Step::Execute { route: me, request_id, grant: true });
+            if self.next_holders && call.kind == Kind::Lock && state.named_next_holder().is_none() {
+                steps.push(Step::NameNextHolder(me, request_id));
             }
             // A read without a grant leaves no trace, and a leased write never gets one.
             if call.kind == Kind::Write {
-                steps.push(Step::Execute { route: me, ticket, grant: false });
+                steps.push(Step::Execute { route: me, request_id, grant: false });
             }
         }
         steps.push(Step::TakeBack(me));
@@ -129,7 +129,7 @@ impl Leases {
 /// Every write that was answered under a lease, with its route and its index if it has one.
 fn leased_writes(state: &State) -> impl Iterator<Item = (usize, &state::Call, Option<u8>)> {
     state.routes.iter().enumerate().flat_map(move |(me, route)| {
-        route.leased().map(move |(ticket, call)| (me, call, state.find(me, ticket)))
+        route.leased().map(move |(request_id, call)| (me, call, state.find(me, request_id)))
     })
 }
 
@@ -183,9 +183,9 @@ impl Model for Leases {
             }),
             Property::always(ONCE, |_, state: &State| {
                 (1..).zip(&state.stream).all(|(index, &record)| {
-                    let Record::Write(me, ticket) = record else { return true };
-                    let mut before = state.routes[me].leased().filter(|&(it, _)| it < ticket);
-                    state.find(me, ticket) == Some(index)
+                    let Record::Write(me, request_id) = record else { return true };
+                    let mut before = state.routes[me].leased().filter(|&(it, _)| it < request_id);
+                    state.find(me, request_id) == Some(index)
                         && before.all(|(it, _)| state.find(me, it).is_some_and(|at| at < index))
                 })
             }),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 /// A call's place among those of its route.
-pub(super) type Ticket = u8;
+pub(super) type RequestId = u8;
 pub(super) type GrantNumber = u8;
 
 /// The file's contents, as the number of writes in it.
@@ -11,12 +11,12 @@ pub(super) type Version = u8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Record {
-    /// A route's write, with its receipt.
-    Write(usize, Ticket),
+    /// A route's write, with its cached reply.
+    Write(usize, RequestId),
     /// A route's lock, which names it as the file's writer.
-    Lock(usize, Ticket),
-    /// Names a route's call for a lock as the heir, until that is granted.
-    Heir(usize, Ticket),
+    Lock(usize, RequestId),
+    /// Names a route's call for a lock as the next holder, until that is granted.
+    NextHolder(usize, RequestId),
     /// A write by a process on the primary's machine.
     LocalWrite,
     /// The end of a route's session.
@@ -58,7 +58,7 @@ pub(super) struct Call {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Answer {
-    pub ticket: Ticket,
+    pub request_id: RequestId,
     /// It is held until this much of the stream is committed.
     pub shows: u8,
     /// The lease that comes with it, and the contents that the lease starts from.
@@ -93,7 +93,7 @@ pub(super) struct Route {
 }
 
 impl Route {
-    pub fn leased(&self) -> impl Iterator<Item = (Ticket, &Call)> {
+    pub fn leased(&self) -> impl Iterator<Item = (RequestId, &Call)> {
         (0..).zip(&self.calls).filter(|(_, call)| call.kind == Kind::Leased)
     }
 
@@ -133,8 +133,8 @@ pub struct State {
     pub(super) leases: [Option<Lease>; 2],
     pub(super) granted: GrantNumber,
     pub(super) owed: [Owed; 2],
-    /// The route that the last primary left as the heir.
-    pub(super) heir: Option<usize>,
+    /// The route that the last primary left as the next holder.
+    pub(super) next_holder: Option<usize>,
     pub(super) routes: [Route; 2],
     pub(super) local_writes: u8,
 }
@@ -144,7 +144,7 @@ impl State {
     pub(super) fn normalize(&mut self) {
         for Route { answers, calls, .. } in &mut self.routes {
             let is_news =
-                |it: &Answer| it.grant.is_some() || !calls[usize::from(it.ticket)].is_answered;
+                |it: &Answer| it.grant.is_some() || !calls[usize::from(it.request_id)].is_answered;
             let release = |it: Answer| Answer { shows: it.shows.max(self.committed), ..it };
             *answers = answers.iter().copied().filter(is_news).map(release).collect();
         }
@@ -163,23 +163,24 @@ impl State {
 
     /// How much of the stream must be committed before the contents may be shown.
     pub(super) fn last_change(&self) -> u8 {
-        let is_change = |record: &Record| !matches!(record, Record::Ended(_) | Record::Heir(..));
+        let is_change =
+            |record: &Record| !matches!(record, Record::Ended(_) | Record::NextHolder(..));
         self.stream.iter().rposition(is_change).map_or(0, |at| at as u8 + 1)
     }
 
-    /// The call that is named as the heir, and the index of the record that named it.
-    pub(super) fn named_heir(&self) -> Option<(usize, Ticket, u8)> {
+    /// The call that is named as the next holder, and the index of the record that named it.
+    pub(super) fn named_next_holder(&self) -> Option<(usize, RequestId, u8)> {
         (1..).zip(&self.stream).find_map(|(index, &record)| match record {
-            Record::Heir(route, ticket) if self.find(route, ticket).is_none() => {
-                Some((route, ticket, index))
+            Record::NextHolder(route, request_id) if self.find(route, request_id).is_none() => {
+                Some((route, request_id, index))
             }
             _ => None,
         })
     }
 
     /// The index of a route's write or lock.
-    pub(super) fn find(&self, route: usize, ticket: Ticket) -> Option<u8> {
-        let sought = [Record::Write(route, ticket), Record::Lock(route, ticket)];
+    pub(super) fn find(&self, route: usize, request_id: RequestId) -> Option<u8> {
+        let sought = [Record::Write(route, request_id), Record::Lock(route, request_id)];
         let at = self.stream.iter().position(|record| sought.contains(record))?;
         Some(at as u8 + 1)
     }
@@ -187,7 +188,7 @@ impl State {
     /// How many of a route's leased writes have been applied.
     pub(super) fn applied(&self, route: usize) -> u8 {
         let leased = self.routes[route].leased();
-        leased.filter(|&(ticket, _)| self.find(route, ticket).is_some()).count() as u8
+        leased.filter(|&(request_id, _)| self.find(route, request_id).is_some()).count() as u8
     }
 
     pub(super) fn has_session(&self, route: usize) -> bool {

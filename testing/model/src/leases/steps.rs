@@ -4,7 +4,7 @@
 use emberfs_types::planted::Bug;
 
 use super::state::{
-    Answer, Cached, Call, GrantNumber, Kind, Lease, Owed, Record, Route, State, Ticket,
+    Answer, Cached, Call, GrantNumber, Kind, Lease, Owed, Record, RequestId, Route, State,
 };
 use super::{Flaw, Leases};
 
@@ -15,9 +15,9 @@ pub enum Step {
     /// A process makes a call that the cache does not answer.
     Call(usize, Kind),
     /// The primary executes a call, perhaps not for the first time. A hot file gets no `grant`.
-    Execute { route: usize, ticket: Ticket, grant: bool },
+    Execute { route: usize, request_id: RequestId, grant: bool },
     /// The primary notes that a call for a lock is next in line.
-    NameHeir(usize, Ticket),
+    NameNextHolder(usize, RequestId),
     /// The route gets the nth of the answers on their way to it.
     Hear(usize, usize),
     /// The route gets the recall of a grant. That also stands for giving a lease back unasked.
@@ -52,14 +52,18 @@ impl Leases {
     pub(super) fn step(self, state: &mut State, step: Step) -> Option<()> {
         match step {
             Step::Call(route, kind) => self.call(&mut state.routes[route], kind)?,
-            Step::Execute { route, ticket, grant } => self.execute(state, route, ticket, grant)?,
-            Step::NameHeir(route, ticket) => {
-                let is_here = state.routes[route].calls[usize::from(ticket)].sent_in == state.epoch;
-                let is_waiting = state.has_session(route) && state.find(route, ticket).is_none();
+            Step::Execute { route, request_id, grant } => {
+                self.execute(state, route, request_id, grant)?
+            }
+            Step::NameNextHolder(route, request_id) => {
+                let is_here =
+                    state.routes[route].calls[usize::from(request_id)].sent_in == state.epoch;
+                let is_waiting =
+                    state.has_session(route) && state.find(route, request_id).is_none();
                 // A lock that was granted and then lost with the epoch is not asked for again.
-                let is_answered = state.routes[route].calls[usize::from(ticket)].is_answered;
+                let is_answered = state.routes[route].calls[usize::from(request_id)].is_answered;
                 (is_here && is_waiting && !is_answered).then_some(())?;
-                state.stream.push(Record::Heir(route, ticket));
+                state.stream.push(Record::NextHolder(route, request_id));
             }
             Step::Hear(route, nth) => {
                 let route = &mut state.routes[route];
@@ -159,9 +163,10 @@ impl Leases {
     /// `primary/backlogs.rs`, `awaits_backlog`, with the grace run out.
     fn pass_backlogs(self, state: &mut State, by: Option<usize>) -> Option<()> {
         for route in (0..2).filter(|&route| Some(route) != by) {
-            let is_heir = state.heir == Some(route) && !self.has(Flaw::IgnoreHeirs);
+            let is_next_holder =
+                state.next_holder == Some(route) && !self.has(Flaw::IgnoreNextHolders);
             match state.owed[route] {
-                _ if !state.has_session(route) || !(state.wrote_last(route) || is_heir) => {}
+                _ if !state.has_session(route) || !(state.wrote_last(route) || is_next_holder) => {}
                 _ if self.has(Flaw::IgnoreBacklogs) => {}
                 Owed::UpTo(count) if state.applied(route) < count => return None,
                 Owed::Unknown => state.owed[route] = Owed::PassedOver,
@@ -172,24 +177,30 @@ impl Leases {
     }
 
     /// `primary/sessions.rs`, `take_on`; and `primary/execute.rs`.
-    fn execute(self, state: &mut State, route: usize, ticket: Ticket, grant: bool) -> Option<()> {
-        let call = state.routes[route].calls[usize::from(ticket)];
+    fn execute(
+        self,
+        state: &mut State,
+        route: usize,
+        request_id: RequestId,
+        grant: bool,
+    ) -> Option<()> {
+        let call = state.routes[route].calls[usize::from(request_id)];
         let is_in_turn = call.after <= state.applied(route) || self.has(Flaw::IgnoreOrder);
         (call.sent_in == state.epoch && state.has_session(route) && is_in_turn).then_some(())?;
 
-        let mut answer = Answer { ticket, shows: state.last(), grant: None, after: 0 };
-        if state.find(route, ticket).is_none() || self.has_bug(Bug::ApplyResendTwice) {
+        let mut answer = Answer { request_id, shows: state.last(), grant: None, after: 0 };
+        if state.find(route, request_id).is_none() || self.has_bug(Bug::ApplyResendTwice) {
             let wrote_last = state.wrote_last(route);
             let (access, earns) = match call.kind {
                 Kind::Read => (Access::Read, true),
                 Kind::Write => (Access::Change, wrote_last),
-                Kind::Leased if wrote_last || state.heir == Some(route) => {
+                Kind::Leased if wrote_last || state.next_holder == Some(route) => {
                     (Access::LeasedWrite, false)
                 }
                 Kind::Leased => return None,
-                Kind::Lock => return self.lock(state, route, ticket),
+                Kind::Lock => return self.lock(state, route, request_id),
             };
-            let record = (access != Access::Read).then_some(Record::Write(route, ticket));
+            let record = (access != Access::Read).then_some(Record::Write(route, request_id));
             answer.shows = self.admit(state, Some(route), access, record)?;
             if grant && earns {
                 let lease = self.grant(state, route, access == Access::Change)?;
@@ -202,7 +213,7 @@ impl Leases {
     }
 
     /// `primary/locks.rs`, `lease_with_lock`. A lock that brings no lease leaves no trace here.
-    fn lock(self, state: &mut State, route: usize, ticket: Ticket) -> Option<()> {
+    fn lock(self, state: &mut State, route: usize, request_id: RequestId) -> Option<()> {
         let has_backlog =
             (0..2).filter(|&it| state.has_session(it)).any(|it| match state.owed[it] {
                 Owed::Unknown => true,
@@ -214,15 +225,15 @@ impl Leases {
         (is_free && !has_backlog).then_some(())?;
         let grant = Some((self.grant(state, route, true)?, state.version(state.last())));
         let ending = state.stream.iter().rposition(|it| matches!(it, Record::Ended(_)));
-        let shows = match state.named_heir() {
-            Some((by, call, named)) if (by, call) == (route, ticket) => {
+        let shows = match state.named_next_holder() {
+            Some((by, call, named)) if (by, call) == (route, request_id) => {
                 named.max(state.last_change()).max(ending.map_or(0, |at| at as u8 + 1))
             }
             _ => state.last() + 1,
         };
-        state.stream.push(Record::Lock(route, ticket));
+        state.stream.push(Record::Lock(route, request_id));
         let after = state.applied(route);
-        state.routes[route].answers.insert(Answer { ticket, shows, grant, after });
+        state.routes[route].answers.insert(Answer { request_id, shows, grant, after });
         Some(())
     }
 
@@ -236,11 +247,11 @@ impl Leases {
 
     /// `route/calls.rs`, `handle_answered`; and `route/cache.rs`, `accept`.
     fn hear(self, route: &mut Route, answer: Answer) {
-        let (ticket, leased_count) = (usize::from(answer.ticket), route.leased_count());
-        let call = route.calls[ticket];
-        route.calls[ticket].is_answered = true;
+        let (request_id, leased_count) = (usize::from(answer.request_id), route.leased_count());
+        let call = route.calls[request_id];
+        route.calls[request_id].is_answered = true;
         if call.kind == Kind::Leased {
-            let earlier = route.calls[..ticket].iter_mut();
+            let earlier = route.calls[..request_id].iter_mut();
             earlier.filter(|it| it.kind == Kind::Leased).for_each(|it| it.is_answered = true);
             if route.cached.is_some_and(|cached| cached.wanted_back) {
                 self.surrender(route, 0);
@@ -315,9 +326,9 @@ impl Leases {
 /// is answered once `shows` is committed has gone ahead without.
 fn overtake(state: &mut State, by: Option<usize>, shows: u8) {
     for route in (0..state.routes.len()).filter(|&route| Some(route) != by) {
-        for ticket in 0..state.routes[route].calls.len() {
-            let is_missing = state.find(route, ticket as Ticket).is_none();
-            let call = &mut state.routes[route].calls[ticket];
+        for request_id in 0..state.routes[route].calls.len() {
+            let is_missing = state.find(route, request_id as RequestId).is_none();
+            let call = &mut state.routes[route].calls[request_id];
             if call.kind == Kind::Leased && is_missing {
                 call.overtaken_at.get_or_insert(shows);
             }
@@ -339,5 +350,5 @@ fn take_over(state: &mut State, kept: u8) {
     (state.epoch, state.committed) = (state.epoch + 1, kept);
     (state.leases, state.granted) = Default::default();
     state.owed = [Owed::Unknown; 2];
-    state.heir = state.named_heir().map(|(route, ..)| route);
+    state.next_holder = state.named_next_holder().map(|(route, ..)| route);
 }

@@ -12,7 +12,7 @@ use emberfs_types::planted::Bug;
 use stateright::{Model, Property};
 
 use crate::Verdict;
-use state::{EPOCHS_MAX, Epoch, Log, RECORDS_MAX, Role, Trust};
+use state::{EPOCHS_MAX, Epoch, Log, RECORDS_MAX, RecoveryState, Role};
 
 pub use state::State;
 pub use steps::{Disk, Step};
@@ -86,7 +86,7 @@ impl Volume {
         match node.role {
             Role::Gone => return,
             Role::Replica => {}
-            Role::Claiming => {
+            Role::Candidate => {
                 (1..8).filter(|set| set & (1 << me) == 0).map(Step::Win).for_each(&mut offer);
             }
             Role::Leading => {
@@ -103,7 +103,8 @@ impl Volume {
         (0..3).map(Step::Compare).for_each(&mut offer);
         for epoch in 1..=state.map {
             offer(Step::Vote(epoch));
-            (1..=state.reigns[epoch].log.len).for_each(|len| offer(Step::Receive(epoch, len)));
+            (1..=state.epoch_owners[epoch].log.len)
+                .for_each(|len| offer(Step::Receive(epoch, len)));
             // The last epoch's lease has no successor to hold up.
             if self.leases && epoch < self.epochs {
                 offer(Step::Promise(epoch));
@@ -126,7 +127,7 @@ impl Volume {
     fn answers_reads(self, state: &State, epoch: Epoch) -> bool {
         let is_heedless =
             self.has_bug(Bug::SkipLeaseCheck) && state.find(Role::Leading, epoch).is_some();
-        state.reigns[epoch].has_served() && (state.has_lease(epoch) || is_heedless)
+        state.epoch_owners[epoch].has_served() && (state.has_lease(epoch) || is_heedless)
     }
 }
 
@@ -141,9 +142,9 @@ fn faults(state: &State, me: usize, mut offer: impl FnMut(Step)) {
     offer(Step::GiveUp);
     offer(Step::Restart(Disk::Empty));
     for epoch in 1..=state.nodes[me].epoch {
-        let reign = &state.reigns[epoch];
+        let epoch_owner = &state.epoch_owners[epoch];
         // Its shorter prefixes are those of earlier epochs.
-        for len in reign.opening.max(1)..=reign.log.len {
+        for len in epoch_owner.opening.max(1)..=epoch_owner.log.len {
             offer(Step::Restart(Disk::Old(epoch, len)));
         }
     }
@@ -151,14 +152,15 @@ fn faults(state: &State, me: usize, mut offer: impl FnMut(Step)) {
 
 /// What each epoch that was served has confirmed.
 fn confirmed(state: &State) -> impl Iterator<Item = (Epoch, Log)> {
-    let served = state.reigns.iter().filter(|(_, reign)| reign.has_served());
-    served.map(|(epoch, reign)| (epoch, reign.log.prefix(reign.committed)))
+    let served = state.epoch_owners.iter().filter(|(_, epoch_owner)| epoch_owner.has_served());
+    served.map(|(epoch, epoch_owner)| (epoch, epoch_owner.log.prefix(epoch_owner.committed)))
 }
 
 /// Whether a write has been confirmed, and a later epoch served.
 fn has_carried_a_write(state: &State) -> bool {
     confirmed(state).any(|(epoch, log)| {
-        log.len > state.reigns[epoch].opening && confirmed(state).any(|(later, _)| later > epoch)
+        log.len > state.epoch_owners[epoch].opening
+            && confirmed(state).any(|(later, _)| later > epoch)
     })
 }
 
@@ -189,8 +191,10 @@ impl Model for Volume {
         let mut properties = vec![
             Property::always(KEPT, |_, state: &State| {
                 confirmed(state).all(|(epoch, log)| {
-                    let mut later = state.reigns.iter().skip(epoch.into());
-                    later.all(|(_, reign)| reign.opening == 0 || reign.log.starts_with(log))
+                    let mut later = state.epoch_owners.iter().skip(epoch.into());
+                    later.all(|(_, epoch_owner)| {
+                        epoch_owner.opening == 0 || epoch_owner.log.starts_with(log)
+                    })
                 })
             }),
             Property::always(DURABLE, |_, state: &State| {
@@ -220,20 +224,20 @@ impl Model for Volume {
                 has_carried_a_write(state) && state.nodes.iter().any(|it| it.role == Role::Gone)
             }),
             Property::sometimes("a primary wins with no trusted vote", |_, state: &State| {
-                let is_unproven =
-                    |node: &&state::Node| matches!(node.trust, Trust::Unproven { .. });
+                let is_recovering =
+                    |node: &&state::Node| matches!(node.recovery, RecoveryState::Recovering { .. });
                 confirmed(state).any(|(epoch, _)| epoch < state.map)
                     && state.find(Role::Leading, state.map).is_some()
-                    && state.nodes.iter().filter(is_unproven).count() == 2
+                    && state.nodes.iter().filter(is_recovering).count() == 2
             }),
             Property::sometimes(
                 "a record is committed ahead of the opening",
                 |_, state: &State| {
-                    state.reigns.iter().any(|(epoch, reign)| {
-                        let mut earlier = state.reigns.iter().take(usize::from(epoch) - 1);
-                        reign.committed > 0
-                            && !reign.has_served()
-                            && earlier.all(|(_, before)| before.committed < reign.committed)
+                    state.epoch_owners.iter().any(|(epoch, epoch_owner)| {
+                        let mut earlier = state.epoch_owners.iter().take(usize::from(epoch) - 1);
+                        epoch_owner.committed > 0
+                            && !epoch_owner.has_served()
+                            && earlier.all(|(_, before)| before.committed < epoch_owner.committed)
                     })
                 },
             ),
@@ -250,7 +254,7 @@ impl Model for Volume {
                     },
                 ),
                 Property::sometimes("a successor serves after a handover", |_, state: &State| {
-                    state.reigns[1].is_released && state.reigns[2].has_served()
+                    state.epoch_owners[1].is_released && state.epoch_owners[2].has_served()
                 }),
             ]);
         }

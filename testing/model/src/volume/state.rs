@@ -77,35 +77,35 @@ pub(super) enum Role {
     /// Waiting or following: the two differ only in what they have been told lately.
     #[default]
     Replica,
-    Claiming,
+    Candidate,
     Leading,
     /// The operator has given up on it.
     Gone,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum Trust {
+pub(super) enum RecoveryState {
     #[default]
-    Founder,
+    Bootstrapping,
     /// It has yet to flush this much of the present primary's log (R13).
-    Unproven {
+    Recovering {
         goal: Index,
     },
-    Proven,
+    CaughtUp,
 }
 
 /// What a copy brings to a takeover.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct Standing {
+pub(super) struct VoterState {
     pub last: Position,
     pub committed: Position,
-    pub trust: Trust,
+    pub recovery: RecoveryState,
 }
 
 /// All that a node has said in one epoch. It outlives the node's restarts, as messages do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Said {
-    pub vote: Option<Standing>,
+    pub vote: Option<VoterState>,
     /// The most that it has acknowledged, and the most while it was trusted.
     pub acked: Index,
     pub acked_trusted: Index,
@@ -120,7 +120,7 @@ pub(super) struct Node {
     pub role: Role,
     /// The greatest epoch that it knows to have been claimed.
     pub epoch: Epoch,
-    pub trust: Trust,
+    pub recovery: RecoveryState,
     pub log: Log,
     pub flushed: Index,
     /// Taken to be digested at once, after which it cannot be undone.
@@ -133,18 +133,18 @@ pub(super) struct Node {
 }
 
 impl Node {
-    pub fn standing(&self) -> Standing {
-        let trust = match self.trust {
-            Trust::Unproven { .. } => Trust::Unproven { goal: 0 },
-            trust => trust,
+    pub fn voter_state(&self) -> VoterState {
+        let recovery = match self.recovery {
+            RecoveryState::Recovering { .. } => RecoveryState::Recovering { goal: 0 },
+            recovery => recovery,
         };
-        Standing { last: self.log.last(), committed: self.log.at(self.committed), trust }
+        VoterState { last: self.log.last(), committed: self.log.at(self.committed), recovery }
     }
 }
 
 /// All that an epoch's primary has sent. Any prefix of it may still arrive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Reign {
+pub(super) struct EpochOwner {
     pub log: Log,
     /// Zero until the epoch has been won.
     pub opening: Index,
@@ -152,7 +152,7 @@ pub(super) struct Reign {
     pub is_released: bool,
 }
 
-impl Reign {
+impl EpochOwner {
     pub fn has_served(&self) -> bool {
         self.opening > 0 && self.committed >= self.opening
     }
@@ -162,7 +162,7 @@ impl Reign {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     pub(super) nodes: [Node; 3],
-    pub(super) reigns: ByEpoch<Reign>,
+    pub(super) epoch_owners: ByEpoch<EpochOwner>,
     /// The greatest epoch claimed in the map.
     pub(super) map: Epoch,
     pub(super) writes: u8,
@@ -188,8 +188,8 @@ impl State {
     /// Forgets the messages that nobody is left to act on, and who is who.
     pub(super) fn normalize(&mut self) {
         for epoch in 1..=self.map {
-            let claimed = self.find(Role::Claiming, epoch).map(|node| node.log.last());
-            let committed = self.reigns[epoch].committed;
+            let claimed = self.find(Role::Candidate, epoch).map(|node| node.log.last());
+            let committed = self.epoch_owners[epoch].committed;
             let is_led = self.find(Role::Leading, epoch).is_some();
             let has_lease = self.has_lease(epoch);
             for node in &mut self.nodes {

@@ -3,7 +3,7 @@
 
 use emberfs_types::planted::Bug;
 
-use super::state::{Epoch, Index, Log, Node, Position, Role, Standing, State, Trust};
+use super::state::{Epoch, Index, Log, Node, Position, RecoveryState, Role, State, VoterState};
 use super::{Flaw, Volume};
 
 /// What a node finds when it starts.
@@ -40,7 +40,7 @@ pub enum Step {
     Deposed,
     /// Claims the next epoch in the map.
     Claim,
-    /// Seals an epoch for its claimant.
+    /// Seals an epoch for its candidate.
     Vote(Epoch),
     /// Hears how much another node knows to be committed.
     Compare(usize),
@@ -59,10 +59,10 @@ impl Volume {
         let node = &mut state.nodes[me];
         let (epoch, is_leading) = (node.epoch, node.role == Role::Leading);
         match step {
-            Step::Write if is_leading && state.reigns[epoch].has_served() => {
+            Step::Write if is_leading && state.epoch_owners[epoch].has_served() => {
                 state.writes += 1;
                 node.log.push(epoch);
-                state.reigns[epoch].log = node.log;
+                state.epoch_owners[epoch].log = node.log;
             }
             Step::Flush if is_leading => node.flushed = node.log.len,
             Step::Receive(epoch, len) => self.receive(state, me, epoch, len)?,
@@ -71,27 +71,27 @@ impl Volume {
             Step::Wait if !is_leading => wait(state, me),
             Step::Release if is_leading && node.committed == node.log.len => {
                 node.role = Role::Replica;
-                state.reigns[epoch].is_released = true;
+                state.epoch_owners[epoch].is_released = true;
                 state.end_lease(epoch);
             }
-            Step::HearRelease(epoch) if state.reigns[epoch].is_released => {
+            Step::HearRelease(epoch) if state.epoch_owners[epoch].is_released => {
                 node.promise.take_if(|promised| *promised <= epoch)?;
             }
             Step::Deposed if is_leading => self.learn_epoch(node, state.map),
             Step::Claim => {
                 state.map += 1;
                 self.learn_epoch(node, state.map);
-                node.role = Role::Claiming;
+                node.role = Role::Candidate;
             }
             Step::Vote(epoch) => self.vote(state, me, epoch)?,
             Step::Compare(other) => {
-                let settled = state.nodes[other].standing().committed;
+                let settled = state.nodes[other].voter_state().committed;
                 let node = &mut state.nodes[me];
                 self.has_rival(node, settled).then_some(())?;
                 node.log = node.log.prefix(node.committed);
                 node.flushed = node.flushed.min(node.committed);
             }
-            Step::Win(voters) if node.role == Role::Claiming => self.win(state, me, voters)?,
+            Step::Win(voters) if node.role == Role::Candidate => self.win(state, me, voters)?,
             Step::Restart(disk) => self.restart(state, me, disk),
             Step::PowerCut => (0..3).for_each(|node| self.restart(state, node, Disk::Same)),
             Step::GiveUp => {
@@ -114,7 +114,7 @@ impl Volume {
             node.promise = Some(node.epoch);
         }
         (node.epoch, node.role) = (epoch, Role::Replica);
-        if let Trust::Unproven { goal } = &mut node.trust {
+        if let RecoveryState::Recovering { goal } = &mut node.recovery {
             *goal = 0;
         }
     }
@@ -128,10 +128,10 @@ impl Volume {
 
     /// `follow.rs`, `handle_append` and `acknowledge`. An import comes to the same.
     fn receive(self, state: &mut State, me: usize, epoch: Epoch, len: Index) -> Option<()> {
-        let (reign, node) = (state.reigns[epoch], &mut state.nodes[me]);
+        let (epoch_owner, node) = (state.epoch_owners[epoch], &mut state.nodes[me]);
         self.recognize(node, epoch)?;
         for index in node.committed + 1..=len {
-            let position = reign.log.at(index);
+            let position = epoch_owner.log.at(index);
             if !node.log.holds(position) {
                 node.log = node.log.prefix(index - 1);
                 node.flushed = node.flushed.min(index - 1);
@@ -141,16 +141,16 @@ impl Volume {
         if !self.has_bug(Bug::SkipFlush) {
             node.flushed = node.log.len;
         }
-        node.committed = node.committed.max(reign.committed.min(len));
+        node.committed = node.committed.max(epoch_owner.committed.min(len));
 
         let matched = len.max(node.committed);
-        let goal = if let Trust::Unproven { goal } = node.trust { goal } else { 0 };
-        if matched >= goal.max(reign.opening) {
-            (node.trust, node.is_lost) = (Trust::Proven, false);
+        let goal = if let RecoveryState::Recovering { goal } = node.recovery { goal } else { 0 };
+        if matched >= goal.max(epoch_owner.opening) {
+            (node.recovery, node.is_lost) = (RecoveryState::CaughtUp, false);
         }
         let said = &mut node.said[epoch];
         said.acked = said.acked.max(matched);
-        if node.trust == Trust::Proven {
+        if node.recovery == RecoveryState::CaughtUp {
             said.acked_trusted = said.acked_trusted.max(matched);
         }
         Some(())
@@ -165,10 +165,10 @@ impl Volume {
         let is_everywhere = own == 1 && peers.iter().all(|said| said.acked >= index);
         let is_enough = trusted >= 2 || (own == 1 && self.has_bug(Bug::ConfirmBeforeReplicating));
 
-        let reign = &mut state.reigns[epoch];
-        let may_count = index >= reign.opening || self.has(Flaw::CountOlderEpochs);
+        let epoch_owner = &mut state.epoch_owners[epoch];
+        let may_count = index >= epoch_owner.opening || self.has(Flaw::CountOlderEpochs);
         ((is_enough && may_count) || is_everywhere).then_some(())?;
-        (reign.committed, state.nodes[me].committed) = (index, index);
+        (epoch_owner.committed, state.nodes[me].committed) = (index, index);
         Some(())
     }
 
@@ -184,12 +184,12 @@ impl Volume {
 
     /// `claim.rs`, `handle_claim` and `send_vote`. The seal's flush covers the records before it.
     fn vote(self, state: &mut State, me: usize, epoch: Epoch) -> Option<()> {
-        state.find(Role::Claiming, epoch)?;
+        state.find(Role::Candidate, epoch)?;
         let node = &mut state.nodes[me];
         self.learn_epoch(node, epoch);
         (node.epoch == epoch && node.role == Role::Replica && self.is_free(node)).then_some(())?;
         node.flushed = node.log.len;
-        node.said[epoch].vote = Some(node.standing());
+        node.said[epoch].vote = Some(node.voter_state());
         Some(())
     }
 
@@ -199,7 +199,7 @@ impl Volume {
 
     /// `takeover.rs`, `learn_standing`.
     fn has_rival(self, node: &Node, settled: Position) -> bool {
-        matches!(node.trust, Trust::Unproven { .. })
+        matches!(node.recovery, RecoveryState::Recovering { .. })
             && settled.1 > node.committed
             && settled < node.log.last()
             && !node.log.holds(settled)
@@ -209,11 +209,11 @@ impl Volume {
     /// `claim.rs`, `claim`; `takeover.rs`, `is_quorum`; and `lead.rs`, `begin_leading`.
     fn win(self, state: &mut State, me: usize, voters: u8) -> Option<()> {
         let node = state.nodes[me];
-        let own = node.standing();
-        let is_trusted = |standing: Standing| match standing.trust {
-            Trust::Proven => true,
-            Trust::Founder => own.last == Position::default(),
-            Trust::Unproven { .. } => false,
+        let own = node.voter_state();
+        let is_trusted = |voter_state: VoterState| match voter_state.recovery {
+            RecoveryState::CaughtUp => true,
+            RecoveryState::Bootstrapping => own.last == Position::default(),
+            RecoveryState::Recovering { .. } => false,
         };
         let (mut covered, mut trusted, mut accounted) = (1, u8::from(is_trusted(own)), 1);
         for other in others(me) {
@@ -231,12 +231,13 @@ impl Volume {
         (is_quorum && self.is_free(&node)).then_some(())?;
 
         let node = &mut state.nodes[me];
-        (node.role, node.trust, node.is_lost) = (Role::Leading, Trust::Proven, false);
+        (node.role, node.recovery, node.is_lost) = (Role::Leading, RecoveryState::CaughtUp, false);
         node.flushed = node.log.len;
         node.log.push(node.epoch);
         node.said[node.epoch].held_lease = true;
-        let reign = &mut state.reigns[node.epoch];
-        (reign.log, reign.opening, reign.committed) = (node.log, node.log.len, node.committed);
+        let epoch_owner = &mut state.epoch_owners[node.epoch];
+        (epoch_owner.log, epoch_owner.opening, epoch_owner.committed) =
+            (node.log, node.log.len, node.committed);
         Some(())
     }
 
@@ -250,18 +251,18 @@ impl Volume {
             // What it has digested is in the shared area, flushed in the journal or not.
             Disk::Same => (old.log.prefix(old.flushed.max(old.committed)), old.committed),
             Disk::Empty => (Log::default(), 0),
-            Disk::Old(epoch, len) => (state.reigns[epoch].log.prefix(len), 0),
+            Disk::Old(epoch, len) => (state.epoch_owners[epoch].log.prefix(len), 0),
         };
-        let trust = match map {
-            0 => Trust::Founder,
-            _ if self.has_bug(Bug::EmptyDiskVotes) => Trust::Proven,
+        let recovery = match map {
+            0 => RecoveryState::Bootstrapping,
+            _ if self.has_bug(Bug::EmptyDiskVotes) => RecoveryState::CaughtUp,
             // Only a message made after the start can name the new incarnation.
-            _ => Trust::Unproven { goal: state.reigns[map].log.len },
+            _ => RecoveryState::Recovering { goal: state.epoch_owners[map].log.len },
         };
         state.nodes[me] = Node {
             role: Role::Replica,
             epoch: if self.has(Flaw::TrustDiskForEpoch) { log.last().0 } else { map },
-            trust,
+            recovery,
             log,
             flushed: log.len,
             committed,

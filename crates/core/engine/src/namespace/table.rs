@@ -6,7 +6,9 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use emberfs_types::{Edition, Epoch, FileId, Name, NodeId, Placement, VolumeId, Waypoint};
+use emberfs_types::{
+    Ancestor, Epoch, FileId, MembershipVersion, Name, NodeId, Placement, VolumeId,
+};
 use hashbrown::HashTable;
 use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashSet};
@@ -35,7 +37,7 @@ struct Site {
     /// With its last `/`.
     path: String,
     dir: Option<FileId>,
-    way: Vec<Waypoint>,
+    way: Vec<Ancestor>,
 }
 
 impl Row {
@@ -57,7 +59,7 @@ impl Table {
         self.rows.iter().map(|(&volume, row)| (volume, row))
     }
 
-    /// Without its edition, which matters only to the copies.
+    /// Without its version, which matters only to the copies.
     pub fn placement(&self, volume: VolumeId) -> Option<Placement> {
         let Row { site, name, epoch, primary, copies } = self.row(volume)?;
         Some(Placement {
@@ -68,7 +70,7 @@ impl Table {
             epoch: *epoch,
             primary: *primary,
             copies: copies.to_vec(),
-            edition: Edition::default(),
+            version: MembershipVersion::default(),
             is_restored: false,
         })
     }

@@ -23,10 +23,10 @@ impl Primary {
         env: &Env<'_, J, S>,
     ) -> Option<(Answer, Instant)> {
         let (context, until) = self.cacheable_context(caller, env)?;
-        let Plan { answer, shows, .. } =
+        let Plan { answer, commit_dependency, .. } =
             self.fs.resolve(env.area, &context, dir.inode, name).ok()?;
         let must_go = matches!(&answer, Ok(Reply::Found(_, file)) if self.is_abandoned(name, file, &env.shared.config));
-        (shows <= self.committed && !must_go).then_some((answer, until))
+        (commit_dependency <= self.committed && !must_go).then_some((answer, until))
     }
 
     /// The reply to a call that only looks at one file, and when the volume lease runs out.
@@ -40,15 +40,16 @@ impl Primary {
         let (context, until) = self.cacheable_context(caller, env)?;
         // Writes that have returned may not have reached this primary, or every kernel, yet.
         if self.leases.has_writer(file.inode)
-            || self.sessions.values().any(Session::may_have_backlog)
+            || self.sessions.values().any(Session::may_have_replay)
             || env.shared.logged.contains_key(&file)
             || self.is_refreshing(file.inode)
         {
             return None;
         }
-        let Plan { answer, shows, .. } = self.fs.plan(env.area, &context, file.inode, op).ok()?;
+        let Plan { answer, commit_dependency, .. } =
+            self.fs.plan(env.area, &context, file.inode, op).ok()?;
         self.hints.note(op, &[file.inode]);
-        Some((answer.ok().filter(|_| shows <= self.committed)?, until))
+        Some((answer.ok().filter(|_| commit_dependency <= self.committed)?, until))
     }
 
     fn cacheable_context<'a, J: Journal, S>(

@@ -4,54 +4,54 @@ use std::time::Duration;
 
 use emberfs_cache::Topic;
 use emberfs_fs::{Author, Context, Miss, Plan};
-use emberfs_lease::{Access, Occasion};
+use emberfs_lease::{Access, GrantReason};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Answer, CALL_DEADLINE, Call, Change, Edit, EioCause, Errno, FileId, Index, Inode, InodeId,
     Journal, Op, Reply, Role, SessionId, SharedArea,
 };
 
-use super::{Env, Job, Primary, Withdrawal, sessions};
+use super::{Env, Job, PermitRevocation, Primary, sessions};
 use crate::Shared;
-use crate::message::{Answered, Ask, Grant, Once, Response, ToSession};
+use crate::message::{CallReply, CallRequest, Dedup, Grant, Response, ToSession};
 
 /// A parked call fails this long after it came: late enough for a silent holder's leases to have
 /// run out, and early enough for the route to learn that nothing was changed.
 const PARKED_MAX: Duration = CALL_DEADLINE.saturating_sub(Duration::from_millis(150));
 
 /// How long the permit stays withdrawn for a node that may be about to take a write lease.
-const WITHDRAWAL: Duration = Duration::from_secs(1);
+const PERMIT_REVOCATION: Duration = Duration::from_secs(1);
 
 /// What a call came to.
 pub(super) struct Outcome {
     pub answer: Answer,
     pub edit: Option<Edit>,
     /// What must be committed before it is answered, its own record aside.
-    pub shows: Index,
+    pub commit_dependency: Index,
     pub grants: Vec<Grant>,
     pub urgency: Urgency,
 }
 
-/// How an answer stands to the call's own record, unless the call is hurried.
+/// How an answer stands to the call's own record, unless the call is unstable.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Urgency {
     /// It waits for the record, which is flushed at once.
     Usual,
     /// It waits, but the record may linger: the flush had better serve somebody else as well.
-    Patient,
+    Deferred,
     /// It does not wait, since an earlier record says all that a successor must know.
-    Foretold,
+    AlreadyRecorded,
 }
 
 impl Outcome {
-    pub fn plain(answer: Answer, shows: Index) -> Self {
-        Self { answer, edit: None, shows, grants: Vec::new(), urgency: Urgency::Usual }
+    pub fn plain(answer: Answer, commit_dependency: Index) -> Self {
+        Self { answer, edit: None, commit_dependency, grants: Vec::new(), urgency: Urgency::Usual }
     }
 }
 
 impl Primary {
     pub(super) fn start<J: Journal, S: SharedArea>(&mut self, job: Job, env: &mut Env<'_, J, S>) {
-        let unblocks = job.ask.once == Once::Leased && !self.parked.is_empty();
+        let unblocks = job.request.dedup == Dedup::Leased && !self.parked.is_empty();
         match self.execute(job, env) {
             Some(job) => {
                 self.parked.push(job);
@@ -81,9 +81,9 @@ impl Primary {
         let (mut is_any_early, mut is_worth_repeating) = (false, false);
         for job in std::mem::take(&mut self.parked) {
             let Some(session) = self.session_mut(job.node, job.session) else { continue };
-            is_any_early |= job.ask.after > session.leased;
-            let is_leased = job.ask.once == Once::Leased;
-            let is_logged = job.ask.told && !is_leased;
+            is_any_early |= job.request.after > session.leased;
+            let is_leased = job.request.dedup == Dedup::Leased;
+            let is_logged = job.request.acknowledged && !is_leased;
             let Some(job) = self.execute(job, env) else {
                 // Its route sends the next only now, and that is older than most who wait here.
                 env.shared
@@ -92,11 +92,11 @@ impl Primary {
                 is_worth_repeating |= is_leased && is_any_early;
                 continue;
             };
-            let full_since = self.full_since.filter(|_| job.ask.op.mutates());
+            let full_since = self.full_since.filter(|_| job.request.op.mutates());
             let since = full_since.map_or(job.arrived, |since| since.min(job.arrived));
             if self.may_fail(&job) && env.shared.now - since >= PARKED_MAX {
-                let file = FileId { volume: self.volume, inode: job.ask.inode };
-                let errno = EioCause::Blocked.report(file, job.ask.caller.process.pid);
+                let file = FileId { volume: self.volume, inode: job.request.inode };
+                let errno = EioCause::Blocked.report(file, job.request.caller.process.pid);
                 self.conclude(&job, Outcome::plain(Err(errno), Index(0)), env);
             } else {
                 self.parked.push(job);
@@ -120,33 +120,33 @@ impl Primary {
         {
             return None;
         }
-        let ask = Ask {
-            ticket: 0,
+        let request = CallRequest {
+            request_id: 0,
             after: 0,
-            once: Once::Harmless,
+            dedup: Dedup::Idempotent,
             caller: std::mem::take(&mut call.caller),
             inode: call.file.inode,
             op: std::mem::replace(&mut call.op, Op::GetAttr),
             role: Role::None,
-            hurry: false,
-            told: false,
-            watched: false,
+            allow_unstable: false,
+            acknowledged: false,
+            has_callback: false,
             repeated: false,
         };
-        let job = Job { node, session, ask, arrived: env.shared.now };
-        if let Ok(Some(Outcome { answer, shows, .. })) = self.plan(&job, env)
-            && shows.max(self.last_ending) <= self.committed
+        let job = Job { node, session, request, arrived: env.shared.now };
+        if let Ok(Some(Outcome { answer, commit_dependency, .. })) = self.plan(&job, env)
+            && commit_dependency.max(self.last_ending) <= self.committed
         {
             env.shared.counters.executed += 1;
             return Some(answer);
         }
-        (call.caller, call.op) = (job.ask.caller, job.ask.op);
+        (call.caller, call.op) = (job.request.caller, job.request.op);
         None
     }
 
     /// Whether a job that cannot be done may be answered with an error.
     fn may_fail(&self, job: &Job) -> bool {
-        job.ask.once != Once::Leased && !self.may_be_noted_as_heir(job)
+        job.request.dedup != Dedup::Leased && !self.may_be_recorded_as_next_holder(job)
     }
 
     /// Gives the job back if it must wait.
@@ -155,19 +155,19 @@ impl Primary {
         job: Job,
         env: &mut Env<'_, J, S>,
     ) -> Option<Job> {
-        let ask = &job.ask;
-        if ask.after > self.sessions[&job.node].leased
+        let request = &job.request;
+        if request.after > self.sessions[&job.node].leased
             || !self.holds_lease(env)
             || self.follows_logged_write(&job, env.shared)
-            || (ask.role == Role::Remember && !self.may_begin_watch(job.node, env))
+            || (request.role == Role::Remember && !self.may_add_callback(job.node, env))
         {
             return Some(job);
         }
-        let outcome = match ask.op {
+        let outcome = match request.op {
             Op::Lock { .. } if !self.ask_for_room(&job, env) => Ok(None),
             Op::Lock { lock, wait } => return self.lock(job, lock, wait, env),
             Op::TestLock(lock) => {
-                let conflict = self.locks.test(ask.inode, job.session, &lock);
+                let conflict = self.locks.test(request.inode, job.session, &lock);
                 Ok(Some(Outcome::plain(Ok(Reply::Conflict(conflict)), self.last)))
             }
             Op::Sync => self.sync(&job, env),
@@ -175,7 +175,7 @@ impl Primary {
             _ => self.plan(&job, env),
         };
         match outcome {
-            Ok(Some(Outcome { answer: Err(_), .. })) if ask.once == Once::Leased => {
+            Ok(Some(Outcome { answer: Err(_), .. })) if request.dedup == Dedup::Leased => {
                 self.refuse_leased_write(&job, env.shared);
                 None
             }
@@ -187,8 +187,8 @@ impl Primary {
             Err(Miss::Damaged(damage))
                 if env.replicator.is_unrepairable(damage) && self.may_fail(&job) =>
             {
-                let file = FileId { volume: self.volume, inode: ask.inode };
-                let errno = EioCause::Damaged.report(file, ask.caller.process.pid);
+                let file = FileId { volume: self.volume, inode: request.inode };
+                let errno = EioCause::Damaged.report(file, request.caller.process.pid);
                 self.conclude(&job, Outcome::plain(Err(errno), Index(0)), env);
                 None
             }
@@ -202,28 +202,33 @@ impl Primary {
     /// Whether a call from another node must wait for a write that a local process has logged, and
     /// that is itself still waiting (R2, R9). Local calls do so in their route. A leased write
     /// must not: it may be what the logged one is waiting for.
-    fn follows_logged_write(&self, Job { node, ask, .. }: &Job, shared: &Shared) -> bool {
+    fn follows_logged_write(&self, Job { node, request, .. }: &Job, shared: &Shared) -> bool {
         *node != shared.config.node
-            && shared.logged.contains_key(&FileId { volume: self.volume, inode: ask.inode })
-            && ask.once != Once::Leased
-            && !matches!(ask.op, Op::Lock { .. })
+            && shared.logged.contains_key(&FileId { volume: self.volume, inode: request.inode })
+            && request.dedup != Dedup::Leased
+            && !matches!(request.op, Op::Lock { .. })
     }
 
     /// The same for the files that a call finds by name, which no route can know of beforehand.
-    fn reaches_logged_write(&self, ask: &Ask, touches: &[InodeId], shared: &Shared) -> bool {
+    fn reaches_logged_write(
+        &self,
+        request: &CallRequest,
+        touches: &[InodeId],
+        shared: &Shared,
+    ) -> bool {
         let has_logged = |inode| shared.logged.contains_key(&FileId { volume: self.volume, inode });
-        touches.iter().any(|&inode| inode != ask.inode && has_logged(inode))
+        touches.iter().any(|&inode| inode != request.inode && has_logged(inode))
     }
 
     /// Works out what an fsync covers, or `None` while another node may hold completed writes.
     fn sync<J: Journal, S: SharedArea>(
         &mut self,
-        &Job { session, ask: Ask { inode, .. }, .. }: &Job,
+        &Job { session, request: CallRequest { inode, .. }, .. }: &Job,
         env: &Env<'_, J, S>,
     ) -> Result<Option<Outcome>, Miss> {
-        let clear = !self.awaits_backlog(&[inode], session, env)?
+        let clear = !self.awaits_replay(&[inode], session, env)?
             && self.leases.clear(env.shared.now, inode, session, Access::Read);
-        let covers = self.fs.last_change(inode).min(self.told);
+        let covers = self.fs.last_change(inode).min(self.acknowledged);
         Ok(clear.then(|| Outcome::plain(Ok(Reply::Done), covers)))
     }
 
@@ -240,29 +245,29 @@ impl Primary {
         job: &Job,
         env: &mut Env<'_, J, S>,
     ) -> Result<Option<Outcome>, Miss> {
-        let Job { session, ref ask, .. } = *job;
+        let Job { session, ref request, .. } = *job;
         let now = env.shared.now;
         let remote = job.node != env.shared.config.node;
-        let leased = ask.once == Once::Leased;
-        let writes = matches!(ask.op, Op::Write(_));
-        let last_change = self.fs.last_change(ask.inode);
+        let leased = request.dedup == Dedup::Leased;
+        let writes = matches!(request.op, Op::Write(_));
+        let last_change = self.fs.last_change(request.inode);
         let wrote_last = writes
             && (remote || leased || last_change > self.committed)
-            && self.fs.inode(env.area, ask.inode)?.is_some_and(|inode| inode.writer == session);
-        if leased && !wrote_last && !self.heirs.contains(&(ask.inode, session)) {
+            && self.fs.inode(env.area, request.inode)?.is_some_and(|inode| inode.writer == session);
+        if leased && !wrote_last && !self.next_holders.contains(&(request.inode, session)) {
             // Its lease ended with an earlier epoch, and the file has been changed since (R8).
             return Ok(Some(Outcome::plain(Err(Errno::ESTALE), Index(0))));
         }
 
         let context = Context {
-            caller: &ask.caller,
+            caller: &request.caller,
             session,
             now: env.shared.wall,
-            space_low: ask.op.mutates() && !leased && env.replicator.space_low(self.volume),
+            space_low: request.op.mutates() && !leased && env.replicator.space_low(self.volume),
         };
-        let Plan { answer, edit, mut shows, touches } =
-            self.fs.plan(env.area, &context, ask.inode, &ask.op)?;
-        if let (Op::Lookup(name), Ok(Reply::Found(_, file))) = (&ask.op, &answer)
+        let Plan { answer, edit, mut commit_dependency, touches } =
+            self.fs.plan(env.area, &context, request.inode, &request.op)?;
+        if let (Op::Lookup(name), Ok(Reply::Found(_, file))) = (&request.op, &answer)
             && self.is_abandoned(name, file, &env.shared.config)
         {
             let is_gone = self.break_lock_file(job, name, env)?;
@@ -276,55 +281,73 @@ impl Primary {
         };
         let blocked = touches.iter().filter(|&&it| !self.leases.clear(now, it, session, access));
         if blocked.count() > 0
-            || self.reaches_logged_write(ask, &touches, env.shared)
-            // Of a file's last writer and the heir to its lock, only one can have had the lease.
-            || (!leased && self.awaits_backlog(&touches, session, env)?)
+            || self.reaches_logged_write(request, &touches, env.shared)
+            // Of a file's last writer and the next holder to its lock, only one can have had the lease.
+            || (!leased && self.awaits_replay(&touches, session, env)?)
             || (edit.is_some() && !self.ask_for_room(job, env))
         {
             return Ok(None);
         }
-        self.reaper.spare(ask.inode);
-        if ask.role == Role::MayAppend
-            && let Some(file) = self.fs.inode(env.area, ask.inode)?
+        self.reaper.spare(request.inode);
+        if request.role == Role::MayAppend
+            && let Some(file) = self.fs.inode(env.area, request.inode)?
             && self.may_have_stale_size(job, file.size)
         {
             return Ok(Some(Outcome::plain(Err(Errno::EAGAIN), Index(0))));
         }
-        if let (Role::Remember, Ok(reply)) = (ask.role, &answer) {
-            let inode = if let Reply::Found(file, _) = reply { file.inode } else { ask.inode };
-            self.watch(job.node, inode, ask.ticket);
-        } else if ask.watched && ask.role == Role::None && ask.op.changes_contents() {
-            self.watch(job.node, ask.inode, ask.ticket);
+        if let (Role::Remember, Ok(reply)) = (request.role, &answer) {
+            let inode = if let Reply::Found(file, _) = reply { file.inode } else { request.inode };
+            self.add_callback(job.node, inode, request.request_id);
+        } else if request.has_callback
+            && request.role == Role::None
+            && request.op.changes_contents()
+        {
+            self.add_callback(job.node, request.inode, request.request_id);
         }
 
         let mut grants = Vec::new();
-        if !ask.op.mutates() {
-            self.hints.note(&ask.op, &touches);
+        if !request.op.mutates() {
+            self.hints.note(&request.op, &touches);
             for &inode in touches.iter().filter(|_| remote) {
                 if let Ok(Some(attributes)) = self.fs.inode(env.area, inode) {
-                    grants.extend(self.grant(job, inode, attributes, Occasion::Read, env.shared));
+                    grants.extend(self.grant(
+                        job,
+                        inode,
+                        attributes,
+                        GrantReason::Read,
+                        env.shared,
+                    ));
                 }
             }
         }
         // What comes with a lease is shown to every process on the holder's machine.
-        shows = grants.iter().map(|grant| self.fs.last_change(grant.inode)).fold(shows, Index::max);
+        commit_dependency = grants
+            .iter()
+            .map(|grant| self.fs.last_change(grant.inode))
+            .fold(commit_dependency, Index::max);
         if is_planted(Bug::ShowUncommitted) {
-            shows = Index(0);
+            commit_dependency = Index(0);
         }
-        // On a file that several nodes are writing, a hurried write would cost each of the others'
+        // On a file that several nodes are writing, an unstable write would cost each of the others'
         // fsyncs a second commit. So it waits like theirs, and then every fsync is free.
-        if writes && !wrote_last && !ask.told {
-            shows = shows.max(last_change);
+        if writes && !wrote_last && !request.acknowledged {
+            commit_dependency = commit_dependency.max(last_change);
         }
         // A node that changes a file twice running is likely to go on.
         if wrote_last && !leased && self.may_lease_writes(job, env) {
             for change in edit.iter().flat_map(|edit| &edit.changes) {
                 if let Change::PutInode(inode, attributes) = *change {
-                    grants.extend(self.grant(job, inode, attributes, Occasion::Write, env.shared));
+                    grants.extend(self.grant(
+                        job,
+                        inode,
+                        attributes,
+                        GrantReason::Write,
+                        env.shared,
+                    ));
                 }
             }
         }
-        Ok(Some(Outcome { answer, edit, shows, grants, urgency: Urgency::Usual }))
+        Ok(Some(Outcome { answer, edit, commit_dependency, grants, urgency: Urgency::Usual }))
     }
 
     /// A writer that does not wait can be neither paced nor told that the disk is full.
@@ -339,13 +362,13 @@ impl Primary {
         job: &Job,
         inode: InodeId,
         attributes: Inode,
-        occasion: Occasion,
+        reason: GrantReason,
         shared: &mut Shared,
     ) -> Option<Grant> {
-        if !self.is_staying() || (occasion != Occasion::Read && !self.withdraw_permit(shared)) {
+        if !self.is_staying() || (reason != GrantReason::Read && !self.revoke_permit(shared)) {
             return None;
         }
-        let (number, write) = self.leases.grant(shared.now, inode, job.session, occasion)?;
+        let (number, write) = self.leases.grant(shared.now, inode, job.session, reason)?;
         shared.counters.grants += 1;
         if write {
             shared.revoke(Topic::File(FileId { volume: self.volume, inode }));
@@ -356,81 +379,84 @@ impl Primary {
 
     /// Stops local processes from logging, so that a write lease is exclusive (R8). Returns whether
     /// they have stopped, and all that they logged has been handed in.
-    pub(super) fn withdraw_permit(&mut self, shared: &Shared) -> bool {
-        let since = self.withdrawal.map_or(shared.batch, |withdrawal| withdrawal.since);
-        self.withdrawal = Some(Withdrawal { since, until: shared.now + WITHDRAWAL });
+    pub(super) fn revoke_permit(&mut self, shared: &Shared) -> bool {
+        let since = self
+            .permit_revocation
+            .map_or(shared.batch, |permit_revocation| permit_revocation.since);
+        self.permit_revocation =
+            Some(PermitRevocation { since, until: shared.now + PERMIT_REVOCATION });
         since < shared.batch
     }
 
     /// Appends a call's record, if it has one, and answers it when that may be done.
     ///
-    /// A change is either *hurried*: answered now, and never sent again. Or it is answered once it is
-    /// committed, and carries a receipt in case a takeover comes in between.
+    /// A change is either *unstable*: answered now, and never sent again. Or it is answered once it is
+    /// committed, and carries a cached reply in case a takeover comes in between.
     pub(super) fn conclude<J: Journal, S>(
         &mut self,
         job: &Job,
         outcome: Outcome,
         env: &mut Env<'_, J, S>,
     ) {
-        let Outcome { answer, edit, shows, grants, urgency } = outcome;
-        let mut shows = shows.max(self.last_ending);
-        let Job { node, session, ref ask, .. } = *job;
+        let Outcome { answer, edit, commit_dependency, grants, urgency } = outcome;
+        let mut commit_dependency = commit_dependency.max(self.last_ending);
+        let Job { node, session, ref request, .. } = *job;
         let now = env.shared.now;
-        let mut answered = Answered { grants, ..Answered::plain(ask, answer) };
+        let mut reply = CallReply { grants, ..CallReply::plain(request, answer) };
         env.shared.counters.executed += 1;
         self.sessions
             .get_mut(&node)
             .expect("jobs end with their session")
-            .record(ask, &answered.answer);
+            .record(request, &reply.answer);
 
-        let mut awaited = self.awaited_by(job).filter(|_| answered.answer.is_ok());
+        let mut awaited = self.awaited_by(job).filter(|_| reply.answer.is_ok());
         if let Some(mut edit) = edit {
-            let hurried = ask.hurry
+            let is_unstable = request.allow_unstable
                 && node == env.shared.config.node
-                && shows <= self.committed
+                && commit_dependency <= self.committed
                 // On any other machine, the lock would have brought the write lease.
                 && (awaited.is_none() || self.writes_under_lock(job));
-            if hurried {
+            if is_unstable {
                 awaited = None;
             } else {
-                edit.changes.extend(sessions::receipt(job, &answered.answer));
+                edit.changes.extend(sessions::cached_reply(job, &reply.answer));
             }
-            let author = Author { session, process: ask.caller.process };
+            let author = Author { session, process: request.caller.process };
             let pressure = env.replicator.pressure(self.volume);
-            answered.pause = self.pacer.charge(now, author, edit.data.len(), pressure);
+            reply.pause = self.pacer.charge(now, author, edit.data.len(), pressure);
             let size = edit.changes.iter().find_map(|change| match change {
-                Change::PutInode(inode, file) if *inode == ask.inode => Some(file.size),
+                Change::PutInode(inode, file) if *inode == request.inode => Some(file.size),
                 _ => None,
             });
             let index = self.append(edit, Some(author), env);
-            if let Some(size) = size.filter(|_| ask.op.changes_contents()) {
-                self.tell_watchers(job, size, env.shared);
+            if let Some(size) = size.filter(|_| request.op.changes_contents()) {
+                self.send_invalidations(job, size, env.shared);
             }
-            if hurried || ask.told {
-                self.told = index;
+            if is_unstable || request.acknowledged {
+                self.acknowledged = index;
             }
-            if hurried {
-                answered.unconfirmed = Some(self.position(index));
-            } else if urgency != Urgency::Foretold {
-                shows = index;
+            if is_unstable {
+                reply.unconfirmed = Some(self.position(index));
+            } else if urgency != Urgency::AlreadyRecorded {
+                commit_dependency = index;
             }
         }
-        if !answered.pause.is_zero() {
+        if !reply.pause.is_zero() {
             env.shared.counters.paced += 1;
-            if ask.once == Once::Leased {
+            if request.dedup == Dedup::Leased {
                 // A writer that does not wait cannot be paced, so it loses its lease.
-                self.leases.clear(now, ask.inode, session, Access::Change);
+                self.leases.clear(now, request.inode, session, Access::Change);
                 self.send_recalls(env.shared);
             }
         }
-        let response = Response::In(session, ToSession::Answered(answered));
+        let response = Response::In(session, ToSession::CallReply(reply));
         if let Some(needs) = awaited {
-            env.replicator.urge(self.volume, self.last);
-            self.respond_after_watchers(job, (needs, shows), response, env.shared);
-        } else if urgency == Urgency::Patient {
-            self.hold(shows, node, response, env.shared);
+            env.replicator.expedite(self.volume, self.last);
+            self.respond_after_invalidations(job, (needs, commit_dependency), response, env.shared);
+        } else if urgency == Urgency::Deferred {
+            self.hold(commit_dependency, node, response, env.shared);
         } else {
-            self.respond_after(shows, node, response, env);
+            self.respond_after(commit_dependency, node, response, env);
         }
     }
 }

@@ -42,7 +42,7 @@ impl Primary {
     /// Removes the name that a job is looking up. Returns false if that must wait.
     pub(super) fn break_lock_file<J: Journal, S: SharedArea>(
         &mut self,
-        &Job { session, ref ask, .. }: &Job,
+        &Job { session, ref request, .. }: &Job,
         name: &Name,
         env: &mut Env<'_, J, S>,
     ) -> Result<bool, Miss> {
@@ -50,7 +50,8 @@ impl Primary {
         let caller = &Caller::default();
         let context = Context { caller, session, now: env.shared.wall, space_low: false };
         let remove = Op::Remove { name: name.clone(), directory: false };
-        let Plan { edit, touches, .. } = self.fs.plan(env.area, &context, ask.inode, &remove)?;
+        let Plan { edit, touches, .. } =
+            self.fs.plan(env.area, &context, request.inode, &remove)?;
         let now = env.shared.now;
         let held =
             touches.iter().filter(|&&it| !self.leases.clear(now, it, session, Access::Change));

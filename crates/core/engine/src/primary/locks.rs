@@ -2,13 +2,13 @@
 //! does. Who waits for them is not: a waiter's route asks the new primary again.
 //!
 //! A grant to another node would so cost a commit, on top of the one for each holder's fsync. To save
-//! it, the note also names the next in line, the *heir*, and is committed with what the holder
-//! writes. The heir is then told the moment that the lock is free. A new primary takes an heir to
-//! hold its lock, until its route says that it is still waiting. So an heir may be refused only once
+//! it, the note also names the next in line, the *next holder*, and is committed with what the holder
+//! writes. The next holder is then told the moment that the lock is free. A new primary takes a next holder to
+//! hold its lock, until its route says that it is still waiting. So a next holder may be refused only once
 //! a note without it is committed.
 
 use bytes::Bytes;
-use emberfs_lease::{Holder, Occasion};
+use emberfs_lease::{GrantReason, Holder};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Change, Edit, Errno, FileId, Index, Inode, InodeId, Journal, Kind, Lock, LockMode, NodeId, Op,
@@ -17,19 +17,19 @@ use emberfs_types::{
 
 use super::execute::{Outcome, Urgency};
 use super::{Env, Job, Primary, Session};
-use crate::message::{Grant, Ticket};
+use crate::message::{Grant, RequestId};
 
 /// The most that the note of one file's locks can take.
-const NOTE_MAX: usize = 64 << 10;
+const LOCKS_ENTRY_MAX: usize = 64 << 10;
 
-/// How much of each end of a file goes to an heir: an index has a header, and grows at its end.
+/// How much of each end of a file goes to a next holder: an index has a header, and grows at its end.
 const END_BYTES: u64 = 4 << 10;
-const END_PIECES: usize = 16;
+const END_FRAGMENTS: usize = 16;
 
 /// A call that waits for a lock.
 pub(super) struct LockWait {
     pub job: Job,
-    /// The record that named it as the heir, if one has.
+    /// The record that named it as the next holder, if one has.
     named: Option<Index>,
 }
 
@@ -42,12 +42,12 @@ impl Primary {
         wait: bool,
         env: &mut Env<'_, J, S>,
     ) -> Option<Job> {
-        let inode = job.ask.inode;
-        if !self.can_note_locks(inode, env) {
+        let inode = job.request.inode;
+        if !self.can_record_locks(inode, env) {
             return Some(job);
         }
-        let holder = Holder { session: job.session, process: job.ask.caller.process };
-        let token = (job.node, job.ask.ticket);
+        let holder = Holder { session: job.session, process: job.request.caller.process };
+        let token = (job.node, job.request.request_id);
         let granted = match self.locks.set(inode, holder, lock) {
             Err(Errno::EAGAIN) if wait => {
                 self.locks.wait(inode, holder, lock, token).map(|()| false)
@@ -65,27 +65,28 @@ impl Primary {
     }
 
     fn refuse_lock<J: Journal, S>(&mut self, job: &Job, errno: Errno, env: &mut Env<'_, J, S>) {
-        let inode = job.ask.inode;
-        if self.locks_unnoted.contains(&inode) {
-            let edit = self.note_locks(inode, env);
+        let inode = job.request.inode;
+        if self.locks_unrecorded.contains(&inode) {
+            let edit = self.record_locks(inode, env);
             self.append(edit, None, env);
         }
         // Whatever is lost, those who wait will ask again, so the file is contended all the same.
-        let shows = if self.locks.has_waiters(inode) { self.committed } else { self.last };
-        self.conclude(job, Outcome::plain(Err(errno), shows), env);
+        let commit_dependency =
+            if self.locks.has_waiters(inode) { self.committed } else { self.last };
+        self.conclude(job, Outcome::plain(Err(errno), commit_dependency), env);
     }
 
     /// Whether a call is a write by a process that has an exclusive lock on the file.
-    pub(super) fn writes_under_lock(&self, &Job { session, ref ask, .. }: &Job) -> bool {
-        matches!(ask.op, Op::Write(_))
+    pub(super) fn writes_under_lock(&self, &Job { session, ref request, .. }: &Job) -> bool {
+        matches!(request.op, Op::Write(_))
             && self
                 .locks
-                .excludes_others(ask.inode, Holder { session, process: ask.caller.process })
+                .excludes_others(request.inode, Holder { session, process: request.caller.process })
     }
 
-    /// Whether a successor might find that a call, which is not in the queue, is an heir.
-    pub(super) fn may_be_noted_as_heir(&self, Job { ask, .. }: &Job) -> bool {
-        matches!(ask.op, Op::Lock { .. }) && self.locks_unnoted.contains(&ask.inode)
+    /// Whether a successor might find that a call, which is not in the queue, is a next holder.
+    pub(super) fn may_be_recorded_as_next_holder(&self, Job { request, .. }: &Job) -> bool {
+        matches!(request.op, Op::Lock { .. }) && self.locks_unrecorded.contains(&request.inode)
     }
 
     /// A call that is already in hand has come again. If it no longer wants to wait, it has been
@@ -95,15 +96,15 @@ impl Primary {
         repeat: Job,
         env: &mut Env<'_, J, S>,
     ) {
-        let (token, inode) = ((repeat.node, repeat.ask.ticket), repeat.ask.inode);
-        if let Op::Lock { wait: false, .. } = repeat.ask.op
+        let (token, inode) = ((repeat.node, repeat.request.request_id), repeat.request.inode);
+        if let Op::Lock { wait: false, .. } = repeat.request.op
             && let Some(LockWait { job, named }) = self.lock_waits.remove(&token)
         {
             self.locks.cancel(inode, &token);
             self.locks_unsettled.insert(inode);
-            if named.is_some() && !is_planted(Bug::KeepRefusedHeir) {
-                // As a last try, it waits for room to note that it is the heir no longer.
-                self.locks_unnoted.insert(inode);
+            if named.is_some() && !is_planted(Bug::KeepRefusedNextHolder) {
+                // As a last try, it waits for room to note that it is the next holder no longer.
+                self.locks_unrecorded.insert(inode);
                 self.start(repeat, env);
             } else {
                 self.conclude(&job, Outcome::plain(Err(Errno::EAGAIN), self.committed), env);
@@ -112,16 +113,18 @@ impl Primary {
         }
     }
 
-    /// Takes a session's word on which of the last primary's heirs are still `waiting`.
-    pub(super) fn resolve_heirs<J: Journal, S: SharedArea>(
+    /// Takes a session's word on which of the last primary's next holders are still `waiting`.
+    pub(super) fn resolve_next_holders<J: Journal, S: SharedArea>(
         &mut self,
         session: SessionId,
-        waiting: &[Ticket],
+        waiting: &[RequestId],
         env: &mut Env<'_, J, S>,
     ) {
-        for &(inode, _) in self.heirs.iter().filter(|&&(_, heir)| heir == session) {
-            if self.locks.resolve_heirs(inode, session, waiting) {
-                self.locks_unnoted.insert(inode);
+        for &(inode, _) in
+            self.next_holders.iter().filter(|&&(_, next_holder)| next_holder == session)
+        {
+            if self.locks.resolve_next_holders(inode, session, waiting) {
+                self.locks_unrecorded.insert(inode);
                 self.locks_unsettled.insert(inode);
             }
         }
@@ -131,14 +134,14 @@ impl Primary {
     /// Drops the locks and the waits of sessions that have ended.
     pub(super) fn drop_ended_locks(&mut self) {
         let inodes = self.locks.retain_sessions(|id| self.sessions.values().any(|it| it.id == id));
-        self.locks_unnoted.extend(&inodes);
+        self.locks_unrecorded.extend(&inodes);
         self.locks_unsettled.extend(inodes);
     }
 
     /// Notes the locks that went with a session, and grants those that can now be had.
     pub(super) fn settle_locks<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         while let Some(&inode) = self.locks_unsettled.first() {
-            if !self.holds_lease(env) || !self.can_note_locks(inode, env) {
+            if !self.holds_lease(env) || !self.can_record_locks(inode, env) {
                 return env.shared.wake_soon();
             }
             if let Some((token, ..)) = self.locks.grant_next(inode) {
@@ -147,8 +150,10 @@ impl Primary {
                     env.shared.outputs.push_back(crate::Output::LockPassed);
                 }
                 self.conclude_lock(&wait.job, wait.named, env);
-            } else if self.locks_unnoted.contains(&inode) || self.next_heir(inode, env).is_some() {
-                let edit = self.note_locks(inode, env);
+            } else if self.locks_unrecorded.contains(&inode)
+                || self.next_holder_candidate(inode, env).is_some()
+            {
+                let edit = self.record_locks(inode, env);
                 self.append(edit, None, env);
             } else {
                 self.locks_unsettled.remove(&inode);
@@ -156,70 +161,78 @@ impl Primary {
         }
     }
 
-    fn can_note_locks<J: Journal, S>(&self, inode: InodeId, env: &Env<'_, J, S>) -> bool {
+    fn can_record_locks<J: Journal, S>(&self, inode: InodeId, env: &Env<'_, J, S>) -> bool {
         // One more lock adds far less to the note than the slack that every record is given.
-        self.can_append(NOTE_MAX, env)
+        self.can_append(LOCKS_ENTRY_MAX, env)
             || match self.locks.note(inode) {
-                Change::PutNote(_, note) => self.can_append(note.len(), env),
+                Change::PutMeta(_, note) => self.can_append(note.len(), env),
                 _ => self.can_append(0, env),
             }
     }
 
-    /// A waiter on this machine gains nothing by being the heir, since its grant is hurried.
-    fn next_heir<J, S>(&self, inode: InodeId, env: &Env<'_, J, S>) -> Option<(NodeId, Ticket)> {
+    /// A waiter on this machine gains nothing by being the next holder, since its grant is unstable.
+    fn next_holder_candidate<J, S>(
+        &self,
+        inode: InodeId,
+        env: &Env<'_, J, S>,
+    ) -> Option<(NodeId, RequestId)> {
         self.locks.candidate(inode).copied().filter(|&(node, _)| node != env.shared.config.node)
     }
 
     /// The edit that records a file's locks. It must be the very next to be appended.
-    fn note_locks<J, S>(&mut self, inode: InodeId, env: &Env<'_, J, S>) -> Edit {
+    fn record_locks<J, S>(&mut self, inode: InodeId, env: &Env<'_, J, S>) -> Edit {
         let index = self.last.next();
-        if self.locks_unnoted.remove(&inode) {
+        if self.locks_unrecorded.remove(&inode) {
             self.last_ending = index;
         }
-        if let Some(token @ (_, ticket)) = self.next_heir(inode, env) {
-            self.locks.name_heir(inode, ticket);
+        if let Some(token @ (_, request_id)) = self.next_holder_candidate(inode, env) {
+            self.locks.name_next_holder(inode, request_id);
             self.lock_waits.get_mut(&token).expect("every waiter has its call").named = Some(index);
         }
         Edit { changes: [self.locks.note(inode)].into_iter().collect(), ..Edit::default() }
     }
 
-    /// Answers a call that has had its way. If it was the heir, it was `named` in that record.
+    /// Answers a call that has had its way. If it was the next holder, it was `named` in that record.
     fn conclude_lock<J: Journal, S: SharedArea>(
         &mut self,
         job: &Job,
         named: Option<Index>,
         env: &mut Env<'_, J, S>,
     ) {
-        let inode = job.ask.inode;
-        let mut edit = self.note_locks(inode, env);
+        let inode = job.request.inode;
+        let mut edit = self.record_locks(inode, env);
         let mut grant = self.lease_with_lock(job, env);
         edit.changes.extend(grant.iter().map(|it| Change::PutInode(it.inode, it.attributes)));
         let is_unlock =
-            matches!(job.ask.op, Op::Lock { lock, .. } if lock.mode == LockMode::Unlocked);
-        let (shows, urgency) = match named {
+            matches!(job.request.op, Op::Lock { lock, .. } if lock.mode == LockMode::Unlocked);
+        let (commit_dependency, urgency) = match named {
             Some(named) => {
                 env.shared.counters.inheritances += 1;
                 if let Some(grant) = &mut grant {
-                    grant.contents = self.news_of(inode, grant.attributes.size);
+                    grant.contents = self.recent_writes(inode, grant.attributes.size);
                 }
-                (named.max(self.fs.last_change(inode)), Urgency::Foretold)
+                (named.max(self.fs.last_change(inode)), Urgency::AlreadyRecorded)
             }
             // The next holder's fsync would have to wait for a flush that began now.
             None if is_unlock && self.locks.has_waiters(inode) => {
-                (self.committed, Urgency::Patient)
+                (self.committed, Urgency::Deferred)
             }
             None => (self.committed, Urgency::Usual),
         };
         let (answer, grants) = (Ok(Reply::Done), grant.into_iter().collect());
-        self.conclude(job, Outcome { answer, edit: Some(edit), shows, grants, urgency }, env);
+        self.conclude(
+            job,
+            Outcome { answer, edit: Some(edit), commit_dependency, grants, urgency },
+            env,
+        );
     }
 
     /// What the last holders wrote at the two ends of a file, which is what the next has not seen.
-    /// A read of anything else must wait for the commit of the heir's grant.
-    fn news_of(&self, inode: InodeId, size: u64) -> Vec<(u64, Bytes)> {
+    /// A read of anything else must wait for the commit of the next holder's grant.
+    fn recent_writes(&self, inode: InodeId, size: u64) -> Vec<(u64, Bytes)> {
         let last = size.saturating_sub(END_BYTES).max(END_BYTES);
         let ends = [0..END_BYTES, last..last + END_BYTES];
-        ends.into_iter().flat_map(|end| self.fs.recent(inode, end).take(END_PIECES)).collect()
+        ends.into_iter().flat_map(|end| self.fs.recent(inode, end).take(END_FRAGMENTS)).collect()
     }
 
     /// The write lease goes with an exclusive lock, so that all the writes made under the lock share
@@ -230,18 +243,20 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) -> Option<Grant> {
         let exclusive =
-            matches!(job.ask.op, Op::Lock { lock, .. } if lock.mode == LockMode::Exclusive);
+            matches!(job.request.op, Op::Lock { lock, .. } if lock.mode == LockMode::Exclusive);
         // A backlog's files are known by the writer that they name, so that must not change yet.
-        let has_backlog = self.sessions.values().any(Session::may_have_backlog);
+        let has_replay = self.sessions.values().any(Session::may_have_replay);
         // A lock does not wait for a logged write, but what is written under it must (R2).
-        let is_behind =
-            env.shared.logged.contains_key(&FileId { volume: self.volume, inode: job.ask.inode });
-        if !exclusive || has_backlog || is_behind || !self.may_lease_writes(job, env) {
+        let is_behind = env
+            .shared
+            .logged
+            .contains_key(&FileId { volume: self.volume, inode: job.request.inode });
+        if !exclusive || has_replay || is_behind || !self.may_lease_writes(job, env) {
             return None;
         }
-        let file = self.fs.inode(env.area, job.ask.inode).ok()??;
+        let file = self.fs.inode(env.area, job.request.inode).ok()??;
         let file = (file.kind == Kind::File).then_some(Inode { writer: job.session, ..file })?;
-        self.reaper.spare(job.ask.inode);
-        self.grant(job, job.ask.inode, file, Occasion::Lock, env.shared)
+        self.reaper.spare(job.request.inode);
+        self.grant(job, job.request.inode, file, GrantReason::Lock, env.shared)
     }
 }

@@ -8,19 +8,19 @@
 //! All that a successor must know is in the stream. When this node is deposed the rest is dropped,
 //! and the routes send their calls again.
 
-mod backlogs;
 mod cacheable;
-mod crowds;
+mod callbacks;
 mod execute;
+mod fragments;
 mod hints;
+mod hot_files;
+pub(crate) mod journal_space;
 pub(crate) mod lock_files;
 mod locks;
 mod orphans;
 mod pacing;
-mod pieces;
-pub(crate) mod room;
+mod replay;
 mod sessions;
-mod watches;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,24 +31,24 @@ use emberfs_lease::{LeaseTable, LockTable};
 use emberfs_replication::{Refusal, Replicator};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Damage, Edit, Epoch, Fetch, Index, InodeId, Instant, Journal, LEASE_TERM, NodeId, NoteKey,
-    Position, Query, Reading, SessionId, SharedArea, VolumeId, read_note,
+    Damage, Edit, Epoch, Fetch, Index, InodeId, Instant, Journal, LEASE_TERM, MetaKey, NodeId,
+    Position, Query, Reading, SessionId, SharedArea, VolumeId, read_meta,
 };
 
 use crate::fetching::Promotion;
-use crate::message::{Ask, Attempt, Body, Response, Ticket, ToSession};
+use crate::message::{Attempt, Body, CallRequest, RequestId, Response, ToSession};
 use crate::{Output, Shared};
-use crowds::Crowds;
+use callbacks::FileCallbacks;
+use fragments::FragmentedWrite;
 use hints::Hints;
+use hot_files::HotFiles;
 use locks::LockWait;
 use orphans::Reaper;
 use pacing::Pacer;
-use pieces::Ahead;
 use sessions::Session;
-use watches::Watched;
 
 /// How often recalls are repeated and hints passed on.
-const CHORES: Duration = Duration::from_millis(200);
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How many digested changes are freed at a tick, if lulls have left any.
 const TIDY_TICK: usize = 256;
@@ -77,13 +77,13 @@ impl<J: Journal, S> Env<'_, J, S> {
 struct Job {
     node: NodeId,
     session: SessionId,
-    ask: Ask,
+    request: CallRequest,
     arrived: Instant,
 }
 
 /// Where a planned handover stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Tenure {
+enum HandoverState {
     Staying,
     /// File leases rest on the volume lease, so they are recalled before it is given up (R8).
     Recalling(NodeId),
@@ -92,7 +92,7 @@ enum Tenure {
 
 /// Local processes may not log writes, because another node has a write lease or wants one.
 #[derive(Clone, Copy)]
-struct Withdrawal {
+struct PermitRevocation {
     /// The batch of inputs in which it began.
     since: u64,
     /// It lasts at least until this, and then while any write lease is out.
@@ -103,7 +103,7 @@ pub(crate) struct Primary {
     volume: VolumeId,
     epoch: Epoch,
     promoted: Instant,
-    tenure: Tenure,
+    handover: HandoverState,
     fs: Volume,
     last: Index,
     committed: Index,
@@ -111,14 +111,14 @@ pub(crate) struct Primary {
     awaited_since: Instant,
     /// The last record whose author has heard of it. Later ones are of calls that have not returned,
     /// which no fsync has to cover.
-    told: Index,
+    acknowledged: Index,
     /// Where each epoch began, this one last.
     history: Vec<(Epoch, Index)>,
 
     sessions: BTreeMap<NodeId, Session>,
-    /// The latest record that ends a session, or an heir's claim to a lock. Every answer shows it:
+    /// The latest record that ends a session, or a next holder's claim to a lock. Every answer shows it:
     /// were it lost, that session's leased writes could land after others had been told that they
-    /// are not there, and the heir could be left with a lock that it was refused.
+    /// are not there, and the next holder could be left with a lock that it was refused.
     last_ending: Index,
     parked: Vec<Job>,
     /// Each node's last request for a session, if it found no room.
@@ -131,24 +131,24 @@ pub(crate) struct Primary {
     held_count: u64,
 
     leases: LeaseTable,
-    watches: BTreeMap<InodeId, Watched>,
+    callbacks: BTreeMap<InodeId, FileCallbacks>,
     /// The nodes that may have watches and have not named them, and until when each is waited for.
     grace_periods: BTreeMap<NodeId, Instant>,
-    withdrawal: Option<Withdrawal>,
-    locks: LockTable<(NodeId, Ticket)>,
-    lock_waits: BTreeMap<(NodeId, Ticket), LockWait>,
-    /// The heirs that the last primary left, which it may have given a lock and a write lease.
-    heirs: BTreeSet<(InodeId, SessionId)>,
+    permit_revocation: Option<PermitRevocation>,
+    locks: LockTable<(NodeId, RequestId)>,
+    lock_waits: BTreeMap<(NodeId, RequestId), LockWait>,
+    /// The next holders that the last primary left, which it may have given a lock and a write lease.
+    next_holders: BTreeSet<(InodeId, SessionId)>,
     /// Files that may have a waiter to grant, and those of them whose locks changed unrecorded.
     locks_unsettled: BTreeSet<InodeId>,
-    locks_unnoted: BTreeSet<InodeId>,
+    locks_unrecorded: BTreeSet<InodeId>,
 
-    ahead: Option<Ahead>,
-    crowds: Crowds,
+    ahead: Option<FragmentedWrite>,
+    hot_files: HotFiles,
     pacer: Pacer,
     reaper: Reaper,
     hints: Hints,
-    chores_at: Instant,
+    housekeeping_at: Instant,
 }
 
 impl Primary {
@@ -157,7 +157,7 @@ impl Primary {
     pub fn load<J: Journal, S: SharedArea>(
         volume: VolumeId,
         Promotion { epoch, tail, fallen }: Promotion,
-        notes: Vec<(NoteKey, Bytes)>,
+        notes: Vec<(MetaKey, Bytes)>,
         cache: &Cache,
         env: &mut Env<'_, J, S>,
     ) -> Self {
@@ -169,12 +169,12 @@ impl Primary {
             volume,
             epoch,
             promoted: now,
-            tenure: Tenure::Staying,
+            handover: HandoverState::Staying,
             fs,
             last: tail.last().map_or(committed, |record| record.position.index),
             committed,
             awaited_since: now,
-            told: committed,
+            acknowledged: committed,
             history: Vec::new(),
             sessions: BTreeMap::new(),
             last_ending: Index(0),
@@ -184,44 +184,45 @@ impl Primary {
             held: BTreeMap::new(),
             held_count: 0,
             leases: LeaseTable::default(),
-            watches: BTreeMap::new(),
+            callbacks: BTreeMap::new(),
             grace_periods: BTreeMap::new(),
-            withdrawal: None,
+            permit_revocation: None,
             locks: LockTable::default(),
             lock_waits: BTreeMap::new(),
-            heirs: BTreeSet::new(),
+            next_holders: BTreeSet::new(),
             locks_unsettled: BTreeSet::new(),
-            locks_unnoted: BTreeSet::new(),
+            locks_unrecorded: BTreeSet::new(),
             ahead: None,
-            crowds: Crowds::default(),
+            hot_files: HotFiles::default(),
             pacer: Pacer::default(),
             // A node that is restarting needs a moment to say which orphans it has open.
             reaper: Reaper::new(if epoch == Epoch(1) { now } else { now + LEASE_TERM }),
             hints: Hints::default(),
-            chores_at: now,
+            housekeeping_at: now,
         };
-        // Notes come in order of key, so a session precedes its receipts.
+        // Notes come in order of key, so a session precedes its cached replies.
         for (key, value) in notes {
             match key {
-                NoteKey::EpochStart(epoch) => this.history.push((epoch, read_note(&value))),
-                NoteKey::Session(node) => {
+                MetaKey::EpochStart(epoch) => this.history.push((epoch, read_meta(&value))),
+                MetaKey::Session(node) => {
                     let expires = if fallen == Some(node) { now } else { now + LEASE_TERM };
-                    this.sessions.insert(node, Session::new(read_note(&value), None, expires));
+                    this.sessions.insert(node, Session::new(read_meta(&value), None, expires));
                 }
-                NoteKey::Receipt(node, slot) => {
-                    let session = this.sessions.get_mut(&node).expect("receipts go with a session");
-                    session.restore_receipt(slot, &value);
+                MetaKey::CachedReply(node, slot) => {
+                    let session =
+                        this.sessions.get_mut(&node).expect("cached replies go with a session");
+                    session.restore_cached_reply(slot, &value);
                 }
-                NoteKey::Locks(inode) => this.locks.restore(inode, &value),
+                MetaKey::Locks(inode) => this.locks.restore(inode, &value),
                 _ => {}
             }
         }
         // The last primary may have ended a session and not got to noting that its locks are gone.
         this.drop_ended_locks();
-        this.heirs = this.locks.heirs().collect();
+        this.next_holders = this.locks.next_holders().collect();
         let moved = Response::Moved { primary: env.shared.config.node };
         for (&node, session) in &this.sessions {
-            if session.is_noted_watcher && fallen != Some(node) {
+            if session.is_recorded_holder && fallen != Some(node) {
                 this.grace_periods.insert(node, now + LEASE_TERM);
             }
             this.respond(node, moved.clone(), env.shared);
@@ -239,11 +240,11 @@ impl Primary {
     }
 
     fn is_staying(&self) -> bool {
-        self.tenure == Tenure::Staying
+        self.handover == HandoverState::Staying
     }
 
     pub fn allows_logging(&self) -> bool {
-        self.is_staying() && self.withdrawal.is_none()
+        self.is_staying() && self.permit_revocation.is_none()
     }
 
     pub fn hand_over<J: Journal, S: SharedArea>(
@@ -252,19 +253,19 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) -> Result<(), Refusal> {
         env.shared.wake_soon();
-        let is_leaving = self.tenure == Tenure::Leaving;
+        let is_leaving = self.handover == HandoverState::Leaving;
         if is_leaving
             || (self.leases.is_empty()
                 && self.has_made_logged_writes(env)
-                && self.note_watchers(true, env))
+                && self.record_callback_holders(true, env))
         {
             if !is_leaving {
-                self.tenure = Tenure::Staying;
+                self.handover = HandoverState::Staying;
             }
             env.replicator.hand_over(env.shared.now, self.volume, to)?;
-            self.tenure = Tenure::Leaving;
+            self.handover = HandoverState::Leaving;
         } else {
-            self.tenure = Tenure::Recalling(to);
+            self.handover = HandoverState::Recalling(to);
             self.leases.recall_all();
             self.send_recalls(env.shared);
         }
@@ -275,7 +276,7 @@ impl Primary {
     /// could overtake it (R2). One that is being logged just now is made at once unless room is
     /// short.
     fn has_made_logged_writes<J: Journal, S>(&mut self, env: &Env<'_, J, S>) -> bool {
-        (env.replicator.pressure(self.volume) <= 0.0 || self.withdraw_permit(env.shared))
+        (env.replicator.pressure(self.volume) <= 0.0 || self.revoke_permit(env.shared))
             && !env.shared.logged.keys().any(|file| file.volume == self.volume)
     }
 
@@ -296,7 +297,7 @@ impl Primary {
             let (node, response) = first.remove();
             self.release(node, response, env.shared);
         }
-        self.admit_crowds(env);
+        self.admit_hot_files(env);
     }
 
     pub fn handle_digested(&mut self, index: Index, shared: &mut Shared) {
@@ -336,36 +337,36 @@ impl Primary {
         self.expire_sessions(env);
         self.expire_grace_periods(env.shared);
         self.reap(env);
-        self.drop_stale_pieces(env);
-        if now >= self.chores_at {
-            self.chores_at = env.shared.next_beat(CHORES);
+        self.drop_stale_fragments(env);
+        if now >= self.housekeeping_at {
+            self.housekeeping_at = env.shared.next_beat(HOUSEKEEPING_INTERVAL);
             self.leases.cool(now);
-            self.withdrawal.take_if(|it| now >= it.until && !self.leases.has_writers());
+            self.permit_revocation.take_if(|it| now >= it.until && !self.leases.has_writers());
             self.leases.repeat_recalls();
-            self.remind_watchers(env.shared);
+            self.resend_invalidations(env.shared);
             if self.is_staying() {
-                self.note_watchers(false, env);
+                self.record_callback_holders(false, env);
             }
             self.pacer.forget_idle(now);
             if let Some(reads) = self.hints.take(now) {
                 env.replicator.hint_reads(self.volume, reads);
             }
         }
-        if self.tenure == Tenure::Leaving && !env.replicator.is_handing_over(self.volume) {
-            self.tenure = Tenure::Staying;
+        if self.handover == HandoverState::Leaving && !env.replicator.is_handing_over(self.volume) {
+            self.handover = HandoverState::Staying;
         }
         self.retry(env);
         if self.tidy(TIDY_TICK) || !self.parked.is_empty() || !self.is_staying() {
             env.shared.wake_soon();
         }
-        env.shared.wake_at(self.chores_at);
+        env.shared.wake_at(self.housekeeping_at);
     }
 
     /// Goes back to whatever was waiting for a lease to return, a session to end, or room.
     fn retry<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         self.settle_locks(env);
         self.retry_parked(env);
-        if let Tenure::Recalling(to) = self.tenure
+        if let HandoverState::Recalling(to) = self.handover
             && self.leases.is_empty()
             && let Err(refusal) = self.hand_over(to, env)
         {
@@ -406,7 +407,7 @@ impl Primary {
             self.awaited_since = env.shared.now;
         }
         self.revoke_changed(edit, env.shared);
-        self.last = env.replicator.append_lingering(self.volume, body).index;
+        self.last = env.replicator.append_deferred(self.volume, body).index;
         env.shared.shape += u64::from(self.fs.apply(self.last, edit, author));
         self.full_since = None;
         self.last
@@ -416,34 +417,40 @@ impl Primary {
         shared.send(node, self.volume, self.epoch, Body::Response(response));
     }
 
-    /// Responds once everything up to `shows` is committed.
+    /// Responds once everything up to `commit_dependency` is committed.
     fn respond_after<J: Journal, S>(
         &mut self,
-        shows: Index,
+        commit_dependency: Index,
         node: NodeId,
         response: Response,
         env: &mut Env<'_, J, S>,
     ) {
-        if shows > self.committed {
-            env.replicator.urge(self.volume, shows);
+        if commit_dependency > self.committed {
+            env.replicator.expedite(self.volume, commit_dependency);
         }
-        self.hold(shows, node, response, env.shared);
+        self.hold(commit_dependency, node, response, env.shared);
     }
 
     /// As [`Self::respond_after`], but starts no flush.
-    fn hold(&mut self, shows: Index, node: NodeId, response: Response, shared: &mut Shared) {
-        if shows <= self.committed {
+    fn hold(
+        &mut self,
+        commit_dependency: Index,
+        node: NodeId,
+        response: Response,
+        shared: &mut Shared,
+    ) {
+        if commit_dependency <= self.committed {
             return self.release(node, response, shared);
         }
         self.held_count += 1;
-        self.held.insert((shows, self.held_count), (node, response));
+        self.held.insert((commit_dependency, self.held_count), (node, response));
     }
 
     fn release(&mut self, node: NodeId, response: Response, shared: &mut Shared) {
-        if let Response::In(id, ToSession::Answered(answered)) = &response
+        if let Response::In(id, ToSession::CallReply(reply)) = &response
             && let Some(session) = self.session_mut(node, *id)
         {
-            session.in_hand.remove(&answered.ticket);
+            session.in_progress.remove(&reply.request_id);
         }
         self.respond(node, response, shared);
     }

@@ -1,6 +1,6 @@
 //! Sessions at the primary: who is in touch, and what each has already done (R6).
 //!
-//! A session and its receipts are notes in the stream, so they survive a takeover together with the
+//! A session and its cached replies are notes in the stream, so they survive a takeover together with the
 //! changes that they describe. A session ends when its node has been silent or deaf for a term,
 //! by which time every file lease that it held has run out (R8), or when the node replaces it.
 
@@ -9,26 +9,27 @@ use std::time::Duration;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, Change, Edit, Index, Instant, Journal, LEASE_TERM, NodeId, NoteKey, Reply, SessionId,
-    SharedArea, read_note,
+    Answer, Change, Edit, Index, Instant, Journal, LEASE_TERM, MetaKey, NodeId, Reply, SessionId,
+    SharedArea, read_meta,
 };
 
-use super::backlogs::Owed;
+use super::replay::Owed;
 use super::{Env, Job, Primary};
 use crate::message::{
-    Answered, Ask, Attempt, InSession, Once, Request, Response, SLOTS, Ticket, ToSession,
+    Attempt, CallReply, CallRequest, Dedup, InSession, Request, RequestId, Response, SLOTS,
+    ToSession,
 };
 
-/// The receipt of this slot, beyond the others, is the count of leased writes.
+/// The cached reply of this slot, beyond the others, is the count of leased writes.
 const LEASED_SLOT: u16 = SLOTS;
 /// That of this one is whether the next primary must wait for the session to name its watches.
-const WATCHER_SLOT: u16 = SLOTS + 1;
+const CALLBACK_HOLDER_SLOT: u16 = SLOTS + 1;
 
 /// What the sessions get to make themselves heard after this node has itself been paused.
 const WAKING_GRACE: Duration = Duration::from_millis(400);
 
 /// The most calls of one session that are parked or waiting. More are dropped, and sent again.
-const IN_HAND_MAX: usize = 4 * SLOTS as usize;
+const IN_PROGRESS_MAX: usize = 4 * SLOTS as usize;
 
 pub(super) struct Session {
     pub id: SessionId,
@@ -39,29 +40,29 @@ pub(super) struct Session {
     /// Whether orphans wait for its word. A node that had no session is not waited for until it
     /// shows that it can hear, or a deaf one could put off reclaiming for ever by opening more.
     pub keeps_orphans: bool,
-    receipts: BTreeMap<u16, Receipt>,
+    reply_cache: BTreeMap<u16, CachedReply>,
     /// How many of its leased writes have been applied.
     pub leased: u64,
     pub owed: Owed,
     /// One of them has been refused, or the node has closed the session. So it is only waiting to
     /// be replaced or to expire.
     pub refused: bool,
-    /// What the stream says in [`WATCHER_SLOT`].
-    pub is_noted_watcher: bool,
+    /// What the stream says in [`CALLBACK_HOLDER_SLOT`].
+    pub is_recorded_holder: bool,
     /// Calls taken on and not yet answered.
-    pub in_hand: BTreeSet<Ticket>,
+    pub in_progress: BTreeSet<RequestId>,
 }
 
 /// The last call made through a slot.
-struct Receipt {
-    ticket: Ticket,
+struct CachedReply {
+    request_id: RequestId,
     answer: Answer,
 }
 
 impl Session {
     /// Without an `attempt`, it is one that an earlier primary opened.
     pub fn new(id: SessionId, attempt: Option<Attempt>, expires: Instant) -> Self {
-        let (receipts, in_hand) = Default::default();
+        let (reply_cache, in_progress) = Default::default();
         let owed = if attempt.is_some() { Owed::UpTo(0) } else { Owed::Unknown };
         Self {
             id,
@@ -69,58 +70,62 @@ impl Session {
             expires,
             heard: None,
             keeps_orphans: true,
-            receipts,
+            reply_cache,
             leased: 0,
             owed,
             refused: false,
-            is_noted_watcher: false,
-            in_hand,
+            is_recorded_holder: false,
+            in_progress,
         }
     }
 
-    pub fn restore_receipt(&mut self, slot: u16, note: &[u8]) {
+    pub fn restore_cached_reply(&mut self, slot: u16, note: &[u8]) {
         if slot == LEASED_SLOT {
-            self.leased = read_note(note);
-        } else if slot == WATCHER_SLOT {
-            self.is_noted_watcher = read_note(note);
+            self.leased = read_meta(note);
+        } else if slot == CALLBACK_HOLDER_SLOT {
+            self.is_recorded_holder = read_meta(note);
         } else {
-            let (ticket, answer) = read_note(note);
-            self.receipts.insert(slot, Receipt { ticket, answer });
+            let (request_id, answer) = read_meta(note);
+            self.reply_cache.insert(slot, CachedReply { request_id, answer });
         }
     }
 
     /// Remembers that a call has been executed.
-    pub fn record(&mut self, ask: &Ask, answer: &Answer) {
-        match ask.once {
-            Once::Harmless => {}
-            Once::Slot(slot) => {
-                self.receipts.insert(slot, Receipt { ticket: ask.ticket, answer: answer.clone() });
+    pub fn record(&mut self, request: &CallRequest, answer: &Answer) {
+        match request.dedup {
+            Dedup::Idempotent => {}
+            Dedup::Slot(slot) => {
+                self.reply_cache.insert(
+                    slot,
+                    CachedReply { request_id: request.request_id, answer: answer.clone() },
+                );
             }
-            Once::Leased => self.leased = ask.after + 1,
+            Dedup::Leased => self.leased = request.after + 1,
         }
     }
 
     /// The answer to a call that has been executed before.
-    fn earlier_answer(&self, ask: &Ask) -> Option<Answer> {
-        match ask.once {
-            Once::Harmless => None,
-            Once::Slot(slot) => {
+    fn earlier_answer(&self, request: &CallRequest) -> Option<Answer> {
+        match request.dedup {
+            Dedup::Idempotent => None,
+            Dedup::Slot(slot) => {
                 // If the slot has been used since, nobody is waiting for the answer.
-                let receipt = self.receipts.get(&slot).filter(|it| it.ticket >= ask.ticket)?;
-                Some(receipt.answer.clone())
+                let cached_reply =
+                    self.reply_cache.get(&slot).filter(|it| it.request_id >= request.request_id)?;
+                Some(cached_reply.answer.clone())
             }
-            Once::Leased => (ask.after < self.leased).then_some(Ok(Reply::Done)),
+            Dedup::Leased => (request.after < self.leased).then_some(Ok(Reply::Done)),
         }
     }
 }
 
 /// The note that tells a later primary that a call has been executed.
-pub(super) fn receipt(job: &Job, answer: &Answer) -> Option<Change> {
-    let key = |slot| NoteKey::Receipt(job.node, slot);
-    match job.ask.once {
-        Once::Harmless => None,
-        Once::Slot(slot) => Some(Change::put_note(key(slot), &(job.ask.ticket, answer))),
-        Once::Leased => Some(Change::put_note(key(LEASED_SLOT), &(job.ask.after + 1))),
+pub(super) fn cached_reply(job: &Job, answer: &Answer) -> Option<Change> {
+    let key = |slot| MetaKey::CachedReply(job.node, slot);
+    match job.request.dedup {
+        Dedup::Idempotent => None,
+        Dedup::Slot(slot) => Some(Change::put_meta(key(slot), &(job.request.request_id, answer))),
+        Dedup::Leased => Some(Change::put_meta(key(LEASED_SLOT), &(job.request.after + 1))),
     }
 }
 
@@ -151,7 +156,7 @@ impl Primary {
             return;
         };
         match request {
-            InSession::Renew { sent, heard, history, backlog, waiting, watched } => {
+            InSession::Renew { sent, heard, history, replay, waiting, callbacks } => {
                 let lease = env.replicator.lease(volume);
                 // A deaf node can give nothing back, so it is let go like a silent one. But while
                 // this primary cannot answer, not hearing proves nothing.
@@ -164,15 +169,15 @@ impl Primary {
                 if !std::mem::replace(&mut session.keeps_orphans, true) {
                     self.reaper.start_over();
                 }
-                if !self.accept_backlog(node, backlog) {
+                if !self.accept_replay(node, replay) {
                     return self.respond(node, Response::In(id, ToSession::Ended), env.shared);
                 }
-                self.resolve_heirs(id, &waiting, env);
-                if let Some(watched) = watched {
-                    if !watched.1.is_empty() && !self.may_begin_watch(node, env) {
+                self.resolve_next_holders(id, &waiting, env);
+                if let Some(callbacks) = callbacks {
+                    if !callbacks.1.is_empty() && !self.may_add_callback(node, env) {
                         return;
                     }
-                    self.resume_watches(node, watched, env);
+                    self.resume_callbacks(node, callbacks, env);
                 }
                 if is_first {
                     self.retry_parked(env);
@@ -186,19 +191,21 @@ impl Primary {
                     self.respond(node, Response::In(id, renewed), env.shared);
                 }
             }
-            InSession::Ask(ask) => self.take_on(Job { node, session: id, ask, arrived: now }, env),
+            InSession::Call(request) => {
+                self.accept(Job { node, session: id, request, arrived: now }, env)
+            }
             InSession::Close => session.refused = true,
-            InSession::Unwatch(at, inodes) => {
+            InSession::DropCallbacks(at, inodes) => {
                 for inode in inodes {
-                    self.unwatch(node, inode, at, env.shared);
+                    self.drop_callbacks(node, inode, at, env.shared);
                 }
             }
-            InSession::Refreshed(inode, upto) => {
-                self.handle_refreshed(node, inode, upto, env.shared);
+            InSession::Invalidated(inode, upto) => {
+                self.handle_invalidated(node, inode, upto, env.shared);
             }
-            InSession::Return(leases, (since, watched)) => {
-                for inode in watched {
-                    self.watch(node, inode, since);
+            InSession::Return(leases, (since, callbacks)) => {
+                for inode in callbacks {
+                    self.add_callback(node, inode, since);
                 }
                 let was_recalling = self.leases.is_recalling();
                 for (inode, number) in leases {
@@ -214,29 +221,34 @@ impl Primary {
         }
     }
 
-    fn take_on<J: Journal, S: SharedArea>(&mut self, job: Job, env: &mut Env<'_, J, S>) {
+    fn accept<J: Journal, S: SharedArea>(&mut self, job: Job, env: &mut Env<'_, J, S>) {
         let session = self.sessions.get_mut(&job.node).expect("the caller found the session");
-        let ticket = job.ask.ticket;
-        if session.in_hand.contains(&ticket) {
+        let request_id = job.request.request_id;
+        if session.in_progress.contains(&request_id) {
             return self.handle_repeated_lock(job, env);
         }
-        if matches!(job.ask.once, Once::Slot(slot) if slot >= SLOTS) {
+        if matches!(job.request.dedup, Dedup::Slot(slot) if slot >= SLOTS) {
             return;
         }
-        let earlier = session.earlier_answer(&job.ask);
+        let earlier = session.earlier_answer(&job.request);
         if let Some(answer) = earlier.filter(|_| !is_planted(Bug::ApplyResendTwice)) {
-            let answered = ToSession::Answered(Answered::plain(&job.ask, answer));
-            let response = Response::In(job.session, answered);
+            let reply = ToSession::CallReply(CallReply::plain(&job.request, answer));
+            let response = Response::In(job.session, reply);
             match self.awaited_by(&job) {
                 Some(needs) => {
-                    env.replicator.urge(self.volume, self.last);
-                    self.respond_after_watchers(&job, (needs, self.last), response, env.shared);
+                    env.replicator.expedite(self.volume, self.last);
+                    self.respond_after_invalidations(
+                        &job,
+                        (needs, self.last),
+                        response,
+                        env.shared,
+                    );
                 }
                 None => self.respond_after(self.last, job.node, response, env),
             }
-        } else if session.in_hand.len() < IN_HAND_MAX {
-            session.in_hand.insert(ticket);
-            if let Some(job) = self.pass_crowd(job, env) {
+        } else if session.in_progress.len() < IN_PROGRESS_MAX {
+            session.in_progress.insert(request_id);
+            if let Some(job) = self.throttle_hot_file(job, env) {
                 self.start(job, env);
             }
         }
@@ -257,14 +269,14 @@ impl Primary {
             }
             earlier => {
                 let keeps_orphans = earlier.is_some_and(|session| session.keeps_orphans);
-                if let Some(earlier) = earlier.filter(|_| self.is_watcher(node)) {
+                if let Some(earlier) = earlier.filter(|_| self.holds_callbacks(node)) {
                     self.grace_periods.entry(node).or_insert(earlier.expires);
                 }
                 if !self.end_session(node, env) || !self.has_reserve(0, env) {
                     return self.queue_opening(node, (attempt, replaces), env.shared);
                 }
                 let id = SessionId(self.last.next().0);
-                let changes = [Change::put_note(NoteKey::Session(node), &id)].into_iter().collect();
+                let changes = [Change::put_meta(MetaKey::Session(node), &id)].into_iter().collect();
                 self.append(Edit { changes, ..Edit::default() }, None, env);
                 let session = Session::new(id, Some(attempt), env.shared.now + LEASE_TERM);
                 self.sessions.insert(node, Session { keeps_orphans, ..session });
@@ -287,17 +299,17 @@ impl Primary {
     }
 
     /// Whether a successor would wait for the node, if it is to have one soon.
-    pub(super) fn may_begin_watch<J: Journal, S>(
+    pub(super) fn may_add_callback<J: Journal, S>(
         &mut self,
         node: NodeId,
         env: &mut Env<'_, J, S>,
     ) -> bool {
-        self.is_staying() || self.note_watcher(node, true, env)
+        self.is_staying() || self.record_callback_holder(node, true, env)
     }
 
     /// Tells a successor which nodes to wait for: those in a grace period, and all watchers if the lease is to
     /// be given up early. Returns false if the journal has no room.
-    pub(super) fn note_watchers<J: Journal, S>(
+    pub(super) fn record_callback_holders<J: Journal, S>(
         &mut self,
         is_leaving: bool,
         env: &mut Env<'_, J, S>,
@@ -305,24 +317,25 @@ impl Primary {
         let nodes: Vec<_> = self.sessions.keys().copied().collect();
         nodes.into_iter().all(|node| {
             let awaited =
-                self.grace_periods.contains_key(&node) || is_leaving && self.is_watcher(node);
-            self.note_watcher(node, awaited, env)
+                self.grace_periods.contains_key(&node) || is_leaving && self.holds_callbacks(node);
+            self.record_callback_holder(node, awaited, env)
         })
     }
 
-    fn note_watcher<J: Journal, S>(
+    fn record_callback_holder<J: Journal, S>(
         &mut self,
         node: NodeId,
-        watches: bool,
+        callbacks: bool,
         env: &mut Env<'_, J, S>,
     ) -> bool {
-        if self.sessions[&node].is_noted_watcher != watches && self.has_reserve(0, env) {
+        if self.sessions[&node].is_recorded_holder != callbacks && self.has_reserve(0, env) {
             let session = self.sessions.get_mut(&node).expect("the caller found the session");
-            session.is_noted_watcher = watches;
-            let change = Change::put_note(NoteKey::Receipt(node, WATCHER_SLOT), &watches);
+            session.is_recorded_holder = callbacks;
+            let change =
+                Change::put_meta(MetaKey::CachedReply(node, CALLBACK_HOLDER_SLOT), &callbacks);
             self.append(Edit { changes: vec![change], ..Edit::default() }, None, env);
         }
-        self.sessions[&node].is_noted_watcher || !watches
+        self.sessions[&node].is_recorded_holder || !callbacks
     }
 
     /// Ends a node's session, if it has one. Returns false if the journal has no room to say so.
@@ -332,9 +345,10 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) -> bool {
         let Some(session) = self.sessions.get(&node) else { return true };
-        let slots = session.receipts.keys().copied().chain([LEASED_SLOT, WATCHER_SLOT]);
-        let notes = slots.map(|slot| NoteKey::Receipt(node, slot)).chain([NoteKey::Session(node)]);
-        let edit = Edit { changes: notes.map(Change::RemoveNote).collect(), ..Edit::default() };
+        let slots = session.reply_cache.keys().copied().chain([LEASED_SLOT, CALLBACK_HOLDER_SLOT]);
+        let notes =
+            slots.map(|slot| MetaKey::CachedReply(node, slot)).chain([MetaKey::Session(node)]);
+        let edit = Edit { changes: notes.map(Change::RemoveMeta).collect(), ..Edit::default() };
         if !self.has_reserve(edit.encode().len(), env) {
             return false;
         }
@@ -342,7 +356,7 @@ impl Primary {
         self.last_ending = self.append(edit, None, env);
         self.sessions.remove(&node);
         self.leases.end_session(id);
-        self.end_watches(node, env.shared);
+        self.end_callbacks(node, env.shared);
         self.drop_ended_locks();
         self.parked.retain(|job| job.session != id);
         self.lock_waits.retain(|_, wait| wait.job.session != id);

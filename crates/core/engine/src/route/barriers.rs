@@ -9,7 +9,9 @@
 
 use std::hash::Hash;
 
-use emberfs_types::{Arrival, Call, InodeId, Ledger, Lock, LockMode, LockOwner, Op, ProcessId};
+use emberfs_types::{
+    Arrival, Call, InodeId, Lock, LockMode, LockOwner, Op, ProcessId, RecoveryTable,
+};
 use rustc_hash::FxHashMap;
 
 use super::{Pending, Route};
@@ -63,7 +65,7 @@ impl Route {
     /// Whether a call is an unlock, and a write that may have been made under the lock is pending.
     /// The kernel does not wait for a killed process's call through the library, and the primary may
     /// not have that call yet, or have parked it.
-    pub(super) fn outruns_a_write<L: Ledger>(
+    pub(super) fn outruns_a_write<L: RecoveryTable>(
         &self,
         unlock: &Pending,
         writers: &Writers<L>,

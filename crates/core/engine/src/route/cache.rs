@@ -14,7 +14,7 @@ use emberfs_types::{
     Answer, Call, Cookie, Errno, FileId, Inode, InodeId, Instant, LockMode, Name, Op, Reply,
 };
 
-use crate::message::{Grant, Ticket};
+use crate::message::{Grant, RequestId};
 
 /// What a lease, or one thing cached under it, is taken to cost beyond its own bytes.
 const OVERHEAD: usize = 256;
@@ -38,7 +38,7 @@ struct Leased {
     used: Instant,
     /// Includes the writes under the lease.
     size: u64,
-    last_write: Option<Ticket>,
+    last_write: Option<RequestId>,
     known: Known,
 }
 
@@ -103,7 +103,7 @@ impl Cache {
         &mut self,
         inode: InodeId,
         number: GrantNumber,
-        oldest: Option<Ticket>,
+        oldest: Option<RequestId>,
     ) -> bool {
         let Some(file) = self.files.get_mut(&inode) else { return false };
         file.wanted_back = true;
@@ -164,10 +164,10 @@ impl Cache {
 
     /// Notes a write under the lease. Reads go to the primary again, which holds their answers until
     /// the write is committed.
-    pub fn written(&mut self, inode: InodeId, end: u64, ticket: Ticket, now: Instant) {
+    pub fn written(&mut self, inode: InodeId, end: u64, request_id: RequestId, now: Instant) {
         let file = self.files.get_mut(&inode).expect("the lease was just checked");
         file.size = file.size.max(end);
-        file.last_write = Some(ticket);
+        file.last_write = Some(request_id);
         file.used = now;
         self.bytes -= std::mem::take(&mut file.known).bytes;
     }
@@ -237,11 +237,11 @@ impl Known {
             if upto <= at {
                 return None;
             }
-            let piece = data.slice((at - offset) as usize..(upto - offset) as usize);
+            let fragment = data.slice((at - offset) as usize..(upto - offset) as usize);
             if (at, upto) == (start, end) {
-                return Some(piece);
+                return Some(fragment);
             }
-            joined.extend_from_slice(&piece);
+            joined.extend_from_slice(&fragment);
             at = upto;
         }
         Some(joined.into())

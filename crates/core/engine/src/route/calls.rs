@@ -2,20 +2,20 @@
 
 use emberfs_types::{
     Answer, Arrival, CALL_DEADLINE, Call, CallId, Caller, Create, EioCause, Errno, FileId, Instant,
-    Ledger, Lock, LockMode, Op, ProcessId, Reply, Role, SessionId, SetAttr, SetTime,
+    Lock, LockMode, Op, ProcessId, RecoveryTable, Reply, Role, SessionId, SetAttr, SetTime,
 };
 
 use super::barriers::{Barriers, count_down, is_unlock, lock_barrier};
 use super::session::RENEW;
 use super::{Pending, Route, Sent};
-use crate::message::{Answered, Ask, InSession, Once, Ticket};
+use crate::message::{CallReply, CallRequest, Dedup, InSession, RequestId};
 use crate::primary::lock_files::DISOWNED;
 use crate::stalls::Wait;
 use crate::writers::{Unconfirmed, Writers};
 use crate::{Config, Shared};
 
 impl Route {
-    pub fn handle_call<L: Ledger>(
+    pub fn handle_call<L: RecoveryTable>(
         &mut self,
         id: CallId,
         call: Call,
@@ -25,7 +25,7 @@ impl Route {
     ) {
         self.keep_session(shared);
         if role == Role::Remember && !matches!(call.op, Op::Create(_)) {
-            self.watch(call.file, writers);
+            self.add_callback(call.file, writers);
         }
         match (&call.op, call.handle) {
             (Op::Release, _) => {
@@ -41,7 +41,7 @@ impl Route {
 
     /// The session in which this node's own primary may be asked directly: if the call would be sent
     /// at once, and its answer would leave nothing to do here.
-    pub fn needs_no_message<L: Ledger>(
+    pub fn needs_no_message<L: RecoveryTable>(
         &mut self,
         call: &Call,
         writers: &mut Writers<L>,
@@ -58,7 +58,12 @@ impl Route {
         self.session.id().filter(|_| is_clear)
     }
 
-    fn release<L: Ledger>(&mut self, call: &Call, writers: &mut Writers<L>, shared: &mut Shared) {
+    fn release<L: RecoveryTable>(
+        &mut self,
+        call: &Call,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
         let Some(handle) = call.handle else { return };
         let mut owners = writers.lock_owners(call.file, handle);
         for pending in self.pending_mut().filter(|it| it.call.handle == Some(handle)) {
@@ -85,7 +90,7 @@ impl Route {
     }
 
     /// Gives up a lock file whose holder has exited.
-    pub fn disown_lock_file<L: Ledger>(
+    pub fn disown_lock_file<L: RecoveryTable>(
         &mut self,
         holder: ProcessId,
         file: FileId,
@@ -118,7 +123,7 @@ impl Route {
         self.queued.iter_mut().chain(self.sent.values_mut().map(|sent| &mut sent.pending))
     }
 
-    fn submit<L: Ledger>(
+    fn submit<L: RecoveryTable>(
         &mut self,
         id: Option<CallId>,
         call: Call,
@@ -172,7 +177,11 @@ impl Route {
     }
 
     /// Sends the queued calls that nothing stands before any more.
-    pub(super) fn pump<L: Ledger>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
+    pub(super) fn send_queued<L: RecoveryTable>(
+        &mut self,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
         if self.queued.is_empty() || !self.is_ready() {
             return;
         }
@@ -190,7 +199,7 @@ impl Route {
     }
 
     /// Whether a call may still take effect.
-    pub(super) fn admit<L: Ledger>(
+    pub(super) fn admit<L: RecoveryTable>(
         &self,
         call: &Call,
         writers: &mut Writers<L>,
@@ -207,7 +216,7 @@ impl Route {
         Ok(())
     }
 
-    fn dispatch<L: Ledger>(
+    fn dispatch<L: RecoveryTable>(
         &mut self,
         pending: Pending,
         writers: &mut Writers<L>,
@@ -217,7 +226,7 @@ impl Route {
         if let Err(cause) = self.admit(call, writers, shared.now) {
             return self.fail(pending, cause, writers, shared);
         }
-        if pending.role == Role::MayAppend && self.may_be_misled(call) {
+        if pending.role == Role::MayAppend && self.may_have_stale_size(call) {
             return self.finish(pending, Err(Errno::EAGAIN), writers, shared);
         }
         if let Some(answer) = self.answer_under_lease(call, pending.role, writers, shared) {
@@ -232,14 +241,14 @@ impl Route {
                 return self.finish(pending, Err(Errno::ENOLCK), writers, shared);
             }
         }
-        let mut once = Once::Harmless;
+        let mut dedup = Dedup::Idempotent;
         let mut unconfirmed = None;
         if call.op.mutates() {
-            once = Once::Slot(self.slots.take());
+            dedup = Dedup::Slot(self.slots.take());
             self.return_leases_touched_by(call, shared);
             let durable = match &call.op {
                 Op::Write(write) => write.sync,
-                Op::Keep(_) => true,
+                Op::Admin(_) => true,
                 // Nobody waits for a lock file to be disowned, or is there to be fenced.
                 Op::SetAttr(_) => pending.id.is_none(),
                 op => shared.config.dirsync && op.changes_names(),
@@ -248,17 +257,26 @@ impl Route {
                 unconfirmed = writers.reserve();
             }
         }
-        let (after, hurry) = (self.leased_count, unconfirmed.is_some());
-        let watched = self.is_watched(call.file.inode);
-        let sent = Sent { pending, once, after, hurry, watched, at: shared.now, unconfirmed, lock };
-        let ticket = self.next_ticket;
-        self.next_ticket += 1;
-        self.ship_lingering(shared);
-        self.tell(InSession::Ask(sent.ask(ticket)), shared);
+        let (after, allow_unstable) = (self.leased_count, unconfirmed.is_some());
+        let has_callback = self.has_callback(call.file.inode);
+        let sent = Sent {
+            pending,
+            dedup,
+            after,
+            allow_unstable,
+            has_callback,
+            at: shared.now,
+            unconfirmed,
+            lock,
+        };
+        let request_id = self.next_request_id;
+        self.next_request_id += 1;
+        self.ship_deferred(shared);
+        self.tell(InSession::Call(sent.request(request_id)), shared);
         if sent.pending.waits_for_lock() {
             self.renew_soon(shared);
         }
-        self.sent.insert(ticket, sent);
+        self.sent.insert(request_id, sent);
     }
 
     /// Sends again what has gone unanswered although a renewal sent well after it, at `renewal`,
@@ -272,18 +290,19 @@ impl Route {
             }
             due
         };
-        let leased =
-            (self.leased.iter_mut()).filter_map(|(ask, at)| is_due(at).then(|| ask.clone()));
-        let sent = (self.sent.iter_mut())
-            .filter_map(|(&ticket, sent)| is_due(&mut sent.at).then(|| sent.ask(ticket)));
+        let leased = (self.leased.iter_mut())
+            .filter_map(|(request, at)| is_due(at).then(|| request.clone()));
+        let sent = (self.sent.iter_mut()).filter_map(|(&request_id, sent)| {
+            is_due(&mut sent.at).then(|| sent.request(request_id))
+        });
         let mut asks: Vec<_> = leased.chain(sent).collect();
-        asks.sort_by_key(|ask| ask.ticket);
-        for ask in asks {
-            self.tell(InSession::Ask(Ask { repeated: true, ..ask }), shared);
+        asks.sort_by_key(|request| request.request_id);
+        for request in asks {
+            self.tell(InSession::Call(CallRequest { repeated: true, ..request }), shared);
         }
     }
 
-    pub fn handle_interrupt<L: Ledger>(
+    pub fn handle_interrupt<L: RecoveryTable>(
         &mut self,
         id: CallId,
         writers: &mut Writers<L>,
@@ -293,28 +312,28 @@ impl Route {
         if let Some(at) = self.queued.iter().position(is_it) {
             let pending = self.queued.remove(at).expect("it was just found");
             self.finish(pending, Err(Errno::EINTR), writers, shared);
-        } else if let Some((&ticket, sent)) =
+        } else if let Some((&request_id, sent)) =
             self.sent.iter_mut().find(|(_, it)| is_it(&it.pending))
         {
             // Only the primary knows whether the lock has been granted meanwhile.
             sent.pending.interrupted = true;
-            let ask = sent.ask(ticket);
+            let request = sent.request(request_id);
             if self.is_ready() {
-                self.tell(InSession::Ask(ask), shared);
+                self.tell(InSession::Call(request), shared);
             }
         }
     }
 
-    pub(super) fn handle_answered<L: Ledger>(
+    pub(super) fn handle_reply<L: RecoveryTable>(
         &mut self,
-        answered: Answered,
+        reply: CallReply,
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
-        let Answered { ticket, mut answer, unconfirmed, pause, grants, repeated } = answered;
-        let Some(mut sent) = self.sent.remove(&ticket) else {
+        let CallReply { request_id, mut answer, unconfirmed, pause, grants, repeated } = reply;
+        let Some(mut sent) = self.sent.remove(&request_id) else {
             self.take_grants(grants, None, shared);
-            return self.confirm_leased(ticket, writers, shared);
+            return self.confirm_leased(request_id, writers, shared);
         };
         sent.pending.was_lost = repeated;
         // An answer that was long on its way shows only that the primary was there when it was asked.
@@ -328,7 +347,7 @@ impl Route {
         let current = is_current.then_some((call, &answer));
         self.take_grants(grants, current, shared);
         if let Some(position) = unconfirmed {
-            let slot = sent.unconfirmed.take().expect("only a call with a slot is hurried");
+            let slot = sent.unconfirmed.take().expect("only a call with a slot is unstable");
             writers.appended(slot, Unconfirmed::of(call), position);
         }
         let mut undo = None;
@@ -383,12 +402,16 @@ impl Route {
             self.submit(None, unlock, Role::None, writers, shared);
         }
         self.report_orphans(writers, shared);
-        self.pump(writers, shared);
+        self.send_queued(writers, shared);
     }
 
     /// Frees what a sent call held.
-    pub(super) fn retire<L: Ledger>(&mut self, sent: Sent, writers: &mut Writers<L>) -> Pending {
-        if let Once::Slot(slot) = sent.once {
+    pub(super) fn retire<L: RecoveryTable>(
+        &mut self,
+        sent: Sent,
+        writers: &mut Writers<L>,
+    ) -> Pending {
+        if let Dedup::Slot(slot) = sent.dedup {
             self.slots.free.push(slot);
         }
         writers.free(sent.unconfirmed);
@@ -397,7 +420,7 @@ impl Route {
     }
 
     /// Answers a call with `EIO`.
-    pub(super) fn fail<L: Ledger>(
+    pub(super) fn fail<L: RecoveryTable>(
         &mut self,
         pending: Pending,
         cause: EioCause,
@@ -408,7 +431,7 @@ impl Route {
         self.finish(pending, Err(errno), writers, shared);
     }
 
-    pub(super) fn finish<L: Ledger>(
+    pub(super) fn finish<L: RecoveryTable>(
         &mut self,
         pending: Pending,
         answer: Answer,
@@ -424,7 +447,7 @@ impl Route {
         match (&call.op, call.handle, &answer) {
             (Op::Create(_), Some(handle), &Ok(Reply::Found(file, _))) => {
                 writers.opened(handle, file);
-                self.watched.extend((role == Role::Remember).then_some(file.inode));
+                self.callbacks.extend((role == Role::Remember).then_some(file.inode));
             }
             (Op::Open { .. }, Some(handle), Err(_)) => writers.closed(handle),
             (_, _, Err(_)) if matches!(call.arrival, Arrival::Logged(_)) => {
@@ -447,19 +470,23 @@ impl Route {
         }
     }
 
-    /// Whether a create that was sent before this ticket may yet open a file.
-    pub(super) fn is_creating(&self, before: Ticket) -> bool {
+    /// Whether a create that was sent before this request id may yet open a file.
+    pub(super) fn is_creating(&self, before: RequestId) -> bool {
         self.sent.range(..before).any(|(_, sent)| matches!(sent.pending.call.op, Op::Create(_)))
     }
 
     /// Tells the primary which orphans are in use, once no earlier create can still open one.
-    pub(super) fn report_orphans<L: Ledger>(&mut self, writers: &Writers<L>, shared: &mut Shared) {
+    pub(super) fn report_orphans<L: RecoveryTable>(
+        &mut self,
+        writers: &Writers<L>,
+        shared: &mut Shared,
+    ) {
         let is_due = self.orphans.as_ref().is_some_and(|(.., before)| !self.is_creating(*before));
         let Some((round, mut inodes, _)) = self.orphans.take_if(|_| is_due) else { return };
         inodes.retain(|&inode| {
             writers.is_open(FileId { volume: self.volume, inode })
                 || self.barriers.has_logged(inode)
-                || self.leased.iter().any(|(ask, _)| ask.inode == inode)
+                || self.leased.iter().any(|(request, _)| request.inode == inode)
         });
         self.tell(InSession::InUse { round, inodes }, shared);
     }
@@ -491,25 +518,27 @@ impl Pending {
 }
 
 impl Sent {
-    fn ask(&self, ticket: Ticket) -> Ask {
-        let Self { pending: Pending { call, interrupted, .. }, once, after, hurry, .. } = self;
+    fn request(&self, request_id: RequestId) -> CallRequest {
+        let Self {
+            pending: Pending { call, interrupted, .. }, dedup, after, allow_unstable, ..
+        } = self;
         let mut op = call.op.clone();
         if let Op::Lock { wait, .. } = &mut op {
             *wait &= !interrupted;
         }
-        let told = matches!(call.arrival, Arrival::Logged(_));
+        let acknowledged = matches!(call.arrival, Arrival::Logged(_));
         let (caller, inode) = (call.caller.clone(), call.file.inode);
-        Ask {
-            ticket,
+        CallRequest {
+            request_id,
             after: *after,
-            once: *once,
+            dedup: *dedup,
             caller,
             inode,
             op,
             role: self.pending.role,
-            hurry: *hurry,
-            told,
-            watched: self.watched,
+            allow_unstable: *allow_unstable,
+            acknowledged,
+            has_callback: self.has_callback,
             repeated: false,
         }
     }

@@ -5,11 +5,13 @@ use std::time::Duration;
 use emberfs_cache::Topic;
 use emberfs_lease::GrantNumber;
 use emberfs_types::planted::{Bug, is_planted};
-use emberfs_types::{Answer, Call, FileId, InodeId, Instant, Ledger, Lock, Op, Reply, Role, Write};
+use emberfs_types::{
+    Answer, Call, FileId, InodeId, Instant, Lock, Op, RecoveryTable, Reply, Role, Write,
+};
 
 use super::Route;
 use crate::Shared;
-use crate::message::{Ask, Grant, InSession, Once, Ticket};
+use crate::message::{CallRequest, Dedup, Grant, InSession, RequestId};
 use crate::writers::{Unconfirmed, Writers};
 
 /// The most that may be written under leases and not yet be committed. Beyond it, writers wait.
@@ -19,14 +21,14 @@ const LEASED_WRITES_MAX: usize = 1024;
 /// A leased write smaller than this waits this long for the next call. An update to an index is
 /// several of them, and if the first went alone the rest would wait for a second flush.
 const SMALL: usize = 1 << 10;
-const LINGER: Duration = Duration::from_micros(500);
+const GROUP_COMMIT_DELAY: Duration = Duration::from_micros(500);
 
 /// An unused lease is given back after this long. If this node then dies, it delays nobody.
 const IDLE: Duration = Duration::from_secs(3);
 
 impl Route {
     /// Answers a call without the primary, if a lease allows it.
-    pub(super) fn answer_under_lease<L: Ledger>(
+    pub(super) fn answer_under_lease<L: RecoveryTable>(
         &mut self,
         call: &Call,
         role: Role,
@@ -61,7 +63,7 @@ impl Route {
         Some((self.cache.answer(call, now)?, self.valid_until))
     }
 
-    fn write_under_lease<L: Ledger>(
+    fn write_under_lease<L: RecoveryTable>(
         &mut self,
         call: &Call,
         write: &Write,
@@ -78,60 +80,62 @@ impl Route {
         }
         let slot = writers.reserve()?;
         writers.leased(slot, Unconfirmed::of(call));
-        let ask = Ask {
-            ticket: self.next_ticket,
+        let request = CallRequest {
+            request_id: self.next_request_id,
             after: self.leased_count,
-            once: Once::Leased,
+            dedup: Dedup::Leased,
             caller: call.caller.clone(),
             inode: call.file.inode,
             op: call.op.clone(),
             role: if role == Role::None { role } else { Role::Plain },
-            hurry: false,
-            told: true,
+            allow_unstable: false,
+            acknowledged: true,
             repeated: false,
-            watched: self.is_watched(call.file.inode),
+            has_callback: self.has_callback(call.file.inode),
         };
-        self.next_ticket += 1;
+        self.next_request_id += 1;
         self.leased_count += 1;
         self.leased_bytes += write.data.len();
         shared.revoke(Topic::File(call.file));
-        self.cache.written(ask.inode, end, ask.ticket, shared.now);
-        self.lingering.push(ask.clone());
-        self.leased.push_back((ask, shared.now));
+        self.cache.written(request.inode, end, request.request_id, shared.now);
+        self.deferred.push(request.clone());
+        self.leased.push_back((request, shared.now));
         if write.data.len() >= SMALL {
-            self.ship_lingering(shared);
+            self.ship_deferred(shared);
         } else {
-            shared.wake_at(shared.now + LINGER);
+            shared.wake_at(shared.now + GROUP_COMMIT_DELAY);
         }
         shared.counters.leased_writes += 1;
         Some(Reply::Written { end })
     }
 
     /// Sends the leased writes that were waiting for company.
-    pub(super) fn ship_lingering(&mut self, shared: &mut Shared) {
-        for ask in std::mem::take(&mut self.lingering) {
-            self.tell(InSession::Ask(ask), shared);
+    pub(super) fn ship_deferred(&mut self, shared: &mut Shared) {
+        for request in std::mem::take(&mut self.deferred) {
+            self.tell(InSession::Call(request), shared);
         }
     }
 
-    /// If `ticket` is a leased write's, it and those before it are committed.
-    pub(super) fn confirm_leased<L: Ledger>(
+    /// If `request_id` is a leased write's, it and those before it are committed.
+    pub(super) fn confirm_leased<L: RecoveryTable>(
         &mut self,
-        ticket: Ticket,
+        request_id: RequestId,
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
-        let Ok(at) = self.leased.binary_search_by_key(&ticket, |(ask, _)| ask.ticket) else {
+        let Ok(at) =
+            self.leased.binary_search_by_key(&request_id, |(request, _)| request.request_id)
+        else {
             return;
         };
         let mut written = Vec::new();
-        for (ask, _) in self.leased.drain(..=at) {
-            if let Op::Write(write) = ask.op {
+        for (request, _) in self.leased.drain(..=at) {
+            if let Op::Write(write) = request.op {
                 self.leased_bytes -= write.data.len();
             }
             writers.confirm_leased(self.volume);
-            written.push(ask.inode);
-            self.backlog.take_if(|backlog| ask.after + 1 >= backlog.upto);
+            written.push(request.inode);
+            self.replay.take_if(|replay| request.after + 1 >= replay.upto);
         }
         written.retain(|&inode| self.cache.is_wanted_back(inode));
         self.give_back(written, shared);
@@ -165,7 +169,7 @@ impl Route {
     }
 
     pub(super) fn handle_recall(&mut self, leases: &[(InodeId, GrantNumber)], shared: &mut Shared) {
-        self.ship_lingering(shared);
+        self.ship_deferred(shared);
         let mut returns = Vec::new();
         for &(inode, number) in leases {
             returns.extend(self.surrender(inode, number, shared));
@@ -205,7 +209,7 @@ impl Route {
         if !is_planted(Bug::SkipRevocationOnReturn) {
             shared.revoke(Topic::File(FileId { volume: self.volume, inode }));
         }
-        let oldest = self.leased.front().map(|(ask, _)| ask.ticket);
+        let oldest = self.leased.front().map(|(request, _)| request.request_id);
         if self.cache.want_back(inode, number, oldest) && !is_planted(Bug::MoveLeaseEarly) {
             return None;
         }
@@ -214,8 +218,8 @@ impl Route {
 
     fn send_returns(&mut self, returns: Vec<(InodeId, GrantNumber)>, shared: &mut Shared) {
         if !returns.is_empty() {
-            let watched = self.watched_among(returns.iter().map(|&(inode, _)| inode));
-            self.tell(InSession::Return(returns, watched), shared);
+            let callbacks = self.callbacks_among(returns.iter().map(|&(inode, _)| inode));
+            self.tell(InSession::Return(returns, callbacks), shared);
         }
     }
 }

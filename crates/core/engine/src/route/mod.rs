@@ -8,17 +8,17 @@
 
 mod barriers;
 mod cache;
+mod callbacks;
 mod calls;
 mod leases;
 mod session;
 mod unanswered;
-mod watches;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use emberfs_types::{Answer, Call, CallId, Epoch, InodeId, Instant, NodeId, Role, VolumeId};
 
-use crate::message::{Ask, Backlog, Body, InSession, Once, Request, SLOTS, Ticket};
+use crate::message::{Body, CallRequest, Dedup, InSession, ReplayQueue, Request, RequestId, SLOTS};
 use crate::stalls::Stall;
 use crate::writers::Slot;
 use crate::{Shared, VolumeUse};
@@ -51,12 +51,12 @@ struct Pending {
 #[derive(Debug)]
 struct Sent {
     pending: Pending,
-    once: Once,
+    dedup: Dedup,
     after: u64,
-    hurry: bool,
-    watched: bool,
+    allow_unstable: bool,
+    has_callback: bool,
     at: Instant,
-    /// Ledger slots for a hurried change, and for the lock that it may take.
+    /// Recovery table slots for an unstable change, and for the lock that it may take.
     unconfirmed: Option<Slot>,
     lock: Option<Slot>,
 }
@@ -109,8 +109,8 @@ pub(crate) struct Route {
     accepts_logged: Option<(Epoch, Instant)>,
 
     queued: VecDeque<Pending>,
-    sent: BTreeMap<Ticket, Sent>,
-    next_ticket: Ticket,
+    sent: BTreeMap<RequestId, Sent>,
+    next_request_id: RequestId,
     slots: Slots,
     barriers: Barriers,
     /// Answers kept back to pace their callers.
@@ -118,26 +118,26 @@ pub(crate) struct Route {
 
     cache: Cache,
     /// Open files, and those closed since the last renewal, that the kernel remembers.
-    watched: BTreeSet<InodeId>,
+    callbacks: BTreeSet<InodeId>,
     /// Until when they are waited for: by this primary, or by one that it hands over to.
-    watched_until: Instant,
+    callbacks_until: Instant,
     /// Those of them that another writer has changed.
     disturbed: BTreeSet<InodeId>,
     /// Leased writes not yet committed, each with when it was last sent, and their total size.
-    leased: VecDeque<(Ask, Instant)>,
+    leased: VecDeque<(CallRequest, Instant)>,
     leased_bytes: usize,
     /// The last few of them, which have not been sent at all.
-    lingering: Vec<Ask>,
+    deferred: Vec<CallRequest>,
     /// How many leased writes this session has made.
     leased_count: u64,
     /// Those of them that the present primary did not grant the leases for.
-    backlog: Option<Backlog>,
-    /// A question about orphans, which waits for the creates before this ticket.
-    orphans: Option<(u64, Vec<InodeId>, Ticket)>,
+    replay: Option<ReplayQueue>,
+    /// A question about orphans, which waits for the creates before this request id.
+    orphans: Option<(u64, Vec<InodeId>, RequestId)>,
 }
 
 impl Route {
-    pub fn new(volume: VolumeId, now: Instant, first_ticket: Ticket) -> Self {
+    pub fn new(volume: VolumeId, now: Instant, first_request_id: RequestId) -> Self {
         Self {
             volume,
             primary: None,
@@ -156,19 +156,19 @@ impl Route {
             accepts_logged: None,
             queued: VecDeque::new(),
             sent: BTreeMap::new(),
-            next_ticket: first_ticket,
+            next_request_id: first_request_id,
             slots: Slots::default(),
             barriers: Barriers::default(),
             paused: BTreeMap::new(),
             cache: Cache::default(),
-            watched: BTreeSet::new(),
-            watched_until: Instant::default(),
+            callbacks: BTreeSet::new(),
+            callbacks_until: Instant::default(),
             disturbed: BTreeSet::new(),
             leased: VecDeque::new(),
             leased_bytes: 0,
-            lingering: Vec::new(),
+            deferred: Vec::new(),
             leased_count: 0,
-            backlog: None,
+            replay: None,
             orphans: None,
         }
     }
@@ -199,12 +199,12 @@ impl Route {
         self.renew_at == Instant::NEVER
             && !self.has_calls()
             && self.paused.is_empty()
-            && self.watched.is_empty()
+            && self.callbacks.is_empty()
             && self.accepts_logged.is_none_or(|(_, until)| until < now)
     }
 
-    pub const fn next_ticket(&self) -> Ticket {
-        self.next_ticket
+    pub const fn next_request_id(&self) -> RequestId {
+        self.next_request_id
     }
 
     fn is_leading(&self) -> bool {

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Epoch, Index, Instant, LEASE_TERM, Ledger, MapRequest, NodeId, SessionId, less_drift,
+    Epoch, Index, Instant, LEASE_TERM, MapRequest, NodeId, RecoveryTable, SessionId, less_drift,
 };
 
 use super::Route;
-use crate::message::{Attempt, Backlog, Body, InSession, Request, Response, ToSession};
+use crate::message::{Attempt, Body, InSession, ReplayQueue, Request, Response, ToSession};
 use crate::namespace::Namespace;
 use crate::writers::Writers;
 use crate::{Output, Shared, TICK};
@@ -93,8 +93,8 @@ impl Route {
     }
 
     fn turn_to(&mut self, primary: NodeId, epoch: Epoch, shared: &mut Shared) {
-        let since = self.backlog.map_or(self.epoch, |backlog| backlog.since);
-        self.backlog = self.leased.back().map(|_| Backlog { since, upto: self.leased_count });
+        let since = self.replay.map_or(self.epoch, |replay| replay.since);
+        self.replay = self.leased.back().map(|_| ReplayQueue { since, upto: self.leased_count });
         self.primary = Some(primary);
         self.epoch = epoch;
         self.lose_primary(shared);
@@ -148,7 +148,7 @@ impl Route {
             shared.revoke_all();
         }
         self.orphans = None;
-        self.lingering.clear();
+        self.deferred.clear();
         self.valid_until = Instant::default();
         if let Session::Ready(id) = self.session {
             self.session = Session::Unconfirmed(id);
@@ -166,13 +166,13 @@ impl Route {
         shared.wake_at(self.renew_at);
     }
 
-    pub fn tick<L: Ledger>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
-        self.ship_lingering(shared);
+    pub fn tick<L: RecoveryTable>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
+        self.ship_deferred(shared);
         self.release_paused(shared);
         self.expire_calls(writers, shared);
         if shared.now >= self.renew_at {
             self.return_idle_leases(shared);
-            self.unwatch_closed(writers, shared);
+            self.drop_closed_callbacks(writers, shared);
             self.renew(writers, shared);
         }
         shared.wake_at(self.renew_at);
@@ -211,7 +211,7 @@ impl Route {
         }
     }
 
-    fn renew<L: Ledger>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
+    fn renew<L: RecoveryTable>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
         let needed = shared.now - self.used < IDLE
             || self.is_leading()
             || !self.sent.is_empty()
@@ -226,18 +226,21 @@ impl Route {
         self.asked = shared.now;
         self.silent_since.get_or_insert(shared.now);
         if let Session::Closed = self.session {
-            let attempt = (shared.config.incarnation, self.next_ticket);
-            self.next_ticket += 1;
+            let attempt = (shared.config.incarnation, self.next_request_id);
+            self.next_request_id += 1;
             self.session = Session::Opening { attempt, replaces: None };
         }
         if let Session::Opening { attempt, replaces } = self.session {
             self.request(Request::Open { attempt, replaces, sent: shared.now }, shared);
         } else {
             let history = writers.oldest_appended(self.volume).filter(|&it| it < self.epoch);
-            let (sent, heard, backlog) = (shared.now, self.heard, self.backlog);
-            let watched = self.watches_to_resume();
+            let (sent, heard, replay) = (shared.now, self.heard, self.replay);
+            let callbacks = self.callbacks_to_resume();
             let waiting = if self.is_ready() { Vec::new() } else { self.lock_waits() };
-            self.tell(InSession::Renew { sent, heard, history, backlog, waiting, watched }, shared);
+            self.tell(
+                InSession::Renew { sent, heard, history, replay, waiting, callbacks },
+                shared,
+            );
         }
         self.renew_at = match (self.unreachable, self.is_ready()) {
             (true, _) => shared.next_beat(PROBE_MAX),
@@ -249,7 +252,7 @@ impl Route {
         };
     }
 
-    pub fn handle_response<L: Ledger>(
+    pub fn handle_response<L: RecoveryTable>(
         &mut self,
         from: NodeId,
         epoch: Epoch,
@@ -293,7 +296,7 @@ impl Route {
         }
     }
 
-    fn handle_in_session<L: Ledger>(
+    fn handle_in_session<L: RecoveryTable>(
         &mut self,
         session: SessionId,
         response: ToSession,
@@ -303,7 +306,7 @@ impl Route {
         match response {
             ToSession::Renewed { sent, term, stuck, history } => {
                 self.valid_until = self.valid_until.max(sent + less_drift(term));
-                self.watched_until = self.watched_until.max(self.valid_until);
+                self.callbacks_until = self.callbacks_until.max(self.valid_until);
                 self.heard = self.heard.max(sent);
                 self.unreachable &= shared.now >= self.valid_until;
                 self.note_sign_of_life(sent, term, stuck);
@@ -315,12 +318,14 @@ impl Route {
                 }
             }
             ToSession::Ended => self.end_session(writers, shared),
-            ToSession::Answered(answered) => self.handle_answered(answered, writers, shared),
+            ToSession::CallReply(reply) => self.handle_reply(reply, writers, shared),
             ToSession::Recall(leases) => self.handle_recall(&leases, shared),
-            ToSession::Outdated(outdated) => self.handle_outdated(outdated, writers, shared),
+            ToSession::Invalidation(invalidation) => {
+                self.handle_invalidation(invalidation, writers, shared)
+            }
             ToSession::Orphans { round, inodes } => {
                 if self.orphans.as_ref().is_none_or(|(waiting, ..)| *waiting < round) {
-                    self.orphans = Some((round, inodes, self.next_ticket));
+                    self.orphans = Some((round, inodes, self.next_request_id));
                 }
                 self.report_orphans(writers, shared);
             }
@@ -329,7 +334,7 @@ impl Route {
 
     /// Lets calls flow to a new primary, once it has said what became of the changes that this
     /// node answered early when it led.
-    fn confirm_session<L: Ledger>(
+    fn confirm_session<L: RecoveryTable>(
         &mut self,
         session: SessionId,
         history: Option<&[(Epoch, Index)]>,
@@ -349,19 +354,23 @@ impl Route {
             shared.wake_at(self.renew_at);
             self.refuse_stale_calls(writers, shared);
             self.resend(Instant::NEVER, shared);
-            self.pump(writers, shared);
+            self.send_queued(writers, shared);
         }
     }
 
     /// Stops using the session, and fences whoever depended on it (R6).
-    pub(super) fn end_session<L: Ledger>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
+    pub(super) fn end_session<L: RecoveryTable>(
+        &mut self,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
         // Its logged writes hold nobody back from now on, so none that is parked may still be made.
         self.tell(InSession::Close, shared);
         let replaces = self.session.id();
         self.session = Session::Closed;
         self.lose_primary(shared);
         self.leased.clear();
-        (self.leased_bytes, self.leased_count, self.backlog) = (0, 0, None);
+        (self.leased_bytes, self.leased_count, self.replay) = (0, 0, None);
         let lost = writers.end_session(self.volume);
         if lost > 0 {
             let session = replaces.unwrap_or_default();

@@ -3,15 +3,15 @@
 use super::barriers::is_unlock;
 use super::{Pending, Route, Sent};
 use crate::Shared;
-use crate::message::{Once, Ticket};
+use crate::message::{Dedup, RequestId};
 use crate::writers::Writers;
 use emberfs_types::{
-    Arrival, CALL_DEADLINE, EioCause, Errno, Instant, Ledger, Op, ProcessId, Reply,
+    Arrival, CALL_DEADLINE, EioCause, Errno, Instant, Op, ProcessId, RecoveryTable, Reply,
 };
 
 impl Route {
     /// Fails a change that may or may not have been made.
-    pub(super) fn finish_in_doubt<L: Ledger>(
+    pub(super) fn finish_in_doubt<L: RecoveryTable>(
         &mut self,
         pending: Pending,
         writers: &mut Writers<L>,
@@ -25,7 +25,7 @@ impl Route {
     }
 
     /// Fails a call that has changed nothing.
-    pub(super) fn time_out<L: Ledger>(
+    pub(super) fn time_out<L: RecoveryTable>(
         &mut self,
         pending: Pending,
         writers: &mut Writers<L>,
@@ -41,7 +41,11 @@ impl Route {
 
     /// Takes back the calls of a session that has ended. Those that change nothing start again, as
     /// do those for locks: whatever they took went with the session.
-    pub(super) fn recall_sent<L: Ledger>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
+    pub(super) fn recall_sent<L: RecoveryTable>(
+        &mut self,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
         for sent in std::mem::take(&mut self.sent).into_values().rev() {
             let pending = self.retire(sent, writers);
             match &pending.call.op {
@@ -59,7 +63,7 @@ impl Route {
     }
 
     /// Fails the logged writes that the last primary did not take and the next must not (R8).
-    pub(super) fn refuse_stale_calls<L: Ledger>(
+    pub(super) fn refuse_stale_calls<L: RecoveryTable>(
         &mut self,
         writers: &mut Writers<L>,
         shared: &mut Shared,
@@ -73,10 +77,10 @@ impl Route {
             .sent
             .iter()
             .filter(|(_, sent)| is_stale(sent))
-            .map(|(&ticket, _)| ticket)
+            .map(|(&request_id, _)| request_id)
             .collect();
-        for ticket in stale {
-            let sent = self.sent.remove(&ticket).expect("it was just found");
+        for request_id in stale {
+            let sent = self.sent.remove(&request_id).expect("it was just found");
             let pending = self.retire(sent, writers);
             self.fail(pending, EioCause::LostWrite, writers, shared);
         }
@@ -84,7 +88,7 @@ impl Route {
 
     /// Fails the logged writes that a process has left behind one that was lost. Its fence would stop
     /// them when their turn came, but that is lifted when it exits (R6).
-    pub fn refuse_fenced_writes<L: Ledger>(
+    pub fn refuse_fenced_writes<L: RecoveryTable>(
         &mut self,
         process: ProcessId,
         writers: &mut Writers<L>,
@@ -113,9 +117,13 @@ impl Route {
     }
 
     /// The waits for locks that have been sent and not answered, even if they were interrupted.
-    pub(super) fn lock_waits(&self) -> Vec<Ticket> {
+    pub(super) fn lock_waits(&self) -> Vec<RequestId> {
         let is_wait = |sent: &Sent| matches!(sent.pending.call.op, Op::Lock { wait: true, .. });
-        self.sent.iter().filter(|(_, sent)| is_wait(sent)).map(|(&ticket, _)| ticket).collect()
+        self.sent
+            .iter()
+            .filter(|(_, sent)| is_wait(sent))
+            .map(|(&request_id, _)| request_id)
+            .collect()
     }
 
     /// A wait for a lock lasts for as long as the primary is heard from.
@@ -127,7 +135,7 @@ impl Route {
         }
     }
 
-    pub(super) fn expire_calls<L: Ledger>(
+    pub(super) fn expire_calls<L: RecoveryTable>(
         &mut self,
         writers: &mut Writers<L>,
         shared: &mut Shared,
@@ -146,7 +154,8 @@ impl Route {
             self.unreachable = true;
         }
         let is_late = |pending: &Pending| now >= pending.deadline;
-        if self.sent.values().any(|sent| is_late(&sent.pending) && sent.once != Once::Harmless) {
+        if self.sent.values().any(|sent| is_late(&sent.pending) && sent.dedup != Dedup::Idempotent)
+        {
             self.end_session(writers, shared);
         }
         let sent: Vec<_> = self.sent.extract_if(.., |_, sent| is_late(&sent.pending)).collect();
@@ -158,7 +167,7 @@ impl Route {
         for pending in late {
             self.time_out(pending, writers, shared);
         }
-        self.pump(writers, shared);
+        self.send_queued(writers, shared);
         shared.wake_soon();
     }
 }

@@ -23,9 +23,9 @@ fn an_unused_route_is_removed_and_the_next_call_finds_the_volume_again() {
 }
 
 #[test]
-fn lost_writes_that_nobody_fsyncs_do_not_fill_the_ledger() {
+fn lost_writes_that_nobody_fsyncs_do_not_fill_the_recovery_table() {
     let mut rig = Rig::new();
-    // More files than the ledger has slots.
+    // More files than the recovery table has slots.
     let mut files = Vec::new();
     for _ in 0..80 {
         let writer = rig.create(D);

@@ -148,15 +148,15 @@ fn unlock(owner: u64) -> Op {
     set(LockOwner::Range(owner), LockMode::Unlocked)
 }
 
-/// A holder on `B`, the heir on `D` with its wait, and a rival on `C`.
+/// A holder on `B`, the next holder on `D` with its wait, and a rival on `C`.
 fn queue(rig: &mut Rig) -> ([Open; 3], CallId) {
     let holder = rig.create(B);
-    let (heir, rival) = (rig.open(D, holder.file), rig.open(C, holder.file));
+    let (next_holder, rival) = (rig.open(D, holder.file), rig.open(C, holder.file));
     rig.call(holder, lock(1)).unwrap();
     rig.call(holder, write("old")).unwrap();
-    let waiting = rig.begin(heir, wait_for_lock(2));
+    let waiting = rig.begin(next_holder, wait_for_lock(2));
     rig.run(Duration::from_millis(20));
-    ([holder, heir, rival], waiting)
+    ([holder, next_holder, rival], waiting)
 }
 
 /// Cuts `A` off, and waits for the takeover.
@@ -172,22 +172,22 @@ fn the_next_in_line_gets_lock_and_contents_without_a_commit_and_keeps_them_throu
     let mut rig = Rig::new();
     // What has been digested is no longer news.
     rig.digests = false;
-    let ([holder, heir, rival], waiting) = queue(&mut rig);
+    let ([holder, next_holder, rival], waiting) = queue(&mut rig);
 
     rig.lose(|from, _, message| from == A && message.contains("Append"));
     let unlocking = rig.begin(holder, unlock(1));
     rig.finish(waiting).unwrap();
-    assert_eq!(rig.call(heir, READ), Ok(Reply::Data("old".into())));
+    assert_eq!(rig.call(next_holder, READ), Ok(Reply::Data("old".into())));
     rig.digests = true;
-    rig.call(heir, write("new")).unwrap();
+    rig.call(next_holder, write("new")).unwrap();
     assert_eq!(rig.answer(unlocking), None);
 
     depose(&mut rig);
     rig.finish(unlocking).unwrap();
     assert_eq!(rig.call(rival, lock(3)), Err(Errno::EAGAIN));
     assert_eq!(rig.call(rival, READ), Ok(Reply::Data("new".into())));
-    rig.call(heir, Op::Sync).unwrap();
-    rig.call(heir, unlock(2)).unwrap();
+    rig.call(next_holder, Op::Sync).unwrap();
+    rig.call(next_holder, unlock(2)).unwrap();
     rig.call(rival, lock(3)).expect("it is free");
 }
 
@@ -212,10 +212,10 @@ fn a_lock_brings_its_lease_though_the_node_has_written_under_another_during_the_
 fn the_next_in_line_gets_no_lock_that_a_successor_might_not_know_of() {
     let mut rig = Rig::new();
     let holder = rig.create(B);
-    let heir = rig.open(D, holder.file);
+    let next_holder = rig.open(D, holder.file);
     rig.call(holder, lock(1)).unwrap();
     rig.lose(|from, _, message| from == A && message.contains("Append"));
-    let waiting = rig.begin(heir, wait_for_lock(2));
+    let waiting = rig.begin(next_holder, wait_for_lock(2));
     rig.run(Duration::from_millis(20));
     rig.begin(holder, unlock(1));
     rig.run(Duration::from_millis(20));

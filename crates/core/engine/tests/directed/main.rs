@@ -1,16 +1,16 @@
 //! Schedules that were found by reading the code or by the model, and that need one particular
 //! message to be lost at one particular moment. The simulator tries the others at random.
 
+mod callbacks;
 mod cleanup;
-mod crowds;
 mod deadlines;
 mod fetches;
+mod fragments;
+mod hot_files;
+mod journal_space;
 mod leases;
 mod lock_files;
 mod locks;
 mod map;
 mod orphans;
-mod pieces;
 mod rig;
-mod room;
-mod watches;

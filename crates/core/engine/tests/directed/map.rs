@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Epoch, FileId, Handle, InodeId, Name, NodeId, Op, Placement, Reply, Timestamp, VolumeId,
-    Waypoint,
+    Ancestor, Epoch, FileId, Handle, InodeId, Name, NodeId, Op, Placement, Reply, Timestamp,
+    VolumeId,
 };
 
 use crate::rig::{A, B, C, D, Open, Rig};
@@ -42,12 +42,12 @@ fn a_lookup_that_came_before_the_map_is_answered_by_the_map() {
     rig.run(Duration::from_millis(100));
 
     let mail = FileId { inode: InodeId(99), ..FileId::ROOT };
-    let waypoint = |dir| Waypoint { dir, mode: 0o755, uid: 0, gid: 0, time: Timestamp::default() };
+    let ancestor = |dir| Ancestor { dir, mode: 0o755, uid: 0, gid: 0, time: Timestamp::default() };
     let inner = Placement {
         volume: VolumeId(1),
         path: "/mail/ada".into(),
         junction: Some((mail, name("ada"))),
-        way: [FileId::ROOT, mail].map(waypoint).into(),
+        way: [FileId::ROOT, mail].map(ancestor).into(),
         ..rig.entry()
     };
     rig.tell(D, inner);

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use emberfs_engine::{Admission, Admitted, Config, Engine, Message, Output, Recovered};
-use emberfs_journal::{Log, MemoryLedger, SimMedium};
+use emberfs_journal::{Log, MemoryRecoveryTable, SimMedium};
 use emberfs_replication::VolumeStatus;
-use emberfs_store::{Memory, Reader, Worker};
+use emberfs_store::{MemoryMedium, Reader, Worker};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Create, Damage, Epoch, Event, FileId, Handle,
-    Incarnation, Instant, Kind, MapEvent, MapRequest, Name, NodeId, Op, Outdated, Placement,
+    Incarnation, Instant, Invalidation, Kind, MapEvent, MapRequest, Name, NodeId, Op, Placement,
     ProcessId, Query, Reading, Reply, Role, SharedArea, StoreJob, Timestamp, VolumeId, Write,
 };
 
@@ -31,7 +31,7 @@ const STEP: Duration = Duration::from_millis(1);
 type Loss = Box<dyn Fn(NodeId, NodeId, &str) -> bool>;
 
 /// A shared area, and whether nothing of it is in memory.
-struct Area(Reader<Memory>, Rc<Cell<bool>>);
+struct Area(Reader<MemoryMedium>, Rc<Cell<bool>>);
 
 impl SharedArea for Area {
     fn peek(&self, volume: VolumeId, query: &Query) -> Option<Result<Reading, Damage>> {
@@ -40,14 +40,14 @@ impl SharedArea for Area {
 }
 
 struct Node {
-    engine: Engine<Log<SimMedium>, Area, MemoryLedger>,
+    engine: Engine<Log<SimMedium>, Area, MemoryRecoveryTable>,
     worker: Worker,
     jobs: Vec<StoreJob>,
     events: Vec<Event>,
     /// Outputs that have been taken from the engine, and that the next step carries out.
     outputs: Vec<Output>,
     /// The last change that the kernel has yet to be told of.
-    outdated: Option<Outdated>,
+    invalidation: Option<Invalidation>,
     saw_lock_pass: bool,
 }
 
@@ -57,7 +57,7 @@ impl Node {
         while let Some(output) = self.engine.poll() {
             match output {
                 Output::Answer(id, answer) => _ = answers.insert(id, answer),
-                Output::Outdated(outdated) => self.outdated = Some(outdated),
+                Output::Invalidation(invalidation) => self.invalidation = Some(invalidation),
                 Output::LockPassed => self.saw_lock_pass = true,
                 other => self.outputs.push(other),
             }
@@ -117,7 +117,7 @@ impl Rig {
             path: "/".into(),
             junction: None,
             way: Vec::new(),
-            edition: emberfs_types::Edition::default(),
+            version: emberfs_types::MembershipVersion::default(),
             is_restored: false,
             epoch: Epoch(0),
             primary: A,
@@ -133,12 +133,12 @@ impl Rig {
                 log_bytes: JOURNAL,
             };
             let (log, _) = Log::open(SimMedium::new(JOURNAL as u64), 1).unwrap();
-            let worker = Worker::open(Memory::new()).unwrap();
-            let (ledger, recovered) = (MemoryLedger::new(64), Recovered::default());
+            let worker = Worker::open(MemoryMedium::new()).unwrap();
+            let (recovery_table, recovered) = (MemoryRecoveryTable::new(64), Recovered::default());
             let area = Area(worker.reader(), Rc::clone(&is_cold));
-            let engine = Engine::new(config, log, area, ledger, recovered, now);
-            let (jobs, events, outputs, outdated, saw_lock_pass) = Default::default();
-            (node, Node { engine, worker, jobs, events, outputs, outdated, saw_lock_pass })
+            let engine = Engine::new(config, log, area, recovery_table, recovered, now);
+            let (jobs, events, outputs, invalidation, saw_lock_pass) = Default::default();
+            (node, Node { engine, worker, jobs, events, outputs, invalidation, saw_lock_pass })
         };
         let nodes = [A, B, C, D].map(start).into();
         let (mail, answers) = Default::default();
@@ -240,8 +240,8 @@ impl Rig {
     /// Has a node's kernel take in all that it has been told, and gives the last size among that.
     pub fn refresh(&mut self, node: NodeId) -> Option<u64> {
         let node = self.nodes.get_mut(&node).unwrap();
-        let last = node.outdated.take()?;
-        node.engine.handle_refreshed(&last);
+        let last = node.invalidation.take()?;
+        node.engine.handle_invalidated(&last);
         Some(last.size)
     }
 
@@ -284,8 +284,8 @@ impl Rig {
         );
         for _ in 0..count {
             admission.admit_share(self.now);
-            let Some(Admitted::Piece(piece)) = admission.pop() else { panic!("no piece") };
-            self.nodes.get_mut(&node).unwrap().engine.handle_piece(piece);
+            let Some(Admitted::Fragment(fragment)) = admission.pop() else { panic!("no piece") };
+            self.nodes.get_mut(&node).unwrap().engine.handle_fragment(fragment);
         }
     }
 

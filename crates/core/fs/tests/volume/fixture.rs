@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use emberfs_fs::{Cache, Context, Miss, Plan, Volume};
-use emberfs_store::{Memory, Reader, Worker};
+use emberfs_store::{MemoryMedium, Reader, Worker};
 use emberfs_types::{
-    Answer, Caller, Cookie, Create, Damage, Edit, Entry, Epoch, Index, Inode, InodeId, Kind, Name,
-    NoteKey, Op, Position, ProcessId, Query, Reading, Record, RenameMode, Reply, SessionId,
+    Answer, Caller, Cookie, Create, Damage, Edit, Entry, Epoch, Index, Inode, InodeId, Kind,
+    MetaKey, Name, Op, Position, ProcessId, Query, Reading, Record, RenameMode, Reply, SessionId,
     SetAttr, SharedArea, StoreJob, Timestamp, VolumeId, Write,
 };
 
@@ -19,14 +19,14 @@ pub const VOLUME: VolumeId = VolumeId(3);
 pub struct Primary {
     pub volume: Volume,
     pub area: Area,
-    pub disk: Memory,
+    pub disk: MemoryMedium,
     pub stream: Vec<Record>,
     /// How much of the stream the area holds.
     pub stored: usize,
     pub space_low: bool,
     /// A second later for every call.
     pub now: Timestamp,
-    worker: Worker<Memory>,
+    worker: Worker<MemoryMedium>,
     epoch: Epoch,
     cache: Cache,
     /// Fetches that have been begun, with what they have read if they have got that far.
@@ -39,11 +39,11 @@ impl Primary {
     }
 
     pub fn with_cache(cache_bytes: usize) -> Self {
-        let disk = Memory::new();
+        let disk = MemoryMedium::new();
         let worker = Worker::open(disk.clone()).unwrap();
         let area = Area { reader: worker.reader(), work: Cell::new(0), is_cold: false };
         let epoch = Epoch(1);
-        let stream = vec![Record::opening(Position { epoch, index: Index(1) })];
+        let stream = vec![Record::no_op(Position { epoch, index: Index(1) })];
         let cache = Cache::new(cache_bytes);
         let (volume, _) = Volume::load(VOLUME, Vec::new(), &stream, &cache);
         let now = Timestamp::default();
@@ -168,11 +168,10 @@ impl Primary {
     }
 
     /// Starts a new epoch with the first `kept` records, and a tail that leaves out `skipped`.
-    pub fn take_over(&mut self, kept: usize, skipped: usize) -> BTreeMap<NoteKey, Bytes> {
+    pub fn take_over(&mut self, kept: usize, skipped: usize) -> BTreeMap<MetaKey, Bytes> {
         self.stream.truncate(kept);
         self.epoch = self.epoch.next();
-        self.stream
-            .push(Record::opening(Position { epoch: self.epoch, index: self.last().next() }));
+        self.stream.push(Record::no_op(Position { epoch: self.epoch, index: self.last().next() }));
         let tail = &self.stream[skipped..];
         let notes = self.area.reader.notes(VOLUME).unwrap();
         let (volume, notes) = Volume::load(VOLUME, notes, tail, &self.cache);
@@ -184,7 +183,7 @@ impl Primary {
 
 /// The shared area, counting the calls that it gets and the names that it lists.
 pub struct Area {
-    pub reader: Reader<Memory>,
+    pub reader: Reader<MemoryMedium>,
     pub work: Cell<usize>,
     /// Nothing of it is in memory.
     pub is_cold: bool,

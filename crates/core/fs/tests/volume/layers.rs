@@ -150,5 +150,8 @@ fn a_lost_number_is_not_reused_however_many_epochs_leave_nothing() {
 fn a_number_is_not_shown_further_ahead_than_the_next_epoch_skips() {
     let mut primary = Primary::new();
     primary.volume.apply(Index((1 << 20) + 9), &Edit::default(), None);
-    assert_eq!(primary.plan(&process(1), ROOT, &create("x", Kind::File, 0)).shows, Index(10));
+    assert_eq!(
+        primary.plan(&process(1), ROOT, &create("x", Kind::File, 0)).commit_dependency,
+        Index(10)
+    );
 }

@@ -1,9 +1,9 @@
 //! A volume over the real store, held in memory.
 
+mod commit_dependency;
 mod fixture;
 mod layers;
 mod model;
 mod permissions;
 mod random;
 mod semantics;
-mod shows;

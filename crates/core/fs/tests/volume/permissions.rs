@@ -138,7 +138,7 @@ fn a_writer_may_touch_and_truncate_but_not_choose_a_time() {
 #[test]
 fn set_id_bits_do_not_survive_a_change_of_owner_or_contents() {
     let punch = Op::Allocate { offset: 0, len: 1, zero: true, grow: false, drop_setid: false };
-    let vouched = Caller { groups: None, ..user(MEMBER) };
+    let checked_by_kernel = Caller { groups: None, ..user(MEMBER) };
     let kill = Op::SetAttr(SetAttr { size: Some(0), drop_setid: true, ..SetAttr::default() });
     let cases = [
         (Kind::File, 0o6777, user(0), chown(Some(MEMBER), None), 0o777),
@@ -149,8 +149,8 @@ fn set_id_bits_do_not_survive_a_change_of_owner_or_contents() {
         (Kind::File, 0o6767, user(STRANGER), write(None, "x"), 0o767),
         (Kind::File, 0o6777, user(MEMBER), truncate(1), 0o777),
         (Kind::File, 0o6777, user(MEMBER), punch, 0o777),
-        (Kind::File, 0o6777, vouched.clone(), write(None, "x"), 0o6777),
-        (Kind::File, 0o6777, vouched, kill, 0o777),
+        (Kind::File, 0o6777, checked_by_kernel.clone(), write(None, "x"), 0o6777),
+        (Kind::File, 0o6777, checked_by_kernel, kill, 0o777),
         (Kind::File, 0o600, user(OWNER), chmod(0o2755), 0o2755),
         (Kind::File, 0o600, Caller { groups: Some(vec![]), ..user(OWNER) }, chmod(0o2755), 0o755),
     ];

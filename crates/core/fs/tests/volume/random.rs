@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use emberfs_fs::Miss;
-use emberfs_types::{Change, Cookie, Index, InodeId, Kind, NoteKey, Op, RenameMode, Reply};
+use emberfs_types::{Change, Cookie, Index, InodeId, Kind, MetaKey, Op, RenameMode, Reply};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -111,7 +111,8 @@ impl Run {
 
         // R5: the answer would be the same if everything beyond what it shows were lost.
         if !matches!((&op, &onlooker.answer), (Op::Write(_), Ok(_))) {
-            let mut survivor = self.history[self.committed.max(onlooker.shows.0 as usize)].clone();
+            let mut survivor =
+                self.history[self.committed.max(onlooker.commit_dependency.0 as usize)].clone();
             let expected = survivor.call(inode, &op, new);
             assert_eq!(seen(onlooker.answer), expected, "seed {seed}: {op:?} shows too little");
         }
@@ -172,7 +173,7 @@ impl Run {
         self.history.truncate(kept + 1);
         self.history.push(self.model().clone());
         let orphans = notes.into_keys().filter_map(|key| match key {
-            NoteKey::Orphan(inode) => Some(inode),
+            MetaKey::Orphan(inode) => Some(inode),
             _ => None,
         });
         assert_eq!(orphans.collect::<Vec<_>>(), self.model().orphans(), "seed {}", self.seed);

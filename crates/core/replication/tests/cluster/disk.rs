@@ -12,7 +12,7 @@ const OVERHEAD: usize = 64;
 
 /// Small, so that imports have many pieces to lose and many moments at which to be cut short.
 const RECORDS_PER_CHUNK: usize = 16;
-const PARCELS_PER_STEP: usize = 4;
+const BATCHES_PER_STEP: usize = 4;
 
 #[derive(Clone, Default)]
 pub struct FakeJournal {
@@ -56,7 +56,7 @@ impl FakeJournal {
                 }
                 JournalEntry::Truncate(index) => keep(index.0),
                 JournalEntry::Seal(epoch) => copy.sealed = copy.sealed.max(epoch),
-                JournalEntry::Charter(charter) => copy.charter = Some(charter),
+                JournalEntry::CopyMetadata(metadata) => copy.metadata = Some(metadata),
             }
         }
         self.reclaim();
@@ -127,11 +127,11 @@ pub struct Contents {
     pub prints: Vec<Print>,
     /// File `n` is taken to have been last changed by record `n`.
     pub damaged: BTreeSet<InodeId>,
-    parcels: VecDeque<Parcel>,
+    staged_batches: VecDeque<StagedRows>,
 }
 
 /// The prints that follow so many.
-type Parcel = (usize, Vec<Print>);
+type StagedRows = (usize, Vec<Print>);
 
 /// Every file is one block.
 pub fn block(inode: InodeId) -> Block {
@@ -139,7 +139,7 @@ pub fn block(inode: InodeId) -> Block {
 }
 
 impl Contents {
-    fn unpack(&mut self, (start, prints): Parcel) {
+    fn unpack(&mut self, (start, prints): StagedRows) {
         assert!(start <= self.prints.len(), "a piece was skipped");
         self.prints.truncate(start);
         self.prints.extend(prints);
@@ -170,12 +170,14 @@ impl Contents {
 
     fn unstage(&mut self) -> Option<Staged> {
         let staged = self.stored.staged.expect("there is something to unstage");
-        for _ in 0..PARCELS_PER_STEP {
-            if let Some(parcel) = self.parcels.pop_front().filter(|_| staged == Staged::Whole) {
-                self.unpack(parcel);
+        for _ in 0..BATCHES_PER_STEP {
+            if let Some(staged_rows) =
+                self.staged_batches.pop_front().filter(|_| staged == Staged::Whole)
+            {
+                self.unpack(staged_rows);
             }
         }
-        self.stored.staged.take_if(|_| self.parcels.is_empty());
+        self.stored.staged.take_if(|_| self.staged_batches.is_empty());
         self.stored.staged
     }
 
@@ -184,8 +186,8 @@ impl Contents {
             panic!("nothing to forfeit for")
         };
         self.stored.incomplete = Some(index);
-        for parcel in std::mem::take(&mut self.parcels) {
-            self.unpack(parcel);
+        for staged_rows in std::mem::take(&mut self.staged_batches) {
+            self.unpack(staged_rows);
         }
     }
 }
@@ -291,14 +293,14 @@ impl FakeStore {
     }
 
     fn import(&mut self, volume: VolumeId, chunk: &Chunk) -> Vec<StoreEvent> {
-        let parcel: Parcel = postcard::from_bytes(&chunk.body).unwrap();
+        let staged_rows: StagedRows = postcard::from_bytes(&chunk.body).unwrap();
         let copy = self.now.entry(volume).or_default();
         let newest = copy.stored.digested.index.max(copy.stored.incomplete.unwrap_or_default());
         assert!(chunk.snapshot.index >= newest, "importing a snapshot that is too old");
-        let is_first = parcel.0 as u64 == copy.stored.digested.index.0;
+        let is_first = staged_rows.0 as u64 == copy.stored.digested.index.0;
         let part = Some(Staged::Part(chunk.snapshot.index));
         assert_eq!(copy.stored.staged, part.filter(|_| !is_first), "two imports are mixed");
-        copy.parcels.push_back(parcel);
+        copy.staged_batches.push_back(staged_rows);
         for damage in &chunk.damaged {
             let Damage::Block(_, block) = damage else { unreachable!("only blocks are damaged") };
             copy.damaged.insert(block.inode);

@@ -16,7 +16,7 @@ pub struct Oracle {
 
 impl Oracle {
     /// A node treats this record as committed: it confirms it, serves from it or digests it.
-    pub fn witness(&mut self, print: Print) {
+    pub fn record_committed(&mut self, print: Print) {
         let offset = print.0.index.0 as usize - 1;
         if let Some(known) = self.stream.get(offset) {
             assert_eq!(*known, print, "a committed record was lost or changed");

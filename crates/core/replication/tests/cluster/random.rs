@@ -172,7 +172,7 @@ impl Storm {
             let mut others = self.world.holders(volume).into_iter().filter(|&it| it != node);
             let is_new = |other| {
                 let copy = self.world.image(other).journal.durable.remove(&volume);
-                copy.and_then(|it| it.charter).is_none_or(|it| !it.integrity.is_complete)
+                copy.and_then(|it| it.metadata).is_none_or(|it| !it.integrity.is_complete)
             };
             self.short_of_copies.extend(others.any(is_new).then_some(volume));
         }
@@ -350,7 +350,7 @@ fn weather_a_storm_of_snapshots(seed: u64) {
 }
 
 /// So many volumes share such small journals that any outage fills them.
-fn weather_a_storm_in_a_crowd(seed: u64) {
+fn survive_faults_with_many_volumes(seed: u64) {
     let setup = Setup { volumes: 12, log_bytes: 16 << 10, record_bytes: 300, has_drift: true };
     weather(Storm::with(seed, setup));
 }
@@ -358,12 +358,12 @@ fn weather_a_storm_in_a_crowd(seed: u64) {
 fn weather(mut storm: Storm) {
     let term = LEASE_TERM.as_millis() as u64;
     for _ in 0..60 {
-        let lull = storm.pick(&[0, 1, 3, 30, 300, 1000, term, term + 500]);
-        let lull = ms(lull).mul_f64(storm.world.rng.random_range(0.9..1.1));
+        let quiet_time = storm.pick(&[0, 1, 3, 30, 300, 1000, term, term + 500]);
+        let quiet_time = ms(quiet_time).mul_f64(storm.world.rng.random_range(0.9..1.1));
         // Faults are at their worst in the middle of a takeover.
-        let (is_ambush, map) = (storm.world.rng.random_bool(0.5), storm.world.map.clone());
+        let (is_triggered, map) = (storm.world.rng.random_bool(0.5), storm.world.map.clone());
         let delay = storm.world.weather.delay.mul_f64(storm.world.rng.random_range(0.0..12.0));
-        if storm.world.run_until(lull, |world| is_ambush && world.map != map).is_some() {
+        if storm.world.run_until(quiet_time, |world| is_triggered && world.map != map).is_some() {
             storm.world.run(delay);
         }
         storm.strike();
@@ -393,7 +393,7 @@ fn a_snapshot_of_the_map_may_be_restored_whatever_disks_have_been_lost() {
 /// Each of these takes as long as several others, so only one seed in seven is run.
 #[test]
 fn random_faults_jam_no_journals_for_good() {
-    let fails = |&seed: &u64| catch_unwind(|| weather_a_storm_in_a_crowd(seed)).is_err();
+    let fails = |&seed: &u64| catch_unwind(|| survive_faults_with_many_volumes(seed)).is_err();
     let failed: Vec<_> = seeds().step_by(7).filter(fails).take(10).collect();
     assert_eq!(failed, [0; 0], "these seeds failed");
 }

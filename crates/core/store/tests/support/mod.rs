@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use emberfs_store::{Medium, Reader, Worker};
 use emberfs_types::{
-    Change, Chunk, Cookie, Edit, Entry, Epoch, ExportId, Index, Inode, InodeId, Kind, Name,
-    NoteKey, Position, Record, SessionId, StoreEvent, StoreJob, Timestamp, VolumeId, Wanted,
+    Change, Chunk, Cookie, Edit, Entry, Epoch, ExportId, Index, Inode, InodeId, Kind, MetaKey,
+    Name, Position, Record, SessionId, StoreEvent, StoreJob, Timestamp, VolumeId, Wanted,
 };
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -24,7 +24,7 @@ pub struct History {
     pub records: Vec<Record>,
     inodes: BTreeMap<InodeId, Inode>,
     names: BTreeMap<(InodeId, Name), Entry>,
-    notes: BTreeMap<NoteKey, Bytes>,
+    notes: BTreeMap<MetaKey, Bytes>,
     made: u64,
 }
 
@@ -52,7 +52,7 @@ impl History {
         let len = [8, 600, 9_000, 150_000][rng.random_range(0..7) / 2];
         let len = rng.random_range(0..len);
         let name = Name::new(format!("{}", rng.random_range(0..6)).as_bytes()).unwrap();
-        let note = NoteKey::Orphan(InodeId(rng.random_range(0..5) * 100));
+        let note = MetaKey::Orphan(InodeId(rng.random_range(0..5) * 100));
         match (rng.random_range(0..24), file, dir) {
             (0..4, Some((id, size)), _) => self.write(id, size, len),
             (4, Some((id, size)), _) => self.write(id, size + rng.random_range(0..70_000), len),
@@ -125,9 +125,9 @@ impl History {
         self.push([Change::RemoveInode { inode, size }], Bytes::new());
     }
 
-    pub fn note(&mut self, note: NoteKey, value: Option<Bytes>) {
+    pub fn note(&mut self, note: MetaKey, value: Option<Bytes>) {
         self.notes.insert(note, Bytes::new());
-        let change = value.map_or(Change::RemoveNote(note), |value| Change::PutNote(note, value));
+        let change = value.map_or(Change::RemoveMeta(note), |value| Change::PutMeta(note, value));
         self.push([change], Bytes::new());
     }
 
@@ -183,7 +183,7 @@ struct Model {
     inodes: BTreeMap<InodeId, Inode>,
     contents: BTreeMap<InodeId, Vec<u8>>,
     names: BTreeMap<InodeId, BTreeMap<Name, Entry>>,
-    notes: BTreeMap<NoteKey, Bytes>,
+    notes: BTreeMap<MetaKey, Bytes>,
 }
 
 impl Model {
@@ -205,9 +205,9 @@ impl Model {
                     self.bytes(inode, offset, offset + data.len() as u64).copy_from_slice(&data);
                 }
                 Change::Punch { inode, start, end } => self.bytes(inode, start, end).fill(HOLE),
-                Change::PutNote(note, value) => drop(self.notes.insert(note, value)),
-                Change::RemoveNote(note) => drop(self.notes.remove(&note)),
-                Change::InPieces(_) => unreachable!("histories have whole writes"),
+                Change::PutMeta(note, value) => drop(self.notes.insert(note, value)),
+                Change::RemoveMeta(note) => drop(self.notes.remove(&note)),
+                Change::Fragmented(_) => unreachable!("histories have whole writes"),
             }
         }
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use emberfs_rocks::SurveyOrder;
+use emberfs_rocks::ScrubRequest;
 use emberfs_shm::now;
 use emberfs_types::{
     Index, Instant, Journal, MapEvent, MapRequest, Name, Placement, ShardId, VolumeId,
@@ -84,13 +84,13 @@ impl Coordinator {
                 self.send(primary, Control::Step(volume, step));
                 Ok(Response::Done)
             }
-            Request::Survey { id, volume, primary, mb_per_second } => {
-                self.surveys.note_asked(id);
-                let order = SurveyOrder { id, volume, at: Index(0), mb_per_second };
-                self.send(primary, Control::BeginSurvey(order));
+            Request::Scrub { id, volume, primary, mb_per_second } => {
+                self.scrubs.note_asked(id);
+                let order = ScrubRequest { id, volume, at: Index(0), mb_per_second };
+                self.send(primary, Control::BeginScrub(order));
                 Ok(Response::Done)
             }
-            Request::Findings(id) => Ok(Response::Findings(self.surveys.findings(id))),
+            Request::Findings(id) => Ok(Response::Findings(self.scrubs.findings(id))),
             Request::Fault(fault) if self.about.config.faults => {
                 self.inject(fault);
                 // The asker counts on the fault being in force once it has the answer.

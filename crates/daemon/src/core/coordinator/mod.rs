@@ -7,8 +7,8 @@ mod admin;
 mod fleet;
 mod helpers;
 mod liveness;
+mod scrubs;
 mod stopping;
-mod surveys;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -17,7 +17,7 @@ use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use emberfs_net::Lane;
-use emberfs_rocks::Finding;
+use emberfs_rocks::ScrubResult;
 use emberfs_shm::now;
 use emberfs_types::{Event, Instant, MapRequest, NodeId, Placement, ShardId};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -27,15 +27,15 @@ use super::mailbox::Inbox;
 use super::shard::{Input, Shard};
 use super::wire::{Control, Wire};
 use crate::admin::{Outcome, Request};
-use crate::moves::Herald;
+use crate::moves::MoveFeed;
 use crate::process::StopSignals;
 use crate::{Config, Error};
 use admin::Lookups;
 use fleet::Members;
 use helpers::Resolver;
 use liveness::Probes;
+use scrubs::Scrubs;
 use stopping::Stopping;
-use surveys::Surveys;
 
 /// How often moves are planned, and timeouts checked.
 const TICK: Duration = Duration::from_millis(200);
@@ -59,8 +59,8 @@ pub enum Notice {
     /// A peer's `host:port` is to be resolved.
     LookUp(NodeId, String),
     Resolved(NodeId, Vec<SocketAddr>),
-    /// What this node's store has found in the survey with this id.
-    Finding(u64, Finding),
+    /// What this node's store has found in the scrub with this id.
+    ScrubResult(u64, ScrubResult),
 }
 
 pub struct Coordinator {
@@ -69,12 +69,12 @@ pub struct Coordinator {
     inbox: Inbox<Notice>,
     signals: StopSignals,
     map: emberfs_map::Service,
-    move_feed: Herald,
+    move_feed: MoveFeed,
     resolver: Resolver,
     lookups: Lookups,
     members: Members,
     probes: Probes,
-    surveys: Surveys,
+    scrubs: Scrubs,
     stopping: Option<Stopping>,
 }
 
@@ -84,7 +84,7 @@ impl Coordinator {
         common: &Arc<Common>,
         inbox: Inbox<Notice>,
         map: emberfs_map::Service,
-        move_feed: Herald,
+        move_feed: MoveFeed,
         signals: StopSignals,
     ) -> Result<Self, Error> {
         let mailbox = common.mailboxes.coordinator();
@@ -99,7 +99,7 @@ impl Coordinator {
             lookups: Lookups::default(),
             members: Members::new(&about.config),
             probes: Probes::default(),
-            surveys: Surveys::default(),
+            scrubs: Scrubs::default(),
             stopping: None,
             about,
         };
@@ -178,8 +178,8 @@ impl Coordinator {
                 let set = move |shard: &mut Shard| shard.net().set_addresses(peer, addresses);
                 self.common.mailboxes.tell_all(set);
             }
-            Notice::Finding(id, finding) => {
-                if let Some(asker) = self.surveys.asker_of(id) {
+            Notice::ScrubResult(id, finding) => {
+                if let Some(asker) = self.scrubs.asker_of(id) {
                     self.send(asker, Control::Found(id, finding));
                 }
             }
@@ -192,9 +192,9 @@ impl Coordinator {
             Control::GiveUp(node) => self.give_up_on(node),
             Control::Missing(node) => self.answer_probe(from, node),
             Control::Heard(node) => self.probes.handle_sighting(from, node, now()),
-            Control::BeginSurvey(order) => self.position_survey(order, from),
-            Control::TakeSurvey(order, asker) => self.surveys.note_taken(order.id, asker),
-            Control::Found(id, finding) => self.surveys.note_finding(id, from, finding),
+            Control::BeginScrub(order) => self.position_scrub(order, from),
+            Control::TakeScrub(order, asker) => self.scrubs.note_taken(order.id, asker),
+            Control::Found(id, finding) => self.scrubs.note_finding(id, from, finding),
         }
     }
 

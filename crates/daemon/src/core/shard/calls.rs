@@ -4,7 +4,7 @@ use emberfs_engine::Admitted;
 use emberfs_fuse::Watches;
 use emberfs_shm::now;
 use emberfs_shm_server::{Intercepted, Server};
-use emberfs_types::{Answer, Call, CallId, FileId, Instant, Outdated, Role, VolumeId};
+use emberfs_types::{Answer, Call, CallId, FileId, Instant, Invalidation, Role, VolumeId};
 
 use super::Shard;
 use super::volume_admin::VolumeAdmin;
@@ -61,7 +61,7 @@ impl Shard {
                     let role = self.role(id, &call);
                     self.engine.handle_kernel_call(id, call, role);
                 }
-                Admitted::Piece(piece) => self.engine.handle_piece(piece),
+                Admitted::Fragment(fragment) => self.engine.handle_fragment(fragment),
             }
         }
     }
@@ -96,12 +96,12 @@ impl Shard {
     }
 
     /// Begins to tell the kernel of a change. The engine hears when that has been done.
-    pub(super) fn invalidate(&self, outdated: Outdated, poller: &mut Poller) {
-        if outdated.foreign {
+    pub(super) fn invalidate(&self, invalidation: Invalidation, poller: &mut Poller) {
+        if invalidation.foreign {
             poller.note_handoff(self.now);
         }
         let mut session = self.common.mount.session();
-        session.page_cache().invalidate(outdated, poller.is_polling());
+        session.page_cache().invalidate(invalidation, poller.is_polling());
         mount::report_invalidations(&mut session, &self.common.mailboxes);
     }
 
@@ -133,10 +133,10 @@ struct Watching<'a>(&'a Engine);
 
 impl Watches for Watching<'_> {
     fn covers(&self, file: FileId) -> bool {
-        self.0.is_watched(file)
+        self.0.has_callback(file)
     }
 
     fn until(&self, volume: VolumeId) -> Instant {
-        self.0.watched_until(volume)
+        self.0.callbacks_until(volume)
     }
 }

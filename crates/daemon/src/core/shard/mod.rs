@@ -24,7 +24,7 @@ use emberfs_net::{Lane, Net, Settings, Tls};
 use emberfs_shm::now;
 use emberfs_shm_server::{Server, Tree};
 use emberfs_types::{
-    Call, CallId, Event, Instant, JournalMark, NodeId, Outdated, ProcessId, StoreJob, Timestamp,
+    Call, CallId, Event, Instant, Invalidation, JournalMark, NodeId, ProcessId, StoreJob, Timestamp,
 };
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -60,7 +60,7 @@ pub enum Input {
     Exit(ProcessId),
     Event(Event),
     /// The kernel has been told of this change.
-    Refreshed(Outdated),
+    Refreshed(Invalidation),
     /// The kernel has been told where this append of the library's ended.
     Raised(CallId),
     /// Work for the coordinator.
@@ -254,7 +254,7 @@ impl Shard {
                 self.engine.handle_exit(process);
             }
             Input::Event(event) => self.engine.handle_event(event),
-            Input::Refreshed(outdated) => self.engine.handle_refreshed(&outdated),
+            Input::Refreshed(invalidation) => self.engine.handle_invalidated(&invalidation),
             Input::Raised(id) => self.library.handle_raised(id),
             Input::Task(task) => task(self),
             Input::Turn => {}
@@ -263,11 +263,11 @@ impl Shard {
 
     /// Takes a message that is for the coordinator, from a peer or from this node itself.
     pub(super) fn handle_control(&self, from: NodeId, control: Control) {
-        let survey = if let Control::TakeSurvey(order, _) = control { Some(order) } else { None };
+        let scrub = if let Control::TakeScrub(order, _) = control { Some(order) } else { None };
         self.notify(Notice::Control(from, control));
-        // The store must have the order before it has any record beyond the surveyed position.
-        if let Some(order) = survey {
-            self.common.store.survey(order);
+        // The store must have the order before it has any record beyond the scrubbed position.
+        if let Some(order) = scrub {
+            self.common.store.scrub(order);
         }
     }
 
@@ -302,7 +302,7 @@ impl Shard {
             while let Some(output) = self.engine.poll() {
                 match output {
                     Output::Answer(id, answer) => was_called |= self.answer(id, answer),
-                    Output::Outdated(outdated) => self.invalidate(outdated, poller),
+                    Output::Invalidation(invalidation) => self.invalidate(invalidation, poller),
                     Output::LockPassed => poller.note_handoff(self.now),
                     Output::Send(to, message) => self.send(to, message),
                     Output::Store(job) => self.jobs.push(job),

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::mpsc::SyncSender;
 
-use emberfs_types::{Answer, Arrival, Call, CallId, Caller, FileId, Keeping, Op, ProcessId};
+use emberfs_types::{AdminOp, Answer, Arrival, Call, CallId, Caller, FileId, Op, ProcessId};
 
 use super::Shard;
 use crate::admin::{Outcome, Response};
@@ -48,12 +48,13 @@ impl Shard {
     pub(in crate::core) fn administer_volume(
         &mut self,
         file: FileId,
-        op: Keeping,
+        op: AdminOp,
         reply: SyncSender<Outcome>,
     ) {
         let id = self.volume_admin.begin(reply);
         let caller = Caller { process: process(id), ..Caller::default() };
-        let call = Call { caller, file, handle: None, op: Op::Keep(op), arrival: Arrival::Waiting };
+        let call =
+            Call { caller, file, handle: None, op: Op::Admin(op), arrival: Arrival::Waiting };
         self.engine.handle_call(id, call);
     }
 }

@@ -29,7 +29,7 @@ use std::io;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::path::Path;
 
-use emberfs_types::{CallId, FileId, Instant, Outdated};
+use emberfs_types::{CallId, FileId, Instant, Invalidation};
 
 pub use append_detection::Syscall;
 pub use invalidator::process::{InvalidatorProcess, run_invalidator};
@@ -58,13 +58,13 @@ impl PageCache {
 
     /// Begins to tell the kernel of a change. [`Self::pop_invalidated`] says when that is done. With
     /// `may_poll`, the invalidator busy-polls for the next one.
-    pub fn invalidate(&mut self, outdated: Outdated, may_poll: bool) {
+    pub fn invalidate(&mut self, invalidation: Invalidation, may_poll: bool) {
         self.tracker.may_poll = may_poll;
-        self.tracker.invalidate(outdated);
+        self.tracker.invalidate(invalidation);
     }
 
     /// The next change that the kernel now knows of.
-    pub fn pop_invalidated(&mut self) -> Option<Outdated> {
+    pub fn pop_invalidated(&mut self) -> Option<Invalidation> {
         self.tracker.invalidated.pop_front()
     }
 

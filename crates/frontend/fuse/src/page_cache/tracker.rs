@@ -16,7 +16,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
-use emberfs_types::{CallId, FileId, Inode, Instant, Outdated, Position, Timestamp, VolumeId};
+use emberfs_types::{CallId, FileId, Inode, Instant, Invalidation, Position, Timestamp, VolumeId};
 use rustc_hash::FxHashMap;
 
 use super::append_detection::Syscall;
@@ -61,8 +61,8 @@ pub struct Tracker {
     size_limits: FxHashMap<FileId, u64>,
     truncations: FxHashMap<FileId, Truncation>,
     /// For each file, the invalidation in progress, and at most two that follow it.
-    invalidations: FxHashMap<FileId, Vec<Invalidation>>,
-    pub invalidated: VecDeque<Outdated>,
+    invalidations: FxHashMap<FileId, Vec<PendingInvalidation>>,
+    pub invalidated: VecDeque<Invalidation>,
     /// The library's appends whose new size the kernel now knows.
     pub raised: VecDeque<CallId>,
     /// Whether the invalidator may busy-poll while other machines are writing.
@@ -92,8 +92,8 @@ enum Truncation {
 }
 
 #[derive(Debug)]
-struct Invalidation {
-    outdated: Outdated,
+struct PendingInvalidation {
+    change: Invalidation,
     follows_truncation: bool,
     /// The reply to a truncation is among those `held`.
     holds_truncation: bool,
@@ -221,13 +221,13 @@ impl Tracker {
     /// Begins an invalidation of a whole file, for which the engine does not wait.
     pub fn invalidate_all(&mut self, file: FileId, size: u64, shrunk: bool) {
         let (position, foreign, end) = (Position::default(), false, u64::MAX);
-        self.invalidate(Outdated { file, size, shrunk, foreign, start: 0, end, position });
+        self.invalidate(Invalidation { file, size, shrunk, foreign, start: 0, end, position });
     }
 
     /// Tells the kernel of an append by the library. It appears in [`Self::raised`] afterwards.
     pub fn raise(&mut self, append: CallId, file: FileId, size: u64) {
         let (position, shrunk, foreign, end) = (Position::default(), false, true, u64::MAX);
-        self.invalidate(Outdated { file, size, shrunk, foreign, start: 0, end, position });
+        self.invalidate(Invalidation { file, size, shrunk, foreign, start: 0, end, position });
         match self.invalidations.get_mut(&file).and_then(|invalidations| invalidations.last_mut()) {
             Some(invalidation) => invalidation.appends.push(append),
             None => self.raised.push_back(append),
@@ -261,9 +261,10 @@ impl Tracker {
         if let Some(Truncation::Asked(Some(size))) = asked {
             inode.size = size;
         }
-        for Invalidation { outdated, .. } in self.invalidations.get_mut(&file).into_iter().flatten()
+        for PendingInvalidation { change, .. } in
+            self.invalidations.get_mut(&file).into_iter().flatten()
         {
-            outdated.size = outdated.size.min(inode.size);
+            change.size = change.size.min(inode.size);
         }
         let is_held = !self.has_pages(file);
         if let Some(last) = self.invalidations.get_mut(&file).and_then(|it| it.last_mut()) {
@@ -271,37 +272,40 @@ impl Tracker {
         }
     }
 
-    pub fn invalidate(&mut self, outdated: Outdated) {
-        let file = outdated.file;
-        let is_from_primary = outdated.position != Position::default();
+    pub fn invalidate(&mut self, change: Invalidation) {
+        let file = change.file;
+        let is_from_primary = change.position != Position::default();
         let follows_truncation = match self.truncations.get_mut(&file).filter(|_| is_from_primary) {
             Some(Truncation::Asked(latest)) => {
-                *latest = Some(outdated.size);
+                *latest = Some(change.size);
                 false
             }
             Some(Truncation::Answered) => self.truncations.remove(&file).is_some(),
             None => false,
         };
         let (holds_truncation, held, appends, rounds) = Default::default();
-        let invalidation =
-            Invalidation { outdated, follows_truncation, holds_truncation, held, appends, rounds };
+        let invalidation = PendingInvalidation {
+            change,
+            follows_truncation,
+            holds_truncation,
+            held,
+            appends,
+            rounds,
+        };
         match self.invalidations.get_mut(&file).map(Vec::as_mut_slice) {
             None => self.begin(invalidation),
             // The last may be holding the reply to the truncation.
             Some([_, .., last]) if !follows_truncation => {
-                let size = if is_from_primary {
-                    outdated.size
-                } else {
-                    outdated.size.max(last.outdated.size)
-                };
-                last.outdated = Outdated { size, ..last.outdated.followed_by(outdated) };
+                let size =
+                    if is_from_primary { change.size } else { change.size.max(last.change.size) };
+                last.change = Invalidation { size, ..last.change.followed_by(change) };
             }
             Some(_) => self.invalidations.entry(file).or_default().push(invalidation),
         }
     }
 
-    fn begin(&mut self, invalidation: Invalidation) {
-        let Outdated { file, size, shrunk, foreign, start, end, .. } = invalidation.outdated;
+    fn begin(&mut self, invalidation: PendingInvalidation) {
+        let Invalidation { file, size, shrunk, foreign, start, end, .. } = invalidation.change;
         // Raising a poisoned file's size does nothing, and an older reply could still restore a
         // stale one.
         let look_up = shrunk || self.may_be_poisoned(file);
@@ -319,13 +323,11 @@ impl Tracker {
         }
     }
 
-    fn end(&mut self, Invalidation { outdated, held, appends, .. }: Invalidation) {
-        self.size_limits
-            .entry(outdated.file)
-            .and_modify(|limit| *limit = outdated.size.max(*limit));
+    fn end(&mut self, PendingInvalidation { change, held, appends, .. }: PendingInvalidation) {
+        self.size_limits.entry(change.file).and_modify(|limit| *limit = change.size.max(*limit));
         held.into_iter().for_each(PendingReply::deliver);
         self.raised.extend(appends);
-        self.invalidated.extend((outdated.position != Position::default()).then_some(outdated));
+        self.invalidated.extend((change.position != Position::default()).then_some(change));
     }
 
     /// If the file is being invalidated, the queue in which a reply waits until that is done.

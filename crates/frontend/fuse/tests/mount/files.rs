@@ -77,7 +77,7 @@ impl Files {
             }
             Op::TestLock(_) => Reply::Conflict(None),
             Op::Release | Op::Sync | Op::Lock { .. } | Op::Allocate { .. } => Reply::Done,
-            Op::Link { .. } | Op::Keep(_) => return Err(Errno::EPERM),
+            Op::Link { .. } | Op::Admin(_) => return Err(Errno::EPERM),
         })
     }
 

@@ -4,7 +4,7 @@ use std::error::Error;
 use std::ops::Range;
 
 use emberfs_types::{
-    FileId, InodeId, Member, MemberState, Name, NodeId, Placement, Timestamp, VolumeId, Waypoint,
+    Ancestor, FileId, InodeId, Member, MemberState, Name, NodeId, Placement, Timestamp, VolumeId,
 };
 use etcd_client::{Client, Txn, TxnOp};
 use serde_json::json;
@@ -14,14 +14,14 @@ pub const RACK: u32 = 40;
 pub const VOLUMES: u32 = 38_000;
 
 pub fn placement(volume: u32) -> Placement {
-    let waypoint = |dir| Waypoint { dir, mode: 0o755, uid: 0, gid: 0, time: Timestamp::default() };
+    let ancestor = |dir| Ancestor { dir, mode: 0o755, uid: 0, gid: 0, time: Timestamp::default() };
     let mail = FileId { inode: InodeId(1 << 40), ..FileId::ROOT };
     let copies = [0, 10 * RACK, 20 * RACK].map(|apart| NodeId((volume + apart) % NODES + 1));
     Placement {
         volume: VolumeId(volume),
         path: format!("/mail/{volume:04x}"),
         junction: Name::new(format!("{volume:04x}").as_bytes()).ok().map(|name| (mail, name)),
-        way: [FileId::ROOT, mail].map(waypoint).into(),
+        way: [FileId::ROOT, mail].map(ancestor).into(),
         primary: copies[0],
         copies: copies.into(),
         ..Placement::default()
@@ -30,7 +30,7 @@ pub fn placement(volume: u32) -> Placement {
 
 fn member(node: u32) -> Member {
     let (address, rack) = (format!("mail{node}.invalid:7400"), Some(format!("r{}", node / RACK)));
-    Member { node: NodeId(node), address, rack, state: MemberState::Active, edition: 0 }
+    Member { node: NodeId(node), address, rack, state: MemberState::Active, version: 0 }
 }
 
 /// Writes entries a hundred at a time, with no news of them. Nodes that are not among `nodes`, unless

@@ -117,12 +117,12 @@ impl Watcher {
 }
 
 impl Watch for Watcher {
-    fn next(&mut self, patience: Duration) -> Result<Vec<Entry>, Error> {
+    fn next(&mut self, wait_max: Duration) -> Result<Vec<Entry>, Error> {
         if let Some(page) = self.list_more()? {
             return Ok(page);
         }
         let ended = |why: &str| Error::Unreachable(format!("the watch has ended: {why}"));
-        match self.map.runtime.block_on(async { timeout(patience, self.stream.message()).await }) {
+        match self.map.runtime.block_on(async { timeout(wait_max, self.stream.message()).await }) {
             Err(_) => Ok(Vec::new()),
             Ok(Err(error)) => Err(ended(&error.to_string())),
             Ok(Ok(None)) => Err(ended("the member closed it")),

@@ -21,7 +21,7 @@ use support::{History, VOLUME};
 pub const MIB: usize = 1 << 20;
 
 /// Long enough that only a hang takes it.
-const PATIENCE: Duration = Duration::from_secs(90);
+const HANG_TIMEOUT: Duration = Duration::from_secs(90);
 
 pub struct Store {
     pub service: Service,
@@ -144,7 +144,7 @@ impl Store {
 pub fn eventually(mut holds: impl FnMut() -> bool) {
     let started = Instant::now();
     while !holds() {
-        assert!(started.elapsed() < PATIENCE, "it never happened");
+        assert!(started.elapsed() < HANG_TIMEOUT, "it never happened");
         thread::sleep(Duration::from_micros(300));
     }
 }

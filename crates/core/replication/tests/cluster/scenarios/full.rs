@@ -171,8 +171,9 @@ fn committed_pieces_that_found_no_room_do_not_hold_up_a_takeover() {
     world.write_interval = None;
     world.set_jammed(B, true);
     world.run(ms(300));
-    let piece = Edit { changes: vec![Change::InPieces(Stage::Piece)], data: vec![0; 99].into() };
-    let index = world.act(A, |core, _| core.append(V, piece.encode())).unwrap().index;
+    let part =
+        Edit { changes: vec![Change::Fragmented(Stage::Fragment)], data: vec![0; 99].into() };
+    let index = world.act(A, |core, _| core.append(V, part.encode())).unwrap().index;
     world.run(ms(50));
     assert_eq!(status(&world, B).committed, index);
     world.crash(A);
@@ -206,5 +207,5 @@ fn a_replica_that_is_given_up_between_its_digest_and_its_checkpoint_is_kept_apar
     world.cuts.clear();
     world.run(ms(1000));
     let copy = status(&world, B);
-    assert!(copy.stranded && !copy.trusted, "it goes on from a record that the others lack");
+    assert!(copy.diverged && !copy.trusted, "it goes on from a record that the others lack");
 }

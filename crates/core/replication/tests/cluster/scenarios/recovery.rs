@@ -134,7 +134,7 @@ fn an_old_disk_cannot_bring_back_a_rival_to_a_committed_record() {
     world.backdate(Epoch(3));
     let stream: Vec<_> = (1..=5).map(|index| record(1, index, 8)).collect();
     for record in &stream {
-        world.oracles.get_mut(&V).unwrap().witness(print(record));
+        world.oracles.get_mut(&V).unwrap().record_committed(print(record));
     }
     lay_down(&mut world, A, stream[..3].iter().cloned().chain([record(2, 4, 8)]));
     for node in [B, C] {
@@ -152,7 +152,7 @@ fn a_primary_that_forgot_the_snapshot_it_was_exporting_makes_it_again() {
     world.backdate(Epoch(1));
     let stream: Vec<_> = (1..=20).map(|index| record(1, index, 8)).collect();
     for record in &stream {
-        world.oracles.get_mut(&V).unwrap().witness(print(record));
+        world.oracles.get_mut(&V).unwrap().record_committed(print(record));
     }
     // A had digested all twenty, but only ten durably. B and C were importing them.
     lay_down(&mut world, A, stream[10..].to_vec());

@@ -287,15 +287,15 @@ fn a_lost_disk_and_a_restored_map_do_not_bring_a_deposed_primary_back() {
     for is_empty in [true, false] {
         let mut world = running();
         let (backup, images) = (world.map[&V].clone(), [world.image(B), world.image(C)]);
-        let (successor, witness) = depose_unheard(&mut world);
-        let old = images[usize::from(witness == C)].clone();
+        let (successor, voter) = depose_unheard(&mut world);
+        let old = images[usize::from(voter == C)].clone();
         world.crash(successor);
-        world.replace_disk(witness, if is_empty { world.empty_disk() } else { old });
+        world.replace_disk(voter, if is_empty { world.empty_disk() } else { old });
         world.run(LEASE_TERM);
         world.restore(backup);
         world.cuts.clear();
         world.resume(A);
-        world.start(witness);
+        world.start(voter);
         expect_no_primary(&mut world);
         assert_eq!(status(&world, A).waiting_for, Some(WaitingFor::Copies(vec![successor])));
 

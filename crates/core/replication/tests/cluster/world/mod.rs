@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use emberfs_replication::{Config, Message, Notice, Replicator, VolumeStatus, WaitingFor};
 use emberfs_types::{
-    Charter, Damage, Epoch, Event, Incarnation, Index, InodeId, Instant, Integrity, JournalMark,
-    MapEvent, MapRequest, NodeId, Placement, Roster, SpaceLevel, StoreEvent, StoreJob, VolumeId,
+    CopyMetadata, Damage, Epoch, Event, Incarnation, Index, InodeId, Instant, Integrity,
+    JournalMark, MapEvent, MapRequest, Membership, NodeId, Placement, SpaceLevel, StoreEvent,
+    StoreJob, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -84,7 +85,7 @@ pub struct Node {
     is_flushing: bool,
     jobs: VecDeque<StoreJob>,
     /// Where the batches end that it has digested beyond the commit, and that are not durable yet.
-    unwitnessed: BTreeMap<VolumeId, Index>,
+    unrecorded: BTreeMap<VolumeId, Index>,
 }
 
 pub struct Serving {
@@ -162,7 +163,7 @@ impl World {
             flush_asked: JournalMark(0),
             is_flushing: false,
             jobs: VecDeque::new(),
-            unwitnessed: BTreeMap::new(),
+            unrecorded: BTreeMap::new(),
         };
         let nodes = NODES.into_iter().map(|id| (id, node())).collect();
         let placement = |volume: VolumeId| Placement {
@@ -170,7 +171,7 @@ impl World {
             path: format!("/{volume}"),
             junction: None,
             way: Vec::new(),
-            edition: emberfs_types::Edition::default(),
+            version: emberfs_types::MembershipVersion::default(),
             is_restored: false,
             epoch: Epoch(0),
             primary: FOUNDERS[volume.0 as usize % 3],
@@ -237,7 +238,7 @@ impl World {
     /// The map's entry, or one with later copies that it has forgotten.
     pub fn true_entry(&self, volume: VolumeId) -> &Placement {
         let entry = &self.map[&volume];
-        self.replaced.get(&volume).filter(|it| it.edition > entry.edition).unwrap_or(entry)
+        self.replaced.get(&volume).filter(|it| it.version > entry.version).unwrap_or(entry)
     }
 
     /// Puts an entry back as it once was, without a trace, as old disks under etcd would. That breaks every watch, so all hear of it.
@@ -311,8 +312,8 @@ impl World {
         (node.is_flushing, node.is_disk_hung) = (false, false);
         node.serving.clear();
         node.jobs.clear();
-        self.witness_durable(id);
-        self.node(id).unwitnessed.clear();
+        self.record_durable(id);
+        self.node(id).unrecorded.clear();
     }
 
     pub fn replace_disk(&mut self, id: NodeId, disk: Disk) {
@@ -331,8 +332,10 @@ impl World {
         let Disk { journal, store } = &node.disk;
         let stored = store.now.iter().map(|(&volume, copy)| (volume, copy.stored)).collect();
         let found = journal.durable.clone();
-        let charters = found.iter().filter_map(|(&volume, it)| Some((volume, it.charter.clone()?)));
-        node.memory = charters.map(|(volume, charter)| (volume, charter.placement)).collect();
+        let metadata_entries =
+            found.iter().filter_map(|(&volume, it)| Some((volume, it.metadata.clone()?)));
+        node.memory =
+            metadata_entries.map(|(volume, metadata)| (volume, metadata.placement)).collect();
         let mut core = Replicator::new(config, journal.clone(), found, stored, now, now);
         for placement in self.map.values() {
             core.handle_event(now, Event::Map(MapEvent::Seen(placement.clone())));
@@ -372,11 +375,12 @@ impl World {
         self.map.values_mut().for_each(|entry| entry.epoch = epoch);
         let integrity = Integrity { is_complete: true, ..Integrity::default() };
         for placement in self.map.clone().into_values() {
-            let (volume, roster) = (placement.volume, Roster::from(&placement));
-            let charter = Charter { placement, roster, breaches: Vec::new(), integrity };
+            let (volume, membership) = (placement.volume, Membership::from(&placement));
+            let metadata =
+                CopyMetadata { placement, membership, unclean_elections: Vec::new(), integrity };
             for node in FOUNDERS {
                 let copy = self.node(node).disk.journal.durable.entry(volume).or_default();
-                copy.charter = Some(Box::new(charter.clone()));
+                copy.metadata = Some(Box::new(metadata.clone()));
             }
         }
     }

@@ -121,7 +121,7 @@ impl World {
         if !node.jobs.is_empty() {
             self.soon(id, job_time, Input::Job);
         }
-        self.witness_durable(id);
+        self.record_durable(id);
         for event in events {
             if let StoreEvent::Unstaged(volume, None) = &event
                 && let Contents { stored, prints, .. } = &self.nodes[&id].disk.store.now[volume]
@@ -144,10 +144,10 @@ impl World {
         let unseen = earlier.iter().copied().skip(oracle.stream.len());
         let known = committed.0.max(oracle.stream.len() as u64);
         for print in unseen.chain(records.iter().map(print)).filter(|it| it.0.index.0 <= known) {
-            oracle.witness(print);
+            oracle.record_committed(print);
         }
         let end = records.last().unwrap().position;
-        node.unwitnessed.extend((end.index > committed).then_some((volume, end.index)));
+        node.unrecorded.extend((end.index > committed).then_some((volume, end.index)));
         let is_elsewhere = |other| other != id && self.node(other).holds(volume, end);
         assert!(
             end.index <= committed || NODES.into_iter().any(is_elsewhere) || self.has_lost_a_disk
@@ -155,14 +155,14 @@ impl World {
     }
 
     /// Such a batch is in the stream for good once it is durable.
-    pub(super) fn witness_durable(&mut self, id: NodeId) {
-        let Node { disk, unwitnessed, .. } = self.nodes.get_mut(&id).unwrap();
-        unwitnessed.retain(|volume, end| {
+    pub(super) fn record_durable(&mut self, id: NodeId) {
+        let Node { disk, unrecorded, .. } = self.nodes.get_mut(&id).unwrap();
+        unrecorded.retain(|volume, end| {
             let prints = disk.store.durable.get(volume).map_or(&[][..], |copy| &copy.prints);
             let Some(prints) = prints.get(..end.0 as usize) else { return true };
             let oracle = self.oracles.get_mut(volume).unwrap();
             for &print in prints {
-                oracle.witness(print);
+                oracle.record_committed(print);
             }
             false
         });
@@ -305,7 +305,7 @@ impl World {
                 // What it digested ahead of the commit is served too.
                 let digested = &copy.prints[..tail[0].position.index.0 as usize - 1];
                 for print in digested.iter().copied().chain(tail.iter().map(print)) {
-                    oracle.witness(print);
+                    oracle.record_committed(print);
                 }
                 let serving = Serving { epoch: *epoch, unconfirmed: VecDeque::new() };
                 assert!(node.serving.insert(*volume, serving).is_none(), "promoted twice");
@@ -333,7 +333,7 @@ impl World {
             .unconfirmed
             .pop_front_if(|(print, _)| print.0.index <= index)
         {
-            self.oracles.get_mut(&volume).unwrap().witness(print);
+            self.oracles.get_mut(&volume).unwrap().record_committed(print);
             self.confirmations.push((self.now, self.now.saturating_sub(appended)));
             self.expect_two_copies(volume, print.0);
         }

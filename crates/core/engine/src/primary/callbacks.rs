@@ -1,0 +1,296 @@
+//! Files that a node's kernel remembers, and the answers that wait for it to forget.
+//!
+//! A kernel serves some calls from the size and the pages that it last saw, and asks nobody. No
+//! lease can be checked there (R10), so a node *watches* the files that are open through its mount.
+//! A watch does not hold a change up. The change is made and committed, the watchers are told, and
+//! its answer waits until each has put its kernel right, or its session has ended. A change whose
+//! author does not wait is waited for by the next fsync or lock instead.
+//!
+//! Watches are not in the stream. A route names its own to each new primary, and in each new session.
+//! Until then its node is in a *grace period*, and counts as watching every file. A handover notes in the
+//! stream which nodes watch at all. A takeover need not: no watch outlasts the volume lease.
+
+use std::collections::BTreeMap;
+
+use emberfs_types::{
+    FileId, Index, InodeId, Invalidation, Journal, Kind, LockMode, NodeId, Op, Role, SharedArea,
+};
+
+use super::{Env, Job, Primary};
+use crate::Shared;
+use crate::message::{RequestId, Response, ToSession};
+
+/// The watches of one file. There are as many of these as files are open on the nodes.
+#[derive(Default)]
+pub(super) struct FileCallbacks {
+    by: BTreeMap<NodeId, Callback>,
+    waiting: Vec<Waiting>,
+}
+
+struct Callback {
+    /// The route's latest word that it watches. Only a later one ends that.
+    since: RequestId,
+    /// The node has been told of a change, so a call that was begun before may be on its way.
+    disturbed: bool,
+    owed: Option<Owed>,
+}
+
+/// The changes that a node has yet to acknowledge, as one.
+struct Owed {
+    /// None is older than this.
+    from: Index,
+    all: Invalidation,
+}
+
+/// That the watchers know of all changes up to one: all of them, or only one.
+#[derive(Clone, Copy)]
+pub(super) struct Awaited {
+    upto: Index,
+    only: Option<NodeId>,
+}
+
+struct Waiting {
+    needs: Awaited,
+    commit_dependency: Index,
+    node: NodeId,
+    response: Response,
+}
+
+impl FileCallbacks {
+    fn lags(&self, Awaited { upto, only }: Awaited) -> bool {
+        let mut callbacks = self.by.iter().filter(|&(&node, _)| only.is_none_or(|it| it == node));
+        callbacks.any(|(_, callback)| callback.owed.as_ref().is_some_and(|owed| owed.from <= upto))
+    }
+}
+
+impl Callback {
+    fn owe(&mut self, from: Index, change: Invalidation) -> Invalidation {
+        self.disturbed |= change.foreign;
+        let owed = self.owed.get_or_insert(Owed { from, all: change });
+        owed.all = owed.all.followed_by(change);
+        owed.all
+    }
+}
+
+impl Primary {
+    /// Returns whether the watch is new.
+    pub(super) fn add_callback(&mut self, node: NodeId, inode: InodeId, since: RequestId) -> bool {
+        let by = &mut self.callbacks.entry(inode).or_default().by;
+        let is_new = !by.contains_key(&node);
+        let callback = by.entry(node).or_insert(Callback { since, disturbed: false, owed: None });
+        callback.since = callback.since.max(since);
+        is_new
+    }
+
+    /// Takes up the watches of an earlier epoch or session. What they have missed is not known.
+    pub(super) fn resume_callbacks<J: Journal, S: SharedArea>(
+        &mut self,
+        node: NodeId,
+        (since, inodes): (RequestId, Vec<InodeId>),
+        env: &mut Env<'_, J, S>,
+    ) {
+        let session = self.sessions[&node].id;
+        for inode in inodes {
+            let file = self.fs.inode(env.area, inode);
+            if matches!(file, Ok(file) if file.is_none_or(|it| it.kind != Kind::File))
+                || !self.add_callback(node, inode, since)
+            {
+                continue;
+            }
+            // Without the inode, the kernel is made to ask for it.
+            let file = file.ok().flatten();
+            let foreign = file.is_none_or(|file| file.writer != session);
+            let size = file.map_or(0, |file| file.size);
+            let all = Invalidation { shrunk: foreign, foreign, ..self.invalidation(inode, size) };
+            let callbacks = self.callbacks.get_mut(&inode).expect("it has just been watched");
+            callbacks.by.get_mut(&node).expect("by this node").owe(Index(0), all);
+            self.send_invalidation(node, all, env.shared);
+        }
+        self.stop_awaiting(node, env.shared);
+    }
+
+    /// Whether a node watches any file, or may.
+    pub(super) fn holds_callbacks(&self, node: NodeId) -> bool {
+        self.grace_periods.contains_key(&node)
+            || self.callbacks.values().any(|it| it.by.contains_key(&node))
+    }
+
+    /// Ends the grace periods of nodes whose watches have run out.
+    pub(super) fn expire_grace_periods(&mut self, shared: &mut Shared) {
+        for (node, until) in self.grace_periods.clone() {
+            if until <= shared.now {
+                self.stop_awaiting(node, shared);
+            } else {
+                shared.wake_at(until);
+            }
+        }
+    }
+
+    fn stop_awaiting(&mut self, node: NodeId, shared: &mut Shared) {
+        if self.grace_periods.remove(&node).is_some() {
+            for inode in self.callbacks.keys().copied().collect::<Vec<_>>() {
+                self.release_waiting(inode, shared);
+            }
+        }
+    }
+
+    pub(super) fn drop_callbacks(
+        &mut self,
+        node: NodeId,
+        inode: InodeId,
+        at: RequestId,
+        shared: &mut Shared,
+    ) {
+        let Some(callbacks) = self.callbacks.get_mut(&inode) else { return };
+        if callbacks.by.get(&node).is_some_and(|callback| callback.since < at) {
+            callbacks.by.remove(&node);
+            self.release_waiting(inode, shared);
+        }
+    }
+
+    /// Ends the watches of a node whose session has ended.
+    pub(super) fn end_callbacks(&mut self, node: NodeId, shared: &mut Shared) {
+        for inode in self.callbacks.keys().copied().collect::<Vec<_>>() {
+            self.drop_callbacks(node, inode, RequestId::MAX, shared);
+        }
+    }
+
+    pub(super) fn handle_invalidated(
+        &mut self,
+        node: NodeId,
+        inode: InodeId,
+        upto: Index,
+        shared: &mut Shared,
+    ) {
+        let Some(callback) = self.callbacks.get_mut(&inode).and_then(|it| it.by.get_mut(&node))
+        else {
+            return;
+        };
+        callback.owed.take_if(|owed| {
+            owed.from = owed.from.max(upto.next());
+            owed.all.position.index <= upto
+        });
+        self.release_waiting(inode, shared);
+    }
+
+    /// Whether a write may be an append that its kernel placed by an out-of-date file size.
+    pub(super) fn may_have_stale_size(&self, job: &Job, size: u64) -> bool {
+        let callback = self.callbacks.get(&job.request.inode).and_then(|it| it.by.get(&job.node));
+        matches!(&job.request.op, Op::Write(write) if write.offset.is_some_and(|at| at != size))
+            && callback.is_some_and(|callback| callback.disturbed)
+    }
+
+    pub(super) fn is_refreshing(&self, inode: InodeId) -> bool {
+        self.callbacks
+            .get(&inode)
+            .is_some_and(|it| it.lags(Awaited { upto: self.acknowledged, only: None }))
+    }
+
+    /// Whether a call changes a file under a kernel that it does not come through.
+    pub(super) fn needs_invalidation(&self, job: &Job) -> bool {
+        let is_unaware = |&node: &NodeId| node != job.node || job.request.role == Role::None;
+        job.request.op.changes_contents()
+            && self.callbacks.get(&job.request.inode).is_some_and(|it| it.by.keys().any(is_unaware))
+    }
+
+    /// Tells the watchers of the change that has just been appended, which left the file with `size`.
+    pub(super) fn send_invalidations(&mut self, job: &Job, size: u64, shared: &mut Shared) {
+        let mut change = self.invalidation(job.request.inode, size);
+        match &job.request.op {
+            Op::Write(write) => {
+                let len = write.data.len() as u64;
+                change.start = write.offset.unwrap_or(size.saturating_sub(len));
+                change.end = change.start + len;
+            }
+            op => change.shrunk = matches!(op, Op::SetAttr(_)),
+        }
+        let Some(callbacks) = self.callbacks.get_mut(&job.request.inode) else { return };
+        let mut news = Vec::new();
+        for (&node, callback) in &mut callbacks.by {
+            // What is still owed may be sent again, and must not bring back an old size.
+            if node != job.node || job.request.role == Role::None {
+                news.push((node, callback.owe(change.position.index, change)));
+            } else if let Some(owed) = &mut callback.owed {
+                owed.all.size = owed.all.size.min(size);
+            }
+        }
+        for (node, all) in news {
+            self.send_invalidation(node, all, shared);
+        }
+    }
+
+    /// Tells again whoever has not acknowledged.
+    pub(super) fn resend_invalidations(&mut self, shared: &mut Shared) {
+        let callbacks = self.callbacks.values().flat_map(|callbacks| &callbacks.by);
+        let owed =
+            callbacks.filter_map(|(&node, callback)| Some((node, callback.owed.as_ref()?.all)));
+        let due = owed.filter(|(_, all)| all.position.index <= self.committed);
+        for (node, all) in due.collect::<Vec<_>>() {
+            self.send_invalidation(node, all, shared);
+        }
+    }
+
+    /// The size is shown to processes, so it waits for the commit (R5).
+    fn send_invalidation(&mut self, node: NodeId, all: Invalidation, shared: &mut Shared) {
+        let response = Response::In(self.sessions[&node].id, ToSession::Invalidation(all));
+        self.hold(all.position.index, node, response, shared);
+    }
+
+    fn invalidation(&self, inode: InodeId, size: u64) -> Invalidation {
+        let (file, position) = (FileId { volume: self.volume, inode }, self.position(self.last));
+        Invalidation { file, size, shrunk: false, foreign: true, start: 0, end: u64::MAX, position }
+    }
+
+    /// The changes that the watchers must know of before a call is answered, if they do not yet.
+    /// It is asked before the call's own record is appended.
+    pub(super) fn awaited_by(&self, job: &Job) -> Option<Awaited> {
+        let (callbacks, has_grace_periods) =
+            (self.callbacks.get(&job.request.inode), !self.grace_periods.is_empty());
+        let lags = |&needs: &Awaited| {
+            (has_grace_periods && needs.only.is_none())
+                || callbacks.is_some_and(|it| it.lags(needs))
+        };
+        let acknowledged = |only| Some(Awaited { upto: self.acknowledged, only }).filter(lags);
+        match &job.request.op {
+            // Never delay a write that is already acknowledged: later calls queue behind it.
+            _ if job.request.acknowledged => None,
+            op if self.needs_invalidation(job) || (has_grace_periods && op.changes_contents()) => {
+                Some(Awaited { upto: self.last.next(), only: None })
+            }
+            Op::Lock { lock, .. } if lock.mode == LockMode::Unlocked => None,
+            Op::Sync | Op::Lock { .. } => acknowledged(None),
+            // A kernel that is told of an older size while it waits for this would keep that one.
+            Op::GetAttr if job.request.role == Role::Plain => acknowledged(Some(job.node)),
+            _ => None,
+        }
+    }
+
+    /// As [`Self::hold`], and once the watchers know what they need to.
+    pub(super) fn respond_after_invalidations(
+        &mut self,
+        job: &Job,
+        (needs, commit_dependency): (Awaited, Index),
+        response: Response,
+        shared: &mut Shared,
+    ) {
+        let callbacks = self.callbacks.entry(job.request.inode).or_default();
+        callbacks.waiting.push(Waiting { needs, commit_dependency, node: job.node, response });
+        self.release_waiting(job.request.inode, shared);
+    }
+
+    fn release_waiting(&mut self, inode: InodeId, shared: &mut Shared) {
+        let callbacks = self.callbacks.get_mut(&inode).expect("the caller found it");
+        let all = std::mem::take(&mut callbacks.waiting).into_iter();
+        let (waiting, free): (_, Vec<_>) = all.partition(|Waiting { needs, .. }| {
+            callbacks.lags(*needs) || (needs.only.is_none() && !self.grace_periods.is_empty())
+        });
+        callbacks.waiting = waiting;
+        if callbacks.by.is_empty() && callbacks.waiting.is_empty() {
+            self.callbacks.remove(&inode);
+        }
+        for Waiting { commit_dependency, node, response, .. } in free {
+            // A watcher may have been let go by a record that is not committed yet.
+            self.hold(commit_dependency.max(self.last_ending), node, response, shared);
+        }
+    }
+}

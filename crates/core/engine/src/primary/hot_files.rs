@@ -1,0 +1,125 @@
+//! Keeps a crowd on one file from delaying the mail around it.
+//!
+//! Hundreds of processes that append flat out fill the core, and every commit then sets off a
+//! stampede that anybody else's call must wait through. So while other files are being written, a
+//! crowd gets only a [`SHARE`] of each commit, and the rest of it waits here, in order, at no cost.
+//! Left alone, it goes as fast as it can.
+//!
+//! Only a write whose process is waiting is kept here, so this changes no order (R2). If the process
+//! is killed, its write still goes before the unlock that its death causes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use emberfs_types::{InodeId, Instant, Journal, Op, ProcessId, SharedArea};
+use rustc_hash::FxHashMap;
+
+use super::{Env, Job, Primary};
+use crate::Shared;
+
+/// How many processes may write one file for each commit.
+const SHARE: usize = 5;
+
+/// A write that has waited this long goes with the next commit. On slow disks the turn of the last
+/// in a large crowd would otherwise come after its deadline, which costs its node the session.
+const HOLD_MAX: Duration = Duration::from_millis(500);
+
+/// How long after the last sign of them a crowd, or those around it, are taken to be there.
+const MEMORY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct HotFiles {
+    /// For files that have been written again since the last commit: by whom last, and how often
+    /// that has changed.
+    writers: FxHashMap<InodeId, (ProcessId, usize)>,
+    /// The crowded files, each with when it last was, and the writes that wait. A session's calls
+    /// in hand bound those.
+    queues: BTreeMap<InodeId, (Instant, VecDeque<Job>)>,
+}
+
+impl HotFiles {
+    /// Counts a write against its file's share, and says whether that is used up.
+    fn count(&mut self, job: &Job) -> bool {
+        let (last, count) = self.writers.entry(job.request.inode).or_default();
+        *count += usize::from(std::mem::replace(last, job.request.caller.process) != *last);
+        *count > SHARE
+    }
+
+    fn is_overdue(&self, inode: InodeId, now: Instant) -> bool {
+        let first = self.queues.get(&inode).and_then(|(_, queue)| queue.front());
+        first.is_some_and(|job| now - job.arrived >= HOLD_MAX)
+    }
+}
+
+impl Primary {
+    /// Gives a new call back, unless it must wait its turn in a crowd.
+    pub(super) fn throttle_hot_file<J: Journal, S: SharedArea>(
+        &mut self,
+        job: Job,
+        env: &mut Env<'_, J, S>,
+    ) -> Option<Job> {
+        let (inode, now) = (job.request.inode, env.shared.now);
+        if !matches!(job.request.op, Op::Write(_)) {
+            if matches!(job.request.op, Op::Lock { .. }) {
+                while self.admit_next(inode, env) {}
+            }
+            return Some(job);
+        }
+        if self.fs.last_change(inode) <= self.committed
+            && !self.hot_files.queues.contains_key(&inode)
+        {
+            env.shared.mail_until = now + MEMORY;
+            return Some(job);
+        }
+        if job.request.acknowledged || !self.hot_files.count(&job) {
+            return Some(job);
+        }
+        let is_held = self.holds_crowds_back(env.shared);
+        let (is_hot, queue) = self.hot_files.queues.entry(inode).or_default();
+        *is_hot = now;
+        if queue.is_empty() && !is_held {
+            return Some(job);
+        }
+        queue.push_back(job);
+        None
+    }
+
+    /// Gives each crowd its share of the next commit.
+    pub(super) fn admit_hot_files<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
+        let now = env.shared.now;
+        self.hot_files.writers.clear();
+        self.hot_files
+            .queues
+            .retain(|_, (is_hot, queue)| !queue.is_empty() || now - *is_hot < MEMORY);
+        for inode in self.hot_files.queues.keys().copied().collect::<Vec<_>>() {
+            let mut count = 0;
+            while (count < SHARE
+                || self.hot_files.is_overdue(inode, now)
+                || !self.holds_crowds_back(env.shared))
+                && self.admit_next(inode, env)
+            {
+                count += 1;
+            }
+            self.hot_files.writers.insert(inode, (ProcessId::default(), count));
+        }
+    }
+
+    /// Without a commit to come, nothing would let them go.
+    fn holds_crowds_back(&self, shared: &Shared) -> bool {
+        shared.now < shared.mail_until && self.committed < self.last
+    }
+
+    /// Executes the first write that waits for a file, and says whether there was one.
+    fn admit_next<J: Journal, S: SharedArea>(
+        &mut self,
+        inode: InodeId,
+        env: &mut Env<'_, J, S>,
+    ) -> bool {
+        let first = self.hot_files.queues.get_mut(&inode).and_then(|(_, queue)| queue.pop_front());
+        let Some(job) = first else { return false };
+        if self.session_mut(job.node, job.session).is_some() {
+            self.start(job, env);
+        }
+        true
+    }
+}

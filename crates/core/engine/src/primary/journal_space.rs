@@ -1,0 +1,80 @@
+//! Gives out a full journal's room in the order in which calls came for it.
+//!
+//! Once a change has found no room, the volume's later changes queue behind it, even if they would
+//! fit. Whenever there is room again the volume that has waited longest goes first, and before the
+//! records of other primaries, which replication writes later in the turn. Room is asked for last, so
+//! a change has done its fetching and recalling by then, and does not miss its turn over them.
+//!
+//! A leased or logged write does not queue, and may use the reserve. Its writer has been answered,
+//! and later calls wait for it (R2), even those that only read: after a leased write, all of its
+//! node's. There are few, since leases and the permit to log end before the journal is so full. The
+//! records of sessions use the reserve too, and go first, as a node can do nothing without one.
+
+use emberfs_types::{Instant, Journal, NodeId, Op, SessionId, SharedArea};
+
+use super::{Env, Job, Primary};
+use crate::Shared;
+use crate::message::Attempt;
+
+/// Room asked of the journal for a record, beyond the data that it carries: enough for any one
+/// call's inodes, names, link target and cached reply.
+const RECORD_SLACK: usize = 8 << 10;
+
+/// The first of a volume's changes that wait for room. The longest wait sorts first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Shortage {
+    since: Instant,
+    len: usize,
+}
+
+impl Primary {
+    pub(super) fn can_append<J: Journal, S>(&self, len: usize, env: &Env<'_, J, S>) -> bool {
+        env.replicator.can_append(self.volume, len + RECORD_SLACK)
+    }
+
+    pub(super) fn has_reserve<J: Journal, S>(&self, len: usize, env: &Env<'_, J, S>) -> bool {
+        env.replicator.has_reserve(self.volume, len + RECORD_SLACK)
+    }
+
+    /// Whether there is room, and nobody is waiting for it.
+    pub(super) fn has_unwanted_room<J: Journal, S>(&self, len: usize, env: &Env<'_, J, S>) -> bool {
+        !env.shared.shortages.contains_key(&self.volume) && self.can_append(len, env)
+    }
+
+    /// Whether a change may have room now. If not, it has a place in the queue.
+    pub(super) fn ask_for_room<J: Journal, S>(&self, job: &Job, env: &mut Env<'_, J, S>) -> bool {
+        let len = if let Op::Write(write) = &job.request.op { write.data.len() } else { 0 };
+        let is_given = if job.request.acknowledged {
+            self.has_reserve(len, env)
+        } else {
+            self.has_unwanted_room(len, env)
+        };
+        if !is_given {
+            env.shared.shortages.entry(self.volume).or_insert(Shortage { since: job.arrived, len });
+        }
+        is_given
+    }
+
+    /// Puts a node that has no session at the head of the queue.
+    pub(super) fn queue_opening(
+        &mut self,
+        node: NodeId,
+        request: (Attempt, Option<SessionId>),
+        shared: &mut Shared,
+    ) {
+        self.openings.insert(node, request);
+        shared.shortages.entry(self.volume).or_insert(Shortage { since: shared.now, len: 0 });
+    }
+
+    /// Goes back to the changes that wait for room, if there is some for the first.
+    pub fn offer_room<J: Journal, S: SharedArea>(
+        &mut self,
+        first: Shortage,
+        env: &mut Env<'_, J, S>,
+    ) {
+        if self.can_append(first.len, env) {
+            self.expire_sessions(env);
+            self.retry_parked(env);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! What the shell may ask of the engine between turns. Nothing here changes anything.
+
+use emberfs_replication as replication;
+use emberfs_types::{
+    Epoch, FileId, Instant, Journal, Name, NodeId, Placement, ProcessId, RecoveryTable, SharedArea,
+    VolumeId,
+};
+
+use crate::route::Route;
+use crate::{Engine, Status};
+
+impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
+    /// Whether [`Output::Invalidation`](crate::Output::Invalidation) tells of the changes to a file.
+    pub fn has_callback(&self, file: FileId) -> bool {
+        self.routes.get(&file.volume).is_some_and(|route| route.has_callback(file.inode))
+    }
+
+    /// Until when no change to a volume's watched files can be answered without that.
+    pub fn callbacks_until(&self, volume: VolumeId) -> Instant {
+        self.routes.get(&volume).map(Route::callbacks_until).unwrap_or_default()
+    }
+
+    /// Until when local processes may put writes to a volume in their logs without waiting.
+    ///
+    /// The shell shows this to them before it next calls [`Self::set_time`], and then hands in all
+    /// that they logged before any message. A permit that has been taken back is then out of use.
+    pub fn permit(&self, volume: VolumeId) -> Option<(Epoch, Instant)> {
+        let epoch = self.routes.get(&volume)?.permit()?;
+        let open = self.primaries.get(&volume)?.allows_logging()
+            && !self.replicator.space_low(volume)
+            && !self.replicator.is_nearly_full();
+        open.then(|| (epoch, self.replicator.lease(volume)))
+    }
+
+    /// A number that changes whenever a path may come to lead to another directory, or to be closed
+    /// to someone: by the map, or in a volume that this node [leads](Self::leads).
+    pub const fn shape(&self) -> u64 {
+        self.shared.shape
+    }
+
+    /// Whether this node may answer for a volume from its own state just now (R10).
+    pub fn leads(&self, volume: VolumeId) -> bool {
+        self.primaries.contains_key(&volume) && self.shared.now < self.replicator.lease(volume)
+    }
+
+    /// Whether a process has been fenced on any volume, and so must wait for its writes' answers.
+    pub fn is_fenced(&self, process: ProcessId) -> bool {
+        self.writers.is_fenced(process)
+    }
+
+    /// Whether every change that a local process has been told of is committed, so that stopping
+    /// now would fence nobody for a lost write.
+    pub fn is_settled(&self) -> bool {
+        self.writers.is_settled()
+    }
+
+    /// The processes that are remembered, and whose exits must be reported.
+    pub fn processes(&self) -> Vec<ProcessId> {
+        self.writers.processes()
+    }
+
+    /// Every volume, and who holds it as far as this node knows.
+    pub fn holders(&self) -> impl Iterator<Item = (VolumeId, &[NodeId])> {
+        self.namespace.rows().map(|(volume, row)| (volume, &*row.copies))
+    }
+
+    /// One volume's entry in the map, as far as this node knows it.
+    pub fn placement(&self, volume: VolumeId) -> Option<Placement> {
+        self.namespace.placement(volume)
+    }
+
+    /// The entry of the volume that holds the file at the end of these names.
+    pub fn locate(&self, path: &[Name]) -> Option<Placement> {
+        self.namespace.locate(path)
+    }
+
+    /// How the copies that this node holds are.
+    pub fn copies(&self) -> Vec<replication::VolumeStatus> {
+        self.replicator.status(self.shared.now).volumes
+    }
+
+    /// A report for the operator.
+    pub fn status(&self) -> Status {
+        Status {
+            node: self.shared.config.node,
+            replication: self.replicator.status(self.shared.now),
+            routes: self.routes.values().map(Route::status).collect(),
+            fenced_processes: self.writers.fenced_processes(),
+            counters: self.shared.counters,
+        }
+    }
+}

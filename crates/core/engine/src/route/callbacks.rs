@@ -1,0 +1,125 @@
+//! Watches at their holder: the files that this node's kernel remembers something of.
+//!
+//! The primary learns of a watch from the call that begins it. If a lease has answered that call,
+//! no other node can change the file yet. It learns when the lease is returned, or from a change
+//! that this node's library makes meanwhile.
+
+use emberfs_types::{
+    Call, FileId, InodeId, Instant, Invalidation, Op, Position, RecoveryTable, Role,
+};
+
+use super::Route;
+use crate::message::{CallRequest, InSession, RequestId};
+use crate::writers::Writers;
+use crate::{Output, Shared};
+
+impl Route {
+    /// Watches all that an earlier daemon had open, not knowing which of it the kernel remembers.
+    pub fn register_open_files<L: RecoveryTable>(&mut self, writers: &Writers<L>) {
+        self.callbacks.extend(writers.open_in(self.volume));
+    }
+
+    pub fn has_callback(&self, inode: InodeId) -> bool {
+        self.callbacks.contains(&inode)
+    }
+
+    pub fn callbacks_until(&self) -> Instant {
+        self.callbacks_until
+    }
+
+    /// Begins a watch. If the file was open without one, the kernel may have missed anything.
+    pub(super) fn add_callback<L: RecoveryTable>(&mut self, file: FileId, writers: &Writers<L>) {
+        if self.callbacks.insert(file.inode) && writers.is_open(file) {
+            self.disturbed.insert(file.inode);
+        }
+    }
+
+    pub fn handle_invalidated(&mut self, invalidation: &Invalidation, shared: &mut Shared) {
+        let Position { epoch, index: upto } = invalidation.position;
+        if epoch == self.epoch {
+            self.tell(InSession::Invalidated(invalidation.file.inode, upto), shared);
+        }
+    }
+
+    pub(super) fn handle_invalidation<L: RecoveryTable>(
+        &mut self,
+        invalidation: Invalidation,
+        writers: &Writers<L>,
+        shared: &mut Shared,
+    ) {
+        // Changes that shared a commit come together, and are to share a trip to the kernel.
+        let queued = shared.outputs.iter_mut().rev().find_map(|output| match output {
+            Output::Invalidation(queued) => Some(queued),
+            _ => None,
+        });
+        match queued {
+            Some(last)
+                if last.file == invalidation.file && last.position < invalidation.position =>
+            {
+                *last = last.followed_by(invalidation);
+            }
+            _ => shared.outputs.push_back(Output::Invalidation(invalidation)),
+        }
+        // The word that ended the watch may have been lost.
+        let inode = invalidation.file.inode;
+        if !writers.is_open(invalidation.file) && !self.is_creating(self.next_request_id) {
+            self.callbacks.remove(&inode);
+            self.drop_callbacks(vec![inode], shared);
+        } else if invalidation.foreign {
+            self.disturbed.insert(inode);
+        }
+    }
+
+    /// Whether a [`Role::MayAppend`] is to be refused without asking the primary, which would not see
+    /// it at all under a write lease.
+    pub(super) fn may_have_stale_size(&self, call: &Call) -> bool {
+        let inode = call.file.inode;
+        let size = self.cache.writable_size(inode);
+        let went_around =
+            |(request, _): &(CallRequest, _)| request.inode == inode && request.role == Role::None;
+        matches!(&call.op, Op::Write(write) if write.offset != size)
+            && (self.disturbed.contains(&inode) || self.leased.iter().any(went_around))
+    }
+
+    /// Ends the watches of files that are no longer open, all in one message.
+    pub(super) fn drop_closed_callbacks<L: RecoveryTable>(
+        &mut self,
+        writers: &Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let volume = self.volume;
+        let is_closed = |&inode: &InodeId| !writers.is_open(FileId { volume, inode });
+        let closed: Vec<_> = self.callbacks.extract_if(.., is_closed).collect();
+        if !closed.is_empty() {
+            self.drop_callbacks(closed, shared);
+        }
+    }
+
+    fn drop_callbacks(&mut self, inodes: Vec<InodeId>, shared: &mut Shared) {
+        for inode in &inodes {
+            self.disturbed.remove(inode);
+        }
+        let at = self.take_request_id();
+        self.tell(InSession::DropCallbacks(at, inodes), shared);
+    }
+
+    /// Those of `inodes` that are watched, as the primary is told of them.
+    pub(super) fn callbacks_among(
+        &mut self,
+        inodes: impl Iterator<Item = InodeId>,
+    ) -> (RequestId, Vec<InodeId>) {
+        let callbacks = inodes.filter(|inode| self.callbacks.contains(inode)).collect();
+        (self.take_request_id(), callbacks)
+    }
+
+    /// All watches, for a primary that has not confirmed the session yet.
+    pub(super) fn callbacks_to_resume(&mut self) -> Option<(RequestId, Vec<InodeId>)> {
+        (!self.is_ready())
+            .then(|| (self.take_request_id(), self.callbacks.iter().copied().collect()))
+    }
+
+    fn take_request_id(&mut self) -> RequestId {
+        self.next_request_id += 1;
+        self.next_request_id - 1
+    }
+}

@@ -1,0 +1,181 @@
+//! Changes to files that a kernel remembers.
+
+use std::time::Duration;
+
+use emberfs_types::{Errno, Op, Role};
+
+use crate::locks::lock;
+use crate::rig::{A, B, C, D, Open, Rig, write};
+
+/// Long enough for anything that was lost to have been sent again.
+const A_WHILE: Duration = Duration::from_secs(1);
+
+/// A file that is open on `A`, and that `D`'s kernel remembers.
+fn callbacks(rig: &mut Rig) -> (Open, Open) {
+    let writer = rig.create(A);
+    // This brings a lease, so the primary does not hear of the next.
+    let holder = rig.open(D, writer.file);
+    rig.call_as(Role::Remember, holder, Op::Open { access: 6 }).unwrap();
+    (writer, holder)
+}
+
+#[test]
+fn a_change_is_answered_once_the_kernel_knows_of_it_whatever_is_lost() {
+    for lost in ["Return", "Outdated", "Refreshed"] {
+        let mut rig = Rig::new();
+        let (writer, _) = callbacks(&mut rig);
+        rig.lose(move |_, _, message| message.contains(lost));
+        let call = rig.begin(writer, write("new"));
+        rig.run(A_WHILE);
+        rig.heal();
+        rig.run(A_WHILE);
+        assert_eq!(rig.answer(call), None, "{lost}");
+        assert_eq!(rig.refresh(D), Some(3), "{lost}");
+        rig.finish(call).unwrap();
+    }
+}
+
+#[test]
+fn an_fsync_and_a_lock_wait_in_place_of_a_write_that_did_not() {
+    for op in [Op::Sync, lock(1)] {
+        let mut rig = Rig::new();
+        let (writer, _) = callbacks(&mut rig);
+        rig.log(writer, write("new"));
+        let call = rig.begin(writer, op);
+        rig.run(A_WHILE);
+        assert_eq!(rig.answer(call), None);
+        assert_eq!(rig.refresh(D), Some(3));
+        rig.finish(call).unwrap();
+    }
+}
+
+#[test]
+fn a_write_under_a_lock_leaves_its_wait_to_the_fsync_or_the_next_lock() {
+    for op in [Op::Sync, lock(1)] {
+        let mut rig = Rig::new();
+        let (writer, _) = callbacks(&mut rig);
+        rig.call(writer, lock(1)).unwrap();
+        rig.call(writer, write("new")).unwrap();
+        let call = rig.begin(writer, op);
+        rig.run(A_WHILE);
+        assert_eq!(rig.answer(call), None);
+        assert_eq!(rig.refresh(D), Some(3));
+        rig.finish(call).unwrap();
+    }
+}
+
+#[test]
+fn a_write_under_the_lock_of_another_process_waits_for_itself() {
+    let mut rig = Rig::new();
+    let (writer, _) = callbacks(&mut rig);
+    let holder = rig.open(A, writer.file);
+    rig.call(holder, lock(1)).unwrap();
+    let call = rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    assert_eq!(rig.answer(call), None);
+    assert_eq!(rig.refresh(D), Some(3));
+    rig.finish(call).unwrap();
+}
+
+#[test]
+fn a_watch_that_began_under_a_write_lease_hears_of_its_own_nodes_library() {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    let writer = rig.open(D, file);
+    for _ in 0..3 {
+        rig.call(writer, write("old")).unwrap();
+        rig.call(writer, Op::Sync).unwrap();
+    }
+    let holder = rig.open(D, file);
+    rig.call_as(Role::Remember, holder, Op::Open { access: 4 }).unwrap();
+    rig.call(writer, write("new")).unwrap();
+    let call = rig.begin(writer, Op::Sync);
+    rig.run(A_WHILE);
+    assert_eq!(rig.answer(call), None);
+    assert_eq!(rig.refresh(D), Some(3));
+    rig.finish(call).unwrap();
+}
+
+#[test]
+fn nobody_waits_for_a_kernel_that_has_closed_the_file() {
+    let mut rig = Rig::new();
+    let (writer, holder) = callbacks(&mut rig);
+    let call = rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    rig.lose(|_, _, message| message.contains("Unwatch"));
+    rig.call(holder, Op::Release).unwrap();
+    rig.run(A_WHILE);
+    rig.heal();
+    rig.finish(call).unwrap();
+}
+
+#[test]
+fn a_write_that_rests_on_what_the_kernel_has_missed_is_refused() {
+    let mut rig = Rig::new();
+    let (writer, holder) = callbacks(&mut rig);
+    rig.lose(|_, _, message| message.contains("Outdated"));
+    rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    assert_eq!(rig.call_as(Role::MayAppend, holder, write("old")), Err(Errno::EAGAIN));
+}
+
+#[test]
+fn a_callback_outlasts_a_takeover() {
+    let mut rig = Rig::new();
+    let (first, _) = callbacks(&mut rig);
+    rig.run(A_WHILE);
+    rig.lose(|from, to, _| from == A || to == A);
+    rig.run(6 * A_WHILE);
+    rig.refresh(D);
+    let writer = rig.open(B, first.file);
+    let call = rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    assert_eq!(rig.answer(call), None);
+    assert_eq!(rig.refresh(D), Some(3));
+    rig.finish(call).unwrap();
+}
+
+#[test]
+fn a_new_primary_answers_no_change_before_it_knows_who_watches() {
+    let mut rig = Rig::new();
+    let (first, _) = callbacks(&mut rig);
+    rig.run(A_WHILE);
+    rig.lose(|from, to, _| (from, to) == (D, B));
+    rig.hand_over(A, B);
+    let writer = rig.open(B, first.file);
+    let call = rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    assert_eq!(rig.answer(call), None);
+    rig.heal();
+    rig.run(A_WHILE);
+    assert_eq!(rig.answer(call), None);
+    assert_eq!(rig.refresh(D), Some(3));
+    rig.finish(call).unwrap();
+}
+
+#[test]
+fn a_new_primary_does_not_wait_for_a_node_that_watches_nothing() {
+    let mut rig = Rig::new();
+    let first = rig.create(A);
+    rig.create(D);
+    rig.lose(|from, to, _| (from, to) == (D, B));
+    rig.hand_over(A, B);
+    let writer = rig.open(B, first.file);
+    let call = rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    assert!(rig.answer(call).is_some());
+}
+
+#[test]
+fn a_change_whose_answer_went_with_the_last_primary_still_waits_for_the_watchers() {
+    let mut rig = Rig::new();
+    let (first, _) = callbacks(&mut rig);
+    let writer = rig.open(C, first.file);
+    let call = rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    rig.hand_over(A, B);
+    rig.run(A_WHILE);
+    assert_eq!(rig.answer(call), None);
+    assert_eq!(rig.refresh(D), Some(3));
+    rig.finish(call).unwrap();
+}

@@ -1,0 +1,84 @@
+//! How hard a volume's writers should be held back, from 0 (not at all) to 1 (stopped).
+//!
+//! Pressure rises smoothly as a journal fills, so writers settle at the speed of digestion and
+//! never meet a cliff. A replica that commits can do without is waited for only while it is seen
+//! to be working on a sound disk, and never to the point of stopping anyone: one that has frozen stops counting
+//! within [`ATTENTION`].
+
+use std::time::Duration;
+
+use crate::commit::ship::{LAG_MAX, Peer, WINDOW};
+use crate::context::Cx;
+use crate::copy::VolumeCopy;
+
+/// Pressure begins at the first fill and is total at the second.
+pub(crate) const FILL_EASY: f64 = 0.5;
+pub(crate) const FILL_STOP: f64 = 0.9;
+
+/// Beyond this fill a replica writes only a record that has waited so long for its commit. The others
+/// can bypass the journal, which the records of this node's own volumes cannot.
+pub(crate) const FILL_SPARE: f64 = 0.91;
+pub(crate) const NEEDED: Duration = Duration::from_millis(30);
+
+/// No new change is admitted beyond this fill. The rest is the reserve, and for takeovers.
+const FILL_MAX: f64 = 0.94;
+
+/// A volume's uncommitted records get one part in so many of a journal, so that one which has lost
+/// both replicas leaves room for the others.
+const UNDECIDED_SHARE: u64 = 4;
+
+/// The most that a primary keeps in memory alone while it leaves a sick disk. It is enough for the
+/// writes that several nodes have made under their leases, which must be committed first.
+const UNWRITTEN_MAX: u64 = 32 << 20;
+
+/// How lately a spare replica must have flushed something for writers to wait for it.
+const ATTENTION: Duration = Duration::from_millis(20);
+
+/// The most pressure that a spare replica can cause.
+const SPARE_MAX: f64 = 0.8;
+
+fn ramp(value: f64, from: f64, to: f64) -> f64 {
+    ((value - from) / (to - from)).clamp(0.0, 1.0)
+}
+
+impl VolumeCopy {
+    pub fn can_append(&self, cx: &Cx<'_>, len: usize) -> bool {
+        self.has_reserve(cx, len) && self.fits_journal(cx, len) && cx.journal.fill() <= FILL_MAX
+    }
+
+    /// A primary that is leaving a sick disk needs a few records to hand over. The replicas commit
+    /// those without it, so they may wait in its memory if its journal is full (R19).
+    pub fn has_reserve(&self, cx: &Cx<'_>, len: usize) -> bool {
+        let Some(leading) = self.serving().filter(|it| !it.is_draining()) else { return false };
+        let weight_after = |index| self.log.weight(index, self.log.last().index);
+        weight_after(self.committed) <= cx.config.log_bytes as u64 / UNDECIDED_SHARE
+            && (self.fits_journal(cx, len)
+                || (leading.should_leave_sick_disk(cx)
+                    && weight_after(self.log.written()) <= UNWRITTEN_MAX))
+    }
+
+    fn fits_journal(&self, cx: &Cx<'_>, len: usize) -> bool {
+        self.log.written() == self.log.last().index && len < cx.journal.room()
+    }
+
+    pub fn pressure(&self, cx: &Cx<'_>) -> f64 {
+        let own = ramp(cx.journal.fill(), FILL_EASY, FILL_STOP);
+        let Some(leading) = self.serving() else { return own };
+        let keeping_up = || leading.peers.iter().filter(|peer| !peer.is_degraded);
+        // Commits need one replica, so the one that is best off counts in full.
+        let needed = keeping_up().map(|peer| self.strain(cx, peer)).reduce(f64::min);
+        let spare = keeping_up()
+            .filter(|peer| cx.now - peer.progressed < ATTENTION && peer.is_in_sync(cx))
+            .map(|peer| self.strain(cx, peer).min(SPARE_MAX));
+        spare.chain(needed).fold(own, f64::max)
+    }
+
+    fn strain(&self, cx: &Cx<'_>, peer: &Peer) -> f64 {
+        let fill = ramp(cx.health_of(peer.node).fill.share(), FILL_EASY, FILL_STOP);
+        // Lag counts only once the window is full. Before that it is latency, which writing less
+        // would not cure.
+        let backlog = self.log.weight(peer.flushed, self.log.last().index) as f64 / WINDOW as f64;
+        let lag = peer.lag(&self.log, cx.now).div_duration_f64(LAG_MAX);
+        fill.max(ramp(backlog, 1.0, 2.0).min(ramp(lag, 0.2, 1.0)))
+    }
+}

@@ -1,0 +1,266 @@
+//! A primary's side of commit (R1).
+//!
+//! A record is committed once a majority of trusted copies have flushed it, whether or not the
+//! primary is among them. Only a record of the primary's own epoch is committed by counting: an
+//! older one on two copies could still lose to a third whose log ends in a later epoch. So every
+//! epoch begins with an opening record, and the volume is served once that is committed.
+//!
+//! There is one exception. A record that *every* copy has flushed has no rival left, whatever its
+//! epoch. Without that, journals full of records that nobody knows to be committed, as after a
+//! power cut, could leave no room for the opening that would free them. A copy that the
+//! operator has given up is no rival either.
+
+use emberfs_types::planted::{Bug, is_planted};
+use emberfs_types::{Epoch, Index, Instant, LEASE_TERM, NodeId, Position, Record, less_drift};
+use smallvec::SmallVec;
+
+use crate::Notice;
+use crate::commit::backpressure::FILL_EASY;
+use crate::commit::group_commit::GroupCommit;
+use crate::commit::ship::{Peer, Stream};
+use crate::context::Cx;
+use crate::copy::{Role, VolumeCopy};
+use crate::election::handover::Handover;
+use crate::log::Log;
+use crate::membership::replace::Replacement;
+use crate::message::{Ack, Mismatch, RecoveryState};
+use crate::resync::recovery::LeadershipCheck;
+
+pub(crate) struct Leading {
+    node: NodeId,
+    pub peers: Vec<Peer>,
+    /// How many copies make a majority, this one included.
+    majority: usize,
+    pub opening: Index,
+    succession: Succession,
+    /// The copies that were given up when it won.
+    given_up: Vec<NodeId>,
+    /// Whether [`Notice::Promoted`] has been given.
+    pub is_serving: bool,
+    pub group_commit: GroupCommit,
+    pub handover: Option<Handover>,
+    pub replacement: Option<Replacement>,
+    pub leadership: LeadershipCheck,
+    /// Nodes that have been replaced in this epoch. None may return in it: an acknowledgement from
+    /// before it erased its copy could still arrive.
+    pub departed: Vec<NodeId>,
+    /// If it is unfit: whether it has asked how its replicas are, and when to act next.
+    pub is_inquiring: bool,
+    pub complain_at: Instant,
+}
+
+/// How a primary came to lead.
+#[derive(Clone, Copy)]
+pub(crate) struct Succession {
+    pub previous: Option<NodeId>,
+    pub planned: bool,
+    /// When it began its claim.
+    pub claimed: Instant,
+}
+
+impl Leading {
+    pub fn peer(&self, node: NodeId) -> Option<&Peer> {
+        self.peers.iter().find(|peer| peer.node == node)
+    }
+
+    pub fn peer_mut(&mut self, node: NodeId) -> Option<&mut Peer> {
+        self.peers.iter_mut().find(|peer| peer.node == node)
+    }
+
+    /// The node that the volume, or a copy of it, is on its way to.
+    pub fn busy_with(&self) -> Option<NodeId> {
+        let successor = self.handover.as_ref().map(|handover| handover.successor);
+        successor.or(self.replacement.as_ref().map(|change| change.incoming))
+    }
+
+    /// Until when no other primary can be chosen.
+    pub fn lease(&self, now: Instant) -> Instant {
+        self.least_over_sets(|outsider| self.lease_without(outsider, now))
+            .max(self.old_quorum_lease())
+    }
+
+    pub fn lease_without(&self, outsider: Option<NodeId>, now: Instant) -> Instant {
+        // A primary is bound by its own lease, however long that is.
+        let own = if self.majority == 1 { now + less_drift(LEASE_TERM) } else { Instant::NEVER };
+        self.reached_without(outsider, own, |peer| Some(peer.promised))
+    }
+
+    /// How far a majority of trusted copies have flushed, when this one has flushed to `own`.
+    pub fn flushed_without(&self, outsider: Option<NodeId>, own: Index) -> Index {
+        self.reached_without(outsider, own, |peer| peer.is_trusted.then_some(peer.flushed))
+    }
+
+    /// How far the commit would reach if `replica` had flushed all that this copy has. Only one
+    /// whose journal is filling has a use for that.
+    fn decisive_for(&self, cx: &Cx<'_>, replica: &Peer, own: Index) -> Index {
+        if !replica.is_admitted || cx.health_of(replica.node).fill.share() < FILL_EASY {
+            return Index(0);
+        }
+        let flushed = |peer: &Peer| {
+            if peer.node == replica.node {
+                Some(own)
+            } else {
+                peer.is_trusted.then_some(peer.flushed)
+            }
+        };
+        self.least_over_sets(|outsider| self.reached_without(outsider, own, flushed))
+    }
+
+    /// The greatest value that a majority of the copies but `outsider` reach.
+    pub fn reached_without<T: Ord + Copy + Default>(
+        &self,
+        outsider: Option<NodeId>,
+        own: T,
+        value: impl Fn(&Peer) -> Option<T>,
+    ) -> T {
+        let peers = self.peers.iter().filter(|peer| Some(peer.node) != outsider);
+        let own = (Some(self.node) != outsider).then_some(own);
+        reached_by(self.majority, peers.filter_map(value).chain(own))
+    }
+
+    /// Starts afresh with a replica that has restarted. Its promise stands: it honours a full term.
+    pub fn forget(&mut self, cx: &mut Cx<'_>, node: NodeId, last: Index) {
+        let Some(peer) = self.peer_mut(node) else { return };
+        peer.restart(last, cx.now);
+        // Their promises are what lets it be vouched for.
+        for peer in &self.peers {
+            cx.links.entry(peer.node).or_default().is_urgent = true;
+        }
+    }
+}
+
+/// The greatest value that `count` of `values` reach, or the default if there are too few.
+fn reached_by<T: Ord + Copy + Default>(count: usize, values: impl Iterator<Item = T>) -> T {
+    let mut values: SmallVec<[T; 4]> = values.collect();
+    values.sort_unstable_by(|a, b| b.cmp(a));
+    values.get(count - 1).copied().unwrap_or_default()
+}
+
+impl VolumeCopy {
+    /// The claim has been granted: this log holds every committed record.
+    pub fn begin_leading(
+        &mut self,
+        cx: &mut Cx<'_>,
+        succession: Succession,
+        given_up: Vec<NodeId>,
+        is_loss_accepted: bool,
+    ) {
+        let last = self.log.last().index;
+        let peers: Vec<_> =
+            self.others(cx.config.node).map(|node| Peer::new(node, last, cx.now)).collect();
+        for peer in &peers {
+            cx.links.entry(peer.node).or_default().is_urgent = true;
+        }
+        let opening = Position { epoch: self.epoch, index: last.next() };
+        self.mark_complete();
+        self.renew_membership(opening, is_loss_accepted || !given_up.is_empty());
+        self.log.push(Record::no_op(opening), cx.now);
+        self.recovery = RecoveryState::CaughtUp;
+        self.last_primary = Some((self.epoch, cx.config.node));
+        self.imports.behind = None;
+        self.takeover.settle(cx.now);
+        if self.placement.epoch != self.epoch || self.entry().copies != self.placement.copies {
+            // The map has gone back since the claim, or a vote has shown later copies than it names.
+            self.map.read_by(cx.now);
+        }
+        self.role = Role::Leading(Leading {
+            node: cx.config.node,
+            peers,
+            majority: self.membership.majority(),
+            opening: last.next(),
+            succession,
+            given_up,
+            is_serving: false,
+            group_commit: GroupCommit::default(),
+            handover: None,
+            replacement: self.membership.joint.map(|it| Replacement::inherit(it, opening.index)),
+            leadership: LeadershipCheck::new(succession.claimed),
+            departed: Vec::new(),
+            is_inquiring: false,
+            complain_at: cx.now,
+        });
+    }
+
+    fn peer_in(&mut self, epoch: Epoch, node: NodeId) -> Option<(&mut Peer, &Log)> {
+        match &mut self.role {
+            Role::Leading(leading) if epoch == self.epoch => {
+                leading.peer_mut(node).map(|peer| (peer, &self.log))
+            }
+            _ => None,
+        }
+    }
+
+    pub fn handle_ack(&mut self, cx: &mut Cx<'_>, from: NodeId, ack: &Ack) {
+        if let Some((peer, log)) = self.peer_in(ack.epoch, from) {
+            peer.handle_ack(cx.now, log, ack);
+            cx.links.entry(from).or_default().health.fill = ack.fill;
+        }
+    }
+
+    pub fn handle_mismatch(&mut self, cx: &mut Cx<'_>, from: NodeId, mismatch: Mismatch) {
+        if let Some((peer, log)) = self.peer_in(mismatch.epoch, from) {
+            peer.handle_mismatch(cx.now, log, mismatch);
+        }
+    }
+
+    /// Commits, ships and hands over. Returns when it next has something to do.
+    pub fn lead(&mut self, cx: &mut Cx<'_>) -> Instant {
+        let deadline = self.admit_restarted_replicas(cx);
+        self.commit(cx);
+        let deadline = deadline.min(self.replace(cx)).min(self.hand_over(cx));
+        let Role::Leading(leading) = &mut self.role else { return cx.now };
+        let mut stream = Stream {
+            volume: self.volume,
+            epoch: self.epoch,
+            log: &self.log,
+            committed: self.committed,
+            decisive: Index(0),
+            is_suspended: false,
+            is_serving: leading.is_serving,
+            everywhere: self.everywhere,
+            membership: &self.membership,
+            unclean_elections: &self.unclean_elections,
+        };
+        (0..leading.peers.len()).fold(deadline, |deadline, at| {
+            stream.decisive = leading.decisive_for(cx, &leading.peers[at], self.log.flushed());
+            stream.is_suspended = leading.is_suspended(cx, &leading.peers[at]);
+            deadline.min(leading.peers[at].ship(cx, &stream))
+        })
+    }
+
+    fn commit(&mut self, cx: &mut Cx<'_>) {
+        let Role::Leading(leading) = &mut self.role else { return };
+        let (volume, own) = (self.volume, self.log.flushed());
+        self.everywhere = leading.peers.iter().map(|peer| peer.flushed).fold(own, Index::min);
+
+        let mut index = leading.least_over_sets(|outsider| leading.flushed_without(outsider, own));
+        if is_planted(Bug::ConfirmBeforeReplicating) {
+            index = index.max(own);
+        }
+        if index < leading.opening {
+            let is_gone = |peer: &Peer| {
+                let is_given_up = leading.given_up.contains(&peer.node) && !cx.is_live(peer.node);
+                is_given_up || cx.given_up.contains(&peer.node)
+            };
+            let rivals = leading.peers.iter().filter(|peer| !is_gone(peer));
+            index = rivals.map(|peer| peer.flushed).min().unwrap_or(self.everywhere).min(own);
+        }
+        if index > self.committed {
+            self.committed = index;
+            if leading.is_serving {
+                cx.notify(Notice::Committed { volume, index });
+            }
+        }
+
+        // A copy that cannot be read can win, if it has records that no other has. Unless that soon
+        // mends, it only passes them on, and then hands over.
+        if !leading.is_serving && self.committed >= leading.opening && self.area.is_readable() {
+            leading.is_serving = true;
+            leading.handover = None;
+            self.takeover.promoted = Some(cx.now);
+            let tail = self.log.batch(self.area.digested, self.committed, u64::MAX).collect();
+            let Succession { previous, planned, .. } = leading.succession;
+            cx.notify(Notice::Promoted { volume, epoch: self.epoch, tail, previous, planned });
+        }
+    }
+}

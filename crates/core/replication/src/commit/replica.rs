@@ -1,0 +1,196 @@
+//! A replica's side of commit: take the primary's records, and acknowledge them once flushed.
+//!
+//! Records are taken only after a position that both logs hold, so by induction two logs that
+//! share a position share everything before it. A copy truncates only at a record that the primary
+//! contradicts (R4).
+
+use emberfs_types::planted::{Bug, is_planted};
+use emberfs_types::{Edit, Epoch, Index, Instant, MembershipVersion, NodeId, Position, Record};
+
+use crate::commit::backpressure::FILL_EASY;
+use crate::context::Cx;
+use crate::copy::{Role, VolumeCopy};
+use crate::message::{Ack, Append, Condition, Fill, Mismatch, RecoveryState, Topic};
+
+pub(crate) struct Following {
+    pub primary: NodeId,
+    epoch: Epoch,
+    /// The echo on which the promise was last renewed.
+    pub echo: Option<Instant>,
+    /// This log is known to be the primary's up to here.
+    matched: Index,
+    /// As in [`Append`].
+    decisive: Index,
+    /// How much the primary has said is committed, which may be more than this copy has.
+    pub committed_elsewhere: Index,
+    /// The end of the primary's log at some moment after it vouched for this node. Whatever that
+    /// acknowledged in a past life lies before it (R13).
+    goal: Option<Index>,
+    has_membership: bool,
+    /// The round of the latest `Append` that matched.
+    round: Option<u32>,
+    /// What the primary was last told, unless it has asked to be told again.
+    reported: Option<(Index, Condition, Option<MembershipVersion>)>,
+}
+
+impl Following {
+    /// How far the stream is committed once this copy has made durable what it has.
+    pub fn decisive(&self) -> Index {
+        self.decisive.min(self.matched)
+    }
+
+    /// An import has brought the copy to `index`. The primary is told without waiting to be asked.
+    pub fn resume(&mut self, index: Index) {
+        self.matched = self.matched.max(index);
+        self.round.get_or_insert(0);
+    }
+}
+
+impl VolumeCopy {
+    /// `primary` has spoken as the winner of `epoch`. Follows it, unless it is out of date.
+    pub fn recognize(&mut self, cx: &mut Cx<'_>, primary: NodeId, epoch: Epoch) -> bool {
+        if matches!(&self.role, Role::Following(following) if following.epoch == epoch) {
+            return true;
+        }
+        if epoch < self.epoch && !is_planted(Bug::SkipEpochCheck) {
+            cx.send(primary, self.volume, Topic::StaleEpoch(self.epoch));
+            return false;
+        }
+        self.learn_epoch(cx, epoch);
+        if self.takeover.is_released(epoch)
+            || self.membership.is_removed()
+            || matches!(self.role, Role::Leading(_))
+        {
+            return false;
+        }
+        // No promise stands in the way: whoever has won has waited for the old lease to end.
+        self.log.seal(epoch);
+        self.last_primary = Some((epoch, primary));
+        // The primary needs an echo before it can get a promise, and a newcomer has sent none.
+        cx.links.entry(primary).or_default().is_urgent = true;
+        self.takeover.settle(cx.now);
+        self.role = Role::Following(Following {
+            primary,
+            epoch,
+            echo: None,
+            matched: self.committed,
+            decisive: Index(0),
+            committed_elsewhere: Index(0),
+            goal: None,
+            has_membership: false,
+            round: None,
+            reported: None,
+        });
+        true
+    }
+
+    pub fn handle_append(&mut self, cx: &mut Cx<'_>, from: NodeId, append: Append) {
+        if !self.recognize(cx, from, append.epoch) {
+            return;
+        }
+        if let Some(update) = &append.update {
+            self.handle_membership_update(cx, update);
+        }
+        if self.has_diverged() {
+            self.recovery = RecoveryState::Recovering;
+            return self.step_down(cx);
+        }
+        let irrevocable = self.irrevocable();
+        let Role::Following(following) = &mut self.role else { return };
+        if let Some(update) = &append.update {
+            following.has_membership = true;
+            following.goal = following.goal.or(update.is_admitted.then_some(append.end));
+        }
+        following.committed_elsewhere = following.committed_elsewhere.max(append.committed);
+        let Append { epoch, round, previous, .. } = append;
+
+        // Every primary has what is committed, so that matches even where it has left memory.
+        if previous.index > self.committed && !self.log.holds(previous) {
+            if append.is_oldest && is_planted(Bug::KeepCacheOnRejoin) {
+                self.skip_to(cx, previous);
+            } else if append.is_oldest {
+                self.imports.behind = Some(previous.index);
+            }
+            let hint = self.log.last_within(previous).unwrap_or(self.log.base());
+            cx.send(from, self.volume, Topic::Mismatch(Mismatch { epoch, round, hint }));
+            return;
+        }
+        if self.imports.behind.is_some_and(|behind| behind <= previous.index) {
+            self.imports.behind = None;
+        }
+
+        let mut matched = previous.index;
+        let mut is_news = false;
+        for record in append.records {
+            if record.position.index != matched.next() {
+                break;
+            }
+            if record.position.index > irrevocable && !self.log.holds(record.position) {
+                self.log.truncate(matched);
+                self.log.push(record, cx.now);
+                is_news = true;
+            }
+            matched = matched.next();
+        }
+        following.matched = following.matched.max(matched).max(self.committed);
+        following.round = following.round.max(Some(round));
+        following.decisive = following.decisive.max(append.decisive);
+        if !is_news {
+            // No flush is coming to prompt an answer.
+            following.reported = None;
+        }
+        self.committed = self.committed.max(append.committed.min(following.matched));
+        self.everywhere = append.everywhere;
+    }
+
+    /// [`Bug::KeepCacheOnRejoin`]: carries on as if the missed records had changed nothing.
+    fn skip_to(&mut self, cx: &mut Cx<'_>, position: Position) {
+        self.log.truncate(self.committed);
+        for index in self.committed.0 + 1..=position.index.0 {
+            let position = Position { index: Index(index), ..position };
+            self.log.push(Record { position, body: Edit::default().encode() }, cx.now);
+        }
+        self.committed = position.index;
+    }
+
+    /// Tells the primary how far this copy has flushed, if that is news.
+    pub fn acknowledge(&mut self, cx: &mut Cx<'_>) {
+        let condition = self.condition();
+        let Role::Following(following) = &mut self.role else { return };
+        let Some(round) = following.round else { return };
+        // Records on top of an incomplete copy could not bring the volume back, so they count for
+        // nothing (R1). And a copy that cannot digest yet must leave the journal to those that can.
+        let is_withheld = self.area.incomplete.is_some()
+            || (!self.area.is_readable() && cx.journal.fill() >= FILL_EASY);
+        let flushed =
+            if is_withheld { Index(0) } else { following.matched.min(self.log.flushed()) };
+        let has_caught_up = following.goal.is_some_and(|goal| flushed >= goal);
+        if has_caught_up && self.recovery != RecoveryState::CaughtUp {
+            self.mark_complete();
+            // The flush of this mark prompts the next acknowledgement. A full journal is retried.
+            let _ = self.write(cx);
+        }
+        let Role::Following(following) = &mut self.role else { return };
+        let is_noted = following.has_membership && self.log.is_metadata_flushed();
+        let noted = is_noted.then_some(self.membership.version);
+        if following.reported == Some((flushed, condition, noted)) {
+            return;
+        }
+        following.reported = Some((flushed, condition, noted));
+        if is_noted && has_caught_up {
+            self.recovery = RecoveryState::CaughtUp;
+        }
+        let ack = Ack {
+            epoch: following.epoch,
+            round,
+            flushed,
+            held: following.matched,
+            committed: self.committed,
+            noted,
+            trusted: self.recovery == RecoveryState::CaughtUp,
+            condition,
+            fill: Fill::new(cx.journal.fill()),
+        };
+        cx.send(following.primary, self.volume, Topic::Ack(ack));
+    }
+}

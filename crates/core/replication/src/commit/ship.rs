@@ -1,0 +1,280 @@
+//! Getting a primary's records to one replica.
+//!
+//! Records are pipelined, and never sent twice on a timer: a replica that is frozen would only be
+//! buried deeper. When the line goes quiet with something unsettled, the primary sends a probe,
+//! which the replica answers with how far it has got or where it parted. The same probe carries
+//! the last commit index, so a busy volume sends none at all.
+
+use std::time::Duration;
+
+use emberfs_types::{
+    Epoch, Index, Instant, LEASE_TERM, Membership, MembershipVersion, NodeId, Position, Record,
+    VolumeId, less_drift,
+};
+use smallvec::SmallVec;
+
+use crate::commit::backpressure::FILL_EASY;
+use crate::context::Cx;
+use crate::log::Log;
+use crate::message::{Ack, Append, Condition, MembershipUpdate, Mismatch, Topic};
+
+/// The most that is sent beyond what the replica has flushed, give or take a message.
+pub(crate) const WINDOW: u64 = 4 << 20;
+
+/// A message ends with the record that takes it past this weight.
+pub(crate) const BATCH: u64 = 512 << 10;
+
+/// The first probe comes this long after the last message. Each one unanswered doubles the wait.
+const PROBE_MIN: Duration = Duration::from_millis(10);
+const PROBE_MAX: Duration = Duration::from_millis(160);
+
+/// A replica this far behind is degraded, and writers are no longer slowed for it.
+pub(crate) const LAG_MAX: Duration = Duration::from_millis(500);
+
+/// A replica answers probes even if its disk hangs. If it has not for this long, they do not get there.
+const UNANSWERED_MAX: Duration = Duration::from_secs(1);
+
+/// What a primary has to offer.
+pub(crate) struct Stream<'a> {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    pub log: &'a Log,
+    pub committed: Index,
+    /// As in [`Append`], for the replica at hand.
+    pub decisive: Index,
+    /// Whether the replica at hand is sent only probes, because its disk is full.
+    pub is_suspended: bool,
+    pub is_serving: bool,
+    pub everywhere: Index,
+    pub membership: &'a Membership,
+    pub unclean_elections: &'a [Position],
+}
+
+/// What a primary knows of one replica.
+#[expect(clippy::struct_excessive_bools, reason = "they vary independently")]
+pub(crate) struct Peer {
+    pub node: NodeId,
+    /// Until when its promise may be counted on.
+    pub promised: Instant,
+    /// When the last heartbeat that it answered with a promise was sent, counted on or not.
+    pub consented: Instant,
+    pub is_admitted: bool,
+    pub is_trusted: bool,
+    /// The membership that it durably has.
+    pub noted: Option<MembershipVersion>,
+    /// Unknown until it has answered.
+    pub condition: Option<Condition>,
+    pub flushed: Index,
+    /// How much it last had, if only in memory.
+    held: Index,
+    /// How much it knows to be committed.
+    committed: Index,
+    sent: Index,
+    round: u32,
+    /// False while looking for the place where the logs agree.
+    is_streaming: bool,
+    /// When it last answered, and when it last flushed more.
+    pub answered: Instant,
+    pub progressed: Instant,
+    /// When it was first sent something after it last replied in any way.
+    unanswered: Option<Instant>,
+    pub is_degraded: bool,
+    /// Whether it must answer once more, even if it has nothing new to say.
+    is_questioned: bool,
+    probe_at: Instant,
+    probe_wait: Duration,
+}
+
+impl Peer {
+    pub fn new(node: NodeId, last: Index, now: Instant) -> Self {
+        Self {
+            node,
+            promised: Instant(0),
+            consented: Instant(0),
+            is_admitted: false,
+            is_trusted: false,
+            noted: None,
+            condition: None,
+            flushed: Index(0),
+            held: Index(0),
+            committed: Index(0),
+            sent: last,
+            round: 0,
+            is_streaming: false,
+            answered: Instant(0),
+            progressed: Instant(0),
+            unanswered: None,
+            is_degraded: true,
+            is_questioned: false,
+            probe_at: now,
+            probe_wait: PROBE_MIN,
+        }
+    }
+
+    pub fn restart(&mut self, last: Index, now: Instant) {
+        let fresh = Self::new(self.node, last, now);
+        *self = Self { promised: self.promised, round: self.round + 1, ..fresh };
+    }
+
+    pub fn handle_promise(&mut self, asked: Instant) {
+        self.consented = self.consented.max(asked);
+        if self.is_admitted && self.consented > Instant(0) {
+            self.promised = self.promised.max(self.consented + less_drift(LEASE_TERM));
+        }
+    }
+
+    /// Counts on it from now on, and has it told so.
+    pub fn admit(&mut self, now: Instant) {
+        self.is_admitted = true;
+        self.handle_promise(self.consented);
+        self.question(now);
+    }
+
+    fn needs_membership(&self, stream: &Stream<'_>) -> bool {
+        !self.is_trusted || self.noted != Some(stream.membership.version)
+    }
+
+    /// Asks for an answer now.
+    pub fn question(&mut self, now: Instant) {
+        self.is_questioned = true;
+        (self.probe_at, self.probe_wait) = (now, PROBE_MIN);
+    }
+
+    /// Whether records reach it and its answers come back. Heartbeats take another connection.
+    pub fn is_reached(&self, now: Instant) -> bool {
+        self.unanswered.is_none_or(|since| now - since < UNANSWERED_MAX)
+    }
+
+    /// Whether it answers, keeps up, and has a sound disk.
+    pub fn is_in_sync(&self, cx: &Cx<'_>) -> bool {
+        !self.is_degraded && cx.is_live(self.node) && !cx.health_of(self.node).is_sick()
+    }
+
+    /// How long the oldest record that it has not flushed has been waiting.
+    pub fn lag(&self, log: &Log, now: Instant) -> Duration {
+        let oldest = self.flushed.max(log.base().index).next();
+        log.arrival(oldest).map_or(Duration::ZERO, |arrived| now - arrived)
+    }
+
+    /// Whether all that it lacks is on its way.
+    pub fn is_close(&self, log: &Log) -> bool {
+        self.flushed >= log.base().index && log.weight(self.flushed, log.last().index) <= WINDOW
+    }
+
+    pub fn handle_ack(&mut self, now: Instant, log: &Log, ack: &Ack) {
+        if ack.flushed > log.last().index {
+            return;
+        }
+        (self.answered, self.unanswered) = (now, None);
+        self.is_questioned = false;
+        self.is_trusted |= ack.trusted;
+        if self.is_trusted && !self.is_admitted {
+            // An earlier primary has.
+            self.admit(now);
+        }
+        self.noted = self.noted.max(ack.noted);
+        self.is_streaming |= ack.round == self.round;
+        (self.condition, self.held) = (Some(ack.condition), ack.held);
+        self.committed = self.committed.max(ack.committed);
+        if ack.flushed > self.flushed {
+            self.flushed = ack.flushed;
+            self.sent = self.sent.max(ack.flushed);
+            self.progressed = now;
+            self.probe_wait = PROBE_MIN;
+            self.probe_at = if self.is_streaming { now + PROBE_MIN } else { now };
+        }
+    }
+
+    pub fn handle_mismatch(&mut self, now: Instant, log: &Log, mismatch: Mismatch) {
+        self.unanswered = None;
+        if mismatch.round != self.round {
+            return;
+        }
+        let shared = log.last_within(mismatch.hint).unwrap_or(log.base());
+        let resume = shared.index.max(self.flushed);
+        // A replica that is importing gives the same answer for a while, and is asked at leisure.
+        if resume != self.sent {
+            self.probe_at = now;
+        }
+        self.seek(resume);
+    }
+
+    fn seek(&mut self, index: Index) {
+        self.sent = index;
+        self.round += 1;
+        self.is_streaming = false;
+    }
+
+    /// Sends what the window allows, or a probe if one is due. Returns when the next will be.
+    pub fn ship(&mut self, cx: &mut Cx<'_>, stream: &Stream<'_>) -> Instant {
+        let (log, last) = (stream.log, stream.log.last().index);
+        if self.sent < log.base().index {
+            self.seek(log.base().index);
+        }
+        // A replica with a full journal can do nothing with a new primary's log short of the opening.
+        let taken = if stream.is_serving { self.flushed } else { self.flushed.max(self.held) };
+        let may_send = self.is_streaming && !stream.is_suspended;
+        while may_send && self.sent < last && log.weight(taken, self.sent) < WINDOW {
+            self.send(cx, stream, log.batch(self.sent, last, BATCH).collect());
+        }
+
+        self.assess(cx, log);
+
+        // A replica says once that it has mended, and that may be lost.
+        let is_settled = self.is_streaming
+            && self.condition == Some(Condition::Sound)
+            && !self.is_questioned
+            && !self.needs_membership(stream)
+            && self.flushed == last
+            && self.committed >= stream.committed;
+        if is_settled {
+            return Instant::NEVER;
+        }
+        if self.probe_at <= cx.now {
+            self.send(cx, stream, SmallVec::new());
+            self.probe_wait = (2 * self.probe_wait).min(PROBE_MAX);
+        }
+        self.probe_at
+    }
+
+    /// Writers are slowed for a replica that is not degraded. So one that has been catching up
+    /// stays degraded until it has also digested the burst.
+    fn assess(&mut self, cx: &Cx<'_>, log: &Log) {
+        let lag = self.lag(log, cx.now);
+        let is_behind = if self.is_degraded {
+            let fill = cx.health_of(self.node).fill.share();
+            lag > LAG_MAX / 5 || fill > cx.journal.fill().max(FILL_EASY)
+        } else {
+            lag > LAG_MAX
+        };
+        self.is_degraded = is_behind || self.flushed < log.base().index || !self.is_trusted;
+    }
+
+    fn send(&mut self, cx: &mut Cx<'_>, stream: &Stream<'_>, records: SmallVec<[Record; 1]>) {
+        let previous = stream.log.position_at(self.sent).expect("what was sent is in memory");
+        self.sent = records.last().map_or(self.sent, |record| record.position.index);
+        self.probe_at = cx.now + self.probe_wait;
+        self.unanswered.get_or_insert(cx.now);
+        let append = Append {
+            epoch: stream.epoch,
+            round: self.round,
+            previous,
+            is_oldest: !self.is_streaming && previous == stream.log.base(),
+            records,
+            end: stream.log.last().index,
+            committed: stream.committed,
+            decisive: stream.decisive,
+            everywhere: stream.everywhere,
+            update: self.needs_membership(stream).then(|| {
+                let (membership, unclean_elections) =
+                    (stream.membership.clone(), stream.unclean_elections.to_vec());
+                Box::new(MembershipUpdate {
+                    membership,
+                    unclean_elections,
+                    is_admitted: self.is_admitted,
+                })
+            }),
+        };
+        cx.send(self.node, stream.volume, Topic::Append(append));
+    }
+}

@@ -1,0 +1,203 @@
+//! Giving up the lease on purpose.
+//!
+//! The primary serves until its successor has nearly caught up and the map is known to answer. Then
+//! it admits nothing more until the successor has every record, and releases all promises made to
+//! it. An ordinary takeover follows at once, with the successor first in line. Until the release
+//! nothing has been given away, so a successor that does not answer costs only a short pause.
+
+use std::time::Duration;
+
+use emberfs_types::{Instant, NodeId};
+
+use crate::Notice;
+use crate::commit::primary::Leading;
+use crate::commit::ship::Peer;
+use crate::context::Cx;
+use crate::copy::{Role, VolumeCopy};
+use crate::message::{Condition, Release};
+
+/// A handover that has not happened in this time is abandoned.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The longest that writers are stopped for the successor, and how long they then run before it
+/// gets another chance.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(70);
+const DRAIN_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How long a primary that is unfit gives its replicas to say how they are, and how often it then
+/// asks to be relieved.
+const INQUIRY: Duration = Duration::from_millis(50);
+const COMPLAINT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Why a handover, or the replacement of a copy, was not begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// Only the primary can hand over.
+    #[error("this node is not the volume's primary")]
+    NotPrimary,
+    /// Only a replica can be replaced. A primary hands over first.
+    #[error("node {0} is not a replica of the volume")]
+    NotReplica(NodeId),
+    /// A node holds one copy at most.
+    #[error("node {0} already holds a copy of the volume")]
+    HasCopy(NodeId),
+    /// A node that has been replaced cannot return in the same epoch.
+    #[error("node {0} has just given up its copy; move the volume to another replica first")]
+    JustLeft(NodeId),
+    /// The successor does not answer heartbeats.
+    #[error("node {0} cannot be reached")]
+    Unreachable(NodeId),
+    /// Another handover or replacement is under way.
+    #[error("the volume, or a copy of it, is already on its way to node {0}")]
+    Busy(NodeId),
+}
+
+pub(crate) struct Handover {
+    pub successor: NodeId,
+    /// With the map down nobody could claim, and the volume would be left without a primary.
+    pub has_read_map: bool,
+    phase: Phase,
+    deadline: Instant,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    /// Serving, until at least this time.
+    CatchingUp(Instant),
+    /// Admitting nothing, since this time.
+    Draining(Instant),
+}
+
+impl Leading {
+    pub fn is_handing_over(&self) -> bool {
+        self.handover.is_some() || self.replacement.as_ref().is_some_and(|change| change.is_move)
+    }
+
+    pub fn is_draining(&self) -> bool {
+        matches!(self.handover, Some(Handover { phase: Phase::Draining(_), .. }))
+    }
+}
+
+/// Whether a replica could serve, and is in at least this condition.
+pub(crate) fn is_fit(cx: &Cx<'_>, peer: &Peer, condition: Condition) -> bool {
+    peer.is_trusted
+        && peer.condition >= Some(condition)
+        && cx.is_live(peer.node)
+        && !cx.health_of(peer.node).stalled
+}
+
+impl VolumeCopy {
+    pub fn begin_handover(&mut self, cx: &mut Cx<'_>, successor: NodeId) -> Result<(), Refusal> {
+        let Role::Leading(leading) = &mut self.role else { return Err(Refusal::NotPrimary) };
+        match leading.busy_with() {
+            Some(node) if node != successor => return Err(Refusal::Busy(node)),
+            Some(_) => {
+                leading.replacement.iter_mut().for_each(|change| change.is_move = true);
+                return Ok(());
+            }
+            None if successor == cx.config.node => return Ok(()),
+            None => {}
+        }
+        let Some(peer) = leading.peer_mut(successor) else {
+            let outgoing = leading.most_dispensable(cx).ok_or(Refusal::NotReplica(successor))?;
+            return self.begin_replacement(cx, outgoing, successor, true);
+        };
+        if !cx.is_live(successor) {
+            return Err(Refusal::Unreachable(successor));
+        }
+        peer.question(cx.now);
+        leading.handover = Some(Handover {
+            successor,
+            has_read_map: false,
+            phase: Phase::CatchingUp(cx.now),
+            deadline: cx.now + HANDOVER_TIMEOUT,
+        });
+        self.map.read_by(cx.now);
+        Ok(())
+    }
+
+    /// Takes a handover as far as it can go. Returns when there is next something to do.
+    pub fn hand_over(&mut self, cx: &mut Cx<'_>) -> Instant {
+        let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
+        let Some(handover) = &mut leading.handover else { return self.seek_relief(cx) };
+        let (now, last) = (cx.now, self.log.last().index);
+        let successor = leading.peers.iter_mut().find(|peer| peer.node == handover.successor);
+        let successor = successor.expect("the successor holds a copy");
+        let is_fit = is_fit(cx, successor, Condition::Damaged);
+        match handover.phase {
+            Phase::CatchingUp(_) if now >= handover.deadline => {
+                leading.handover = None;
+                now
+            }
+            Phase::CatchingUp(until) if now < until => until,
+            Phase::CatchingUp(_) => {
+                if !(is_fit && successor.is_close(&self.log) && handover.has_read_map) {
+                    return handover.deadline.min(now + DRAIN_INTERVAL);
+                }
+                successor.question(now);
+                handover.phase = Phase::Draining(now);
+                now + DRAIN_TIMEOUT
+            }
+            Phase::Draining(since) => {
+                if is_fit
+                    && successor.answered >= since
+                    && successor.flushed.min(self.committed) == last
+                {
+                    let planned = leading.is_serving;
+                    if planned {
+                        cx.notify(Notice::Deposed { volume: self.volume, planned });
+                    }
+                    let release = Release { epoch: self.epoch, successor: successor.node, planned };
+                    self.learn_release(cx, release);
+                    return now;
+                }
+                if now < since + DRAIN_TIMEOUT {
+                    return since + DRAIN_TIMEOUT;
+                }
+                handover.phase = Phase::CatchingUp(now + DRAIN_INTERVAL);
+                now + DRAIN_INTERVAL
+            }
+        }
+    }
+
+    /// A primary cannot import into the copy that it serves from, nor keep up with a disk that
+    /// is sick (R19). It looks for a replica that is better off.
+    fn seek_relief(&mut self, cx: &mut Cx<'_>) -> Instant {
+        let condition = self.condition();
+        let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
+        let leaves_disk = leading.should_leave_sick_disk(cx);
+        if leaves_disk {
+            // Filling a new copy may take hours, and the successor can begin that again.
+            leading.drop_learner();
+        }
+        let needed = match condition {
+            Condition::Sound if !leaves_disk && !cx.is_stalled() => return Instant::NEVER,
+            Condition::Sound | Condition::Incomplete => Condition::Damaged,
+            Condition::Damaged => Condition::Sound,
+        };
+        if leading.replacement.is_some() {
+            return Instant::NEVER;
+        } else if cx.now < leading.complain_at {
+            return leading.complain_at;
+        }
+        // Only a fresh answer counts: a replica may have just met the same damage, or the news
+        // that it has been repaired may have been lost.
+        let is_fresh = |peer: &&Peer| cx.now - peer.answered <= 2 * INQUIRY;
+        let fit = leading.peers.iter().filter(is_fresh).filter(|peer| is_fit(cx, peer, needed));
+        let merit = |it: &&Peer| (it.condition, !cx.health_of(it.node).is_sick(), it.flushed);
+        let best = fit.max_by_key(merit).map(|peer| peer.node);
+        let Some(to) = best.filter(|_| leading.is_inquiring) else {
+            leading.peers.iter_mut().for_each(|peer| peer.question(cx.now));
+            (leading.is_inquiring, leading.complain_at) = (true, cx.now + INQUIRY);
+            return leading.complain_at;
+        };
+        (leading.is_inquiring, leading.complain_at) = (false, cx.now + COMPLAINT_INTERVAL);
+        if leading.is_serving {
+            cx.notify(Notice::WantsHandover { volume: self.volume, to });
+            return leading.complain_at;
+        }
+        // Nothing has been served, so there are no file leases to recall first.
+        self.begin_handover(cx, to).expect("a fit replica can be handed to");
+        cx.now
+    }
+}

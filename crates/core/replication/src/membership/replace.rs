@@ -1,0 +1,244 @@
+//! Replacing one copy of a volume with another, while it is being served.
+//!
+//! A takeover may come at any moment, under any membership that a copy still has. So each membership's
+//! quorums overlap those of the one before, and it is on a quorum before the next is made:
+//!
+//! 1. *Learning.* The newcomer follows like any replica, but counts for nothing.
+//! 2. *Overlapping.* A commit, and the lease, need a majority of the old copies and a majority of
+//!    the new. This lasts until the new ones have all that the old ones alone had vouched for.
+//! 3. *Joint.* The membership says so, and a takeover needs both majorities too. Whoever wins one goes
+//!    on from here, forward or back, once both majorities have the membership on their disks.
+//! 4. *Switching.* The membership names the new copies alone. The change ends when the map shows it.
+
+use std::time::Duration;
+
+use emberfs_types::{Index, Instant, JointConfig, NodeId, SpaceLevel};
+
+use crate::Refusal;
+use crate::commit::primary::Leading;
+use crate::commit::ship::Peer;
+use crate::context::Cx;
+use crate::copy::{Role, VolumeCopy};
+use crate::election::handover::is_fit;
+use crate::message::{Condition, RecoveryState};
+
+/// A newcomer that is silent, or whose disk is sick, for this long is given up, unless it is too late.
+const NEWCOMER_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// How often a replacement is looked at, when nothing else prompts it.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct Replacement {
+    pub outgoing: NodeId,
+    pub incoming: NodeId,
+    /// Whether the newcomer is then to be handed the volume.
+    pub is_move: bool,
+    phase: Phase,
+    /// When the newcomer was last known to be alive and on a sound disk.
+    heard: Instant,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    Learning,
+    Overlapping(OldQuorum),
+    Joint(OldQuorum),
+    Switching(OldQuorum),
+}
+
+/// What may have been committed, and how long the lease ran, on the word of the old copies alone.
+#[derive(Clone, Copy)]
+struct OldQuorum {
+    committed: Index,
+    lease: Instant,
+}
+
+impl Replacement {
+    /// Takes up the exchange that a new primary was chosen under.
+    pub fn inherit(JointConfig { outgoing, incoming }: JointConfig, opening: Index) -> Self {
+        let phase = Phase::Joint(OldQuorum { committed: opening, lease: Instant(0) });
+        Self { outgoing, incoming, is_move: false, phase, heard: Instant(0) }
+    }
+
+    /// Decides which of the two stays, and gives the copies that are left of the joint ones.
+    fn settle(&mut self, cx: &Cx<'_>, joint: &[NodeId]) -> Vec<NodeId> {
+        let (&newcomer, old) = joint.split_last().expect("the newcomer is the last");
+        let worth = |node| (node == cx.config.node, cx.is_live(node));
+        if worth(self.outgoing) > worth(newcomer) {
+            (self.outgoing, self.incoming, self.is_move) = (newcomer, self.outgoing, false);
+        }
+        old.iter().map(|&node| if node == self.outgoing { self.incoming } else { node }).collect()
+    }
+}
+
+impl Leading {
+    /// What `measure` gives for the least of the sets of copies that have a say. It is told which
+    /// node, if any, is outside the set.
+    pub fn least_over_sets<T: Ord>(&self, measure: impl Fn(Option<NodeId>) -> T) -> T {
+        match &self.replacement {
+            None => measure(None),
+            Some(Replacement { incoming, phase: Phase::Learning, .. }) => measure(Some(*incoming)),
+            Some(change) => measure(Some(change.incoming)).min(measure(Some(change.outgoing))),
+        }
+    }
+
+    /// Whether this node is a newcomer that counts for nothing yet.
+    pub fn is_learner(&self, node: NodeId) -> bool {
+        let is_it = |it: &Replacement| it.incoming == node && matches!(it.phase, Phase::Learning);
+        self.replacement.as_ref().is_some_and(is_it)
+    }
+
+    /// Abandons a replacement whose newcomer counts for nothing yet.
+    pub fn drop_learner(&mut self) {
+        if let Some(change) = self.replacement.take_if(|it| matches!(it.phase, Phase::Learning)) {
+            self.peers.retain(|peer| peer.node != change.incoming);
+        }
+    }
+
+    /// The lease never shortens: file leases already rest on it.
+    pub fn old_quorum_lease(&self) -> Instant {
+        match self.replacement.as_ref().map(|change| change.phase) {
+            Some(
+                Phase::Overlapping(old_quorum)
+                | Phase::Joint(old_quorum)
+                | Phase::Switching(old_quorum),
+            ) => old_quorum.lease,
+            Some(Phase::Learning) | None => Instant(0),
+        }
+    }
+
+    /// The replica that would be missed least.
+    pub fn most_dispensable(&self, cx: &Cx<'_>) -> Option<NodeId> {
+        let worth = |peer: &&Peer| (cx.is_live(peer.node), peer.is_in_sync(cx), peer.condition);
+        self.peers.iter().rev().min_by_key(worth).map(|peer| peer.node)
+    }
+}
+
+impl VolumeCopy {
+    pub fn begin_replacement(
+        &mut self,
+        cx: &mut Cx<'_>,
+        outgoing: NodeId,
+        incoming: NodeId,
+        is_move: bool,
+    ) -> Result<(), Refusal> {
+        let Role::Leading(leading) = &mut self.role else { return Err(Refusal::NotPrimary) };
+        if let Some(node) = leading.busy_with() {
+            return Err(Refusal::Busy(node));
+        } else if leading.peer(outgoing).is_none() {
+            return Err(Refusal::NotReplica(outgoing));
+        } else if self.membership.copies.contains(&incoming) {
+            return Err(Refusal::HasCopy(incoming));
+        } else if leading.departed.contains(&incoming) {
+            return Err(Refusal::JustLeft(incoming));
+        }
+        leading.peers.push(Peer::new(incoming, self.log.last().index, cx.now));
+        leading.replacement = Some(Replacement {
+            outgoing,
+            incoming,
+            is_move,
+            phase: Phase::Learning,
+            heard: cx.now,
+        });
+        cx.links.entry(incoming).or_default().is_urgent = true;
+        tracing::info!(volume = self.volume.0, %outgoing, %incoming, "membership: replacing a copy");
+        Ok(())
+    }
+
+    /// Takes a replacement as far as it can go. Returns when there is next something to do.
+    pub fn replace(&mut self, cx: &mut Cx<'_>) -> Instant {
+        let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
+        let Some(mut change) = leading.replacement.take() else { return Instant::NEVER };
+        let health = cx.health_of(change.incoming);
+        if cx.is_live(change.incoming) && !health.is_sick() {
+            change.heard = cx.now;
+        }
+        let is_ready = leading.peer(change.incoming).is_some_and(|newcomer| {
+            health.space == SpaceLevel::Ample
+                && is_fit(cx, newcomer, Condition::Damaged)
+                && newcomer.is_close(&self.log)
+        });
+        let (old, new) = (Some(change.incoming), Some(change.outgoing));
+        let (own, version) = (self.log.flushed(), Some(self.membership.version));
+        let is_noted = |outsider| {
+            let own = self.log.is_metadata_flushed();
+            leading.reached_without(outsider, own, |it| Some(it.is_trusted && it.noted == version))
+        };
+        let has_caught_up = |outsider, old_quorum: OldQuorum| {
+            leading.flushed_without(outsider, own) >= old_quorum.committed
+                && leading.lease_without(outsider, cx.now) >= old_quorum.lease
+        };
+        let mut membership = None;
+        change.phase = match change.phase {
+            Phase::Learning if cx.now - change.heard > NEWCOMER_TIMEOUT => {
+                let (volume, incoming) = (self.volume.0, change.incoming);
+                tracing::warn!(volume, %incoming, "membership: unchanged, as the new node is silent");
+                leading.peers.retain(|peer| peer.node != change.incoming);
+                return cx.now;
+            }
+            Phase::Learning | Phase::Overlapping(_) if !is_ready => Phase::Learning,
+            Phase::Learning => Phase::Overlapping(OldQuorum {
+                // A replica may have been told that its word alone would commit this much (`bypass`).
+                committed: self.committed.max(own),
+                lease: leading.lease_without(old, cx.now),
+            }),
+            Phase::Overlapping(old_quorum) if has_caught_up(new, old_quorum) && is_noted(old) => {
+                let Replacement { outgoing, incoming, .. } = change;
+                let copies = [&self.membership.copies[..], &[incoming]].concat();
+                membership = Some((copies, Some(JointConfig { outgoing, incoming })));
+                Phase::Joint(old_quorum)
+            }
+            Phase::Joint(old_quorum)
+                if [old, new]
+                    .into_iter()
+                    .all(|it| is_noted(it) && has_caught_up(it, old_quorum)) =>
+            {
+                membership = Some((change.settle(cx, &self.membership.copies), None));
+                self.map.read_by(cx.now);
+                Phase::Switching(old_quorum)
+            }
+            phase => phase,
+        };
+        leading.replacement = Some(change);
+        if let Some((copies, joint)) = membership {
+            leading.peers.iter_mut().for_each(|peer| peer.question(cx.now));
+            self.issue_membership(copies, joint);
+            return cx.now;
+        }
+        cx.now + REVIEW_INTERVAL
+    }
+
+    /// The membership does not name this node, and no primary has wanted it since `unwanted`.
+    pub fn retire(&mut self, cx: &mut Cx<'_>, unwanted: Instant) {
+        self.role = Role::Waiting;
+        self.imports.behind = None;
+        if self.map.answered < unwanted {
+            return self.map.read_by(cx.now);
+        }
+        // Within the epoch in which it followed, a membership that names it may yet come, and count on
+        // all that it acknowledged. Only the primary can say otherwise, by having it erased.
+        if self.placement.epoch <= self.log.sealed() {
+            return;
+        }
+        // Even now its last records stay: if the map was restored, they may be the only ones.
+        self.recovery = RecoveryState::Recovering;
+        self.everywhere = self.committed;
+    }
+
+    /// Ends a replacement if the map shows it.
+    pub fn complete_replacement(&mut self, cx: &mut Cx<'_>) {
+        let Role::Leading(leading) = &mut self.role else { return };
+        let is_shown =
+            self.placement.epoch == self.epoch && self.placement.copies == self.membership.copies;
+        let is_done = |change: &mut Replacement| matches!(change.phase, Phase::Switching(_));
+        let Some(change) = leading.replacement.take_if(|change| is_shown && is_done(change)) else {
+            return;
+        };
+        leading.peers.retain(|peer| peer.node != change.outgoing);
+        leading.departed.push(change.outgoing);
+        if change.is_move {
+            // If the newcomer has fallen silent just now, the volume stays where it is.
+            let _ = self.begin_handover(cx, change.incoming);
+        }
+    }
+}

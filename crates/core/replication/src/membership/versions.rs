@@ -1,0 +1,122 @@
+//! What a copy remembers of who the others are, so that a restored map cannot fork the stream.
+//!
+//! A membership is made only by a primary, which sends it ahead of its records. Every copy keeps the
+//! latest that it has heard of in its journal, even after it has left, and shows it with each vote.
+//! A change of copies is on a majority of the old ones before it takes effect (`membership`). So
+//! whoever gathers a quorum of former copies learns from one of them that they are former.
+//!
+//! A *breach* is an epoch that began without a node that the operator had given up, or with a
+//! loss that the operator had accepted. If such a node or disk
+//! returns with committed records that the epoch went without, its copy is *diverged*: it takes no
+//! part in anything and is never erased, since it is the only place where those records are.
+
+use emberfs_types::{
+    CopyMetadata, JointConfig, Membership, MembershipVersion, NodeId, Placement, Position,
+};
+
+use crate::context::Cx;
+use crate::copy::{Role, VolumeCopy};
+use crate::message::{MembershipUpdate, Topic};
+
+/// Older breaches are forgotten. Each takes an operator's command.
+const UNCLEAN_ELECTIONS_MAX: usize = 16;
+
+impl VolumeCopy {
+    /// Takes up a membership that the map or another copy shows, if it is news.
+    pub fn learn_membership(&mut self, cx: &mut Cx<'_>, membership: &Membership) {
+        if !membership.supersedes(&self.membership) {
+            return;
+        }
+        self.learn_epoch(cx, membership.version.epoch);
+        let is_ousted = match self.role {
+            Role::Leading(_) => true,
+            Role::Candidate(_) => !membership.copies.contains(&cx.config.node),
+            Role::Following(_) | Role::Waiting => membership.is_removed(),
+        };
+        if is_ousted {
+            self.step_down(cx);
+        }
+        if membership.copies != self.placement.copies {
+            self.map.read_by(cx.now);
+        }
+        self.membership.clone_from(membership);
+        self.link_up(cx);
+        self.persist_metadata();
+    }
+
+    /// Puts right a node that has spoken under an older membership.
+    pub fn correct(&self, cx: &mut Cx<'_>, node: NodeId, theirs: &Membership) {
+        if self.membership.supersedes(theirs) {
+            cx.send(node, self.volume, Topic::Membership(self.membership.clone()));
+        }
+    }
+
+    /// Makes this primary's next membership.
+    pub fn issue_membership(&mut self, copies: Vec<NodeId>, joint: Option<JointConfig>) {
+        let last = self.membership.version;
+        let step = if last.epoch == self.epoch { last.step + 1 } else { 0 };
+        self.membership =
+            Membership { version: MembershipVersion { epoch: self.epoch, step }, copies, joint };
+        self.persist_metadata();
+    }
+
+    /// Begins an epoch with the membership that it was won under. Its new version outranks whatever
+    /// an earlier primary made and told too few of.
+    pub fn renew_membership(&mut self, opening: Position, is_unclean: bool) {
+        // An epoch that left no record here has come to nothing.
+        let last = self.log.last().epoch;
+        self.unclean_elections.retain(|unclean| unclean.epoch <= last);
+        self.unclean_elections.extend(is_unclean.then_some(opening));
+        self.unclean_elections
+            .drain(..self.unclean_elections.len().saturating_sub(UNCLEAN_ELECTIONS_MAX));
+        self.issue_membership(self.membership.copies.clone(), self.membership.joint);
+    }
+
+    /// Takes the word of the primary that this copy follows.
+    pub fn handle_membership_update(&mut self, cx: &mut Cx<'_>, update: &MembershipUpdate) {
+        let is_news = self.unclean_elections != update.unclean_elections;
+        self.unclean_elections.clone_from(&update.unclean_elections);
+        self.learn_membership(cx, &update.membership);
+        if is_news {
+            self.persist_metadata();
+        }
+    }
+
+    /// Whether the stream has gone on without the record at this position.
+    pub fn is_abandoned(&self, position: Position) -> bool {
+        self.unclean_elections
+            .iter()
+            .any(|it| position.epoch < it.epoch && position.index >= it.index)
+    }
+
+    /// What has bypassed the journal counts too, as it cannot be taken back.
+    pub fn has_diverged(&self) -> bool {
+        !self.unclean_elections.is_empty()
+            && self.log.position_at(self.irrevocable()).is_some_and(|it| self.is_abandoned(it))
+    }
+
+    /// The map's entry, with the copies put right. The map is not told of an exchange, and during
+    /// one this copy may not know what came before.
+    pub fn entry(&self) -> Placement {
+        let mut entry = self.placement.clone();
+        if self.membership.joint.is_none() {
+            (entry.version, entry.copies) =
+                (self.membership.version, self.membership.copies.clone());
+            entry.is_restored = false;
+        }
+        entry
+    }
+
+    pub fn persist_metadata(&mut self) {
+        let entry = Placement { epoch: self.epoch, is_restored: true, ..self.entry() };
+        // During an exchange, what was kept before it may be later than what the map last said.
+        self.kept = entry.mended(&self.kept).unwrap_or(entry);
+        self.is_kept_news = true;
+        self.log.keep(CopyMetadata {
+            placement: self.kept.clone(),
+            membership: self.membership.clone(),
+            unclean_elections: self.unclean_elections.clone(),
+            integrity: self.integrity,
+        });
+    }
+}

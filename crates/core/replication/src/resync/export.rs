@@ -1,0 +1,155 @@
+//! Serving another copy's import from a snapshot of this one.
+//!
+//! A few pieces are in flight at once, and are kept until the importer has applied them. So the
+//! importer's disk sets the pace, and a lost piece is sent again without starting over.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use emberfs_types::{Chunk, ExportId, Instant, NodeId, StoreJob};
+
+use crate::context::Cx;
+use crate::copy::{Role, VolumeCopy};
+use crate::message::{Fetch, SnapshotChunk, Topic, TransferId};
+
+pub(crate) const CHUNKS_IN_FLIGHT: u32 = 4;
+
+/// A snapshot pins disk space, so one whose importer has been silent this long is let go.
+const IMPORTER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Bytes a second that may be sent again. On a slow link, what seems lost may be on its way.
+const RESEND_RATE: f64 = 2.5e6;
+
+#[derive(Default)]
+pub(crate) struct Exports {
+    /// By importer.
+    running: BTreeMap<NodeId, Export>,
+    pub bytes: u64,
+}
+
+struct Export {
+    id: ExportId,
+    transfer: TransferId,
+    /// How many pieces the importer has applied, and those made since.
+    applied: u32,
+    chunks: VecDeque<SnapshotChunk>,
+    /// Whether the shared area is making a part, and whether it has made the last.
+    is_reading: bool,
+    is_whole: bool,
+    resend_at: Instant,
+    expires: Instant,
+}
+
+impl Exports {
+    /// Ends the export to `node`, if there is one.
+    pub fn forget(&mut self, cx: &mut Cx<'_>, node: NodeId) {
+        if let Some(export) = self.running.remove(&node) {
+            release_snapshot(cx, export.id);
+        }
+    }
+}
+
+fn release_snapshot(cx: &mut Cx<'_>, id: ExportId) {
+    if cx.exports.remove(&id).is_some() {
+        cx.store(StoreJob::EndExport(id));
+    }
+}
+
+impl VolumeCopy {
+    pub fn handle_fetch(&mut self, cx: &mut Cx<'_>, from: NodeId, fetch: &Fetch) {
+        let transfer = fetch.transfer;
+        // A new primary may have forgotten that it once digested this far, and be unable to commit
+        // again until the importer has its snapshot. The importer's need is proof enough.
+        self.learn_epoch(cx, fetch.epoch);
+        if matches!(&self.role, Role::Leading(leading) if !leading.is_serving) {
+            self.committed = self.committed.max(self.log.stop_from(fetch.at_least));
+        }
+        let is_source = self.area.is_readable() && !self.is_ahead_of_commit();
+        match self.exports.running.get_mut(&from) {
+            Some(export) if export.transfer > transfer => {}
+            Some(export)
+                if export.transfer == transfer && fetch.export.is_none_or(|id| id == export.id) =>
+            {
+                export.expires = cx.now + IMPORTER_TIMEOUT;
+                while export.applied < fetch.applied && export.chunks.pop_front().is_some() {
+                    export.applied += 1;
+                }
+                let resends = fetch.again && cx.now >= export.resend_at;
+                for part in export.chunks.iter().filter(|it| resends && it.number >= fetch.received)
+                {
+                    let bytes = part.chunk.body.len();
+                    self.exports.bytes += bytes as u64;
+                    export.resend_at = export.resend_at.max(cx.now)
+                        + Duration::from_secs_f64(bytes as f64 / RESEND_RATE);
+                    cx.send(from, self.volume, Topic::SnapshotChunk(part.clone()));
+                }
+            }
+            _ if fetch.export.is_some() || !is_source || self.committed < fetch.at_least => {
+                cx.send(from, self.volume, Topic::NoExport(transfer));
+            }
+            // It soon will have been digested, and the importer will ask again.
+            _ if self.area.offered < fetch.at_least && !self.imports.is_active() => {}
+            _ if self.area.offered < fetch.at_least => {
+                cx.send(from, self.volume, Topic::NoExport(transfer));
+            }
+            _ => self.begin_export(cx, from, fetch),
+        }
+    }
+
+    fn begin_export(&mut self, cx: &mut Cx<'_>, importer: NodeId, fetch: &Fetch) {
+        self.exports.forget(cx, importer);
+        let id = ExportId(cx.serial());
+        cx.exports.insert(id, self.volume);
+        cx.store(StoreJob::BeginExport(id, self.volume, fetch.wanted));
+        let export = Export {
+            id,
+            transfer: fetch.transfer,
+            applied: 0,
+            chunks: VecDeque::new(),
+            is_reading: false,
+            is_whole: false,
+            resend_at: cx.now,
+            expires: cx.now + IMPORTER_TIMEOUT,
+        };
+        self.exports.running.insert(importer, export);
+    }
+
+    /// The shared area has made the next part, or has failed to.
+    pub fn handle_exported(&mut self, cx: &mut Cx<'_>, id: ExportId, chunk: Option<Chunk>) {
+        let found = self.exports.running.iter_mut().find(|(_, export)| export.id == id);
+        let Some((&importer, export)) = found else { return };
+        let transfer = export.transfer;
+        let Some(chunk) = chunk else {
+            cx.send(importer, self.volume, Topic::NoExport(transfer));
+            return self.exports.forget(cx, importer);
+        };
+        (export.is_reading, export.is_whole) = (false, chunk.last);
+        if chunk.last {
+            release_snapshot(cx, id);
+        }
+        self.exports.bytes += chunk.body.len() as u64;
+        let number = export.applied + export.chunks.len() as u32;
+        let part = SnapshotChunk { transfer, export: id, epoch: self.epoch, number, chunk };
+        cx.send(importer, self.volume, Topic::SnapshotChunk(part.clone()));
+        export.chunks.push_back(part);
+    }
+
+    /// Asks for pieces that there is room for. Returns when an export will next expire.
+    pub fn export(&mut self, cx: &mut Cx<'_>) -> Instant {
+        let mut deadline = Instant::NEVER;
+        self.exports.running.retain(|_, export| {
+            if export.expires <= cx.now || (export.is_whole && export.chunks.is_empty()) {
+                release_snapshot(cx, export.id);
+                return false;
+            }
+            let has_room = export.chunks.len() < CHUNKS_IN_FLIGHT as usize;
+            if has_room && !export.is_reading && !export.is_whole {
+                export.is_reading = true;
+                cx.store(StoreJob::Export(export.id));
+            }
+            deadline = deadline.min(export.expires);
+            true
+        });
+        deadline
+    }
+}

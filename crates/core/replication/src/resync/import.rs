@@ -1,0 +1,329 @@
+//! Fetching a snapshot's differences from another copy (R14): to catch up beyond the reach of the
+//! primary's log, or to finish an import that was cut short.
+//!
+//! The importer drives, and any complete copy can be its source, since a shared area holds only
+//! what is committed. The log is left alone until the import has durably ended. So the copy goes
+//! on voting with, and can pass on, every record that it has acknowledged and not digested.
+//!
+//! What comes is staged beside the copy, which stays a source for others until the import is whole,
+//! and from then on needs no source itself. So no crash and no loss of a source leaves it with less
+//! than it had. Only a disk with no room for both makes it forfeit its old state, and then only if
+//! two other copies have gone beyond that.
+//!
+//! A copy whose disk is full imports no data (R19). Once the others have gone on without it, it imports
+//! only the removal of files, from time to time, and forfeits its old state to do so.
+//!
+//! What is damaged at the source arrives as damaged, and is then repaired like any other damage. So
+//! one bad block never keeps a copy from catching up.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use emberfs_types::{
+    Chunk, Epoch, ExportId, Index, Instant, NodeId, Position, Staged, StoreJob, StoredCopy, Wanted,
+};
+
+use crate::context::Cx;
+use crate::copy::{Role, VolumeCopy};
+use crate::message::{Fetch, SnapshotChunk, Topic, TransferId};
+use crate::resync::export::CHUNKS_IN_FLIGHT;
+
+/// How long to wait for a piece before asking again.
+const ASK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A source that answers heartbeats but has sent nothing for this long is given up.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The wait after a failed attempt.
+const RETRY: Duration = Duration::from_millis(25);
+
+/// Bytes a second for all the copies that are not yet one of their volume's three. Each piece takes up the source's core
+/// for a moment, and that of this node, and both have mail to serve.
+const JOINING_RATE: f64 = 32e6;
+
+/// A copy on a full disk imports removals at intervals of half the time for which the disk has been
+/// full, within these limits.
+const REMOVALS_INTERVAL_MIN: Duration = Duration::from_secs(5);
+const REMOVALS_INTERVAL_MAX: Duration = Duration::from_mins(10);
+
+#[derive(Default)]
+pub(crate) struct Imports {
+    /// The primary's log begins after this index, which this copy has not reached.
+    pub behind: Option<Index>,
+    current: Option<Import>,
+    /// Chunks that the shared area has not reported.
+    jobs: u32,
+    /// Set when it has reported the last chunk, perhaps ahead of others.
+    ended: Option<Position>,
+    /// Whether it has been given a step of unstaging, and has not reported that.
+    is_unstaging: bool,
+    failures: usize,
+    failed: Instant,
+    /// When an import of removals was last begun.
+    removals_began: Instant,
+    pub bytes: u64,
+}
+
+struct Import {
+    transfer: TransferId,
+    source: NodeId,
+    export: Option<ExportId>,
+    wanted: Wanted,
+    at_least: Index,
+    /// How many pieces have come without a gap, and those that came before their turn.
+    received: u32,
+    early: BTreeMap<u32, Chunk>,
+    /// The last piece has gone to the shared area, so the source is no longer needed.
+    is_whole: bool,
+    /// What the source was last told had been applied.
+    reported: u32,
+    /// When it may be told of each of the latest pieces, which holds it back.
+    held_until: VecDeque<Instant>,
+    heard: Instant,
+    ask_at: Instant,
+}
+
+impl Imports {
+    pub fn is_active(&self) -> bool {
+        self.current.is_some() || self.jobs > 0
+    }
+
+    pub fn source(&self) -> Option<NodeId> {
+        self.current.as_ref().map(|import| import.source)
+    }
+
+    pub fn handle_refusal(&mut self, now: Instant, transfer: TransferId) {
+        self.fail_if(now, |import| import.transfer == transfer);
+    }
+
+    pub fn forget(&mut self, now: Instant, node: NodeId) {
+        self.fail_if(now, |import| import.source == node);
+    }
+
+    fn fail_if(&mut self, now: Instant, has_failed: impl FnOnce(&Import) -> bool) {
+        if self.current.take_if(|import| !import.is_whole && has_failed(import)).is_some() {
+            self.failed = now;
+            self.failures += 1;
+        }
+    }
+}
+
+impl VolumeCopy {
+    pub fn must_import(&self) -> bool {
+        self.area.incomplete.is_some() || self.imports.behind.is_some()
+    }
+
+    /// Whether the shared area must be left to finish something, before an import or an erasure.
+    pub fn is_area_busy(&self) -> bool {
+        self.imports.is_active()
+            || self.area.is_digesting()
+            || self.is_ahead_of_commit()
+            || self.repairs.is_inspecting()
+    }
+
+    /// Begins, continues or abandons an import. Returns when there is next something to do.
+    pub fn import(&mut self, cx: &mut Cx<'_>) -> Instant {
+        let is_full = cx.disk.full_since().is_some();
+        let is_needed = self.must_import() || (is_full && self.committed_elsewhere().is_some());
+        let is_unsuited = |it: &Import| it.wanted.removals_only != is_full;
+        self.imports.current.take_if(|import| !import.is_whole && is_unsuited(import));
+        if self.has_left(cx) || !is_needed {
+            self.imports.current.take_if(|import| !import.is_whole);
+            return Instant::NEVER;
+        }
+        let now = cx.now;
+        self.imports.fail_if(now, |import| {
+            !cx.is_live(import.source) || now - import.heard > SOURCE_TIMEOUT
+        });
+        // The first choice is left if its disk crawls, but is taken after all if the others fail too.
+        let is_slow = |node| cx.health_of(node).slow || cx.health_of(node).stalled;
+        if self.imports.failures == 0 {
+            self.imports.fail_if(now, |import| is_slow(import.source));
+        }
+        // Another source was only the first choice while the primary seemed to be out of reach.
+        let primary = self.last_primary.map(|(_, node)| node);
+        let primary =
+            primary.filter(|node| self.membership.copies.contains(node) && cx.is_live(*node));
+        if primary.is_some() && self.imports.failures == 0 {
+            self.imports.current.take_if(|it| it.received == 0 && Some(it.source) != primary);
+        }
+        if !self.is_area_busy() && self.area.staged.is_none() && self.has_read_map {
+            let retry_at = (self.imports.failed + RETRY).max(self.removals_due(cx));
+            if now < retry_at {
+                return retry_at;
+            }
+            if !self.begin_import(cx) {
+                return now + ASK_INTERVAL;
+            }
+        }
+
+        let Some(import) = &mut self.imports.current else { return Instant::NEVER };
+        while import.held_until.pop_front_if(|until| *until <= now).is_some() {}
+        let applied = import.received - self.imports.jobs.max(import.held_until.len() as u32);
+        let again = import.ask_at <= now;
+        if again {
+            import.ask_at = now + ASK_INTERVAL;
+        }
+        if again || applied > import.reported {
+            import.reported = applied;
+            cx.send(import.source, self.volume, import.fetch(self.epoch, applied, again));
+        }
+        import.held_until.front().map_or(import.ask_at, |&until| until.min(import.ask_at))
+    }
+
+    /// How far the other copies have committed, if that is beyond the end of this copy's log.
+    fn committed_elsewhere(&self) -> Option<Index> {
+        let Role::Following(following) = &self.role else { return None };
+        Some(following.committed_elsewhere).filter(|&index| index > self.log.last().index)
+    }
+
+    /// When a copy on a full disk may next import removals.
+    fn removals_due(&self, cx: &Cx<'_>) -> Instant {
+        let Some(since) = cx.disk.full_since() else { return Instant(0) };
+        let last = self.imports.removals_began.max(since);
+        last + ((last - since) / 2).clamp(REMOVALS_INTERVAL_MIN, REMOVALS_INTERVAL_MAX)
+    }
+
+    /// False if no other copy can be reached.
+    fn begin_import(&mut self, cx: &mut Cx<'_>) -> bool {
+        let mut sources: Vec<_> = self.others(cx.config.node).filter(|&n| cx.is_live(n)).collect();
+        if sources.is_empty() {
+            return false;
+        }
+        // The primary first: only its snapshot is sure to be within reach of its log.
+        sources.sort_by_key(|&node| self.last_primary.is_none_or(|(_, primary)| node != primary));
+        let is_gentle = !self.is_member(cx);
+        let removals_only = cx.disk.full_since().is_some();
+        // Only a snapshot beyond this copy's log shows that two other copies have all that it has.
+        let beyond_log = self.committed_elsewhere().filter(|_| removals_only);
+        let imports = &mut self.imports;
+        if removals_only {
+            imports.removals_began = cx.now;
+        }
+        let since = self.area.digested;
+        let needed = self.area.incomplete.max(imports.behind).max(beyond_log);
+        let at_least = since.max(needed.unwrap_or_default());
+        imports.current = Some(Import {
+            transfer: TransferId(cx.serial()),
+            source: sources[imports.failures % sources.len()],
+            export: None,
+            wanted: Wanted { since, is_gentle, removals_only },
+            at_least,
+            received: 0,
+            early: BTreeMap::new(),
+            is_whole: false,
+            reported: 0,
+            held_until: VecDeque::new(),
+            heard: cx.now,
+            ask_at: cx.now,
+        });
+        true
+    }
+
+    pub fn handle_snapshot_chunk(&mut self, cx: &mut Cx<'_>, from: NodeId, part: SnapshotChunk) {
+        self.learn_epoch(cx, part.epoch);
+        let (is_urgent, is_joining) = (self.must_import(), !self.is_member(cx));
+        let Some(import) = &mut self.imports.current else { return };
+        let is_expected = (from, part.transfer) == (import.source, import.transfer)
+            && part.chunk.snapshot.index >= import.at_least
+            && (import.received..import.received + CHUNKS_IN_FLIGHT).contains(&part.number);
+        if !is_expected || *import.export.get_or_insert(part.export) != part.export {
+            return;
+        }
+        import.early.insert(part.number, part.chunk);
+        while let Some(chunk) = import.early.remove(&import.received) {
+            import.received += 1;
+            if chunk.last && import.wanted.removals_only {
+                // Tells the source that every piece has arrived, so that it ends the export.
+                cx.send(from, self.volume, import.fetch(self.epoch, import.received, false));
+                (self.imports.current, self.imports.failures) = (None, 0);
+                return;
+            }
+            import.is_whole = chunk.last;
+            import.heard = cx.now;
+            if is_joining {
+                let rest = Duration::from_secs_f64(chunk.body.len() as f64 / JOINING_RATE);
+                cx.intake_until = cx.intake_until.max(cx.now) + rest;
+                import.held_until.push_back(cx.intake_until);
+            }
+            import.ask_at = *import.held_until.back().unwrap_or(&cx.now) + ASK_INTERVAL;
+            self.imports.bytes += chunk.body.len() as u64;
+            chunk.damaged.iter().for_each(|&damage| self.repairs.note(damage));
+            let index = chunk.snapshot.index;
+            if cx.disk.is_space_low() && is_urgent && self.area.staged.is_some() {
+                self.area.incomplete = Some(index);
+                cx.store(StoreJob::Forfeit(self.volume));
+            }
+            self.area.staged = Some(if chunk.last { Staged::Whole } else { Staged::Part(index) });
+            self.imports.jobs += 1;
+            cx.store(StoreJob::Import(self.volume, chunk));
+            if import.wanted.removals_only {
+                self.area.incomplete = Some(index);
+                cx.store(StoreJob::Forfeit(self.volume));
+            }
+        }
+    }
+
+    /// The shared area has refused a chunk, as it will all that follow it.
+    pub fn handle_import_failed(&mut self, cx: &Cx<'_>, stored: StoredCopy) {
+        self.area.staged = stored.staged;
+        self.imports.jobs -= 1;
+        if let Some(import) = &mut self.imports.current {
+            import.is_whole = false;
+        }
+        self.imports.fail_if(cx.now, |_| true);
+    }
+
+    pub fn handle_imported(&mut self, cx: &mut Cx<'_>, stored: StoredCopy) {
+        let imports = &mut self.imports;
+        imports.jobs -= 1;
+        if stored.staged == Some(Staged::Whole) {
+            imports.ended = Some(stored.digested);
+        }
+        if let Some(import) = &mut imports.current {
+            // Time spent waiting for this node's own disk is not the source's silence.
+            import.heard = cx.now;
+        }
+        let Some(snapshot) = imports.ended.take_if(|_| imports.jobs == 0) else { return };
+        let import = imports.current.take().expect("a whole import is never abandoned");
+        cx.send(import.source, self.volume, import.fetch(self.epoch, import.received, false));
+        (imports.behind, imports.failures) = (None, 0);
+
+        let index = snapshot.index;
+        self.log.rebase(snapshot);
+        self.committed = self.committed.max(index);
+        self.area.incomplete = None;
+        (self.area.offered, self.area.digested, self.area.durable) = (index, index, index);
+        if let Role::Following(following) = &mut self.role {
+            following.resume(index);
+        }
+    }
+
+    /// Has what an import left put in place or thrown away: a step at a time, so that other volumes
+    /// are digested in between.
+    pub fn unstage(&mut self, cx: &mut Cx<'_>) {
+        if self.area.staged.is_some() && !self.imports.is_active() && !self.imports.is_unstaging {
+            self.imports.is_unstaging = true;
+            cx.store(StoreJob::Unstage(self.volume));
+        }
+    }
+
+    pub fn handle_unstaged(&mut self, left: Option<Staged>) {
+        (self.area.staged, self.imports.is_unstaging) = (left, false);
+    }
+}
+
+impl Import {
+    fn fetch(&self, epoch: Epoch, applied: u32, again: bool) -> Topic {
+        Topic::Fetch(Box::new(Fetch {
+            transfer: self.transfer,
+            wanted: self.wanted,
+            at_least: self.at_least,
+            epoch,
+            export: self.export,
+            received: self.received,
+            applied,
+            again,
+        }))
+    }
+}

@@ -1,0 +1,5 @@
+//! Bringing a copy up to date after a restart or a long absence (R13, R14).
+
+pub(crate) mod export;
+pub(crate) mod import;
+pub(crate) mod recovery;

@@ -1,0 +1,267 @@
+//! Sums up a snapshot of one copy in four kilobytes, so that copies can be compared.
+//!
+//! Each inode is hashed with all that it holds, in a way that does not depend on how its bytes were
+//! cut into extents. The hashes are summed in buckets, once plainly and once weighted by inode
+//! number. Where a single inode of a bucket differs, the ratio of the two differences is its number,
+//! so no second pass over the copies is needed to name it.
+
+use std::hash::Hasher;
+
+use emberfs_types::{Block, Damage, InodeId, Kind, Position, VolumeId};
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+use crate::extent::Extent;
+use crate::key::{self, Versioned};
+use crate::lost::Checked;
+use crate::{Rows, View};
+
+const BUCKETS: u64 = 256;
+/// The sums are taken modulo this prime, so that they can be divided.
+const PRIME: u64 = (1 << 61) - 1;
+/// More damaged blocks than this are counted, but not named.
+const NAMED_MAX: usize = 64;
+
+/// The plain and the weighted sum of a bucket.
+type Sums = (u64, u64);
+
+/// What a copy held at one position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scrub {
+    /// The last record that it reflects.
+    pub position: Position,
+    /// Files of every kind.
+    pub inodes: u64,
+    /// Their contents.
+    pub bytes: u64,
+    /// How many blocks fail their checksums.
+    pub damaged_blocks: u64,
+    /// The first of those.
+    pub damaged: Vec<Block>,
+    sums: Vec<Sums>,
+}
+
+/// One way in which two copies differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Difference {
+    /// In this file's attributes, contents or names, or in whether it exists.
+    File(InodeId),
+    /// In the volume's notes.
+    Meta,
+    /// In two or more files that share a bucket.
+    Several,
+}
+
+impl Scrub {
+    /// Reads all of a copy, and tells `go_on` of each row's size. Gives nothing if that says to
+    /// stop, or if the copy is not readable.
+    pub fn take(
+        snapshot: &impl View,
+        volume: VolumeId,
+        mut go_on: impl FnMut(usize) -> bool,
+    ) -> Result<Option<Self>, Damage> {
+        let (ref snapshot, copy) = Checked::of_snapshot(snapshot, volume)?;
+        if !copy.is_readable() {
+            return Ok(None);
+        }
+        let (position, damaged, sums) = (copy.digested, Vec::new(), vec![(0, 0); BUCKETS as usize]);
+        let mut scrub = Self { position, inodes: 0, bytes: 0, damaged_blocks: 0, damaged, sums };
+        let keys = key::inode(volume, InodeId(0))..key::inode(volume, InodeId(u64::MAX));
+        let mut inodes = snapshot.scan(key::borrow(&keys));
+        while let Some((key, value)) = inodes.next()? {
+            let (id, mut hash) = (key::inode_of(key)?, SipHasher13::new());
+            hash.write(value);
+            let is_whole = if key::decode::<Versioned>(value)?.inode.kind == Kind::Directory {
+                let listing = key::listing(volume, id, None);
+                hash_rows(snapshot.scan(key::borrow(&listing)), &mut hash, &mut go_on)?
+            } else {
+                scrub.hash_contents(snapshot, volume, id, &mut hash, &mut go_on)?
+            };
+            if !(is_whole && go_on(value.len())) {
+                return Ok(None);
+            }
+            scrub.inodes += 1;
+            scrub.add(id, hash.finish());
+        }
+        let (notes, mut hash) = (key::notes(volume, None), SipHasher13::new());
+        let is_whole = hash_rows(snapshot.scan(key::borrow(&notes)), &mut hash, &mut go_on)?;
+        scrub.add(InodeId(0), hash.finish());
+        Ok(is_whole.then_some(scrub))
+    }
+
+    /// How another copy differs from this one, if both were scrubbed at one position.
+    pub fn differences(&self, other: &Self) -> Vec<Difference> {
+        let buckets = (0..).zip(self.sums.iter().zip(&other.sums)).filter(|(_, (a, b))| a != b);
+        let explain = |(bucket, (ours, theirs)): (u64, (&Sums, &Sums))| {
+            let plain = subtract(ours.0, theirs.0);
+            match multiply(subtract(ours.1, theirs.1), invert(plain)) {
+                id if plain == 0 || id % BUCKETS != bucket || id >> InodeId::BITS != 0 => {
+                    Difference::Several
+                }
+                0 => Difference::Meta,
+                id => Difference::File(InodeId(id)),
+            }
+        };
+        let mut differences: Vec<_> = buckets.map(explain).collect();
+        differences.sort_unstable();
+        differences.dedup();
+        differences
+    }
+
+    /// Returns whether it was allowed to finish.
+    fn hash_contents(
+        &mut self,
+        snapshot: &impl View,
+        volume: VolumeId,
+        id: InodeId,
+        hash: &mut SipHasher13,
+        go_on: &mut impl FnMut(usize) -> bool,
+    ) -> Result<bool, Damage> {
+        let keys = Extent::keys(volume, id, &(0..u64::MAX));
+        let (mut rows, mut reached) = (snapshot.scan(key::borrow(&keys)), 0);
+        while let Some((key, value)) = rows.next()? {
+            let (span, extent) = Extent::parse(key, value)?;
+            if span.start != reached {
+                hash.write(&[reached, span.start].map(u64::to_le_bytes).concat());
+            }
+            for run in extent.runs(snapshot, span.start) {
+                hash.write(&run.bytes);
+                self.damaged_blocks += u64::from(run.is_damaged);
+                if run.is_damaged && self.damaged.len() < NAMED_MAX {
+                    self.damaged.push(run.block(id));
+                }
+            }
+            (reached, self.bytes) = (span.end, self.bytes + extent.len());
+            if !go_on(extent.len() as usize) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn add(&mut self, id: InodeId, hash: u64) {
+        let (plain, weighted) = &mut self.sums[(id.0 % BUCKETS) as usize];
+        *plain = (*plain + hash % PRIME) % PRIME;
+        *weighted = (*weighted + multiply(hash, id.0)) % PRIME;
+    }
+}
+
+/// Returns whether it was allowed to finish.
+fn hash_rows(
+    mut rows: impl Rows,
+    hash: &mut SipHasher13,
+    go_on: &mut impl FnMut(usize) -> bool,
+) -> Result<bool, Damage> {
+    while let Some((key, value)) = rows.next()? {
+        hash.write(&key::encode(&(key, value)));
+        if !go_on(key.len() + value.len()) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+fn subtract(a: u64, b: u64) -> u64 {
+    (a % PRIME + PRIME - b % PRIME) % PRIME
+}
+
+fn multiply(a: u64, b: u64) -> u64 {
+    (u128::from(a) * u128::from(b) % u128::from(PRIME)) as u64
+}
+
+/// By Fermat's little theorem.
+fn invert(a: u64) -> u64 {
+    (0..61).rev().fold(1, |power, bit| {
+        multiply(multiply(power, power), if (PRIME - 2) >> bit & 1 == 1 { a } else { 1 })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use emberfs_types::{
+        Change, Edit, Entry, Epoch, Index, Inode, MetaKey, Name, Record, SessionId, StoreJob,
+        Timestamp,
+    };
+
+    use super::*;
+    use crate::{Medium, MemoryMedium, Worker};
+
+    const VOLUME: VolumeId = VolumeId::ROOT;
+
+    fn put(id: u64, kind: Kind, mode: u16) -> Change {
+        let (atime, mtime, ctime) = <(Timestamp, Timestamp, Timestamp)>::default();
+        let (uid, gid, links, device, size, stored) = Default::default();
+        let (parent, writer) = (InodeId::ROOT, SessionId(0));
+        #[rustfmt::skip]
+        let inode = Inode { kind, mode, uid, gid, links, device, size, stored, atime, mtime, ctime, parent, writer };
+        Change::PutInode(InodeId(id), inode)
+    }
+
+    fn write(id: u64, offset: u64, byte: u8) -> Edit {
+        let write = Change::Write { inode: InodeId(id), offset, fresh: false };
+        Edit { changes: [put(id, Kind::File, 0), write].into(), data: vec![byte; 1000].into() }
+    }
+
+    fn only(change: Change) -> Edit {
+        Edit { changes: [change].into_iter().collect(), data: Bytes::new() }
+    }
+
+    fn link(name: &[u8]) -> Edit {
+        let (name, entry) =
+            (Name::new(name).unwrap(), Entry { inode: InodeId(2), kind: Kind::File });
+        let link = Change::PutEntry { dir: InodeId::ROOT, name, entry };
+        Edit { changes: [put(1, Kind::Directory, 0), link].into(), data: Bytes::new() }
+    }
+
+    fn copy(edits: &[Edit], records_per_digest: usize) -> MemoryMedium {
+        let record = |(index, edit): (u64, &Edit)| Record {
+            position: Position { epoch: Epoch(1), index: Index(index) },
+            body: edit.encode(),
+        };
+        let (memory, records) =
+            (MemoryMedium::new(), (1..).zip(edits).map(record).collect::<Vec<_>>());
+        let mut worker = Worker::open(memory.clone()).unwrap();
+        for records in records.chunks(records_per_digest) {
+            worker.run(StoreJob::Digest(VOLUME, records.to_vec()));
+        }
+        memory
+    }
+
+    fn scrub(memory: &MemoryMedium) -> Scrub {
+        Scrub::take(&memory.snapshot(), VOLUME, |_| true).unwrap().unwrap()
+    }
+
+    #[test]
+    fn copies_that_digested_in_other_batches_are_alike() {
+        let edits = [write(2, 0, 1), write(2, 1000, 2), write(2, 503, 3), write(2, 9000, 4)];
+        assert_eq!(scrub(&copy(&edits, 1)), scrub(&copy(&edits, 4)));
+    }
+
+    #[test]
+    fn what_differs_is_named() {
+        let file = |id| vec![Difference::File(InodeId(id))];
+        let note = |next: u64| only(Change::put_meta(MetaKey::NextInode, &next));
+        let cases = [
+            (write(9, 0, 1), write(9, 0, 2), file(9)),
+            (write(9, 10, 1), write(9, 11, 1), file(9)),
+            (only(put(77_777, Kind::File, 0o600)), only(put(77_777, Kind::File, 0)), file(77_777)),
+            (write(9, 0, 1), Edit::default(), file(9)),
+            (link(b"a"), link(b"b"), file(1)),
+            (note(1), note(2), vec![Difference::Meta]),
+            (write(9, 0, 1), write(9 + BUCKETS, 0, 2), vec![Difference::Several]),
+        ];
+        for (ours, theirs, expected) in cases {
+            let [a, b] = [ours, theirs].map(|edit| scrub(&copy(&[write(521, 0, 0), edit], 1)));
+            assert_eq!(a.differences(&b), expected);
+        }
+    }
+
+    #[test]
+    fn a_damaged_file_is_named() {
+        let memory = copy(&[write(2, 0, 1), write(3, 0, 1)], 2);
+        assert!(memory.damage_file(VOLUME, InodeId(3)));
+        assert_eq!(scrub(&memory).damaged, [Block { inode: InodeId(3), start: 0, end: 1000 }]);
+    }
+}

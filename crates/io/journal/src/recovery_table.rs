@@ -1,0 +1,162 @@
+//! The recovery table: small facts about local processes, which outlive the daemon but not the machine.
+//!
+//! ```text
+//! slot 0   magic (16) │ version (4) │ boot id (36)
+//! others   length (1) │ entry (up to 127)
+//! ```
+//!
+//! A slot's length is stored after its entry, so a daemon that is killed leaves it whole or empty.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use emberfs_types::{RECOVERY_ENTRY_MAX, RecoveryTable};
+use rustix::fs::FallocateFlags;
+
+use crate::file::{lock, read_write};
+use crate::format::{self, VERSION};
+use crate::mapping::Mapping;
+use crate::{Medium, OpenError};
+
+const RECOVERY_TABLE: &str = "ledger";
+const MAGIC: &[u8; 16] = b"emberfs ledger\n\0";
+const SLOT: usize = 1 + RECOVERY_ENTRY_MAX;
+const SLOTS: u32 = 131_072;
+
+/// A recovery table in a mapped file.
+#[derive(Debug)]
+pub struct MappedRecoveryTable(Mapping);
+
+impl MappedRecoveryTable {
+    /// Opens a recovery table of 16 MB in `dir`. It is empty if it is new, or from before the last boot.
+    ///
+    /// `dir` belongs on tmpfs, under `/run` or `/dev/shm`. A disk is just as correct, but there the
+    /// kernel writes dirty pages back now and then, and the next store to each waits for the file
+    /// system.
+    pub fn open(dir: &Path) -> Result<Self, OpenError> {
+        Self::with_slots(dir, SLOTS)
+    }
+
+    /// As [`Self::open`], for a recovery table of another size.
+    pub fn with_slots(dir: &Path, slots: u32) -> Result<Self, OpenError> {
+        Self::open_in_boot(dir, slots, fs::read("/proc/sys/kernel/random/boot_id")?.trim_ascii())
+    }
+
+    /// Removes the recovery table in `dir`, if there is one.
+    pub fn discard(dir: &Path) -> Result<(), OpenError> {
+        Ok(crate::file::remove_if_present(&dir.join(RECOVERY_TABLE))?)
+    }
+
+    fn open_in_boot(dir: &Path, slots: u32, boot: &[u8]) -> Result<Self, OpenError> {
+        fs::create_dir_all(dir)?;
+        let file = lock(read_write().create(true).open(dir.join(RECOVERY_TABLE))?)?;
+        let label = [MAGIC, &VERSION.to_le_bytes()[..], boot].concat();
+        let mut found = vec![0; label.len()];
+        file.read_at(&mut found, 0)?;
+        let version = u32::from_le_bytes(found[16..20].try_into().expect("four bytes"));
+        if found.starts_with(MAGIC) && found.ends_with(boot) && version != VERSION {
+            return Err(OpenError::UnknownVersion(version));
+        }
+        if found != label || file.metadata()?.len() != offset(slots) {
+            file.set_len(0)?;
+            // A store to a hole would be SIGBUS on a full file system.
+            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, offset(slots))
+                .map_err(io::Error::from)?;
+            file.write_all_at(&label, 0)?;
+        }
+        Ok(Self(Mapping::volatile(file)?))
+    }
+}
+
+fn offset(slot: u32) -> u64 {
+    (1 + u64::from(slot)) * SLOT as u64
+}
+
+impl RecoveryTable for MappedRecoveryTable {
+    fn slots(&self) -> u32 {
+        (self.0.size() / SLOT as u64 - 1) as u32
+    }
+
+    fn get(&self, slot: u32) -> Option<Vec<u8>> {
+        let [len, entry @ ..]: [u8; SLOT] = format::read(&self.0, offset(slot));
+        entry.get(..len.into()).filter(|entry| !entry.is_empty()).map(<[u8]>::to_vec)
+    }
+
+    fn put(&mut self, slot: u32, entry: &[u8]) {
+        assert!((1..=RECOVERY_ENTRY_MAX).contains(&entry.len()), "an entry fits its slot");
+        debug_assert!(self.get(slot).is_none(), "only an empty slot is filled");
+        self.0.write(offset(slot) + 1, entry);
+        self.0.write(offset(slot), &[entry.len() as u8]);
+    }
+
+    fn clear(&mut self, slot: u32) {
+        self.0.write(offset(slot), &[0]);
+    }
+}
+
+/// A recovery table for the simulator. A clone is what the next daemon finds.
+#[derive(Clone, Debug)]
+pub struct MemoryRecoveryTable {
+    slots: u32,
+    entries: BTreeMap<u32, Vec<u8>>,
+}
+
+impl MemoryRecoveryTable {
+    /// An empty recovery table.
+    pub fn new(slots: u32) -> Self {
+        Self { slots, entries: BTreeMap::new() }
+    }
+}
+
+impl RecoveryTable for MemoryRecoveryTable {
+    fn slots(&self) -> u32 {
+        self.slots
+    }
+
+    fn get(&self, slot: u32) -> Option<Vec<u8>> {
+        self.entries.get(&slot).cloned()
+    }
+
+    fn put(&mut self, slot: u32, entry: &[u8]) {
+        assert!(slot < self.slots, "the slot exists");
+        assert!((1..=RECOVERY_ENTRY_MAX).contains(&entry.len()), "an entry fits its slot");
+        let old = self.entries.insert(slot, entry.to_vec());
+        assert!(old.is_none(), "only an empty slot is filled");
+    }
+
+    fn clear(&mut self, slot: u32) {
+        self.entries.remove(&slot);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_recovery_table_outlives_its_daemon_but_not_a_reboot() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut recovery_table =
+            MappedRecoveryTable::open_in_boot(dir.path(), SLOTS, b"first").unwrap();
+        recovery_table.put(0, b"kept");
+        recovery_table.put(1, b"cleared");
+        recovery_table.put(SLOTS - 1, &[7; RECOVERY_ENTRY_MAX]);
+        recovery_table.clear(1);
+        assert!(matches!(MappedRecoveryTable::open(dir.path()), Err(OpenError::InUse)));
+        drop(recovery_table);
+
+        let recovery_table =
+            MappedRecoveryTable::open_in_boot(dir.path(), SLOTS, b"first").unwrap();
+        assert_eq!(recovery_table.get(0).unwrap(), b"kept");
+        assert_eq!(recovery_table.get(1), None);
+        assert_eq!(recovery_table.get(SLOTS - 1).unwrap(), [7; RECOVERY_ENTRY_MAX]);
+        drop(recovery_table);
+
+        let recovery_table =
+            MappedRecoveryTable::open_in_boot(dir.path(), SLOTS, b"later").unwrap();
+        assert!((0..SLOTS).all(|slot| recovery_table.get(slot).is_none()));
+    }
+}

@@ -1,0 +1,139 @@
+//! What a node knows that a restored map may have forgotten, and putting it back.
+//!
+//! That is the entry of each volume that it has held, as its copies know it, and every node's entry:
+//! a node that the operator has forgotten must stay out, whichever of the others is up.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
+
+use emberfs_types::{Member, NodeId, Placement, VolumeId};
+use tracing::warn;
+
+use crate::{Entry, Error, Map, Swap};
+
+/// What a node remembers of the map.
+#[derive(Default)]
+pub struct KnownEntries {
+    placements: Mutex<BTreeMap<VolumeId, Placement>>,
+    members: Mutex<BTreeMap<NodeId, Member>>,
+    /// Where the members are kept. The placements are in the journal.
+    file: Option<PathBuf>,
+}
+
+/// The entries that a listing has not shown to be as good as the node's own.
+pub(crate) struct Gaps {
+    placements: BTreeMap<VolumeId, Placement>,
+    members: BTreeMap<NodeId, Member>,
+}
+
+impl KnownEntries {
+    /// Starts from the entries in the node's journal, and from the members that `file` holds.
+    pub fn open(held: impl IntoIterator<Item = Placement>, file: PathBuf) -> Self {
+        let members = read(&file).unwrap_or_else(|error| {
+            warn!(file = %file.display(), "the other nodes are known only from the map: {error}");
+            Vec::new()
+        });
+        Self {
+            placements: Mutex::new(held.into_iter().map(|it| (it.volume, it)).collect()),
+            members: Mutex::new(members.into_iter().map(|it| (it.node, it)).collect()),
+            file: Some(file),
+        }
+    }
+
+    pub(crate) fn keep_placement(&self, entry: Placement) {
+        lock(&self.placements).insert(entry.volume, entry);
+    }
+
+    /// Takes in what the map says of some nodes, and puts right what is out of date in it.
+    pub(crate) fn keep_members(&self, heard: &mut [Member]) {
+        let (mut members, mut is_news) = (lock(&self.members), false);
+        for member in heard {
+            match members.get(&member.node) {
+                Some(known) if known.version > member.version => member.clone_from(known),
+                Some(known) if known == member => {}
+                _ => {
+                    members.insert(member.node, member.clone());
+                    is_news = true;
+                }
+            }
+        }
+        if let Some(file) = self.file.as_ref().filter(|_| is_news)
+            && let Err(error) = write(file, &members.values().collect::<Vec<_>>())
+        {
+            warn!(file = %file.display(), "cannot keep the list of nodes: {error}");
+        }
+    }
+
+    /// Everything, since a listing has yet to begin.
+    pub(crate) fn gaps(&self) -> Gaps {
+        Gaps { placements: lock(&self.placements).clone(), members: lock(&self.members).clone() }
+    }
+}
+
+impl Gaps {
+    pub fn strike_out(&mut self, listed: &[Entry]) {
+        for entry in listed {
+            match entry {
+                Entry::Member(found) => {
+                    if self.members.get(&found.node).is_some_and(|it| it.version <= found.version) {
+                        self.members.remove(&found.node);
+                    }
+                }
+                Entry::Placement(found) => {
+                    if self
+                        .placements
+                        .get(&found.volume)
+                        .is_some_and(|it| found.mended(it).is_none())
+                    {
+                        self.placements.remove(&found.volume);
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn fill(&self, map: &dyn Map) -> Result<(), Error> {
+        self.members.values().try_for_each(|member| map.set_member(member))?;
+        self.placements.values().try_for_each(|known| put_back(map, known))
+    }
+}
+
+/// Each further round means that another node has written the entry.
+fn put_back(map: &dyn Map, known: &Placement) -> Result<(), Error> {
+    warn!(volume = %known.volume, "the map has forgotten what this node knows; putting it back");
+    loop {
+        let is_done = match map.read(known.volume)? {
+            // This node's word may be out of date too.
+            None => map.create(&Placement { is_restored: true, ..known.clone() })?,
+            Some(found) => match found.mended(known) {
+                Some(mended) => map.swap(&found, &mended)? == Swap::Won,
+                None => true,
+            },
+        };
+        if is_done {
+            return Ok(());
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds the memory")
+}
+
+fn read(file: &Path) -> io::Result<Vec<Member>> {
+    match fs::read(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        bytes => Ok(serde_json::from_slice(&bytes?)?),
+    }
+}
+
+fn write(file: &Path, members: &[&Member]) -> io::Result<()> {
+    let draft = file.with_added_extension("new");
+    let mut written = File::create(&draft)?;
+    written.write_all(&serde_json::to_vec(members)?)?;
+    written.sync_all()?;
+    fs::rename(draft, file)
+}

@@ -1,0 +1,114 @@
+//! The work that nobody asks for: giving space back, and looking for damage.
+//!
+//! A segment whose contents have all been removed is simply deleted. Others are first emptied by the
+//! [cleaner](crate::cleaner).
+
+use std::time::{Duration, Instant};
+
+use emberfs_store::{Fault, Medium, Step, Sweep};
+use emberfs_types::StoreEvent;
+use rocksdb::properties;
+
+use crate::cleaner::{Cleaner, TIGHT_GARBAGE_SHARE};
+use crate::segments::Usage;
+use crate::service::Shared;
+use crate::{Config, lock};
+
+pub const TICK: Duration = Duration::from_millis(250);
+
+/// How soon to go on while segments wait to be deleted.
+const REAP_EVERY: Duration = Duration::from_millis(100);
+
+/// How long an empty segment waits for a checkpoint to come by itself, unless space is tight.
+const CHECKPOINT_WAIT: Duration = Duration::from_secs(2);
+
+/// How much a walk reads at a time.
+pub const STEP: usize = 256 << 10;
+
+/// Keeps the figures fresh and gives space back, until the service stops.
+pub fn clean(shared: &Shared) {
+    let (mut cleaner, mut next_flush) = (Cleaner::default(), Instant::now());
+    loop {
+        let tight = keep_house(shared);
+        let has_cleaned = cleaner.clean_one(shared, tight);
+
+        let emptied = shared.disk.closed_segments().iter().any(|(_, usage)| usage.used == 0);
+        if !emptied {
+            next_flush = Instant::now() + CHECKPOINT_WAIT;
+        }
+        if emptied && (tight || Instant::now() >= next_flush) || shared.disk.is_cluttered() {
+            succeeded(shared, shared.disk.make_durable());
+            keep_house(shared);
+        }
+        let pause = if tight || shared.disk.segments().retired() > 0 { REAP_EVERY } else { TICK };
+        if !shared.rest(if has_cleaned { Duration::ZERO } else { pause }) {
+            return;
+        }
+    }
+}
+
+/// Deletes what can be deleted, takes the figures, and says whether space is tight.
+pub fn keep_house(shared: &Shared) -> bool {
+    let disk = &shared.disk;
+    count_reclaimable(shared);
+    let tight = lock(&shared.gauge).is_tight();
+    disk.segments().reap(tight);
+    disk.free_old_tables(tight);
+    count_reclaimable(shared);
+    let usage = disk.usage();
+    let index = disk.figure(properties::TOTAL_SST_FILES_SIZE);
+    if index != lock(&shared.counters).index_bytes {
+        disk.refresh_spare_tables();
+    }
+    let cache =
+        disk.figure(properties::BLOCK_CACHE_USAGE) + disk.figure(properties::SIZE_ALL_MEM_TABLES);
+    let mut counters = lock(&shared.counters);
+    (counters.content_bytes, counters.garbage_bytes) = (usage.used, usage.garbage());
+    (counters.index_bytes, counters.cache_bytes) = (index, cache);
+    drop(counters);
+    shared.look_at_space();
+    lock(&shared.gauge).is_tight()
+}
+
+/// Tells the gauge how much cleaning and deleting would give back if space were tight.
+fn count_reclaimable(shared: &Shared) {
+    let closed = shared.disk.closed_segments().into_iter().map(|(_, usage)| usage);
+    let worth_cleaning = closed.filter(|usage| usage.garbage() >= usage.len / TIGHT_GARBAGE_SHARE);
+    let garbage: u64 = worth_cleaning.map(Usage::garbage).sum();
+    let retired = shared.disk.segments().retired();
+    let mut gauge = lock(&shared.gauge);
+    let reclaimable = garbage + retired * gauge.sizes.segment;
+    gauge.set_reclaimable(reclaimable);
+}
+
+/// Reads everything over and over, slowly, until the service stops.
+pub fn scrub(shared: &Shared, config: &Config) {
+    let rate = config.scrub_bytes_per_second as f64;
+    let (mut sweep, mut pause) = (Sweep::default(), config.scrub_rest);
+    while rate > 0.0 && shared.rest(pause) {
+        let step = sweep.scrub(&shared.disk.snapshot(), STEP);
+        lock(&shared.counters).scrubbed_bytes += step.bytes as u64;
+        report(shared, &step);
+        pause = Duration::from_secs_f64(step.bytes as f64 / rate);
+        if step.ended {
+            pause += config.scrub_rest;
+        }
+    }
+}
+
+/// Reports the damage that a step found, and says whether there was none.
+pub fn report(shared: &Shared, step: &Step) -> bool {
+    for &damage in &step.damage {
+        shared.report(StoreEvent::Damaged(damage));
+    }
+    step.damage.is_empty()
+}
+
+pub fn succeeded(shared: &Shared, outcome: Result<(), Fault>) -> bool {
+    match outcome {
+        Ok(()) => {}
+        Err(Fault::Full) => lock(&shared.gauge).release_ballast(),
+        Err(Fault::Damaged(damage)) => shared.report(StoreEvent::Damaged(damage)),
+    }
+    outcome.is_ok()
+}

@@ -1,0 +1,101 @@
+//! The core thread's reads, which give up rather than keep every other caller waiting.
+//!
+//! Rows come from the memtables and the block cache, and blobs from the kernel's page cache. RocksDB
+//! and the kernel are each told to refuse whatever would need the disk. Even in memory only so much
+//! is read: the rest is as well done by a thread that nobody else is waiting for.
+
+use std::cell::Cell;
+use std::ops::Range;
+
+use emberfs_store::{Address, NonBlockingRead, Rows, View};
+use emberfs_types::Damage;
+use rocksdb::{DB, ErrorKind, ReadOptions, ReadTier};
+
+use crate::disk::{Scan, damage};
+use crate::segments::{Pin, Segments};
+
+/// The work that one non-blocking read may do, counted in bytes copied. It is a few times what handing it to
+/// another thread would cost the core.
+const EFFORT: usize = 256 << 10;
+
+/// What a row counts for, and a system call.
+const ROW: usize = 1 << 10;
+const LOAD: usize = 4 << 10;
+
+/// The most tombstones to step over between one row and the next.
+const SKIPS_MAX: u64 = 128;
+
+pub struct InMemory<'a> {
+    index: &'a DB,
+    segments: &'a Segments,
+    _pin: Pin,
+    /// `None` once it has given up.
+    effort_left: Cell<Option<usize>>,
+}
+
+impl<'a> InMemory<'a> {
+    pub fn new(index: &'a DB, segments: &'a Segments) -> Self {
+        Self { index, segments, _pin: segments.pin(), effort_left: Some(EFFORT).into() }
+    }
+
+    /// Says whether that much effort was left.
+    fn spend(&self, effort: usize) -> bool {
+        self.effort_left.update(|left| left?.checked_sub(effort));
+        !self.gave_up()
+    }
+
+    fn failure(&self, error: &rocksdb::Error) -> Damage {
+        if error.kind() != ErrorKind::Incomplete {
+            return damage(error);
+        }
+        self.effort_left.set(None);
+        Damage::Store
+    }
+}
+
+fn without_io() -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.set_read_tier(ReadTier::BlockCache);
+    options.set_max_skippable_internal_keys(SKIPS_MAX);
+    options
+}
+
+impl NonBlockingRead for InMemory<'_> {
+    fn gave_up(&self) -> bool {
+        self.effort_left.get().is_none()
+    }
+}
+
+impl View for InMemory<'_> {
+    fn get<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, Damage> {
+        thread_local!(static OPTIONS: ReadOptions = without_io());
+        let value = OPTIONS.with(|options| self.index.get_pinned_opt(key, options));
+        Ok(value.map_err(|error| self.failure(&error))?.map(|value| read(&value)))
+    }
+
+    fn scan(&self, keys: Range<&[u8]>) -> impl Rows {
+        Bounded { try_read: self, scan: Scan::new(self.index, without_io(), keys) }
+    }
+
+    /// A blob that cannot be read at all is left for a fetch to report.
+    fn load(&self, address: Address, into: &mut [u8]) -> bool {
+        if self.spend(LOAD + into.len()) && !self.segments.read_cached(address, into) {
+            self.effort_left.set(None);
+        }
+        !self.gave_up()
+    }
+}
+
+struct Bounded<'a> {
+    try_read: &'a InMemory<'a>,
+    scan: Scan<'a>,
+}
+
+impl Rows for Bounded<'_> {
+    fn next(&mut self) -> Result<Option<(&[u8], &[u8])>, Damage> {
+        if !self.try_read.spend(ROW) {
+            return Err(Damage::Store);
+        }
+        self.scan.step().map_err(|error| self.try_read.failure(&error))
+    }
+}

@@ -1,0 +1,138 @@
+//! Scrubs a copy at exactly the position that was asked for, while digestion goes on.
+//!
+//! The digest thread cuts a batch in two if it has to, and takes a snapshot in between. Another
+//! thread reads that at its leisure. There is one scrub at a time, and a new one ends the last, so
+//! that one which nobody waits for any more is never in the way.
+
+use std::sync::mpsc::{Receiver, Sender, TryRecvError};
+use std::time::{Duration, Instant};
+
+use emberfs_store::{Medium, Scrub};
+use emberfs_types::{Damage, Index, Record, StoreEvent, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::Snapshot;
+use crate::lock;
+use crate::service::Shared;
+
+const PROGRESS_EVERY: Duration = Duration::from_millis(500);
+/// How much is read between looks at the clock, and what a row counts for beyond its bytes.
+const STRIDE: u64 = 64 << 10;
+const ROW_COST: u64 = 256;
+
+/// A scrub to take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubRequest {
+    /// Comes back with each [`ScrubResult`].
+    pub id: u64,
+    /// The volume.
+    pub volume: VolumeId,
+    /// The last record to take in.
+    pub at: Index,
+    /// How many MiB may be read a second.
+    pub mb_per_second: u32,
+}
+
+/// What has come of a scrub.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ScrubResult {
+    /// So many bytes have been read, and there is more.
+    Reading(u64),
+    /// It is done.
+    Done(Scrub),
+    /// The copy was incomplete, or never stood at that position.
+    Missed,
+    /// Another scrub has taken its place.
+    Superseded,
+    /// The copy's index is damaged.
+    Ruined,
+}
+
+/// The digest thread's part: the order whose position has not been reached yet.
+pub struct Awaited {
+    order: Option<ScrubRequest>,
+    snapshots: Sender<(ScrubRequest, Snapshot)>,
+}
+
+impl Awaited {
+    pub fn new(snapshots: Sender<(ScrubRequest, Snapshot)>) -> Self {
+        Self { order: None, snapshots }
+    }
+
+    pub fn replace(&mut self, shared: &Shared, order: ScrubRequest) {
+        if let Some(last) = self.order.replace(order) {
+            shared.report_scrub_result(last.id, ScrubResult::Superseded);
+        }
+    }
+
+    /// The first of these records, if the awaited position is among them and is not the last. No copy
+    /// ever stands amid the pieces of a write, so there all go on to the first place where they can.
+    pub fn prefix<'a>(&mut self, volume: VolumeId, records: &'a [Record]) -> Option<&'a [Record]> {
+        let order = self.order.as_mut().filter(|order| order.volume == volume)?;
+        let named = records.iter().position(|record| record.position.index == order.at)?;
+        let last = (named..records.len()).find(|&at| !records[at].is_between_fragments())?;
+        order.at = records[last].position.index;
+        // A batch that bypasses the journal is committed only if a record of its last epoch is durable.
+        let may_cut = records[last].position.epoch == records.last()?.position.epoch;
+        (may_cut && last + 1 < records.len()).then(|| &records[..=last])
+    }
+
+    /// Takes the snapshot, if it is time.
+    pub fn look(&mut self, shared: &Shared) {
+        let Some(order) = self.order else { return };
+        let copy = lock(&shared.writer).stored().remove(&order.volume).unwrap_or_default();
+        if copy.digested.index > order.at || copy.incomplete.is_some() {
+            shared.report_scrub_result(order.id, ScrubResult::Missed);
+        } else if copy.digested.index == order.at && copy.is_readable() {
+            // The queue is closed only if its thread has panicked.
+            drop(self.snapshots.send((order, shared.disk.snapshot())));
+        } else {
+            return;
+        }
+        self.order = None;
+    }
+}
+
+pub fn read(shared: &Shared, snapshots: &Receiver<(ScrubRequest, Snapshot)>) {
+    let mut next = None;
+    while let Some((order, snapshot)) = next.take().or_else(|| snapshots.recv().ok()) {
+        let rate = f64::from(order.mb_per_second.max(1)) * f64::from(1 << 20);
+        let (started, mut reported) = (Instant::now(), Instant::now());
+        let (mut bytes_read, mut cost, mut paid) = (0, 0, 0);
+        let go_on = |bytes: usize| {
+            bytes_read += bytes as u64;
+            cost += bytes as u64 + ROW_COST;
+            if cost < paid + STRIDE {
+                return true;
+            }
+            paid = cost;
+            if reported.elapsed() >= PROGRESS_EVERY {
+                reported = Instant::now();
+                shared.report_scrub_result(order.id, ScrubResult::Reading(bytes_read));
+            }
+            let due = Duration::from_secs_f64(cost as f64 / rate);
+            match snapshots.try_recv() {
+                Err(TryRecvError::Empty) => shared.rest(due.saturating_sub(started.elapsed())),
+                other => {
+                    next = other.ok();
+                    false
+                }
+            }
+        };
+        let finding = match Scrub::take(&snapshot, order.volume, go_on) {
+            Ok(Some(scrub)) => {
+                for &block in &scrub.damaged {
+                    shared.report(StoreEvent::Damaged(Damage::Block(order.volume, block)));
+                }
+                ScrubResult::Done(scrub)
+            }
+            Ok(None) => ScrubResult::Superseded,
+            Err(damage) => {
+                shared.report(StoreEvent::Damaged(damage));
+                ScrubResult::Ruined
+            }
+        };
+        shared.report_scrub_result(order.id, finding);
+    }
+}

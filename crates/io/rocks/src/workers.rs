@@ -1,0 +1,239 @@
+//! The threads that take jobs from a queue. Each ends when its queue is closed and empty.
+
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use emberfs_store::{Exports, Fault, INLINE_MAX, Medium, read_patch};
+use emberfs_types::{Damage, ExportId, Fetch, Record, StoreEvent, StoreJob, VolumeId, Wanted};
+
+use crate::disk::Snapshot;
+use crate::scrubs::Awaited;
+use crate::service::Shared;
+use crate::{Reader, ScrubRequest, lock};
+
+/// How often a job that waits for room is tried again.
+const RETRY: Duration = Duration::from_millis(100);
+
+/// How soon a change to the limit on digestion is noticed.
+const LIMIT_STEP: Duration = Duration::from_millis(20);
+
+pub enum DigestJob {
+    Store(StoreJob),
+    Scrub(ScrubRequest),
+}
+
+pub enum ExportJob {
+    Begin(ExportId, Snapshot, VolumeId, Wanted),
+    Next(ExportId),
+    End(ExportId),
+    Patch(Snapshot, VolumeId, ExportId, Bytes),
+}
+
+/// The service is stopping, and a job could not be finished. Later ones must not be started.
+struct Stopped;
+
+/// Digests and imports, and hands the other jobs on in their turn.
+pub fn digest(
+    shared: &Shared,
+    jobs: &Receiver<DigestJob>,
+    once_durable: &Sender<StoreEvent>,
+    exports: &Sender<ExportJob>,
+    mut scrub: Awaited,
+) {
+    let run = |job, scrub: &mut Awaited| -> Result<(), Stopped> {
+        match job {
+            StoreJob::Digest(volume, records) => {
+                let sizes = || records.iter().map(|record| record.body.len() as u64);
+                let blobs = sizes().filter(|&size| size > INLINE_MAX as u64).sum();
+                hold_to_limit(shared, sizes().sum())?;
+                let pause = lock(&shared.gauge).backpressure(blobs);
+                // A service that is stopping finishes its jobs without pauses.
+                _ = pause.is_zero() || shared.rest(pause);
+                let digest = |records: &[Record]| {
+                    with_room(shared, blobs, || lock(&shared.writer).digest(volume, records))
+                };
+                // The whole batch skips this part, and reports any damage that was met in it.
+                if let Some(prefix) = scrub.prefix(volume, &records) {
+                    drop(digest(prefix)?);
+                    scrub.look(shared);
+                }
+                let event = digest(&records)?;
+                let mut counters = lock(&shared.counters);
+                counters.digested_records += records.len() as u64;
+                counters.digested_bytes += sizes().sum::<u64>();
+                drop(counters);
+                shared.report(event.unwrap_or_else(StoreEvent::Damaged));
+            }
+            StoreJob::Import(volume, chunk) => {
+                let bytes = chunk.body.len() as u64;
+                let event =
+                    with_room(shared, bytes, || lock(&shared.writer).import(volume, &chunk))?;
+                lock(&shared.counters).imported_bytes += bytes;
+                match event.unwrap_or_else(StoreEvent::Damaged) {
+                    event @ StoreEvent::Imported(..) if chunk.last => hand(once_durable, event)?,
+                    event => shared.report(event),
+                }
+            }
+            StoreJob::Unstage(volume) => {
+                let unstage = || lock(&shared.writer).unstage(volume);
+                shared.report(with_room(shared, 0, unstage)?.unwrap_or_else(StoreEvent::Damaged));
+            }
+            StoreJob::Forfeit(volume) => {
+                if let Err(damage) = with_room(shared, 0, || lock(&shared.writer).forfeit(volume))?
+                {
+                    shared.report(StoreEvent::Damaged(damage));
+                }
+            }
+            StoreJob::Erase(volume, held, first) => {
+                let erase = || lock(&shared.writer).erase(volume, held, first);
+                shared.report(with_room(shared, 0, erase)?.unwrap_or_else(StoreEvent::Damaged));
+            }
+            StoreJob::Repair(volume, suspects, patch) => {
+                let bytes = patch.as_ref().map_or(0, |patch| patch.body.len() as u64);
+                let repair = || lock(&shared.writer).repair(volume, &suspects, patch.as_ref());
+                let event = with_room(shared, bytes, repair)?.unwrap_or_else(StoreEvent::Damaged);
+                lock(&shared.counters).imported_bytes += bytes;
+                if patch.is_some() { hand(once_durable, event)? } else { shared.report(event) }
+            }
+            StoreJob::ReadPatch(volume, id, request) => {
+                hand(exports, ExportJob::Patch(shared.disk.snapshot(), volume, id, request))?;
+            }
+            StoreJob::Checkpoint => {
+                hand(once_durable, StoreEvent::Checkpointed(lock(&shared.writer).digested()))?;
+            }
+            StoreJob::BeginExport(id, volume, wanted) => {
+                hand(exports, ExportJob::Begin(id, shared.disk.snapshot(), volume, wanted))?;
+            }
+            StoreJob::Export(id) => hand(exports, ExportJob::Next(id))?,
+            StoreJob::EndExport(id) => hand(exports, ExportJob::End(id))?,
+            StoreJob::Fetch(_) | StoreJob::Warm(..) => unreachable!("reads have their own queues"),
+        }
+        Ok(())
+    };
+    let (Ok(()) | Err(Stopped)) = jobs.iter().try_for_each(|job| {
+        match job {
+            DigestJob::Store(job) => run(job, &mut scrub)?,
+            DigestJob::Scrub(order) => scrub.replace(shared, order),
+        }
+        scrub.look(shared);
+        Ok(())
+    });
+}
+
+/// Passes on events once everything before them is durable. Those that wait share one flush.
+pub fn checkpoint(shared: &Shared, once_durable: &Receiver<StoreEvent>) {
+    while let Ok(first) = once_durable.recv() {
+        let waiting: Vec<_> = std::iter::once(first).chain(once_durable.try_iter()).collect();
+        match with_room(shared, 0, || shared.disk.make_durable()) {
+            Ok(Ok(())) => {
+                lock(&shared.counters).checkpoints += 1;
+                for event in waiting {
+                    shared.report(event);
+                }
+            }
+            Ok(Err(damage)) => shared.report(StoreEvent::Damaged(damage)),
+            Err(Stopped) => return,
+        }
+    }
+}
+
+pub fn export(shared: &Shared, jobs: &Receiver<ExportJob>) {
+    let mut exports = Exports::default();
+    for job in jobs {
+        match job {
+            ExportJob::Begin(id, snapshot, volume, wanted) => {
+                exports.begin(id, snapshot, volume, wanted);
+            }
+            ExportJob::Next(id) => {
+                for event in exports.next(id) {
+                    if let StoreEvent::Exported(_, chunk) = &event {
+                        lock(&shared.counters).exported_bytes += chunk.body.len() as u64;
+                    }
+                    shared.report(event);
+                }
+            }
+            ExportJob::End(id) => exports.end(id),
+            ExportJob::Patch(snapshot, volume, id, request) => {
+                for event in read_patch(&snapshot, volume, id, &request) {
+                    shared.report(event);
+                }
+            }
+        }
+    }
+}
+
+/// Reads what the core could not. Several threads share the queue, and one at a time waits on it.
+pub fn fetch(shared: &Shared, reader: &Reader, fetches: &Mutex<Receiver<Fetch>>) {
+    for fetch in std::iter::from_fn(|| lock(fetches).recv().ok()) {
+        let found = reader.fetch(fetch.volume, &fetch.query);
+        lock(&shared.counters).damage_found += u64::from(found.is_err());
+        shared.report(StoreEvent::Fetched(fetch, Box::new(found)));
+    }
+}
+
+/// Fills up to `room` bytes of the block cache with names and inodes, which are what a cold mailbox
+/// needs. Until then each would be a fetch.
+pub fn preload(shared: &Shared, reader: &Reader, mut room: usize) {
+    let volumes = lock(&shared.writer).stored().into_keys();
+    for volume in volumes {
+        let go_on = |bytes| {
+            room = room.saturating_sub(bytes);
+            room > 0 && shared.rest(Duration::ZERO)
+        };
+        if let Err(damage) = reader.preload(volume, go_on) {
+            return shared.report(StoreEvent::Damaged(damage));
+        }
+    }
+}
+
+pub fn warm(shared: &Shared, reader: &Reader, hints: &Receiver<StoreJob>) {
+    for hint in hints {
+        if let StoreJob::Warm(volume, ranges) = hint
+            && let Err(damage) = reader.warm(volume, &ranges)
+        {
+            shared.report(StoreEvent::Damaged(damage));
+        }
+    }
+}
+
+fn hand<T>(queue: &Sender<T>, job: T) -> Result<(), Stopped> {
+    queue.send(job).map_err(|_| Stopped)
+}
+
+/// Does a job that writes up to `contents` bytes to segments, waiting for room as long as it takes.
+fn with_room<T>(
+    shared: &Shared,
+    contents: u64,
+    mut job: impl FnMut() -> Result<T, Fault>,
+) -> Result<Result<T, Damage>, Stopped> {
+    loop {
+        shared.look_at_space();
+        if contents == 0 || lock(&shared.gauge).make_room(contents) {
+            match job() {
+                Ok(done) => return Ok(Ok(done)),
+                Err(Fault::Damaged(damage)) => return Ok(Err(damage)),
+                Err(Fault::Full) => lock(&shared.gauge).release_ballast(),
+            }
+        }
+        lock(&shared.counters).waits_for_room += 1;
+        shared.rest(RETRY).then_some(()).ok_or(Stopped)?;
+    }
+}
+
+/// Waits for as long as digesting `bytes` should take, if digestion is limited.
+fn hold_to_limit(shared: &Shared, bytes: u64) -> Result<(), Stopped> {
+    let started = Instant::now();
+    loop {
+        let due = match shared.digestion_limit.load(Relaxed) {
+            0 => return Ok(()),
+            rate => Duration::from_secs_f64(bytes as f64 / rate as f64),
+        };
+        let Some(left) = due.checked_sub(started.elapsed()) else { return Ok(()) };
+        if !shared.rest(left.min(LIMIT_STEP)) && shared.digestion_limit.load(Relaxed) != 0 {
+            return Err(Stopped);
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! The course of a run, and the ways in which it can fail.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use emberfs_history::{Action, Client, Operation, Outcome, Report, check};
+use emberfs_replication::{RoleName, VolumeStatus};
+use emberfs_types::{Errno, LEASE_TERM, NodeId, VolumeId};
+
+use crate::daemon::Input;
+use crate::process::Duty;
+use crate::world::{Event, World};
+use crate::{Path, Scenario};
+
+/// How long anything may take once the faults are over: a few leases' terms.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// How often a condition that is being waited for is looked at.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// How long the workers go on after the cluster has recovered.
+const ENCORE: Duration = Duration::from_millis(700);
+
+/// For the second span after a call has waited for the first, others on its node may be taken to
+/// have queued behind it (R11). A node's clock may be a little fast.
+const STALL: Duration = Duration::from_millis(245);
+const AFTERMATH: Duration = Duration::from_millis(760);
+
+/// A primary with less of its lease left may be one that its replicas have already given up on.
+const RENEWED: Duration = Duration::from_millis(LEASE_TERM.as_millis() as u64 * 5 / 6);
+
+/// Why a run failed.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages explain the variants")]
+pub enum Failure {
+    #[error("{0}")]
+    Wrong(Box<Report>),
+    #[error("at {at:?} node {node} answered after {waited:?}: {call:.300}")]
+    Late { node: NodeId, call: String, waited: Duration, at: Duration },
+    #[error("at {at:?} node {node} was refused, while node {other} was served later: {call:.300}")]
+    Starved { node: NodeId, other: NodeId, call: String, at: Duration },
+    #[error(
+        "at {at:?} a cache on node {node} hid a logged write that had returned (R9): {call:.300}"
+    )]
+    Stale { node: NodeId, call: String, at: Duration },
+    #[error("all is well, and yet a call fails: {0}")]
+    Refused(Operation),
+    #[error("two copies have sound disks, and yet a call fails or is slow: {0}")]
+    SickDisk(Operation),
+    #[error("all is well, and yet at {at:?} it has not come about that {hope}\n{state}")]
+    Stuck { hope: &'static str, at: Duration, state: String },
+    #[error("the copy of volume {volume} on node {node} is wrong: {how}")]
+    Copies { volume: VolumeId, node: NodeId, how: String },
+    #[error("an assertion failed: {0}")]
+    Panic(String),
+}
+
+impl World {
+    /// Runs a scenario. A wrong answer is reported before any other failure.
+    pub fn play(&mut self, scenario: &Scenario) -> Result<(), Failure> {
+        let played = self.prepare().and_then(|()| {
+            self.suffer(scenario);
+            self.recover(scenario)?;
+            self.audit()
+        });
+        for node in self.nodes() {
+            self.kill_daemon(node);
+            self.kill_processes(node);
+        }
+        let report = check(&self.history);
+        self.coverage[Path::Calls] = report.operations as u64;
+        self.coverage[Path::InDoubt] = report.in_doubt as u64;
+        self.coverage[Path::Settled] = report.settled as u64;
+        if !report.is_clean() {
+            return Err(Failure::Wrong(Box::new(report)));
+        }
+        self.failure.take().map_or(played, Err)
+    }
+
+    fn prepare(&mut self) -> Result<(), Failure> {
+        let plan = self.setup.plan;
+        self.nodes().for_each(|node| self.start_daemon(node));
+        self.spawn(NodeId(1), Duty::Demand, |_| Client::preparer(plan));
+        self.wait_until("the files are made", |world| world.processes.is_empty())?;
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    fn suffer(&mut self, scenario: &Scenario) {
+        self.is_hiring = true;
+        (0..self.setup.plan.seats).for_each(|seat| self.hire(seat));
+        for &fault in &scenario.faults {
+            self.calm_at = self.calm_at.max(self.now() + fault.at);
+            self.queue.after(fault.at, Event::InjectedFault(fault));
+        }
+        while self.now() <= self.calm_at {
+            self.run_until(self.calm_at + Duration::from_micros(1));
+        }
+    }
+
+    fn recover(&mut self, scenario: &Scenario) -> Result<(), Failure> {
+        self.sick_disks.has_other_faults |= scenario.loses_a_node;
+        let gone = scenario.loses_a_node.then(|| self.destroy_a_node()).flatten();
+        self.wait_until("every volume is served and every copy has caught up", |world| {
+            // The operator goes on saying it, since a daemon that restarts forgets.
+            for life in world.nodes().filter_map(|node| world.life(node)).collect::<Vec<_>>() {
+                if let Some(gone) = gone {
+                    world.give(life, Input::GiveUp(gone));
+                }
+            }
+            world.confirm_map();
+            world.is_whole()
+                && world.nodes().all(|node| Some(node) == gone || world.is_repaired(node))
+        })?;
+        self.run_until(self.now() + ENCORE);
+        self.is_hiring = false;
+        self.processes.values_mut().for_each(|process| process.client.finish());
+        self.wait_until("every call is answered", |world| {
+            world.processes.is_empty() && world.machines.iter().all(|it| it.kernel.is_idle())
+        })
+    }
+
+    fn read_back(&mut self, duty: Duty) -> Result<(), Failure> {
+        let plan = self.setup.plan;
+        for node in self.nodes() {
+            if !self.machine(node).is_gone {
+                self.spawn(node, duty, |_| Client::auditor(plan));
+            }
+        }
+        self.wait_until("everything is read back", |world| world.processes.is_empty())
+    }
+
+    /// Whether a reader's call got `EIO` just after a worker's had waited long on the same node, or
+    /// after one of its own that failed for that reason.
+    pub fn failed_behind_a_stall(&self, op: &Operation) -> bool {
+        let [stall, aftermath] = [STALL, AFTERMATH].map(|span| span.as_nanos() as u64);
+        let is_stall = |it: &Operation| {
+            it.by.node == op.by.node
+                && (it.by != op.by || it.outcome.is_in_doubt())
+                && (it.end..it.end + aftermath).contains(&op.start)
+                && it.end - it.start >= stall
+                && !matches!(it.step.action, Action::Lock { wait: true, .. })
+        };
+        op.outcome == Outcome::Failed(Errno::EIO.0) && self.history.operations.iter().any(is_stall)
+    }
+
+    fn audit(&mut self) -> Result<(), Failure> {
+        let (plan, before) = (self.setup.plan, self.history.operations.len());
+        self.read_back(Duty::Audit)?;
+        if self.history.operations[before..].iter().any(|op| op.outcome.is_in_doubt()) {
+            self.run_until(self.now() + AFTERMATH);
+            self.read_back(Duty::Demand)?;
+        }
+        self.wait_until("every copy has digested everything", |world| {
+            (0..plan.volumes).map(|volume| world.copies(VolumeId(volume))).all(|copies| {
+                let end = copies[0].last;
+                // An import sets the digested position before it has been put in place.
+                copies.iter().all(|it| it.last == end && it.digested == end.index && !it.incomplete)
+            })
+        })?;
+        self.compare_copies()
+    }
+
+    fn copies(&self, volume: VolumeId) -> Vec<VolumeStatus> {
+        let holders = &self.map.placements[volume.0 as usize].copies;
+        let daemons = holders.iter().filter_map(|&node| self.machine(node).daemon.as_ref());
+        let copies = daemons.flat_map(|daemon| daemon.engine.status().replication.volumes);
+        copies.filter(|copy| copy.volume == volume).collect()
+    }
+
+    fn is_whole(&self) -> bool {
+        self.map.placements.iter().all(|placement| {
+            let copies = self.copies(placement.volume);
+            let left = placement.copies.iter().filter(|&&node| !self.machine(node).is_gone);
+            copies.len() == left.count()
+                && copies.iter().any(|it| it.role == RoleName::Primary && it.lease_left > RENEWED)
+                && copies.iter().all(|copy| {
+                    (copy.epoch, copy.primary) == (placement.epoch, Some(placement.primary))
+                        && copy.trusted
+                        && !copy.incomplete
+                })
+        })
+    }
+
+    fn wait_until(
+        &mut self,
+        hope: &'static str,
+        mut holds: impl FnMut(&mut Self) -> bool,
+    ) -> Result<(), Failure> {
+        trace!(self, "WAITING until {hope}");
+        let deadline = self.now() + PROGRESS_TIMEOUT;
+        while !holds(self) {
+            if self.now() >= deadline {
+                return Err(Failure::Stuck { hope, at: self.now(), state: self.describe() });
+            }
+            self.run_until(self.now() + POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    fn describe(&self) -> String {
+        let mut state = String::new();
+        for daemon in self.machines.iter().filter_map(|machine| machine.daemon.as_ref()) {
+            let status = daemon.engine.status();
+            let (node, fill) = (status.node, status.replication.journal_fill);
+            _ = writeln!(state, "node {node}: journal {fill:.2} full, {:?}", status.routes);
+            status.replication.volumes.iter().for_each(|it| _ = writeln!(state, "    {it:?}"));
+        }
+        state
+    }
+}
