@@ -1,6 +1,8 @@
-//! One client process: makes the steps of a [`Client`] as system calls, and notes each on its tape.
+//! One client process of the checker. It executes the steps of a [`Client`] as system calls, and
+//! records each in its history log.
 //!
-//! Every call goes through libc, so that a preloaded library sees it, and none that fails is retried.
+//! Every call goes through libc, so that a preloaded library sees it. A failed call is never
+//! retried.
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -1,8 +1,8 @@
-//! What one process notes as it goes, as JSON lines.
+//! The history log of one process, as JSON lines.
 //!
-//! A call is noted before it is made, and its answer after. Nothing is buffered, so whenever the
-//! process dies its tape has every call that can have reached the file system. A last line that is
-//! cut short is dropped, which leaves its call unmade or in doubt.
+//! A call is logged before it is made, and its result afterwards. Nothing is buffered, so whenever
+//! the process dies, its log has every call that can have reached the file system. A truncated last
+//! line is dropped, which leaves its call either unmade or in doubt.
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};

@@ -1,4 +1,5 @@
-//! Does the spells of a round to a cluster, each on a thread of its own, and notes them on a tape.
+//! Injects the faults of one round into a cluster, each on its own thread, and records them in a
+//! history log.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

@@ -1,18 +1,18 @@
-//! `emberfs check`: real processes use real nodes while faults are done to them, and every answer
-//! is held against the promises.
+//! `emberfs check`: a Jepsen-style test. Real processes use real nodes while faults are injected,
+//! and the recorded history is checked against the promises.
 //!
-//! The workload and the rules are those of [`emberfs_history`], which the simulator shares. This
+//! The workload and the rules come from [`emberfs_history`], which the simulator uses too. This
 //! crate adds what only real machines have: the kernel, libc, threads, sockets and files.
 //!
 //! ```text
-//!  schedule ─▶ inject ─▶ nodes ◀── mount, library ── client processes ◀── crew
+//!  schedule ─▶ inject ─▶ nodes ◀── mount, library ── client processes
 //!                 │                                        │
-//!                 └──────────────▶ tapes ◀─────────────────┘
+//!                 └───────────▶ history logs ◀─────────────┘
 //!                                    └─▶ verdict
 //! ```
 //!
-//! It sees the nodes only as a program or an operator could. The recorder itself holds no file open
-//! on a mount, so a frozen daemon cannot stop it from undoing the freeze.
+//! The checker sees the nodes only as a program or an operator could. It holds no file open on a
+//! mount itself, so a frozen daemon cannot keep it from undoing the freeze.
 
 #![forbid(unsafe_code)]
 

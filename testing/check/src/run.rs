@@ -1,4 +1,5 @@
-//! A whole check on one machine: a calm start, rounds of faults, and then everything read back.
+//! A whole check on one machine: a start without faults, several rounds of faults, and a final read
+//! of everything.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

@@ -1,7 +1,8 @@
-//! Which faults are done, together with which, and for how long: all from the seed.
+//! The fault schedule: which faults are injected, in which combinations and for how long, all
+//! derived from the seed.
 //!
-//! The kinds are dealt like cards, so that each comes up equally often. A round stays within the
-//! fault model: at most one of its spells loses a disk.
+//! Kinds of fault are drawn without replacement, so that each comes up equally often. A round stays
+//! within the fault model: at most one of its faults loses a disk.
 
 use std::fmt;
 use std::time::Duration;

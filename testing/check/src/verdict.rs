@@ -1,4 +1,5 @@
-//! What a recording shows: the rules of [`emberfs_history`], and what only real calls can get wrong.
+//! Checks a recording against the rules of [`emberfs_history`], and for the errors that only real
+//! system calls can have.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

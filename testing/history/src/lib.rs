@@ -1,17 +1,17 @@
-//! Catches a file system giving a wrong answer, knowing nothing of how it is built.
+//! A black-box history checker for a file system, with the workload that produces the history.
 //!
-//! A [`Client`] decides what one process does next, in POSIX's terms. A driver makes each [`Step`],
-//! on a real mount or in the simulator, and notes what came of it in a [`History`]. [`check()`] then
-//! holds the history against each [`Rule`].
+//! A [`Client`] decides what one process does next, in POSIX terms. A driver executes each
+//! [`Step`], on a real mount or in the simulator, and records the result in a [`History`].
+//! [`check()`] then checks the history against each [`Rule`].
 //!
-//! A driver's whole job:
+//! A driver has three jobs:
 //!
-//! 1. Run [`Client::preparer`] once, to make the files of the [`Plan`].
+//! 1. Run [`Client::preparer`] once, to create the files of the [`Plan`].
 //! 2. Run [`Client::worker`]s on every node, one process each, while it injects [`Fault`]s.
 //! 3. Heal everything, and run a [`Client::auditor`] on every node to read it all back.
 //!
-//! Every write stores a [`Stamp`] that no other write does, so each read says exactly which write
-//! it saw. That makes the check a few sorts and sweeps rather than a search.
+//! Every write stores a unique [`Stamp`], so each read shows exactly which write it saw. That makes
+//! the check a few sorts and scans, and not a search.
 
 #![forbid(unsafe_code)]
 

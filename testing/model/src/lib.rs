@@ -1,16 +1,17 @@
-//! The protocols as small specifications, checked in every state that they can reach.
+//! Small models of the protocols, which a model checker explores exhaustively.
 //!
-//! The simulator runs the real code through a sample of schedules. These models are the other half:
-//! they are not the real code, but no schedule within their limits is left out.
+//! The simulator runs the real code through a sample of schedules. These models complement it: they
+//! are not the real code, but every schedule within their bounds is checked.
 //!
 //! - [`volume`]: commit, the volume lease, takeover, handover, and restart with any disk.
-//! - [`leases`]: file leases and the writes under them, over a stream that `volume` vouches for.
-//! - [`next_holders`]: a lock that is passed on ahead of the stream.
+//! - [`leases`]: file leases and the writes under them, assuming the stream that `volume` checks.
+//! - [`next_holders`]: a lock that is granted ahead of its commit.
 //!
-//! None keeps a bag of messages. Whatever a node has ever said can be acted on at any later
-//! time, any number of times, or never, which covers loss, repetition and reordering in far fewer
-//! states. None has a clock: a term ends whenever the checker likes, and all that is assumed is
-//! that a lease ends no later than the promise on which it rests.
+//! No model keeps a set of messages in flight. Anything that a node has ever sent can be acted on
+//! at any later time, any number of times, or never. That covers loss, duplication and reordering
+//! in far fewer states. No model has a clock either: a lease term ends whenever the checker
+//! chooses, and the only assumption is that a lease ends no later than the promise that it depends
+//! on.
 //!
 //! Each model can be given one flaw, to show that the check can fail and that the rule is needed.
 

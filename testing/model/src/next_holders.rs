@@ -1,7 +1,9 @@
-//! One exclusive lock that is passed to its next holder without a commit (`engine/src/primary/locks.rs`).
+//! A model of one exclusive lock that is granted to its next holder without a commit (see
+//! `primary/locks.rs` in the engine).
 //!
 //! Each route has one process, which waits for the lock, may be interrupted, and unlocks. Every
-//! record is the whole note of who holds the lock. The lease that goes with it is in [`crate::leases`].
+//! record is the whole metadata entry of the lock. The lease that comes with the lock is modelled
+//! in [`crate::leases`].
 
 use emberfs_types::planted::Bug;
 use stateright::{Model, Property};

@@ -1,4 +1,4 @@
-//! Virtual time, and what is due in it.
+//! Virtual time, and the queue of scheduled events.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

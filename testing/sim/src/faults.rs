@@ -1,5 +1,5 @@
-//! Makes things go wrong, within the fault model: anything may stop, lag or be cut off at any time,
-//! but a second copy loses data only after the first has been repaired.
+//! Injects faults within the fault model: anything may stop, lag or be cut off at any time, but a
+//! second copy loses data only after the first has been repaired.
 
 use std::time::Duration;
 

@@ -1,6 +1,5 @@
-//! What lies between a machine's processes and its daemon, and outlives the daemon: the calls that
-//! the kernel holds, the writes in the processes' logs, and the memory that tells them when they
-//! may log.
+//! The simulated kernel: the state between a machine's processes and its daemon, which outlives the
+//! daemon. It holds the queued calls, the writes in the process logs, and the permits to log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

@@ -1,15 +1,16 @@
-//! Runs a whole cluster from a seed, in virtual time, and checks what its processes were told.
+//! Deterministic simulation: runs a whole cluster from a seed, in virtual time, and checks what its
+//! processes were told.
 //!
-//! The engine, replication, the journal and the shared area are the code that ships. What is
-//! simulated is everything around them: clocks, the network, disks, the map, and the kernel between
-//! a process and its daemon. A run has four acts:
+//! The engine, replication, the journal and the shared area are the code that ships. Everything
+//! around them is simulated: clocks, the network, disks, the map, and the kernel between a process
+//! and its daemon. A run has four phases:
 //!
-//! 1. The cluster starts, and the workload's files are made.
-//! 2. Workers run while the [`Scenario`]'s faults befall the nodes, several at once.
-//! 3. The faults end. Now the cluster must recover, and every waiting call must be answered.
+//! 1. The cluster starts, and the workload's files are created.
+//! 2. Workers run while the [`Scenario`]'s faults are injected, several at once.
+//! 3. The faults end. The cluster must now recover, and every waiting call must be answered.
 //! 4. Every node reads everything back, the copies are compared, and the history is checked.
 //!
-//! One seed always gives the same run. To watch one: `cargo run -p emberfs-sim -- 17 --trace`.
+//! One seed always gives the same run. To trace one: `cargo run -p emberfs-sim -- 17 --trace`.
 
 #![forbid(unsafe_code)]
 

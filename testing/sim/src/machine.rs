@@ -1,4 +1,4 @@
-//! What outlives a daemon: the machine's clock, its disks and its recovery table.
+//! The state of a machine that outlives its daemon: the clock, the disks and the recovery table.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;

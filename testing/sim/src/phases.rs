@@ -1,4 +1,4 @@
-//! The course of a run, and the ways in which it can fail.
+//! The phases of a run, and the ways in which a run can fail.
 
 use std::fmt::Write;
 use std::time::Duration;

@@ -1,4 +1,5 @@
-//! A process: turns each step of the workload into the calls that the kernel would make of it.
+//! A simulated process. It turns each step of the workload into the calls that the kernel would
+//! send for it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

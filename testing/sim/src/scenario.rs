@@ -1,7 +1,7 @@
-//! What a run is made of: a cluster, a workload, and what goes wrong when.
+//! The scenario of a run: a cluster, a workload, and a schedule of faults.
 //!
-//! Each seed turns on only some kinds of trouble. Mixing them all in every run would keep the
-//! cluster down for most of it, and a cluster that is down gives no wrong answers.
+//! Each seed enables only some kinds of fault, as in swarm testing. All kinds together would keep
+//! the cluster down for most of every run, and a cluster that is down gives no wrong answers.
 
 use std::time::Duration;
 

@@ -1,8 +1,8 @@
-//! What waits for the shared area's disk, so that the core does not.
+//! Parks the work that needs a disk read, so that the engine's thread never waits for one.
 //!
-//! A call that needs what is not in memory is parked like one that needs a lease back, and is kept
-//! in order by the same rules (R2, R9). A volume whose notes are not in memory is taken up only once
-//! they are: until then this node has no primary for it, and routes keep asking.
+//! A call that needs data which is not in memory is parked like one that waits for a lease recall,
+//! and the same rules keep it in order (R2, R9). A volume is served only once its metadata entries
+//! have been read. Until then this node has no primary for it, and routes keep retrying.
 
 use emberfs_types::{
     Damage, Epoch, Fetch, Journal, NodeId, Query, Reading, Record, RecoveryTable, SharedArea,

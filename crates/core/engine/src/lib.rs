@@ -68,7 +68,7 @@ const TIDY_IDLE: usize = 4;
 pub struct Config {
     /// This node.
     pub node: NodeId,
-    /// This run of it.
+    /// This run of the node's daemon.
     pub incarnation: Incarnation,
     /// Whether a change of names is committed before it returns.
     pub dirsync: bool,
@@ -107,7 +107,7 @@ pub enum Output {
     Store(StoreJob),
     /// Ask the map.
     Map(MapRequest),
-    /// Keep this entry, and put it back should the map forget it.
+    /// Remember this map entry, and write it back if the map is restored without it.
     Remember(Box<Placement>),
     /// The shared area is beyond repair: start again with an empty one.
     StoreDamaged,
@@ -506,7 +506,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.deliver_loopback();
     }
 
-    /// The journal, for the shell to flush.
+    /// The journal, for the daemon to flush.
     pub fn journal_mut(&mut self) -> &mut J {
         self.replicator.journal_mut()
     }

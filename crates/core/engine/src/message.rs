@@ -1,5 +1,5 @@
-//! What nodes say to each other about calls. Any message may be lost, repeated or overtaken, and
-//! one from another epoch than the receiver's is never acted on (R12).
+//! The messages between routes and primaries. Any message may be lost, repeated or reordered, and a
+//! message from an epoch other than the receiver's is never acted on (R12).
 
 use std::time::Duration;
 
@@ -23,12 +23,13 @@ pub(crate) enum Kind {
 }
 
 impl Message {
-    /// Whether it belongs on the connection that is kept free of bulk data.
+    /// Whether the message belongs on the connection that is kept free of bulk data.
     pub fn is_heartbeat(&self) -> bool {
         matches!(&self.0, Kind::Replication(message) if message.is_heartbeat())
     }
 
-    /// Whether it acknowledges records, and so should take whichever connection is quicker.
+    /// Whether the message acknowledges records, and so should take whichever connection is
+    /// quicker.
     pub fn is_ack(&self) -> bool {
         matches!(&self.0, Kind::Replication(message) if message.is_ack())
     }
@@ -66,15 +67,17 @@ pub(crate) type Attempt = (Incarnation, u64);
 /// From a route to a primary.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Opens a session. A node has one at a time, and only its own word that it has stopped using
-    /// the old one ends that early: a late copy of this message must not end a live session.
+    /// Opens a session. A node has one session at a time. An existing one ends early only if the
+    /// node names it in `replaces`, so that a late duplicate of this message cannot end a live
+    /// session.
     Open {
         attempt: Attempt,
         replaces: Option<SessionId>,
         sent: Instant,
     },
     In(SessionId, InSession),
-    /// Asks nothing. Like any request, it is answered by whoever knows of a later epoch.
+    /// Looks for the primary. Like any request, it is answered by a node that knows of a later
+    /// epoch.
     Search,
 }
 
@@ -85,21 +88,24 @@ pub(crate) enum InSession {
     /// from that one on began.
     Renew {
         sent: Instant,
-        /// When the last renewal that was answered was sent: proof that the node is not deaf.
+        /// When the last answered renewal was sent. It proves that the node can still receive
+        /// messages.
         heard: Instant,
         history: Option<Epoch>,
         replay: Option<ReplayQueue>,
-        /// Until this primary has first answered: the waits for locks that will be sent again.
+        /// Until this primary has first answered: the lock requests that are still waiting, and
+        /// will be resent.
         waiting: Vec<RequestId>,
-        /// The session's watches, until this primary has confirmed it.
+        /// The files on which the session holds callbacks, until this primary has confirmed the
+        /// session.
         callbacks: Option<(RequestId, Vec<InodeId>)>,
     },
     Call(CallRequest),
-    /// The node has given the session up, and nothing that it asked in it may be done any more.
+    /// The node has abandoned the session, so none of its requests may be executed any more.
     Close,
-    /// Gives back file leases, up to these grants, and goes on watching some of the files.
+    /// Returns file leases, up to these grant numbers, and keeps callbacks on some of the files.
     Return(Vec<(InodeId, GrantNumber)>, (RequestId, Vec<InodeId>)),
-    /// Ends the watches that were begun before this request id.
+    /// Drops the callbacks that were registered before this request id.
     DropCallbacks(RequestId, Vec<InodeId>),
     /// Answers [`ToSession::Invalidation`]: the kernel knows of the file's changes up to this one.
     Invalidated(InodeId, Index),
@@ -110,12 +116,12 @@ pub(crate) enum InSession {
     },
 }
 
-/// Leased writes of ended epochs that are not known to be committed.
+/// The leased writes of earlier epochs that are not known to be committed, and so must be replayed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct ReplayQueue {
     /// The epoch in which the oldest was made.
     pub since: Epoch,
-    /// How many leased writes the session had made with the newest.
+    /// The session's count of leased writes, up to and including the newest.
     pub upto: u64,
 }
 
@@ -137,23 +143,26 @@ pub(crate) struct CallRequest {
     pub inode: InodeId,
     pub op: Op,
     pub role: Role,
-    /// The caller can bear to hear of a change before it is committed, because its node will fence
-    /// it if the change is lost. Honoured only on the primary's own machine.
+    /// The change may be acknowledged before it is committed, like an unstable write in NFS,
+    /// because the caller's node fences the caller if the change is lost. This is honoured only on
+    /// the primary's own node.
     pub allow_unstable: bool,
-    /// The caller has heard already: this is a logged write, or a leased one.
+    /// The write has already returned to its caller: it is a logged write or a leased write.
     pub acknowledged: bool,
-    /// Its node watches the file, which it may have begun to do under a lease and so not have said.
+    /// The node holds a callback on the file. The primary may not know that, if the file was opened
+    /// under a lease.
     pub has_callback: bool,
-    /// It has been sent before.
+    /// The request has been sent before.
     pub repeated: bool,
 }
 
-/// What keeps a call from being applied twice (R6).
+/// How the primary detects a duplicate of a request, so that the call is applied once (R6).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Dedup {
-    /// Nothing needs to: it changes nothing.
+    /// The call changes nothing, so it may be executed twice.
     Idempotent,
-    /// The primary keeps the last request id and answer of each slot, and a slot has one call at a time.
+    /// The primary caches the last request id and reply of each slot, as NFSv4.1 does. A slot
+    /// carries one call at a time.
     Slot(u16),
     /// It is the session's leased write number `after + 1`, and the primary counts them.
     Leased,
@@ -166,7 +175,8 @@ pub(crate) enum Response {
     Moved {
         primary: NodeId,
     },
-    /// The answer to an `Open` waits for a commit. Meanwhile this says what `Renewed` would.
+    /// The reply to an `Open` waits for a commit. Meanwhile this message shows, as `Renewed` would,
+    /// that the primary is alive.
     Opening {
         sent: Instant,
         term: Duration,
@@ -177,7 +187,7 @@ pub(crate) enum Response {
         attempt: Attempt,
         session: SessionId,
     },
-    /// The node has this other session still.
+    /// The node still has this other session.
     Occupied {
         attempt: Attempt,
         session: SessionId,
@@ -201,7 +211,7 @@ pub(crate) enum ToSession {
     CallReply(CallReply),
     /// Asks for file leases back.
     Recall(Vec<(InodeId, GrantNumber)>),
-    /// A watched file has changed.
+    /// A file on which the session holds a callback has changed.
     Invalidation(Invalidation),
     /// Asks which of these files, which have no names left, are still open.
     Orphans {
@@ -210,17 +220,17 @@ pub(crate) enum ToSession {
     },
 }
 
-/// The answer to an [`CallRequest`].
+/// The reply to a [`CallRequest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CallReply {
     pub request_id: RequestId,
     pub answer: Answer,
     /// The record of an unstable change.
     pub unconfirmed: Option<Position>,
-    /// How long to keep the answer from the caller, to pace it.
+    /// How long to withhold the answer from the caller, in order to throttle it.
     pub pause: Duration,
     pub grants: Vec<Grant>,
-    /// It answers a repeat, so the first request or its answer was lost.
+    /// This replies to a resent request, so the first request or its reply was lost.
     pub repeated: bool,
 }
 

@@ -1,12 +1,13 @@
-//! Joins the volumes into one namespace, from the cached map alone.
+//! Joins the volumes into one namespace, using only the cached map.
 //!
-//! Reaching a volume must not need another to be up, and the whole fleet must not walk through one
-//! primary. So the directories above a junction are *fixed*: the map has their names and
-//! attributes, every node answers for them by itself, and whatever would make the map wrong is
-//! refused. What else is in them is their own volume's business, as in any directory.
+//! Reaching a volume must not depend on another volume being up, and the whole fleet must not walk
+//! its paths through one primary. So the directories above a volume's mount point (its *junction*)
+//! are *fixed*: the map has their names and attributes, every node answers for them locally, and
+//! any change that would make the map wrong is refused. Their other entries belong to their own
+//! volume, as in any directory.
 //!
-//! Every node is told of every path, but of who leads and holds a volume only if it has a copy. For
-//! the rest, what it knows is where to start asking.
+//! Every node is told the path of every volume. It is told of changes to a volume's primary and
+//! copies only if it holds a copy. For other volumes it knows only which nodes to ask first.
 
 mod table;
 

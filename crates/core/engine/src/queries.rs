@@ -1,4 +1,4 @@
-//! What the shell may ask of the engine between turns. Nothing here changes anything.
+//! Read-only queries that the daemon may make of the engine between turns.
 
 use emberfs_replication as replication;
 use emberfs_types::{

@@ -1,12 +1,15 @@
-//! Keeps a system call within five seconds, although only its parts are seen here (R11).
+//! Keeps a whole system call within five seconds, although the daemon sees only its separate
+//! requests (R11).
 //!
-//! An `open` is some lookups and then an open, perhaps in different volumes. And before any of those
-//! it may have queued in the kernel, behind another process's call on the same file or directory, or
-//! for the mount's one rename lock. Nothing says when it began. So a call that comes just after a
-//! *stall*, which is a late answer, is taken to have waited through it, and gets what is left.
+//! An `open` is several lookups and then an open, perhaps in different volumes. Before any of them,
+//! the call may have queued in the kernel behind another process's call on the same inode, or for
+//! the mount's one rename lock. No request says when its system call began. So a request that
+//! arrives just after a *stall*, meaning a late reply, is assumed to have waited through that
+//! stall, and gets only the time that is left.
 //!
-//! That guess costs an error only if the call must wait long too. Stalls in a row add up only from an
-//! *outage*, or on slow disks every call of a busy spell would be taken for the same.
+//! A wrong guess causes an error only if the request must wait long too. Consecutive stalls are
+//! added up only if one of them was an *outage*. Otherwise, on slow disks, all the calls of a busy
+//! period would be taken for one system call.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,13 +19,15 @@ use emberfs_types::{
 };
 use rustc_hash::FxHashMap;
 
-/// A shorter wait is no stall, and every call is given this long.
+/// A shorter wait is not a stall. Every call gets at least this long.
 const LATE: Duration = Duration::from_millis(250);
 
-/// How long after a stall a call may have been behind it: enough for hundreds to leave a queue.
+/// How long after a stall a call may have been queued behind it. This is enough for hundreds of
+/// callers to leave the kernel's queue.
 const WAKE: Duration = Duration::from_millis(750);
 
-/// A wait this long is an outage even if the primary is heard: it is for a holder's term to run out.
+/// A wait this long is an outage even if the primary is reachable, because the call is waiting for
+/// a holder's lease to expire.
 const LONG: Duration = Duration::from_millis(LEASE_TERM.as_millis() as u64 * 3 / 4);
 
 /// How long the queue behind a call that has timed out is given to fail.
@@ -48,7 +53,7 @@ pub(crate) struct Wait {
     pub has_failed: bool,
 }
 
-/// Who may be held up by whom.
+/// A set of calls that can delay each other.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Scope {
     /// Calls by path, which can lead from any volume to any other.
@@ -94,7 +99,7 @@ impl Stalls {
         scopes(call, role).filter_map(earliest).min_by_key(|stall| stall.began).copied()
     }
 
-    /// Whether a call may have queued behind one that has just timed out. It would fare no better.
+    /// Whether a call may have queued behind one that has just timed out, and would time out too.
     pub fn is_doomed(&self, call: &Call, role: Role, now: Instant) -> bool {
         !self.draining.is_empty()
             && queues(call, role).any(|it| self.draining.get(&it).is_some_and(|&until| now < until))
@@ -131,7 +136,8 @@ impl Stalls {
     }
 }
 
-/// The library's calls on descriptors are in none: each is the whole of what its caller waits for.
+/// The scopes of a call. The library's calls on descriptors have none, because each is a whole
+/// system call.
 fn scopes(call: &Call, role: Role) -> impl Iterator<Item = Scope> + use<> {
     let is_timed = !matches!(call.op, Op::Lock { wait: true, .. })
         && !matches!(call.arrival, Arrival::Logged(_));

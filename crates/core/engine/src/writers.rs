@@ -1,10 +1,11 @@
-//! What this node has told its own processes, and which of them it must take it back from (R6).
+//! Fencing: tracks what this node has acknowledged to its own processes, and which of them must get
+//! an error because it was lost (R6).
 //!
-//! A process may hear that a write succeeded before it is committed. If the write is then lost, the
-//! process must get an error before any later write of its own is accepted, or its files would hold
-//! a later write without an earlier one. That must hold across a crash of the daemon, so each such
-//! fact is put in the recovery table *before* the process hears of it, and a fence is put there before the
-//! fact that it replaces is cleared.
+//! A write may return before it is committed. If it is then lost, its process must get an error
+//! before any later write of its own is accepted. Otherwise its files would hold a later write
+//! without an earlier one. This must hold across a crash of the daemon. So each unstable write is
+//! put in the recovery table *before* it is acknowledged, and a fence is put there before the entry
+//! that it replaces is cleared.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

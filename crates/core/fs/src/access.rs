@@ -1,7 +1,7 @@
-//! Who may do what: Linux's rules, for calls that did not pass through the kernel (R16).
+//! Permission checks by Linux's rules, for calls that did not pass through the kernel (R16).
 //!
-//! A caller without [`Caller::groups`] has been checked already, and passes every test here. Of the
-//! rest, user 0 has every capability and nobody else has any.
+//! A caller without [`Caller::groups`] has already been checked by the kernel, and passes every
+//! test here. Among the other callers, user 0 has every capability and nobody else has any.
 
 use emberfs_types::{Caller, Errno, Inode, Kind, SetAttr, SetTime};
 

@@ -1,9 +1,11 @@
-//! Inodes and names as the shared area has them, including that it has none.
+//! The inode and dentry cache in front of the shared area. It also caches the absence of a name.
 //!
-//! What the tail knows may be stale here. It is put right as it leaves the tail.
+//! An item may be stale while the tail has a newer value. The cache is updated when that value
+//! leaves the tail.
 //!
-//! All the volumes that a node leads share one cache, so its size does not grow with their number.
-//! Each has a section, whose items are never seen again once it is dropped, and leave as others come.
+//! All the volumes that an engine leads share one cache, so its size does not grow with their
+//! number. Each volume has a section. When a section is dropped its items become unreachable, and
+//! are evicted in due course.
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::hash::{BuildHasher, Hash};

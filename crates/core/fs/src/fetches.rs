@@ -1,9 +1,10 @@
-//! Reads of the shared area that another thread makes, while the calls that want them wait.
+//! Reads of the shared area that another thread makes while the calls that need them are parked.
 //!
-//! A fetch sees the area at some point after it began. That is as good as a read made now for as
-//! long as the tail still has every change since then, so a fetch holds back the tail's retiring.
-//! What it found is kept here, and not left to a cache, until a round of plans has gone by without
-//! it. So a call gets its answer however small the caches are, and however busy its file.
+//! A fetch sees the shared area as it was at some point after the fetch began. The result is as
+//! good as a current read while the tail still has every change since then, so a fetch keeps the
+//! tail from dropping those changes. The result is kept here, and not in an evicting cache, until a
+//! round of plans has passed without using it. So a call completes however small the caches are,
+//! and however busy its file is.
 
 use std::cell::Cell;
 use std::collections::hash_map::Entry;

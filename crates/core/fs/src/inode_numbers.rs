@@ -1,9 +1,9 @@
-//! Inode numbers, which are never given out twice.
+//! Allocates inode numbers, which are never reused.
 //!
-//! Counting in the stream is not enough: a process is shown its new file's number before the record
-//! commits, and the kernel keeps that number even if the record is lost. So every epoch also moves
-//! the count on by [`STRIDE`], whether or not anything of that epoch survives, and a number is not
-//! shown while its record is a whole stride beyond what is committed.
+//! A counter in the stream is not enough. A process sees its new file's number before the record
+//! commits, and the kernel keeps that number even if the record is lost. So every epoch also
+//! advances the counter by [`STRIDE`], whether or not any record of that epoch survives. And a
+//! number is withheld while its record is more than a stride beyond the commit index.
 
 use emberfs_types::{Change, Epoch, Index, InodeId, MetaKey};
 

@@ -1,8 +1,8 @@
-//! What each call means: the POSIX semantics of one volume, at its primary.
+//! The POSIX semantics of one volume, as its primary executes them.
 //!
-//! A call takes two steps. [`Volume::plan`] works out its answer and the [`Edit`] that it makes,
-//! and changes nothing. If the edit enters the stream, [`Volume::apply`] makes it part of what
-//! later calls see. That state has three layers, and the first that knows a fact is right:
+//! A call takes two steps. [`Volume::plan`] computes its result and the [`Edit`] that it makes, and
+//! changes nothing. If the edit enters the stream, [`Volume::apply`] makes it visible to later
+//! calls. The volume's state has three layers, and a read uses the first that has the item:
 //!
 //! ```text
 //! tail     what the records since the last digest changed, and who made each change
@@ -10,13 +10,13 @@
 //! area     the shared area, at any point from the last reported digest on
 //! ```
 //!
-//! A plan reads only as much of the area as is in memory. If it needs more it ends in a [`Miss`],
-//! and is made again once that has been fetched.
+//! A plan reads only the part of the shared area that is in memory. If it needs more, it ends in a
+//! [`Miss`], and is repeated once the data has been fetched.
 //!
-//! The tail holds records that could still be lost, so a plan also says how much of the stream must
-//! commit before its answer may be given (R5).
+//! The tail holds records that could still be lost. So a plan also gives its *commit dependency*:
+//! the index that must be committed before its result may be returned (R5).
 //!
-//! Nothing here does I/O, reads a clock, or knows of open files, locks and leases.
+//! Nothing here does I/O or reads a clock. Open files, locks and leases belong to the engine.
 
 #![forbid(unsafe_code)]
 
@@ -63,7 +63,7 @@ pub struct Author {
 /// The circumstances of a call.
 #[derive(Clone, Copy, Debug)]
 pub struct Context<'a> {
-    /// Who makes it.
+    /// The calling process and its credentials.
     pub caller: &'a Caller,
     /// The session of the caller's node.
     pub session: SessionId,

@@ -1,8 +1,10 @@
-//! What the undigested records changed: the newest value of each inode, name and byte.
+//! The tail: an in-memory overlay with the newest value of each inode, name and byte that
+//! undigested records have changed.
 //!
 //! Removals and holes are values too. The shared area is somewhere between the last reported digest
-//! and the end of the stream, and wherever that is, it differs from the present only in what is
-//! kept here. A value may leave once the record that set it is digested, and not before.
+//! and the end of the stream, and in either case it differs from the current state only in the
+//! items kept here. A value may be dropped once the record that set it has been digested, and not
+//! before.
 
 use std::collections::{BTreeMap, VecDeque, btree_map, hash_map};
 use std::ops::Range;

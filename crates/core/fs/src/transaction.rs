@@ -1,7 +1,8 @@
-//! A plan in the making: what a call has looked at, and what it means to change.
+//! The transaction of one call: what the call has read, and what it will change.
 //!
-//! Operations reach the volume's inodes and names only through a draft, which notes the uncommitted
-//! changes behind each. So an answer, even an early error, cannot rest on one unnoticed (R5).
+//! Operations reach the volume's inodes and names only through a transaction, which tracks the
+//! uncommitted records behind each item that is read. So the commit dependency of a result, even of
+//! an early error, is always complete (R5).
 
 use emberfs_types::{
     Caller, Change, Edit, EioCause, Errno, FileId, Index, Inode, InodeId, Kind, Name, Query,
@@ -12,7 +13,7 @@ use smallvec::SmallVec;
 use crate::tail::History;
 use crate::{Context, Miss, Plan, Volume};
 
-/// Enough for a create or a rename, and a receipt added later.
+/// Enough for a create or a rename, and for the cached reply that is added later.
 const CHANGES_USUAL: usize = 6;
 
 /// Why an operation stopped.

@@ -1,8 +1,8 @@
-//! One volume as its primary sees it.
+//! One volume's state at its primary: the tail, the cache and the shared area together.
 //!
-//! Every record of the stream is applied exactly once, in order, and the shared area never holds a
-//! record that has not been. So a fact that the tail does not know is the same in every state that
-//! the area can be in, which is what makes it safe to cache.
+//! Every record of the stream is applied exactly once and in order, and the shared area never holds
+//! a record that has not been applied. So an item that is not in the tail has the same value in
+//! every state that the shared area can be in, which makes it safe to cache.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

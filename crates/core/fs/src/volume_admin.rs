@@ -1,10 +1,11 @@
-//! What making and removing volumes needs of the streams, because the map cannot be relied on for it.
+//! The steps of creating and removing volumes that must go through the streams.
 //!
-//! The map can be restored from a backup, and is not ordered with anybody's calls. So numbers are
-//! counted in the root volume, and a directory is *closed*, in one step with finding it empty,
-//! before the map hides it: the one that a new volume covers, and the top of one that is removed.
-//! Whoever then reaches it all the same gets `EIO`, and can neither put a file where it would be
-//! lost nor conclude that a volume's files are gone.
+//! The map can be restored from a backup, and is not ordered with file system calls, so it cannot
+//! do these steps. Volume ids are therefore allocated in the root volume. And before the map hides
+//! a directory, one atomic step checks that the directory is empty and *closes* it. That applies to
+//! the directory that a new volume covers, and to the top of a volume that is removed. A call that
+//! still reaches a closed directory gets `EIO`. It can neither create a file that would be lost,
+//! nor conclude that a volume's files are gone.
 
 use emberfs_types::{AdminOp, Change, Errno, InodeId, MetaKey, Reply, SharedArea, VolumeId};
 

@@ -1,9 +1,10 @@
-//! File leases at their grantor: which sessions may answer from their caches, which one may write
-//! without asking, and what must be recalled before a call can go ahead (R8).
+//! File leases at the primary: which sessions may read from their caches, which one may write
+//! without asking, and which leases must be recalled before a call can proceed (R8).
 //!
-//! A lease helps only while it stays put. So a file whose lease had to be recalled is *hot*: none is
-//! granted on it, and operations travel to it instead, until it has gone a while without two sessions
-//! contending for it. That also means a recall cannot be starved by new grants.
+//! A lease helps only while it stays with one holder. So a file whose lease had to be recalled
+//! becomes *hot*. No lease is granted on a hot file, and its operations go to the primary, until it
+//! has gone a while without contention between sessions. This also means that new grants cannot
+//! starve a recall.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Who may use a file, and who must wait: the tables that a volume's primary keeps.
+//! The tables of file leases and advisory locks that a volume's primary keeps.
 //!
 //! Nothing here does I/O or reads a clock.
 

@@ -1,21 +1,23 @@
 //! The advisory locks of one volume: `fcntl` byte ranges, and `flock`.
 //!
-//! Held locks never conflict, and those of one owner never overlap. They are kept in the stream as
-//! one note a file, so they survive a takeover. Waiters are not: their calls are sent again.
+//! Held locks never conflict, and the locks of one owner never overlap. They are stored in the
+//! stream as one metadata entry per file, so they survive a takeover. Waiters are not stored: their
+//! calls are resent.
 //!
-//! The first waiter may be made the *next holder*, which puts it in the note as if it held its lock already.
-//! It can then be granted without waiting for another note. A table that is restored cannot tell
-//! whether that happened, so it keeps the next holder's lock beside those that were in its way, until their
-//! owners' unlocks come again or the next holder [turns out](LockTable::resolve_heirs) to be still waiting.
-//! That is the one exception to the first rule above.
+//! The first waiter may be recorded as the *next holder*, which puts it in the entry as if it
+//! already held its lock. The lock can then be granted without waiting for another commit. A table
+//! that is restored after a takeover cannot tell whether that grant happened. So it keeps the next
+//! holder's lock beside the conflicting ones, until their owners resend their unlocks or the next
+//! holder [turns out](LockTable::resolve_next_holders) to be still waiting. That is the one case in
+//! which held locks conflict.
 //!
 //! Waiters are served in order of arrival, and a request does not overtake one that it conflicts
 //! with, so readers cannot starve a writer. The exception is a process that already holds a lock,
-//! which waits for held locks alone. Otherwise the queue itself could close a cycle, and a program
-//! that is free of deadlock on a local file system would hang here.
+//! which waits only for held locks. Otherwise the queue itself could close a cycle, and a program
+//! that never deadlocks on a local file system would hang here.
 //!
 //! After anything that frees a lock or removes a waiter, call [`LockTable::grant_next`] until it
-//! gives nothing.
+//! returns `None`.
 
 use std::collections::{BTreeMap, VecDeque, btree_map};
 

@@ -1,6 +1,7 @@
-//! An even spread of the volumes, reached by moving few of them, one copy at a time.
+//! Rebalancing: spreads the volumes evenly over the nodes with few moves, one copy at a time.
 //!
-//! Volumes are counted, not weighed: those of a mail fleet hold equal shares of a hash.
+//! It counts volumes and ignores their sizes, because the volumes of a mail fleet hold equal shares
+//! of a hash of the users.
 
 use std::collections::BTreeMap;
 

@@ -1,11 +1,13 @@
-//! Which node suits a copy: one in another rack, and in the same small group of peers.
+//! Chooses the node for a copy: one in another rack, and in the same small group of peers. The
+//! groups are a form of copyset placement.
 //!
-//! With copies on any three nodes, a node would talk to two hundred others, and almost any two
-//! failures would meet in some volume. With fixed threes, a dead node's whole load would fall on
-//! two. A group of twelve lies between: at most eleven peers, all of whom share that load.
+//! With copies on any three nodes, a node would have two hundred peers, and almost any two failures
+//! would hit the same volume. With fixed sets of three, a dead node's whole load would fall on two
+//! others. A group of twelve is a compromise: a node has at most eleven peers, and all of them
+//! share its load when it dies.
 //!
-//! Groups are not stored. They follow from the members in order of number, and no member is ever
-//! deleted, so every node works out the same ones and a newcomer disturbs none.
+//! Groups are not stored. They are computed from the members in order of id, and no member is ever
+//! deleted. So every node computes the same groups, and adding a node changes no existing one.
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};

@@ -1,4 +1,5 @@
-//! Where copies should be, and the steps that get them there. It has no I/O and no clock.
+//! Placement: decides which nodes should hold each volume's copies, and the steps that move them
+//! there. It has no I/O and no clock.
 //!
 //! | | decides | runs |
 //! | --- | --- | --- |
@@ -6,8 +7,8 @@
 //! | [`Planner`] | what to repair or evacuate next | on each node, for the volumes that it leads |
 //! | [`rebalance`] | an even spread of everything | in the operator's command |
 //!
-//! Nothing here is needed for safety. Each decision is an order to a volume's primary, which
-//! replaces a copy only once the newcomer has caught up, and may refuse.
+//! Safety does not depend on this crate. Each decision is an order to a volume's primary, which
+//! replaces a copy only once the new one has caught up, and which may refuse.
 
 #![forbid(unsafe_code)]
 

@@ -1,4 +1,5 @@
-//! What all the copies on one node share: the time, the journal, the links and the way out.
+//! The state that all copies on one node share: the time, the journal, the peers and the output
+//! queue.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -15,7 +16,8 @@ use crate::log::Written;
 use crate::message::{Body, Fill, Health, Message, Topic};
 use crate::{Config, Notice, Output};
 
-/// A node that has not been run for this long was paused, and what it last heard is old.
+/// A gap this long between turns means that this node was paused, so its view of its peers is
+/// stale.
 const PAUSE: Duration = Duration::from_secs(1);
 
 /// A flush or a read that takes this long is a hung disk, not a slow one.
@@ -27,7 +29,7 @@ const DIGEST_STALL: Duration = Duration::from_secs(8);
 /// A digest or checkpoint that takes this long is waiting for the disk.
 const LONG_JOB: Duration = Duration::from_millis(100);
 
-/// The context, with the kind of journal forgotten so that the protocol need not be generic.
+/// The context with the journal's type erased, so that the protocol code need not be generic.
 pub(crate) type Cx<'j> = Context<dyn Journal + 'j>;
 
 pub(crate) struct Context<J: ?Sized> {
@@ -46,7 +48,8 @@ pub(crate) struct Context<J: ?Sized> {
     pub history: u64,
     /// The exports that the shared area is running.
     pub exports: BTreeMap<ExportId, VolumeId>,
-    /// Until when the pieces that newcomers here have had use up the rate that they are allowed.
+    /// The rate limiter for snapshots into joining copies: the time at which the chunks received so
+    /// far have been paid for.
     pub intake_until: Instant,
     pub given_up: BTreeSet<NodeId>,
     pub disk: DiskMonitor,
@@ -99,7 +102,7 @@ impl<J: Journal + ?Sized> Context<J> {
 
     pub fn send_body(&mut self, to: NodeId, body: Body) {
         let incarnation = self.links.get(&to).and_then(|link| link.incarnation);
-        // Only a heartbeat means anything to a node whose incarnation it does not name.
+        // A node ignores any message but a heartbeat that does not name its incarnation.
         if incarnation.is_some() || matches!(body, Body::Heartbeat(_)) {
             let message = Message { from: self.config.incarnation, to: incarnation, body };
             self.outputs.push_back(Output::Send(to, message));
@@ -122,12 +125,12 @@ impl<J: Journal + ?Sized> Context<J> {
         self.outputs.push_back(Output::Notice(notice));
     }
 
-    /// Whether messages have lately gone to that node and come back.
+    /// Whether `node` has recently answered a heartbeat.
     pub fn is_live(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.is_live(self.now))
     }
 
-    /// What that node last said of its disks.
+    /// The state of `node`'s disks, from its last heartbeat.
     pub fn health_of(&self, node: NodeId) -> Health {
         self.links.get(&node).map(|link| link.health).unwrap_or_default()
     }

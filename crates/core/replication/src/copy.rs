@@ -1,10 +1,11 @@
-//! One node's copy of one volume, and the changes of role that every phase shares.
+//! One node's copy of one volume, and its transitions between the roles of replica, candidate and
+//! primary.
 //!
-//! Handlers only note what they have learned. [`VolumeCopy::advance`] then does whatever has become
-//! possible, so a batch of inputs costs one message to each peer, and no phase has to know which
-//! others its progress unblocks.
+//! Message handlers only update state. [`VolumeCopy::advance`] then takes every step that has
+//! become possible. A batch of inputs therefore costs one message to each peer, and no part of the
+//! protocol needs to know which other parts its progress unblocks.
 //!
-//! Invariant (R12): `epoch` never falls, and the role is never that of an epoch before it.
+//! Invariant (R12): `epoch` never decreases, and the copy never keeps a role from an earlier epoch.
 
 use std::time::Duration;
 
@@ -31,7 +32,8 @@ use crate::resync::import::Imports;
 use crate::transitions::Logged;
 use crate::{Notice, Output, integrity};
 
-/// How often to try a full journal. Room may be made by any volume, or by the journal itself.
+/// How often a write to a full journal is retried. Any volume may free space, and so may the
+/// journal itself.
 const JOURNAL_RETRY: Duration = Duration::from_millis(2);
 
 pub(crate) enum Role {
@@ -44,12 +46,14 @@ pub(crate) enum Role {
 
 pub(crate) struct VolumeCopy {
     pub volume: VolumeId,
-    /// The map's entry as last heard, which may be old.
+    /// The volume's map entry as last read. It may be out of date.
     pub placement: Placement,
-    /// The entry to put back should the map forget it, and whether the shell has yet to be told.
+    /// The entry to write back if the map is restored without it, and whether that entry has
+    /// changed since it was last passed to the daemon.
     pub kept: Placement,
     pub is_kept_news: bool,
-    /// Which nodes hold the copies. This node may not be one: it may be joining, or have left.
+    /// The nodes that hold the copies. This node is not among them while it is joining, or after it
+    /// has left.
     pub membership: Membership,
     /// As in [`CopyMetadata`](emberfs_types::CopyMetadata).
     pub unclean_elections: Vec<Position>,
@@ -60,8 +64,9 @@ pub(crate) struct VolumeCopy {
     pub last_primary: Option<(Epoch, NodeId)>,
     pub role: Role,
     pub recovery: RecoveryState,
-    /// Whether the map has been read since this node started, and was not restored. Until then the
-    /// copy may have forgotten a seal or a membership, and takes no part in anything (R13).
+    /// Whether this node has read the map since it started, and found an entry that did not come
+    /// from a restore. Until then the copy may have forgotten a seal or a membership, so it takes
+    /// no part in the protocol (R13).
     pub has_read_map: bool,
     pub map: MapReads,
     pub promise: Promise,
@@ -76,9 +81,9 @@ pub(crate) struct VolumeCopy {
     pub exports: Exports,
     pub repairs: Repairs,
     pub erasure: Erasure,
-    /// Whether it is listed to be advanced in the next turn.
+    /// Whether the copy is queued to be advanced in the next turn.
     pub is_dirty: bool,
-    /// When it must be advanced even if nothing happens.
+    /// When the copy must be advanced even if no input arrives.
     pub deadline: Instant,
 }
 
@@ -147,12 +152,12 @@ impl VolumeCopy {
         self.membership.copies.contains(&cx.config.node)
     }
 
-    /// Whether this node neither holds one of the copies nor is on its way to.
+    /// Whether this node is neither a member nor in the process of joining.
     pub fn has_left(&self, cx: &Cx<'_>) -> bool {
         matches!(self.role, Role::Waiting) && !self.is_member(cx)
     }
 
-    /// Whether this copy needs heartbeats to pass between its node and that one.
+    /// Whether this copy needs heartbeats between this node and `node`.
     pub fn is_concerned_with(&self, cx: &Cx<'_>, node: NodeId) -> bool {
         match &self.role {
             Role::Leading(leading) => leading.peer(node).is_some(),
@@ -180,7 +185,7 @@ impl VolumeCopy {
         }
     }
 
-    /// Does whatever has become possible, and sets the deadline.
+    /// Takes every step that has become possible, and sets the deadline for the next call.
     pub fn advance(&mut self, cx: &mut Cx<'_>) {
         self.credit_checkpoint(cx);
         self.drop_unwritten(cx);
@@ -208,10 +213,10 @@ impl VolumeCopy {
         }
     }
 
-    /// Brings the journal up to date, as far as this copy may have room in it.
+    /// Writes pending entries to the journal, as far as this copy's share of the space allows.
     pub fn write(&mut self, cx: &mut Cx<'_>) -> Result<(), JournalFull> {
         let is_following = matches!(self.role, Role::Following(_));
-        // A takeover waits for nothing.
+        // During a takeover the copy may use all the space that is left.
         let is_served = is_following && self.committed_position().epoch == self.epoch;
         self.log.write(cx, is_served.then_some(self.committed))
     }
@@ -252,7 +257,8 @@ impl VolumeCopy {
         }
     }
 
-    /// Another incarnation now speaks for `node`. What the last one said died with it (R1).
+    /// `node` has restarted. The acknowledgements and votes of its previous incarnation no longer
+    /// count (R1).
     pub fn handle_restart(&mut self, cx: &mut Cx<'_>, node: NodeId) {
         match &mut self.role {
             Role::Leading(leading) => leading.forget(cx, node, self.log.last().index),
@@ -264,7 +270,7 @@ impl VolumeCopy {
         self.exports.forget(cx, node);
     }
 
-    /// Someone has claimed `epoch`. If that is news, the copy has done with all earlier ones.
+    /// Notes that some node has claimed `epoch`. If the epoch is new, the copy steps down.
     pub fn learn_epoch(&mut self, cx: &mut Cx<'_>, epoch: Epoch) {
         if epoch > self.epoch {
             self.step_down(cx);
@@ -272,10 +278,11 @@ impl VolumeCopy {
         }
     }
 
-    /// Gives up whatever part this copy had in its epoch.
+    /// Gives up the copy's role in its current epoch.
     pub fn step_down(&mut self, cx: &mut Cx<'_>) {
         if let Role::Leading(leading) = &self.role {
-            // File leases rest on the lease, so it binds its holder as a promise would (R8).
+            // File leases depend on the volume lease, so the former primary must wait for that
+            // lease to expire, just as a replica waits for its promise (R8).
             self.promise = Promise { epoch: self.epoch, until: leading.lease(cx.now) };
             if leading.is_serving {
                 cx.notify(Notice::Deposed { volume: self.volume, planned: false });

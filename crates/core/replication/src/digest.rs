@@ -1,7 +1,8 @@
-//! When to fold committed records into the shared area, and when to make that durable (R4).
+//! Decides when to digest committed records into the shared area, and when to checkpoint it (R4).
 //!
-//! Every copy digests, and soon, so that a new primary has little to lay over its shared area.
-//! Checkpoints are dearer and so rarer: they are only needed to free the journal.
+//! Every copy digests promptly, so that a new primary has only a short tail to replay. A checkpoint
+//! makes the digested state durable. Checkpoints cost more and are needed only to free journal
+//! space, so they are less frequent.
 
 use std::time::Duration;
 
@@ -24,9 +25,10 @@ const IDLE: Duration = Duration::from_secs(3);
 const FORGET_WEIGHT: u64 = 1 << 20;
 const FORGET_PAUSE: Duration = Duration::from_millis(1);
 
-/// Where a copy's part of the shared area stands.
+/// The progress of a copy's digestion.
 pub(crate) struct Area {
-    /// Handed to the shared area; reported by it; and durable in it.
+    /// The last index handed to the shared area, the last that it has applied, and the last that is
+    /// durable in it.
     pub offered: Index,
     pub digested: Index,
     pub durable: Index,
@@ -53,8 +55,8 @@ impl Area {
 }
 
 impl VolumeCopy {
-    /// Frees some of what no copy needs, and starts a digest if one is due. Returns when there is
-    /// next something to do.
+    /// Frees some records that no copy needs, and starts a digest if one is due. Returns when to
+    /// call it again.
     pub fn digest(&mut self, cx: &mut Cx<'_>) -> Instant {
         self.forget_history(cx, self.everywhere, FORGET_WEIGHT);
         let has_more = self.area.history > 0 && self.log.base().index < self.everywhere;
@@ -102,7 +104,7 @@ impl VolumeCopy {
         }
     }
 
-    /// Drops digested records up to `through` from memory, but no more than weigh `limit`.
+    /// Drops digested records up to `through` from memory, up to a total weight of `limit`.
     pub fn forget_history(&mut self, cx: &mut Cx<'_>, through: Index, limit: u64) {
         let done = self.area.digested.min(self.log.written()).min(self.committed);
         self.log.forget(through.min(done), limit);

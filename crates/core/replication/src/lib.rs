@@ -56,39 +56,41 @@ pub use message::Message;
 pub use replicator::Replicator;
 pub use status::{ReplicaStatus, RoleName, Status, VolumeStatus, WaitingFor};
 
-/// What a node is told about itself.
+/// The identity and limits of this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Config {
     /// This node.
     pub node: NodeId,
-    /// This run of it.
+    /// This run of the node's daemon.
     pub incarnation: Incarnation,
-    /// The size of the journal. As much again may be kept in memory for copies that are behind.
+    /// The size of the journal. The node may keep as many bytes of digested records in memory, for
+    /// replicas that lag.
     pub log_bytes: usize,
 }
 
 /// Something for the caller to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
-    /// Send this to another node.
+    /// Send this message to another node.
     Send(NodeId, Message),
-    /// Give this to the shared area.
+    /// Run this job on the shared area.
     Store(StoreJob),
-    /// Ask this of the map.
+    /// Send this request to the map.
     Map(MapRequest),
-    /// Keep this entry, and put it back should the map forget it.
+    /// Remember this map entry, and write it back if the map is restored without it.
     Remember(Box<Placement>),
-    /// Tell this to whoever serves the volume.
+    /// Pass this notice to the engine, which serves the volume's calls.
     Notice(Notice),
 }
 
-/// News of a volume that this node serves, or is beginning or ceasing to serve.
+/// An event on a volume that this node serves, or is beginning or ceasing to serve.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the variants explain their fields")]
 pub enum Notice {
-    /// This node now serves the volume, whenever it also has the lease. `tail` is every record
-    /// after the last reported digest, all committed, ending with the epoch's opening. `previous`
-    /// led before; if the change was `planned` it gave up its lease with everything committed.
+    /// This node now serves the volume, whenever it also holds the lease. `tail` has every record
+    /// after the last reported digest. They are all committed, and the last is the new epoch's
+    /// no-op record. `previous` is the former primary. If the change was `planned`, that node
+    /// released its lease with everything committed.
     Promoted {
         volume: VolumeId,
         epoch: Epoch,
@@ -96,8 +98,8 @@ pub enum Notice {
         previous: Option<NodeId>,
         planned: bool,
     },
-    /// This node no longer serves it. Unless that was `planned`, records not yet reported as
-    /// committed may or may not survive.
+    /// This node no longer serves the volume. Unless the change was `planned`, records that have
+    /// not been reported as committed may or may not survive.
     Deposed { volume: VolumeId, planned: bool },
     /// Records up to `index` are flushed on two copies (R1).
     Committed { volume: VolumeId, index: Index },

@@ -1,15 +1,18 @@
-//! One copy's records: in memory, where they are read, and in the journal, where they are safe.
+//! One copy's log. Records are read from memory, and written to the journal to make them durable.
 //!
 //! ```text
 //!   base          digested        committed      flushed      written        last
 //!    │  history      │   to digest    │             │  flushing   │  no room yet │
 //! ```
 //!
-//! Memory comes first and the journal follows as it has room, so adding a record never fails and
-//! a full journal shows only as a late acknowledgement. Others bound the memory: a primary stops
-//! admitting, and sends a replica only so much beyond what it has flushed. `committed` may be on
-//! either side of `flushed` and `written`, since two other copies can commit without this one.
-//! So may `digested`: what finds no room is digested from memory (`bypass`).
+//! A record is added to memory first, and to the journal when there is space. Appending therefore
+//! never fails, and a full journal shows only as a late acknowledgement. Memory is bounded
+//! elsewhere: the primary stops admitting changes, and sends a replica only a window beyond what
+//! that replica has flushed.
+//!
+//! `committed` may be on either side of `flushed` and `written`, because the two other copies can
+//! commit without this one. The same holds for `digested`, because records that do not fit in the
+//! journal are digested from memory (see `commit::bypass`).
 
 use std::collections::VecDeque;
 
@@ -22,7 +25,8 @@ use emberfs_types::{
 use crate::commit::backpressure::{FILL_SPARE, NEEDED};
 use crate::context::{Cx, Unflushed};
 
-/// What a record costs beyond its body, roughly, in memory and in the journal alike.
+/// The approximate overhead of a record, in memory and in the journal alike. A record's *weight* is
+/// its body plus this.
 const RECORD_OVERHEAD: u64 = 64;
 
 struct Held {
@@ -32,7 +36,7 @@ struct Held {
     arrived: Instant,
 }
 
-/// What will be durable once some journal entry is.
+/// The state of the log that becomes durable when a given journal entry is flushed.
 #[derive(Clone, Copy)]
 pub(crate) struct Written {
     truncations: u64,
@@ -54,17 +58,18 @@ pub(crate) struct Log {
     sealed: Epoch,
     sealed_written: Epoch,
     sealed_flushed: Epoch,
-    /// A truncation that the journal has yet to be told of.
+    /// A truncation that has not been written to the journal yet.
     owed_truncation: Option<Index>,
     /// Records that the journal held beyond a gap. They are kept to repair this log and others'.
     detached: Vec<Record>,
     /// The truncation that removes them from the journal. It waits until the log next grows.
     deferred_truncation: Option<Index>,
-    /// Counts truncations, so that the flush of a record that is gone is not taken for that of
-    /// the record now in its place.
+    /// Counts truncations, so that the flush of a truncated record is not mistaken for the flush of
+    /// its replacement.
     truncations: u64,
     truncations_flushed: u64,
-    /// Copy metadata that the journal has yet to be told of, and how many it has taken and flushed.
+    /// Metadata that has not been written to the journal yet, and how many metadata entries have
+    /// been written and flushed.
     unwritten_metadata: Option<Box<CopyMetadata>>,
     metadata_entries: u64,
     metadata_flushed: u64,
@@ -222,8 +227,9 @@ impl Log {
         self.held(index).map(|held| held.arrived)
     }
 
-    /// The last position that this log could share with one that holds `bound` and perhaps
-    /// nothing after it. Skipping whole epochs finds where two logs part in a step or two.
+    /// The last position that this log could share with a log that holds `bound` and perhaps
+    /// nothing after it. Skipping whole epochs finds the point of divergence in one or two round
+    /// trips.
     pub fn last_within(&self, bound: Position) -> Option<Position> {
         let within = |at: Position| at.index <= bound.index && at.epoch <= bound.epoch;
         match self.records.partition_point(|held| within(held.record.position)) {
@@ -240,7 +246,7 @@ impl Log {
         total(through).saturating_sub(total(after))
     }
 
-    /// The records after `after` and up to `through`, stopping once they weigh `limit`.
+    /// The records after `after` and up to `through`, stopping once their weight reaches `limit`.
     pub fn batch(&self, after: Index, through: Index, limit: u64) -> impl Iterator<Item = Record> {
         let offset = |index: Index| (index.0 - self.base.index.0) as usize;
         let mut weight = 0;
@@ -298,7 +304,7 @@ impl Log {
         self.sealed = self.sealed.max(epoch);
     }
 
-    /// Has copy metadata written, ahead of any record that has not been.
+    /// Queues metadata for the journal, ahead of any record that has not been written.
     pub fn keep(&mut self, metadata: CopyMetadata) {
         self.unwritten_metadata = Some(Box::new(metadata));
     }
@@ -307,7 +313,7 @@ impl Log {
         self.unwritten_metadata.is_none() && self.metadata_flushed == self.metadata_entries
     }
 
-    /// Drops digested records from memory: those up to `through`, but no more than weigh `limit`.
+    /// Drops digested records up to `through` from memory, up to a total weight of `limit`.
     pub fn forget(&mut self, through: Index, limit: u64) {
         let stop = self.base_total.saturating_add(limit);
         while self.base.index < through && self.base_total < stop {
@@ -316,8 +322,9 @@ impl Log {
         }
     }
 
-    /// Brings the journal up to date, as far as it has room. A copy that follows says how much is
-    /// `committed` without it, and leaves the last of the room to others unless it is needed.
+    /// Writes pending entries to the journal, as far as it has space. A replica passes the commit
+    /// index as `committed`. It then leaves the last of the space to other volumes, unless a commit
+    /// is waiting for its flush.
     pub fn write(&mut self, cx: &mut Cx<'_>, committed: Option<Index>) -> Result<(), JournalFull> {
         if let Some(index) = self.owed_truncation {
             self.append(cx, &JournalEntry::Truncate(index))?;
@@ -368,9 +375,9 @@ impl Log {
         }
     }
 
-    /// The shared area durably has the records up to `durable`, so the journal need not take them,
-    /// and may reuse those that it has. That waits for any truncation: without it, and without the
-    /// records before them, divergent records would seem to follow on.
+    /// Notes that the records up to `durable` are durable in the shared area, so the journal may
+    /// skip them and reuse their space. Reuse waits until any truncation is flushed. Otherwise
+    /// recovery could find divergent records that seem to follow on from the shared area.
     pub fn release(&mut self, cx: &mut Cx<'_>, durable: Index) {
         (self.written, self.flushed) = (self.written.max(durable), self.flushed.max(durable));
         if durable > self.released && self.truncations_flushed == self.truncations {

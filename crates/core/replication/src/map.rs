@@ -1,13 +1,14 @@
-//! What a copy asks of the map, and makes of its answers.
+//! Reads and corrects the volume's entry in the map.
 //!
-//! Anything heard from the map may be old by the time that it arrives, and the map itself may have
-//! been restored from a backup. So an entry only ever raises the epoch and the membership, and what
-//! depends on its being current is done by compare-and-swap.
+//! An entry may be out of date by the time that it arrives, and the map itself may have been
+//! restored from a backup. So an entry can only raise the copy's epoch and membership version, and
+//! every change that needs a current entry is a compare-and-swap.
 //!
-//! A node that starts has only the map's word for who the copies are, and whether the volume has ever
-//! begun: it and the others that are named may all have lost what they knew. So it does not join under
-//! a restored entry. That is confirmed by copies that have stayed up, once a quorum of them stands
-//! behind a lease or a claim, or else by the operator, when every node has put back what it knows.
+//! A starting node depends on the map to know who the members are and whether the volume has ever
+//! had a primary, because it and the other members may all have lost their disks. So it does not
+//! join under a restored entry until that entry is confirmed. Copies that stayed up confirm it once
+//! a quorum of them supports a lease or a candidate. Otherwise the operator confirms it, after
+//! every node has written back the entries that it remembers.
 
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use crate::copy::{Role, VolumeCopy};
 use crate::election::heartbeat::Link;
 use crate::message::RecoveryState;
 
-/// How long to wait before asking the map again, when it has failed and when it is silent.
+/// How long to wait before retrying a request to the map, after a failure and after no reply.
 const MAP_RETRY: Duration = Duration::from_millis(100);
 pub(crate) const MAP_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -31,7 +32,7 @@ const RESTORED_RECHECK: Duration = Duration::from_secs(1);
 pub(crate) struct MapReads {
     wanted_at: Instant,
     awaited_until: Option<Instant>,
-    /// When one was last answered.
+    /// When a read was last answered.
     pub answered: Instant,
 }
 
@@ -40,7 +41,7 @@ impl MapReads {
         Self { wanted_at: now, awaited_until: None, answered: Instant(0) }
     }
 
-    /// Has the entry read at that time, or sooner.
+    /// Schedules a read of the entry no later than `time`.
     pub fn read_by(&mut self, time: Instant) {
         self.wanted_at = self.wanted_at.min(time);
     }
@@ -49,7 +50,7 @@ impl MapReads {
         self.awaited_until = Some(now + MAP_TIMEOUT);
     }
 
-    /// Asks if it is time to. Returns when it next will be.
+    /// Sends a read if one is due. Returns when the next will be.
     pub fn advance(&mut self, cx: &mut Cx<'_>, volume: VolumeId) -> Instant {
         if self.awaited_until.unwrap_or(self.wanted_at) <= cx.now {
             cx.ask_map(MapRequest::Read(volume));
@@ -63,9 +64,10 @@ impl MapReads {
 impl VolumeCopy {
     pub fn handle_map(&mut self, cx: &mut Cx<'_>, event: MapEvent) {
         match event {
-            // Probably just late, but only a read can tell.
+            // The notification is probably just late, but only a read can tell.
             MapEvent::Seen(seen) if seen.epoch <= self.placement.epoch => {
-                // If it is wrong, the answer to a swap that put it right may still be on its way.
+                // If the entry is wrong, the result of a swap that corrected it may still be on its
+                // way.
                 let is_wrong = seen.epoch < self.epoch || seen.copies != self.membership.copies;
                 if is_wrong || seen != self.placement {
                     self.map.read_by(cx.now);
@@ -93,7 +95,8 @@ impl VolumeCopy {
             }
             MapEvent::Failed(_) => {
                 self.takeover.end_swap(cx.now + MAP_RETRY);
-                // Even if none is awaited: a late answer may have been taken for this one.
+                // Retry even if no reply is awaited: a late reply may have been mistaken for this
+                // one.
                 self.map.awaited_until = Some(cx.now + MAP_RETRY);
             }
         }
@@ -104,7 +107,7 @@ impl VolumeCopy {
         self.placement = placement;
         self.learn_membership(cx, &Membership::from(&self.placement));
         self.complete_replacement(cx);
-        // A claim whose answer was lost, as in an election, has been made all the same.
+        // A claim has succeeded even if its reply was lost, as happens during an election in etcd.
         let Placement { epoch, primary, .. } = self.placement;
         if primary == cx.config.node && self.takeover.asked_for.take_if(|it| *it == epoch).is_some()
         {
@@ -119,9 +122,10 @@ impl VolumeCopy {
         }
     }
 
-    /// The first read of an entry that is not restored. A claim is in the map before any copy seals it, so the epoch
-    /// now known is at least any that this node sealed, acknowledged or promised in a past life.
-    /// If the map has been restored that is not so, which is what `admit_restarted_replicas` is for.
+    /// Handles the first read of an entry that does not come from a restore. A claim is in the map
+    /// before any copy seals its epoch. So the epoch just read is at least as great as any in which
+    /// an earlier incarnation of this node voted, acknowledged or promised. After an unnoticed
+    /// restore that does not hold, and `resync::recovery` covers that case.
     fn join(&mut self, cx: &mut Cx<'_>) {
         self.has_read_map = true;
         self.promise.epoch = self.epoch;
@@ -135,15 +139,16 @@ impl VolumeCopy {
         }
     }
 
-    /// The map has just been read, and the primary makes it say what it should. That is how it
-    /// hears of new copies, and how a map that has gone back in time is put right: nodes find the
-    /// volume by it. A volume that has been removed has no primary, and anyone speaks for it.
+    /// After a read of the map, the primary corrects the entry if it is wrong. This is how the map
+    /// learns of new copies, and how a restored map is repaired, which matters because nodes find
+    /// the volume through it. A removed volume has no primary, so any copy corrects its entry.
     fn confirm_map(&mut self, cx: &mut Cx<'_>) {
         let (mut new, epoch) = (self.entry(), self.epoch);
         match &mut self.role {
             Role::Leading(leading) => {
                 (new.epoch, new.primary) = (epoch, cx.config.node);
-                // Its claim has said as much as a membership that it has only renewed.
+                // If the membership was only reissued, the claim has already told the map all that
+                // it needs.
                 let is_renewal =
                     self.membership.version.step == 0 && new.copies == self.placement.copies;
                 if is_renewal && self.placement.epoch == epoch {

@@ -1,4 +1,4 @@
-//! What nodes say to each other. Any message may be lost, repeated or overtaken.
+//! The messages of the replication protocol. Any message may be lost, repeated or reordered.
 
 use bytes::Bytes;
 use emberfs_types::{
@@ -12,18 +12,19 @@ use smallvec::SmallVec;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Message {
     pub(crate) from: Incarnation,
-    /// Naming the receiver's incarnation proves that the message was made after it started.
+    /// The receiver's incarnation. It proves that the message was created after the receiver
+    /// started.
     pub(crate) to: Option<Incarnation>,
     pub(crate) body: Body,
 }
 
 impl Message {
-    /// Whether the volume lease depends on it, so that it must not queue behind records.
+    /// Whether the volume lease depends on this message, which must then not queue behind records.
     pub fn is_heartbeat(&self) -> bool {
         matches!(self.body, Body::Heartbeat(_) | Body::Promises(_))
     }
 
-    /// Whether it is an acknowledgement, which is small, and which commits wait for.
+    /// Whether this message is an acknowledgement. Those are small, and commits wait for them.
     pub fn is_ack(&self) -> bool {
         matches!(self.body, Body::About(_, Topic::Ack(_)))
     }
@@ -42,10 +43,10 @@ pub(crate) enum Topic {
     Append(Append),
     Ack(Ack),
     Mismatch(Mismatch),
-    /// The receiver spoke in an epoch before this one.
+    /// The receiver sent a message from an epoch earlier than this one.
     StaleEpoch(Epoch),
-    /// The sender's promise is at an end, or nearly, and it looks for a new primary. The echo, as in a
-    /// [`Heartbeat`], shows how lately that was so.
+    /// The sender's lease promise has expired or is about to, and it wants an election. The
+    /// timestamp is an echo, as in a [`Heartbeat`], and shows how recent the message is.
     PreVote(Box<VoterState>, Option<Instant>),
     /// The sender has claimed `VoterState::epoch` in the map, and asks the receiver to seal it.
     RequestVote(Box<VoterState>),
@@ -53,7 +54,7 @@ pub(crate) enum Topic {
     Vote(Box<VoterState>),
     /// Records that follow this position, for a copy whose journal was damaged.
     LostRecords(Position, Vec<Record>),
-    /// The receiver spoke under a membership before this one.
+    /// The receiver sent a message under a membership older than this one.
     Membership(Membership),
     Fetch(Box<Fetch>),
     SnapshotChunk(SnapshotChunk),
@@ -62,7 +63,7 @@ pub(crate) enum Topic {
     PatchRequest(PatchRequest),
     Patch(TransferId, Patch),
     DecommissionRequest(DecommissionRequest),
-    /// The primary's answer to the farewell with this serial number.
+    /// The primary's reply to the decommission request with this serial number.
     DecommissionReply(u64, DecommissionReply),
     /// These ranges (inode, offset, length) are being read on the primary.
     Warm(Vec<(InodeId, u64, u32)>),
@@ -70,16 +71,17 @@ pub(crate) enum Topic {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
-    /// When it was sent, by the sender's clock.
+    /// When the heartbeat was sent, by the sender's clock.
     pub sent: Instant,
-    /// The `sent` of the receiver's latest heartbeat: proof that the sender is not deaf (R7).
+    /// The `sent` time of the latest heartbeat from the receiver. It proves that the sender can
+    /// still receive messages (R7).
     pub echo: Option<Instant>,
-    /// The volumes for which the sender asks a promise.
+    /// The volumes whose leases the sender wants renewed.
     pub leads: Vec<(VolumeId, Epoch)>,
     pub health: Health,
 }
 
-/// The answer to a heartbeat.
+/// The reply to a heartbeat: the volumes whose leases the sender has renewed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Promises {
     /// That heartbeat's `sent`.
@@ -118,34 +120,37 @@ impl Fill {
     }
 }
 
-/// Records from the primary. Without any it is a probe, and is answered at once.
+/// Records from the primary, like Raft's `AppendEntries`. Without records it is a probe, which the
+/// replica answers at once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Append {
     pub epoch: Epoch,
-    /// Counts the times that the primary has gone back, so that it goes back once for one loss.
+    /// How often the primary has rewound its stream to this replica. The primary ignores mismatches
+    /// from earlier rounds, so that one lost message causes one rewind.
     pub round: u32,
-    /// What the records follow.
+    /// The position just before the first record.
     pub previous: Position,
-    /// Set if the primary can go back no further: a copy that lacks `previous` must import.
+    /// Set if the primary has no older records in memory. A replica that lacks `previous` then
+    /// needs a snapshot.
     pub is_oldest: bool,
     pub records: SmallVec<[Record; 1]>,
     /// The end of the primary's log.
     pub end: Index,
     pub committed: Index,
-    /// The commit would reach this far if the receiver had flushed everything.
+    /// The commit index that would result if the receiver flushed everything that it was sent.
     pub decisive: Index,
-    /// Every copy has flushed this far, so none need keep it in memory for another.
+    /// Every copy has flushed up to this index, so no copy needs to keep those records in memory.
     pub everywhere: Index,
-    /// Repeated until the receiver has noted it, and is trusted.
+    /// Repeated until the receiver has persisted the membership and has caught up.
     pub update: Option<Box<MembershipUpdate>>,
 }
 
-/// What a replica must know besides the records.
+/// The volume's metadata, which a replica must persist along with the records.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct MembershipUpdate {
     pub membership: Membership,
     pub unclean_elections: Vec<Position>,
-    /// Whether the receiver may trust itself once it has caught up.
+    /// Whether the primary has admitted the receiver, which may then vote once it has caught up.
     pub is_admitted: bool,
 }
 
@@ -153,53 +158,54 @@ pub(crate) struct MembershipUpdate {
 pub(crate) struct Ack {
     pub epoch: Epoch,
     pub round: u32,
-    /// The sender's log is the primary's, and durable, up to here.
+    /// The sender's log matches the primary's, and is durable, up to this index.
     pub flushed: Index,
-    /// It has the records up to here, if only in memory.
+    /// The sender has the records up to this index, though perhaps only in memory.
     pub held: Index,
     pub committed: Index,
-    /// The membership that it has been briefed on, once that is durable.
+    /// The membership version that the sender has persisted.
     pub noted: Option<MembershipVersion>,
     pub trusted: bool,
     pub condition: Condition,
     pub fill: Fill,
 }
 
-/// The sender does not have what an [`Append`] follows.
+/// The sender's log does not contain the `previous` position of an [`Append`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Mismatch {
     pub epoch: Epoch,
     pub round: u32,
-    /// The last of its records that the two logs could share.
+    /// The last position that the two logs could have in common.
     pub hint: Position,
 }
 
 /// The state of a copy in the shared area, from worst to best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Condition {
-    /// Not readable at all, until an import has been put in place (R14).
+    /// The copy cannot be read until a snapshot has been installed (R14).
     Incomplete,
     /// Some blocks or rows are waiting for repair.
     Damaged,
     Sound,
 }
 
-/// How far a copy's word can be taken (R13).
+/// Whether a copy is known to hold everything that it has ever acknowledged (R13).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum RecoveryState {
-    /// It may have lost records that it once acknowledged.
+    /// The node has restarted, and may have lost records that it once acknowledged.
     Recovering,
-    /// It found the volume in epoch 0, so there was nothing to lose. That is believed only among
-    /// empty logs, and until a primary's membership is seen: a restored map could say the same.
+    /// The copy found the volume in epoch 0, so there was nothing to lose. A restored map could
+    /// show the same, so this state counts only among empty logs, and only until a membership from
+    /// a primary is seen.
     Bootstrapping,
-    /// It has caught up with a primary since it started.
+    /// The copy has caught up with a primary since the node started.
     CaughtUp,
 }
 
-/// What a copy brings to a takeover.
+/// The state that a copy reports in an election.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct VoterState {
-    /// The greatest epoch that it knows to have been claimed.
+    /// The greatest epoch that the copy knows to have been claimed.
     pub epoch: Epoch,
     pub membership: Box<Membership>,
     pub last: Position,
@@ -214,7 +220,7 @@ pub(crate) struct VoterState {
     pub release: Option<Release>,
     /// The greatest epoch whose candidate is known to have given up.
     pub withdrawn: Option<Epoch>,
-    /// The copies that an operator has told it will never return.
+    /// The nodes that an operator has declared permanently lost.
     pub given_up: SmallVec<[NodeId; 2]>,
 }
 
@@ -225,23 +231,25 @@ impl VoterState {
     }
 }
 
-/// A primary's word that it has given up its lease, which frees every promise made to it.
+/// A primary's statement that it has released its lease. It cancels every promise made to that
+/// primary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Release {
     pub epoch: Epoch,
-    /// Who should lead next.
+    /// The node that should lead next.
     pub successor: NodeId,
-    /// False if that primary never served, and only passed on what an unplanned takeover left.
+    /// False if that primary never served, and only replicated the records left by an unplanned
+    /// takeover.
     pub planned: bool,
 }
 
-/// A node that has left asks the primary whether it may erase its copy.
+/// A former member asks the primary whether it may erase its copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct DecommissionRequest {
     pub serial: u64,
-    /// The copy has nothing committed beyond this.
+    /// The copy has nothing committed beyond this index.
     pub holds: Index,
-    /// The last record that it knows to be committed.
+    /// The last record that the copy knows to be committed.
     pub committed: Position,
 }
 
@@ -265,21 +273,22 @@ pub(crate) struct PatchRequest {
     pub wanted: Bytes,
 }
 
-/// Asks for a snapshot, and acknowledges the pieces of it that have come.
+/// Requests a snapshot, and acknowledges the chunks that have arrived.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Fetch {
     pub transfer: TransferId,
     pub wanted: Wanted,
-    /// An older snapshot is of no use. The stream is committed this far, in `epoch` or before.
+    /// The oldest snapshot that the requester can use. The stream is committed up to this index, in
+    /// `epoch` or before.
     pub at_least: Index,
     pub epoch: Epoch,
-    /// The export that the pieces so far came from. No other may continue them.
+    /// The export that produced the chunks so far. No other export may continue the transfer.
     pub export: Option<ExportId>,
-    /// How many pieces have arrived without a gap.
+    /// How many chunks have arrived without a gap.
     pub received: u32,
-    /// How many of those the shared area has taken.
+    /// How many of those chunks the shared area has stored.
     pub applied: u32,
-    /// Nothing has come for a while: send the rest again.
+    /// No chunk has arrived for a while, so the source should resend the rest.
     pub again: bool,
 }
 

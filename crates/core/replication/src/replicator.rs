@@ -1,4 +1,5 @@
-//! The way in: routes each input to the copy that it concerns, and advances only those.
+//! The crate's entry point. It passes each input to the copy that the input concerns, and advances
+//! only those copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +24,7 @@ const HINTS_MAX: usize = 16 << 10;
 /// One node's part in replicating its volumes.
 pub struct Replicator<J> {
     copies: Copies,
-    /// What the disks held at the start, of volumes whose placements have not been seen yet.
+    /// What the disks held at start-up, for volumes whose map entries have not been seen yet.
     journaled: BTreeMap<VolumeId, JournalCopy>,
     stored: BTreeMap<VolumeId, StoredCopy>,
     /// Volumes that this node has been asked to join, and is looking up in the map.
@@ -38,12 +39,12 @@ pub struct Replicator<J> {
 #[derive(Default)]
 struct Copies {
     all: BTreeMap<VolumeId, VolumeCopy>,
-    /// Those that have had an input since the last turn.
+    /// The copies that have had an input since the last turn.
     dirty: Vec<VolumeId>,
 }
 
 impl Copies {
-    /// A copy, which will be advanced in the next turn.
+    /// Returns a copy, and queues it to be advanced in the next turn.
     fn mark_dirty(&mut self, volume: VolumeId) -> Option<&mut VolumeCopy> {
         let copy = self.all.get_mut(&volume)?;
         if !std::mem::replace(&mut copy.is_dirty, true) {
@@ -82,8 +83,8 @@ impl<J: Journal> Replicator<J> {
         let link = self.cx.links.entry(from).or_default();
         let is_for_me = message.to == Some(self.cx.config.incarnation);
         if link.incarnation != Some(message.from) {
-            // Incarnations have no order, so a late heartbeat can bring back a dead one. That
-            // costs a round trip: the answer to the heartbeat sent now comes from the living.
+            // Incarnations have no order, so a late heartbeat can bring back a dead one. That costs
+            // one round trip, because the live incarnation answers the heartbeat that is sent now.
             if link.incarnation.is_some() && !message.is_heartbeat() {
                 return;
             }
@@ -103,7 +104,8 @@ impl<J: Journal> Replicator<J> {
                 (None, Topic::Fetch(fetch)) => {
                     self.cx.send(from, volume, Topic::NoExport(fetch.transfer));
                 }
-                // Its disk has lost the copy, and the map does not name it.
+                // This node's disk has lost the copy, and its cached map does not list it as a
+                // member.
                 (None, Topic::PreVote(..)) => self.look_up(volume),
                 (None, _) => {}
             },
@@ -116,7 +118,7 @@ impl<J: Journal> Replicator<J> {
         link.echo = link.echo.max(Some(heartbeat.sent));
         (link.heard, link.health) = (Some(self.cx.now), heartbeat.health);
         for (volume, _) in &heartbeat.leads {
-            // To be asked for a promise is to be asked to hold a copy.
+            // A request to renew a lease implies that this node should hold a copy.
             if is_for_me && !self.copies.all.contains_key(volume) {
                 self.look_up(*volume);
             }
@@ -148,7 +150,7 @@ impl<J: Journal> Replicator<J> {
         }
     }
 
-    /// Takes news of the journal, the shared area or the map.
+    /// Takes an event from the journal, the shared area or the map.
     pub fn handle_event(&mut self, now: Instant, event: Event) {
         self.cx.set_time(now);
         match event {
@@ -319,8 +321,9 @@ impl<J: Journal> Replicator<J> {
         }
     }
 
-    /// Takes from the longest history, so that one dead replica does not cost every other volume
-    /// the little that it keeps for a slow one.
+    /// Enforces the memory budget for digested records. It trims the longest history first, so that
+    /// one dead replica does not cost every other volume the few records that it keeps for a slow
+    /// one.
     fn bound_history(&mut self) {
         let budget = self.cx.config.log_bytes as u64;
         while self.cx.history > budget {
@@ -356,8 +359,9 @@ impl<J: Journal> Replicator<J> {
             if !self.copies.all.values().any(|copy| copy.is_concerned_with(&self.cx, node)) {
                 continue;
             }
-            // A primary whose disk hangs, or whose records do not get through, lets its lease run
-            // out, and is replaced (R7). But a newcomer answers nothing until it has been asked.
+            // A primary whose disk hangs, or whose records do not get through, lets its lease
+            // expire and is replaced (R7). A learner is exempt, because it answers nothing before
+            // its first heartbeat.
             let is_reached = |leading: &Leading| {
                 leading.is_learner(node) || leading.peer(node).is_some_and(|it| it.is_reached(now))
             };
@@ -380,29 +384,29 @@ impl<J: Journal> Replicator<J> {
         self.copies.all.get(&volume).is_some_and(|copy| copy.can_append(&self.cx, len))
     }
 
-    /// The same for a record that may use up the last of the journal, since more than its own
-    /// writer would have to wait with it.
+    /// As [`Self::can_append`], for a record that may use the journal's reserve because other
+    /// callers depend on it.
     pub fn has_reserve(&self, volume: VolumeId, len: usize) -> bool {
         self.copies.all.get(&volume).is_some_and(|copy| copy.has_reserve(&self.cx, len))
     }
 
-    /// Adds a record to the volume's stream, and to the journal. The next turn ships it.
+    /// Appends a record to the volume's stream and to the journal. The next turn ships it.
     ///
     /// # Panics
     ///
-    /// If this node does not serve the volume. [`Self::can_append`] is what bounds the memory, but
-    /// a few small records beyond its word do no harm.
+    /// If this node does not serve the volume. Callers bound the memory by checking
+    /// [`Self::can_append`] first, but a few small records beyond that limit do no harm.
     pub fn append(&mut self, volume: VolumeId, body: Bytes) -> Position {
         self.add_record(volume, body, false)
     }
 
-    /// As [`Self::append`], but a small record waits a moment for others to share its flush, unless
-    /// it is [urged](Self::urge).
+    /// As [`Self::append`], but a small record waits briefly for a group commit, unless it is
+    /// [expedited](Self::expedite).
     pub fn append_deferred(&mut self, volume: VolumeId, body: Bytes) -> Position {
         self.add_record(volume, body, true)
     }
 
-    /// Says that somebody waits for the commit of a record, so that it lingers no longer.
+    /// Notes that a caller waits for this record's commit, so the record is no longer deferred.
     pub fn expedite(&mut self, volume: VolumeId, index: Index) {
         if let Some(copy) = self.copies.mark_dirty(volume).filter(|it| it.log.last().index < index)
         {
@@ -427,7 +431,7 @@ impl<J: Journal> Replicator<J> {
         self.copies.all.get(&volume).map_or(Index(0), |copy| copy.committed)
     }
 
-    /// The weight of the records beyond that.
+    /// The weight of the volume's uncommitted records.
     pub fn uncommitted(&self, volume: VolumeId) -> usize {
         let weight = |copy: &VolumeCopy| copy.log.weight(copy.committed, copy.log.last().index);
         self.copies.all.get(&volume).map_or(0, weight) as usize
@@ -481,8 +485,9 @@ impl<J: Journal> Replicator<J> {
         serving.is_some_and(Leading::is_handing_over)
     }
 
-    /// Begins to give `joining` a copy of the volume in place of the replica `leaving`, which may
-    /// be dead. It has succeeded when the map says so, and is abandoned if `joining` falls silent.
+    /// Starts to give `joining` a copy of the volume in place of the replica `leaving`, which may
+    /// be dead. The replacement has succeeded when the map shows it, and is abandoned if `joining`
+    /// becomes unreachable.
     pub fn replace_copy(
         &mut self,
         now: Instant,
@@ -495,8 +500,9 @@ impl<J: Journal> Replicator<J> {
         copy.ok_or(Refusal::NotPrimary)?.begin_replacement(&mut self.cx, leaving, joining, false)
     }
 
-    /// The operator says that `node` will never return, so recovery may go on without hearing it
-    /// (R13). Telling one of the surviving copies is enough. It is void if the node is heard.
+    /// Notes the operator's statement that `node` will never return, so that an election may
+    /// proceed without it (R13). Telling one surviving copy is enough. The statement is void if the
+    /// node is heard from.
     pub fn give_up_on(&mut self, now: Instant, node: NodeId) {
         self.cx.set_time(now);
         if self.cx.links.get(&node).is_some_and(|link| !link.is_heard(now)) {
@@ -522,7 +528,7 @@ impl<J: Journal> Replicator<J> {
         self.cx.links.get(&node).is_some_and(|link| link.is_heard(now))
     }
 
-    /// The journal, for the shell to flush.
+    /// The journal, for the daemon to flush.
     pub fn journal_mut(&mut self) -> &mut J {
         &mut self.cx.journal
     }

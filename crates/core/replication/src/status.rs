@@ -1,4 +1,4 @@
-//! What an operator can see of replication.
+//! The replication state that `emberfs status` and the metrics report.
 
 use std::fmt;
 use std::time::Duration;
@@ -62,7 +62,7 @@ pub struct VolumeStatus {
     pub trusted: bool,
     /// The end of its log.
     pub last: Position,
-    /// How much it knows to be committed.
+    /// The commit index that this copy knows of.
     pub committed: Index,
     /// How much is in the shared area.
     pub digested: Index,
@@ -70,7 +70,8 @@ pub struct VolumeStatus {
     pub durable: Index,
     /// Whether it cannot be read until an import has been put in place.
     pub incomplete: bool,
-    /// Whether it holds confirmed records that the others went on without, and so is not used.
+    /// Whether the copy holds committed records that an unclean election discarded. Such a copy is
+    /// not used.
     #[serde(rename = "stranded")]
     pub diverged: bool,
     /// How many of its files are waiting for repair.
@@ -87,7 +88,7 @@ pub struct VolumeStatus {
     pub bytes_exported: u64,
     /// Why the volume has no working primary, as far as this copy can tell.
     pub waiting_for: Option<WaitingFor>,
-    /// When a promise of this copy's last ran out, or will if it has begun to seek.
+    /// When this copy's lease promise last expired, or when it will expire if a pre-vote has begun.
     pub promise_expired: Option<Instant>,
     /// When it was last promoted. A takeover lasts from `promise_expired` to this.
     pub promoted: Option<Instant>,
@@ -143,7 +144,7 @@ pub enum WaitingFor {
     Copies(Vec<NodeId>),
     /// Lost disks must return, or the operator must accept the loss (R17).
     Loss(Loss),
-    /// A quorum must seal a claim, or flush the opening of the new epoch.
+    /// A quorum must vote, or must flush the no-op record of the new epoch.
     Quorum,
 }
 

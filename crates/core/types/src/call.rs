@@ -1,4 +1,4 @@
-//! What a process asks of the file system, whichever way in it took, and what it gets back.
+//! File system calls and their results. FUSE and the client library both translate into these.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -11,15 +11,15 @@ use crate::{
 /// One call by a local process.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Call {
-    /// Who makes it.
+    /// The calling process and its credentials.
     pub caller: Caller,
-    /// The file it is about. For a call about a name, the directory.
+    /// The file that the call is about. For a call about a name, this is the directory.
     pub file: FileId,
-    /// The open file that it came through, if any.
+    /// The open file through which the call was made, if any.
     pub handle: Option<Handle>,
-    /// What it asks.
+    /// The operation.
     pub op: Op,
-    /// How it reached the node.
+    /// How the call reached the node.
     pub arrival: Arrival,
 }
 
@@ -28,48 +28,50 @@ pub struct Call {
 pub enum Arrival {
     /// The caller is waiting for the answer.
     Waiting,
-    /// A write that the process put in its log, under this epoch's permit, without waiting. The
-    /// process believes that it succeeded, so if it cannot, the process is fenced.
+    /// A write that the process put in its log without waiting, under the permit of this epoch. The
+    /// write has already returned success, so the process is fenced if it cannot be applied.
     Logged(Epoch),
     /// The caller is waiting, but an earlier daemon took the call and may have acted on it.
     Repeated,
 }
 
-/// What a call has to do with the size and the pages that this machine's kernel remembers of a file.
+/// How a call relates to this machine's page cache, and to the file size that the kernel has
+/// cached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
-    /// It has gone around the kernel, which must be told if it changes the file.
+    /// The call bypassed the kernel, whose cache must be invalidated if the call changes the file.
     None,
-    /// It has come through the kernel.
+    /// The call came through the kernel.
     Plain,
-    /// The kernel will remember the file that it opens or reads, for as long as that is open.
+    /// The kernel will cache the file that this call opens or reads, for as long as the file is
+    /// open.
     Remember,
-    /// A write whose offset may only be where the kernel believes the file to end. If it may be
-    /// wrong about that, nothing is written and the answer is `EAGAIN`.
+    /// A write that may be an append, whose offset the kernel took from its cached size. If that
+    /// size may be stale, nothing is written and the call fails with `EAGAIN`.
     MayAppend,
 }
 
-/// News that a file has been changed under this machine's kernel.
+/// An order to invalidate what this machine's kernel has cached of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invalidation {
     /// The file.
     pub file: FileId,
-    /// Its size now.
+    /// The file's new size.
     pub size: u64,
-    /// Whether that may be less than it was.
+    /// Whether the file may have shrunk.
     pub shrunk: bool,
-    /// False if the change may only be one that the kernel has made itself.
+    /// False if the only change may be one that this kernel made itself.
     pub foreign: bool,
     /// No byte before this one has changed.
     pub start: u64,
-    /// Nor any from this one on.
+    /// No byte from this one on has changed.
     pub end: u64,
-    /// The last change that the news includes.
+    /// The last change that this invalidation covers.
     pub position: Position,
 }
 
 impl Invalidation {
-    /// This news and what came after it, as one.
+    /// Merges this invalidation with a later one.
     #[must_use]
     pub fn followed_by(self, later: Self) -> Self {
         Self {
@@ -83,7 +85,7 @@ impl Invalidation {
     }
 }
 
-/// Who makes a call, as the kernel vouches (R16).
+/// The credentials of a caller, as the kernel reports them (R16).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caller {
     /// The process.
@@ -92,8 +94,8 @@ pub struct Caller {
     pub uid: u32,
     /// Its file system group.
     pub gid: u32,
-    /// Its other groups, if the call is still to be checked against the files' modes. `None` means
-    /// that the kernel has done so.
+    /// Its supplementary groups, if permissions have yet to be checked. `None` means that the
+    /// kernel has already checked them.
     pub groups: Option<Vec<u32>>,
 }
 
@@ -143,14 +145,16 @@ pub enum Op {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants explain their fields")]
 pub enum AdminOp {
-    /// Uses up `count` numbers for volumes. Gives [`Reply::Numbered`]. Asked of [`FileId::ROOT`].
+    /// Allocates `count` volume ids, and gives [`Reply::Numbered`]. The call's file is
+    /// [`FileId::ROOT`].
     Number { at_least: VolumeId, count: u32 },
-    /// Closes an empty directory for this volume, unless it is closed. Gives [`Reply::Found`].
+    /// Closes an empty directory, so that this volume can cover it and nothing can be created in
+    /// it. Gives [`Reply::Found`].
     Close(VolumeId),
     /// Opens a directory again, if it is closed for this volume. Gives [`Reply::Found`].
     Reopen(VolumeId),
-    /// Gives a new volume's top its owner and mode. Gives [`Reply::Found`]. The kernel would let only
-    /// root do that, and a cluster may be run by any user.
+    /// Sets the owner and mode of a new volume's top directory, and gives [`Reply::Found`]. The
+    /// kernel would let only root do that, but any user may run a cluster.
     Inherit { uid: u32, gid: u32, mode: u16 },
 }
 
@@ -293,7 +297,7 @@ pub enum LockMode {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants explain their fields")]
 pub enum Reply {
-    /// Nothing more to say.
+    /// The call succeeded, and returns no value.
     Done,
     /// A file and its attributes.
     Found(FileId, Inode),
@@ -305,7 +309,7 @@ pub enum Reply {
     Listing { parent: InodeId, entries: Vec<(Name, Entry)> },
     /// A lock that stands in the way, if any.
     Conflict(Option<Lock>),
-    /// The first of the numbers, which no volume has ever had.
+    /// The first of the allocated volume ids. No volume has ever had any of them.
     Numbered(VolumeId),
 }
 

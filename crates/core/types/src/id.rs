@@ -1,4 +1,4 @@
-//! Names for things. Each is its own type, so that one cannot stand in for another.
+//! Identifiers. Each has its own type, so that one cannot be passed for another.
 
 use std::fmt;
 
@@ -46,7 +46,8 @@ id! {
     InodeId(u64)
 }
 id! {
-    /// One primary's reign over a volume. In epoch 0 the volume has never had a primary.
+    /// The period in which one primary leads a volume, like a Raft term. In epoch 0 the volume has
+    /// never had a primary.
     Epoch(u64)
 }
 id! {
@@ -54,7 +55,8 @@ id! {
     Index(u64)
 }
 id! {
-    /// A node's standing with a volume, named by the index of the record that opened it.
+    /// A node's connection to a volume's primary, which owns the node's locks and file leases. Its
+    /// id is the index of the record that opened it.
     SessionId(u64)
 }
 id! {
@@ -63,7 +65,8 @@ id! {
     Handle(u64)
 }
 id! {
-    /// Pairs a call with its answer. Chosen by the shell, and unique among unanswered calls.
+    /// Pairs a call with its answer. The daemon chooses it, and it is unique among unanswered
+    /// calls.
     CallId(u64)
 }
 

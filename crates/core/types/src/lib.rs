@@ -1,5 +1,5 @@
-//! The vocabulary that the crates of emberfs share: names for things, the calls that a process
-//! makes, the records that those become, and the seams between the pure core and its shell.
+//! The types that the crates of emberfs share: identifiers, file system calls, the records that
+//! those calls become, and the traits through which the pure core reaches storage.
 //!
 //! Nothing here does I/O, reads a clock or holds protocol state.
 

@@ -1,4 +1,5 @@
-//! The map: which volume is where, and in which epoch. It is never on the path of a call.
+//! The entries of the map, which says where each volume's copies are and which epoch it is in. The
+//! map is never on the path of a file system call.
 
 use std::collections::BTreeSet;
 
@@ -13,7 +14,8 @@ pub struct Placement {
     pub volume: VolumeId,
     /// Where it appears in the namespace.
     pub path: String,
-    /// The directory and name at which it appears. The root volume has none.
+    /// The volume's mount point: the directory and name at which it appears. The root volume has
+    /// none.
     pub junction: Option<(FileId, Name)>,
     /// The directories that `path` leads through, from `/` to the junction's. The root volume has
     /// none, or `/` itself once an operator has set its owner or mode. That overrides the others.
@@ -21,15 +23,17 @@ pub struct Placement {
     pub way: Vec<Ancestor>,
     /// The greatest epoch claimed so far.
     pub epoch: Epoch,
-    /// Who claimed it, and so leads or is about to. In epoch 0, who should lead first.
+    /// The node that claimed the epoch, and so is primary or about to be. In epoch 0, the node that
+    /// should lead first.
     pub primary: NodeId,
     /// The nodes that hold a copy, the primary among them.
     pub copies: Vec<NodeId>,
-    /// That of a [`Membership`] with just these copies.
+    /// The version of a [`Membership`] with exactly these copies.
     #[serde(default, rename = "edition")]
     pub version: MembershipVersion,
-    /// Whether it comes from a backup, or from a node's memory, and nobody has confirmed it since.
-    /// Its copies may then be former ones. Only the map can say, so no journal or message holds this.
+    /// Whether the entry was restored from a backup or from a node's cache, and has not been
+    /// confirmed since. Its copies may then be out of date. Only the map knows this, so it is never
+    /// journaled or sent.
     #[serde(skip)]
     pub is_restored: bool,
 }
@@ -40,7 +44,8 @@ impl Placement {
         self.copies.is_empty()
     }
 
-    /// A restored entry with what a node knows better, if it knows anything better.
+    /// Corrects a restored entry with a newer one that a node has kept. Returns `None` if nothing
+    /// changes.
     pub fn mended(&self, known: &Self) -> Option<Self> {
         let is_later = Membership::from(known).supersedes(&Membership::from(self));
         let best = if is_later { known } else { self };
@@ -48,8 +53,8 @@ impl Placement {
         (self.is_restored && mended != *self).then_some(mended)
     }
 
-    /// The only nodes that need hear of this taking the place of `old`, unless everyone must, as
-    /// when a path changes. The others find a volume by asking those that they know to have held it.
+    /// The nodes that must be notified when this entry replaces `old`, or `None` if all must be, as
+    /// when a path changes. Other nodes find a volume by asking the nodes that last held it.
     pub fn audience(&self, old: &Self) -> Option<BTreeSet<NodeId>> {
         let Self { epoch, primary, copies, version, is_restored, .. } = self.clone();
         let has_only_moved =
@@ -59,7 +64,8 @@ impl Placement {
     }
 }
 
-/// A directory above a junction. It is shown like this for as long as a volume lies below it.
+/// A directory above a volume's mount point. Its attributes are fixed for as long as a volume lies
+/// below it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ancestor {
     /// The directory.
@@ -81,11 +87,12 @@ pub struct Member {
     pub node: NodeId,
     /// The `host:port` at which its peers reach it.
     pub address: String,
-    /// What it may fail together with. A node that names no rack is taken to fail alone.
+    /// The node's failure domain. A node without a rack is assumed to fail alone.
     pub rack: Option<String>,
-    /// What the operator wants of it.
+    /// The state that the operator has set.
     pub state: MemberState,
-    /// How often the entry has been changed. The latest wins, in the map or in a node's memory.
+    /// How often the entry has been changed. The highest version wins, whether it is in the map or
+    /// in a node's cache.
     #[serde(default, rename = "edition")]
     pub version: u32,
 }
@@ -100,7 +107,7 @@ impl Member {
     }
 }
 
-/// What the operator wants of a node.
+/// The state that the operator has set for a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum MemberState {
@@ -112,24 +119,24 @@ pub enum MemberState {
     Forgotten,
 }
 
-/// What the core asks of the map. The shell answers each with one [`MapEvent`], in any order.
+/// A request from the core to the map. The daemon answers each with one [`MapEvent`], in any order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum MapRequest {
     /// A linearizable read.
     Read(VolumeId),
     /// Stores `new` if the entry is still `old`.
     Swap {
-        /// What the candidate last saw.
+        /// The entry that the sender last saw.
         old: Box<Placement>,
-        /// What it wants.
+        /// The entry to store.
         new: Box<Placement>,
     },
 }
 
-/// What the core hears from the map.
+/// A reply or a notification from the map.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum MapEvent {
-    /// News from watching the map, which may be old.
+    /// A notification from the watch on the map. It may be out of date.
     Seen(Placement),
     /// The entry as it was at some moment after a read, or a swap that lost, was asked for.
     Read(Placement),

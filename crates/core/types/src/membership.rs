@@ -1,25 +1,26 @@
-//! Which nodes hold a volume's copies, as the copies themselves remember it.
+//! A volume's membership: the nodes that hold its copies, as the copies themselves record it.
 //!
-//! The map says the same, but it can be restored from a backup. So each choice of copies has an
-//! version, and the latest wins wherever it is found: in the map, on a disk or in a message.
+//! The map has the same information, but the map can be restored from a backup. So each membership
+//! has a version, and the highest version wins wherever it is found: in the map, on a disk or in a
+//! message.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, NodeId, Placement, Position};
 
-/// Orders a volume's memberships. Only a primary makes one, so no two have the same.
+/// Orders a volume's memberships. Only a primary issues one, so versions are unique.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct MembershipVersion {
-    /// The epoch whose primary made it.
+    /// The epoch whose primary issued the membership.
     pub epoch: Epoch,
-    /// How many it had made before.
+    /// How many memberships that primary had issued before.
     pub step: u32,
 }
 
-/// One node takes another's place.
+/// A joint configuration, in which one node is replacing another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct JointConfig {
     /// The node that leaves.
@@ -28,14 +29,15 @@ pub struct JointConfig {
     pub incoming: NodeId,
 }
 
-/// The nodes that have a say in a volume.
+/// The nodes that vote in a volume's quorums.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Membership {
-    /// Where it stands among the volume's memberships.
+    /// The version of this membership.
     pub version: MembershipVersion,
-    /// The nodes, with both of an exchange. None once the volume has been removed.
+    /// The nodes, including both the outgoing and the incoming one of a joint configuration. Empty
+    /// once the volume has been removed.
     pub copies: Vec<NodeId>,
-    /// While there is one, a quorum is needed both without its one node and without its other.
+    /// While this is set, a decision needs a majority of the old copies and a majority of the new.
     pub joint: Option<JointConfig>,
 }
 
@@ -70,15 +72,16 @@ impl From<&Placement> for Membership {
     }
 }
 
-/// What a node keeps of a volume besides its records. It stays after the copy has been erased, so
-/// that the node can never again be made to vote as it once did.
+/// What a node persists about a volume besides its records. It is kept after the copy has been
+/// erased, so that the node never again votes under an old membership.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CopyMetadata {
-    /// The entry to put back, should the map lose it.
+    /// The entry to write back if the map is restored without it.
     pub placement: Placement,
-    /// The latest that the node has heard of.
+    /// The latest membership that the node knows of.
     pub membership: Membership,
-    /// The openings of the last few epochs that began without a node that had been given up.
+    /// The first positions of the last few epochs that were elected without a node that the
+    /// operator had declared lost.
     pub unclean_elections: Vec<Position>,
     /// What the copy knows that it has lost.
     pub integrity: Integrity,

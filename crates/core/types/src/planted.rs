@@ -28,7 +28,7 @@ pub enum Bug {
     SkipRecall,
     /// A call that is sent again is applied again (R6).
     ApplyResendTwice,
-    /// The next in line stops waiting for a lock, and stays in the note (R6).
+    /// The next holder of a lock stops waiting for it, but stays recorded as the next holder (R6).
     KeepRefusedNextHolder,
     /// A process answers from its cache after the lease has run out (R10).
     SkipCacheDeadline,

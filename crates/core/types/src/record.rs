@@ -16,7 +16,7 @@ pub const IO_MAX: usize = 1 << 20;
 /// The largest body of a record.
 pub const RECORD_MAX: usize = 2 * IO_MAX;
 
-/// No opening has a larger body, and few other records have one as small.
+/// No no-op record has a larger body, and few other records have one as small.
 const NO_OP_MAX: usize = 32;
 
 /// One atomic step of a stream.
@@ -29,8 +29,8 @@ pub struct Record {
 }
 
 impl Record {
-    /// The first record of an epoch. It notes where the epoch began, so that a deposed primary can
-    /// later ask which of its records survived.
+    /// The no-op record that starts an epoch. It changes no file, but records where the epoch
+    /// began, so that a deposed primary can later ask which of its records survived.
     pub fn no_op(position: Position) -> Self {
         let note = Change::put_meta(MetaKey::EpochStart(position.epoch), &position.index);
         Self { position, body: Edit { changes: vec![note], data: Bytes::new() }.encode() }
@@ -42,8 +42,9 @@ impl Record {
         matches!(first, Ok((1.., Change::Fragmented(Stage::Fragment | Stage::Interleaved))))
     }
 
-    /// Whether the records before it may stay in a journal until it is there too. So it is with an
-    /// opening, and with the empty edit that drops [`Fragments`].
+    /// Whether the journal may be unable to free earlier records until it holds this one, which may
+    /// therefore use the reserved space. That is true of an epoch's no-op record, and of the empty
+    /// edit that drops [`Fragments`].
     pub fn makes_room(&self) -> bool {
         self.body.len() <= NO_OP_MAX
             && (*self == Self::no_op(self.position) || self.body == Edit::default().encode())
@@ -106,11 +107,12 @@ pub enum Change {
     Write { inode: InodeId, offset: u64, fresh: bool },
     /// Makes `start..end` a hole. A file that shrinks is punched from its new end to its old.
     Punch { inode: InodeId, start: u64, end: u64 },
-    /// Creates or replaces a note.
+    /// Creates or replaces a metadata entry.
     PutMeta(MetaKey, Bytes),
-    /// Removes a note.
+    /// Removes a metadata entry.
     RemoveMeta(MetaKey),
-    /// Changes nothing. It comes first, and says what the edit is to a write in [`Fragments`].
+    /// Changes nothing. It comes first in an edit, and gives the edit's part in a write that is
+    /// sent in [`Fragments`].
     Fragmented(Stage),
 }
 
@@ -121,36 +123,38 @@ impl Change {
     }
 }
 
-/// Decodes what [`Change::put_meta`] encoded. Notes are checksummed wherever they are kept, so one
-/// that does not decode is a bug.
+/// Decodes what [`Change::put_meta`] encoded. Metadata entries are checksummed wherever they are
+/// stored, so one that does not decode is a bug.
 pub fn read_meta<T: DeserializeOwned>(value: &[u8]) -> T {
     postcard::from_bytes(value).expect("a note holds what its key says")
 }
 
-/// Puts together the writes of a stream that came in pieces.
+/// Reassembles the large writes of a stream from their fragments.
 ///
-/// Whatever is behind a record waits for all of it, so most of a large write's data goes ahead, in
-/// records that change nothing. Others can pass between them, and the write is still one step.
+/// A large record would block every record behind it. So most of a large write's data is sent
+/// first, in fragments: records that change nothing. Other writers' records can be interleaved with
+/// them, and the write is still atomic, because only its last record applies it.
 ///
 /// ```text
-///  Piece   Piece   Aside   Piece   End
-///  64 KB   64 KB   mail    64 KB   the write, and the rest of its data
+///  Fragment   Fragment   Interleaved   Fragment   End
+///  64 KB      64 KB      mail          64 KB      the write, and the rest of its data
 /// ```
 ///
-/// A record without a [`Stage`] drops the pieces before it, as the next primary's opening does.
-/// Pieces are kept nowhere but in the stream, so a digest never ends [amid](Record::is_amid_pieces)
-/// them, and whoever reads on from a digest's end meets all that a write needs.
+/// A record without a [`Stage`], such as the next primary's no-op, discards the fragments before
+/// it. Fragments are stored only in the stream, so a digest never ends
+/// [between](Record::is_between_fragments) them. A reader that starts at the end of a digest
+/// therefore finds all the fragments of each write.
 #[derive(Debug, Default)]
 pub struct Fragments(Vec<Bytes>);
 
-/// What an edit is to a write in [`Fragments`].
+/// An edit's part in a write that is sent in [`Fragments`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
-    /// Its data is the next piece.
+    /// The edit's data is the next fragment.
     Fragment,
-    /// It is somebody else's, and more is to come.
+    /// The edit belongs to another call, and more fragments follow.
     Interleaved,
-    /// It makes the write. So many bytes of pieces come before its own data.
+    /// The edit applies the write. This many bytes of fragments come before its own data.
     End(u32),
 }
 
@@ -165,8 +169,9 @@ impl Fragments {
         edit
     }
 
-    /// The same without copying: the pieces that come before the edit's own data, and the edit.
-    /// Records are checksummed wherever they are kept, so one that does not fit is a bug.
+    /// As [`Self::decode`], without copying: returns the fragments that come before the edit's own
+    /// data, and the edit. Records are checksummed wherever they are stored, so a length mismatch
+    /// is a bug.
     pub fn decode_in_place(&mut self, record: &Record) -> (Vec<Bytes>, Edit) {
         let mut edit = Edit::decode(&record.body).expect("a record holds an edit");
         match edit.changes.first() {
@@ -185,7 +190,8 @@ impl Fragments {
     }
 }
 
-/// Names a note: a small fact about a volume, which a new primary must know and loads at once.
+/// The key of a *metadata entry*: a small piece of a volume's replicated state, such as a session
+/// or a file's locks, which a new primary loads before it serves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum MetaKey {
     /// The index of an epoch's first record.

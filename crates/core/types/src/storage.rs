@@ -1,7 +1,8 @@
-//! The seams between the pure core and what it keeps: the journal, the shared area and the recovery table.
+//! The interfaces between the pure core and its storage: the journal, the shared area and the
+//! recovery table.
 //!
-//! What costs only a copy in memory is a trait that the core calls. What waits for a disk is a job
-//! that the core hands out, and an event that it is handed back.
+//! An operation that only copies memory is a trait method that the core calls. An operation that
+//! waits for a disk is a job that the core emits, and its result comes back as an event.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use crate::{
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JournalMark(pub u64);
 
-/// What the journal is told about a volume.
+/// An entry of the journal. Each belongs to one volume.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum JournalEntry {
     /// The next record of this node's copy.
@@ -33,11 +34,12 @@ pub enum JournalEntry {
 #[error("the journal is full")]
 pub struct JournalFull;
 
-/// The node's persistent update log. The shell flushes whatever has been appended, and reports it
-/// with [`Event::Flushed`]. After a crash, a prefix of the entries remains, with all flushed ones.
+/// The node's persistent update log. The daemon flushes whatever has been appended, and reports
+/// that with [`Event::Flushed`]. After a crash, a prefix of the entries remains, which includes all
+/// flushed ones.
 pub trait Journal {
-    /// Appends an entry. Room is kept for entries other than records, and for those that
-    /// [make room](Record::makes_room).
+    /// Appends an entry. Space is reserved for entries other than records, and for records that
+    /// [free space](Record::makes_room).
     fn append(
         &mut self,
         volume: VolumeId,
@@ -94,10 +96,10 @@ pub struct JournalCopy {
 pub struct StoredCopy {
     /// The last record that it holds.
     pub digested: Position,
-    /// Set once the copy has been erased or forfeited: it is a mix of `digested` and of states up
-    /// to this index, and of no use until an import has ended (R14).
+    /// Set once the copy has been partly erased or overwritten. It is then a mix of `digested` and
+    /// of states up to this index, and unusable until an import has finished (R14).
     pub incomplete: Option<Index>,
-    /// What an import has put beside it.
+    /// The part of an import that is staged beside the copy.
     pub staged: Option<Staged>,
     /// Whether damage to the index has cost it rows that have yet to be repaired.
     pub has_lost_rows: bool,
@@ -110,12 +112,12 @@ impl StoredCopy {
     }
 }
 
-/// How much of an import lies beside a copy.
+/// How much of an import has been staged beside a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Staged {
-    /// Some of the snapshot at this index. The copy itself is as it was.
+    /// Part of the snapshot at this index. The copy itself is unchanged.
     Part(Index),
-    /// All of it. The copy holds the snapshot, and needs nobody's help to put it in place.
+    /// The whole snapshot. The copy can install it without any other node.
     Whole,
 }
 
@@ -195,7 +197,7 @@ pub enum Query {
     List { dir: InodeId, after: Cookie, limit: usize },
     /// At most `len` bytes from `offset` on. Holes are zeros, and one at the end is left out.
     Bytes { inode: InodeId, offset: u64, len: u32 },
-    /// All the notes, in order of key.
+    /// All the metadata entries, in key order.
     Meta,
 }
 
@@ -238,19 +240,20 @@ pub struct ExportId(pub u64);
 pub struct Wanted {
     /// It has everything up to here, and wants what has changed since.
     pub since: Index,
-    /// It is in no hurry, and wants pieces so small that mail does not notice waiting behind one.
+    /// The transfer is not urgent, and should use chunks small enough that mail is not delayed
+    /// behind one.
     pub is_gentle: bool,
     /// Its disk is full, so it wants to know only which files have been removed. Such an export ends
     /// with an empty chunk that cannot be imported.
     pub removals_only: bool,
 }
 
-/// A piece of an export, about a megabyte. Pieces are imported in order, each once.
+/// One chunk of a snapshot transfer, about a megabyte. Chunks are imported in order, each once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Chunk {
     /// The position of the snapshot that is being exported.
     pub snapshot: Position,
-    /// Whether the import ends with this piece.
+    /// Whether this is the last chunk.
     pub last: bool,
     /// What the source could not read. The importer inherits this damage, and then repairs it.
     pub damaged: Vec<Damage>,
@@ -338,7 +341,7 @@ pub enum SpaceLevel {
     Full,
 }
 
-/// What the shell tells the core of its disks and of the map.
+/// An event from the disks or from the map, which the daemon passes to the core.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
     /// The journal is durable up to here.
@@ -349,8 +352,9 @@ pub enum Event {
     Map(MapEvent),
 }
 
-/// A table of small facts about local processes that outlives the daemon but, like the processes,
-/// not the machine. It is never flushed. A slot is written atomically, and writes are ordered.
+/// A table of small entries about local processes, from which a restarted daemon learns whom to
+/// fence (R6). Like the processes, it outlives the daemon but not the machine, so it is never
+/// flushed. Each slot is written atomically, and writes are ordered.
 pub trait RecoveryTable {
     /// How many slots there are.
     fn slots(&self) -> u32;

@@ -44,12 +44,13 @@ pub struct Timestamp {
     pub nanos: u32,
 }
 
-/// How long a promise binds the node that gave it. Every node must have the same, so it changes
+/// How long a lease promise binds the node that gave it. All nodes must agree on it, so it changes
 /// only with the version of the wire protocol.
 pub const LEASE_TERM: Duration = Duration::from_secs(3);
 
-/// How long a call waits for an unreachable node: a term, and time for a takeover. The rest of the
-/// promised five seconds is for the kernel's queues, in which it may stand before it comes.
+/// How long a call waits for an unreachable node: a lease term, plus time for a takeover. The rest
+/// of the promised five seconds is left for the kernel's queues, where the call may have waited
+/// before it arrived.
 pub const CALL_DEADLINE: Duration = LEASE_TERM.saturating_add(Duration::from_millis(800));
 
 /// How long a system call waits in all, if it meets one fault after another.

@@ -22,7 +22,18 @@ use crate::mounts;
 pub use emberfs_rocks::{Difference, Scrub, ScrubResult};
 pub(crate) use server::{Progress, Server};
 
-/// The daemon's socket, in the runtime directory.
+/// Versioned memberships, which each copy persists so that a restored map cannot fork the stream.
+///
+/// Only a primary issues a membership, and it sends the membership ahead of its records. Every copy
+/// keeps the latest one in its journal, even after it has left, and includes it in each vote. A
+/// majority of the old copies persist a change before it takes effect (see `replace`). So a
+/// candidate that gathers a quorum of former copies learns from one of them that they have been
+/// replaced.
+///
+/// An *unclean election* is one held without a node that the operator declared lost. If that node
+/// returns with committed records that the new epoch lacks, its copy has *diverged*. A diverged
+/// copy takes no part in the protocol and is never erased, since it holds the only instance of
+/// those records.
 pub(crate) const DAEMON_SOCKET: &str = "admin.sock";
 /// The supervisor's.
 pub(crate) const SUPERVISOR_SOCKET: &str = "supervisor.sock";

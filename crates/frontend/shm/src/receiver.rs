@@ -37,7 +37,7 @@ pub struct Received {
     pub place: u64,
     /// Where its answer is awaited. Only [`Request::File`] and [`Request::Path`] have one.
     pub slot: Option<Slot>,
-    /// What it asks.
+    /// The operation.
     pub request: Request,
     /// Its data or paths.
     pub payload: Bytes,

@@ -1,4 +1,4 @@
-//! The journal's bytes. All numbers are little-endian.
+//! The journal's on-disk format. All numbers are little-endian.
 //!
 //! ```text
 //! ┌───────┬──────────┬──────────┬─────────────────────────────────────────┐
@@ -7,16 +7,18 @@
 //!   page 0   page 1     page 2
 //! ```
 //!
-//! An *address* counts the bytes of the ring since it was made, over all laps. An entry is a header
-//! and a body. It starts at a multiple of 64, either just after the entry before or on the next
-//! page, and its body may wrap around the ring's end.
+//! The label identifies the file, and the two anchors are alternating superblocks that name the
+//! ring's tail. An *address* counts the bytes of the ring since it was created, over all laps. An
+//! entry is a header and a body. It starts at a multiple of 64, either just after the previous
+//! entry or on the next page, and its body may wrap around the end of the ring.
 //!
-//! Three things keep dead bytes from passing for an entry (R3):
+//! Three things keep stale bytes from being taken for an entry (R3):
 //!
-//! - It holds its address, so it is valid on one lap only.
-//! - It holds the checksum of the entry before, and names the run of the daemon that wrote it. So
-//!   what lay beyond a gap does not link up again, even if the gap is filled with the same record.
-//! - Its checksum is salted with a secret, so a message that looks like an entry is not one.
+//! - An entry holds its address, so it is valid on one lap only.
+//! - It holds the checksum of the previous entry, and names the run of the daemon that wrote it. So
+//!   entries beyond a gap never link up again, even if the gap is filled with the same record.
+//! - Its checksum is salted with a secret, so a mail message that looks like an entry is not valid
+//!   as one.
 
 use std::ops::Range;
 

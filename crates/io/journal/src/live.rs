@@ -1,9 +1,9 @@
-//! Which entries of the ring still matter: unreleased records, and each volume's greatest seal
-//! and last copy metadata.
+//! Tracks the live entries of the ring: unreleased records, and each volume's greatest seal and
+//! latest metadata.
 //!
-//! The ring is reclaimed from its tail, a segment at a time. An entry belongs to the segment in
-//! which it starts. A truncation never matters once it is the oldest entry, since all that it
-//! cancels lies before it.
+//! The ring is reclaimed from its tail, one segment at a time. An entry belongs to the segment in
+//! which it starts. A truncation is dead once it is the oldest entry, since all the records that it
+//! cancels lie before it.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -1,4 +1,5 @@
-//! What a journal is written on, and a model of it that crashes as badly as a disk may.
+//! The storage that a journal is written on, and a simulated one that loses and reorders unflushed
+//! pages as badly as a disk may.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -1,4 +1,5 @@
-//! Reading a journal back (R3): the longest chain of good entries from the anchor's tail.
+//! Journal recovery (R3): reads the longest chain of valid entries, starting at the tail that the
+//! anchor names.
 
 use std::collections::BTreeMap;
 use std::io;

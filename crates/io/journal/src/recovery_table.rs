@@ -1,11 +1,13 @@
-//! The recovery table: small facts about local processes, which outlive the daemon but not the machine.
+//! The recovery table as a mapped file: small entries about local processes, which outlive the
+//! daemon but not the machine.
 //!
 //! ```text
 //! slot 0   magic (16) │ version (4) │ boot id (36)
 //! others   length (1) │ entry (up to 127)
 //! ```
 //!
-//! A slot's length is stored after its entry, so a daemon that is killed leaves it whole or empty.
+//! A slot's length is stored after its entry, so a daemon that is killed leaves the slot either
+//! whole or empty.
 
 use std::collections::BTreeMap;
 use std::fs;

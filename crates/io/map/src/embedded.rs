@@ -1,7 +1,7 @@
-//! The map in a directory, for the nodes of one machine.
+//! A map backend in a local directory, for clusters whose nodes all run on one machine.
 //!
-//! A lock would be the obvious way to swap, but a node frozen while it held one would stop the very
-//! takeover that should replace it. So nothing is held from one step to the next:
+//! A lock would be the obvious way to implement compare-and-swap, but a node that froze while
+//! holding it would block the very takeover that should replace it. So this backend is lock-free:
 //!
 //! ```text
 //! DIR/VOLUME/7         the entry's seventh generation; the greatest is the current one
@@ -9,13 +9,14 @@
 //! DIR/node.2           a member, replaced by renaming
 //! ```
 //!
-//! A swap writes a proposal, checks that its predecessor is still current, and links it to its
-//! number. `link(2)` lets only one succeed. The winner then tidies up, in an order that matters:
+//! A swap writes a proposal, checks that its predecessor is still current, and links the proposal
+//! to its generation number. `link(2)` lets only one succeed. The winner then cleans up, in an
+//! order that matters:
 //!
-//! - Proposals go before generations. So whoever wakes to find the number that it wanted free again
-//!   has nothing left to link.
-//! - Generations go oldest first. So if a listing missed the current one because that was removed
-//!   meanwhile, the older one that it did see can no longer be opened.
+//! - It removes proposals before generations. So a process that wakes up and finds its number free
+//!   again has no proposal left to link.
+//! - It removes generations oldest first. So if a listing missed the current generation because
+//!   that was removed meanwhile, the older one that it did see can no longer be opened.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};

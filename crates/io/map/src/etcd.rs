@@ -1,4 +1,4 @@
-//! The map in etcd: one key for each volume, swapped by a transaction on its value.
+//! The etcd backend of the map: one key for each volume, swapped by a transaction on its value.
 //!
 //! ```text
 //! PREFIX/node/N     a node
@@ -9,15 +9,15 @@
 //! PREFIX/heard/N    the era in which node N last checked in
 //! ```
 //!
-//! A change writes its news in the same transaction. A watch is told every value that a key takes,
-//! so a node follows two keys, and a claim or a repair costs three or four notifications however
-//! large the fleet is.
+//! A change also writes its notification keys (`news`) in the same transaction. A watch delivers
+//! every value that a key takes, so each node watches only two keys, and an election or a repair
+//! costs three or four notifications however large the fleet is.
 //!
-//! Each member of etcd has a connection of its own, because a balancer would keep sending a share of the
-//! calls to a member that is frozen. A read goes to the member that answered last, and if that one
-//! is slow, to the others as well. A write that meets a frozen leader is lost without a word, whichever
-//! member took it. So a slow swap is followed by a read, which returns as soon as there is a leader
-//! again, and is sent anew if the entry is still the old one.
+//! The client keeps a separate connection to each member of etcd, because a load balancer would
+//! keep sending some calls to a frozen member. A read goes to the member that answered last, and to
+//! the others as well if that one is slow. A write that reaches a frozen leader is silently lost,
+//! whichever member took it. So a slow swap is followed by a read, which returns as soon as etcd
+//! has a leader again, and the swap is resent if the entry is unchanged.
 
 mod era;
 mod watch;

@@ -1,9 +1,9 @@
-//! The map: one [`Placement`] for each volume, changed only by compare-and-swap, and one
-//! [`Member`] for each node.
+//! The map, which is the cluster's configuration store. It holds one [`Placement`] for each volume,
+//! changed only by compare-and-swap, and one [`Member`] for each node.
 //!
-//! [`Map`] is the blocking interface that the backends share, and [`Service`] puts it on threads of
-//! its own so that a node's core never waits for it. Nothing here decides anything: safety rests
-//! on epochs (R12), and needs only that reads and swaps are linearizable and durable.
+//! [`Map`] is the blocking interface of the backends. [`Service`] runs a backend on its own
+//! threads, so that an engine never waits for it. This crate makes no decisions. Safety depends on
+//! epochs (R12), and needs only that reads and swaps are linearizable and durable.
 
 #![forbid(unsafe_code)]
 

@@ -1,7 +1,9 @@
-//! What a node knows that a restored map may have forgotten, and putting it back.
+//! Repairs a map that was restored from a backup, by writing back the newer entries that this node
+//! has kept.
 //!
-//! That is the entry of each volume that it has held, as its copies know it, and every node's entry:
-//! a node that the operator has forgotten must stay out, whichever of the others is up.
+//! A node keeps the entry of each volume that it has held, as that volume's copies know it. It also
+//! keeps every node's entry, because a node that the operator has forgotten must stay out,
+//! whichever of the other nodes is up.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

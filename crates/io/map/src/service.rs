@@ -1,13 +1,14 @@
-//! The map as a node's core sees it: requests go in without waiting, and events come out.
+//! The asynchronous interface to the map: an engine submits requests without waiting, and receives
+//! events.
 //!
 //! Every request gets exactly one answer within [`REQUEST_TIMEOUT`], even if the backend hangs.
-//! Requests run side by side, because all the volumes of a dead node are claimed together. While the
-//! map is down they are retried until their time is up, so a core that asks again at once after a
-//! failure does not spin.
+//! Requests run concurrently, because all the volumes of a dead node are claimed together. While
+//! the map is down, a request is retried until its time is up, so an engine that asks again at once
+//! after a failure does not spin.
 //!
-//! Nothing is reported of a volume before the junctions inside it are known, or a lookup would find
-//! the directory that one covers. And after each listing, what the map has forgotten of the node's
-//! [`KnownEntries`] is put back.
+//! A volume is reported only after the mount points inside it are known. Otherwise a lookup could
+//! find a directory that another volume covers. After each listing, the service writes back the
+//! node's [`KnownEntries`] that the map has lost.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};

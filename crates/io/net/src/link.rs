@@ -1,4 +1,4 @@
-//! What is kept about a peer from one connection to the next.
+//! The state of the link to a peer, which outlives each connection.
 
 use std::net::SocketAddr;
 use std::time::Duration;

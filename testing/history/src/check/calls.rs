@@ -1,4 +1,4 @@
-//! What can be said of a call by itself: how long it took, and whether it had a right to fail.
+//! The checks on a single call: how long it took, and whether it was allowed to fail.
 
 use super::Checker;
 use crate::{Action, FaultKind, Nanos, Operation, Outcome, Place, Rule};

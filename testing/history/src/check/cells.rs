@@ -1,9 +1,9 @@
-//! Cells that are overwritten. A read is stale if a change was settled before it began that is
-//! certainly newer than what it found.
+//! Checks files whose cells are overwritten. A read is stale if a certainly newer change was
+//! settled before the read began.
 //!
-//! Stamps are unique, so as in Gibbons and Korach's test for registers it is enough to know of each
-//! write when it was first settled and when it was last seen. Holes are not unique: a read that
-//! finds one is let off if any truncation can explain it.
+//! Every write stores a unique stamp. So, as in Gibbons and Korach's test for registers, it is
+//! enough to know when each write was first settled and when it was last seen. Holes are not
+//! unique, so a read that finds one is accepted if any truncation can explain it.
 
 use std::collections::BTreeMap;
 

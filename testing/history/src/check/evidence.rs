@@ -1,14 +1,16 @@
-//! Finds when each change was first shown to be permanent. There are three ways.
+//! Finds when each change was *settled*, that is, first shown to be permanent. There are three
+//! kinds of evidence.
 //!
-//! - It was **seen**. Nobody is shown what could still be lost, except that a process may see its
-//!   own names and sizes (R5).
-//! - It was **synced**. An fsync covers every change to its file that had returned (R2), and fails
-//!   if one of those is lost (R6). Only the writer's machine can know of a loss, so an fsync
-//!   elsewhere vouches just for the changes that turn out to have survived. And as on Linux a loss
-//!   is reported once: descriptors opened later are excused if any call on the file has failed.
-//! - It was **followed** by a change of the same writer to the same volume, which is settled. That
-//!   is excused only if the writer got an error in between, and did not go on with a descriptor that
-//!   it already had (R6).
+//! - The change was **seen**. No read returns what could still be lost, except that a process may
+//!   see its own names and sizes (R5).
+//! - The change was **synced**. An fsync covers every change to its file that had returned (R2),
+//!   and fails if one of those is lost (R6). Only the writer's machine can know of a loss, so an
+//!   fsync on another machine is evidence only for the changes that turn out to have survived. As
+//!   on Linux, a loss is reported once: descriptors opened later are exempt if any call on the file
+//!   has failed.
+//! - The change was **followed** by a settled change of the same writer to the same volume. The
+//!   only exemption is a writer that got an error in between, and did not continue with a
+//!   descriptor that it already had (R6).
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};

@@ -1,8 +1,8 @@
-//! Counters, which are locked, read and rewritten.
+//! Checks mutual exclusion, with counters that are locked, read and rewritten.
 //!
-//! A holder may lose its lock without knowing, so holding proves nothing by itself. But a write that
-//! took effect shows that its lock lasted until then: so no two such turns may overlap, and no two
-//! may have started from the same value.
+//! A holder may lose its lock without knowing, so holding a lock proves nothing by itself. But a
+//! write that took effect shows that its lock lasted until then. So no two such critical sections
+//! may overlap, and no two may have started from the same value.
 
 use std::collections::BTreeMap;
 

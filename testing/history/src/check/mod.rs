@@ -1,10 +1,10 @@
-//! Holds a history against the rules.
+//! Checks a history against the rules.
 //!
-//! A change that has returned is not yet owed to anybody: it may be lost with its machine. It
-//! becomes *settled* when something shows it to be permanent, and [`evidence`] finds the earliest
-//! such moment for each. From then on every read must reflect it, which [`logs`], [`cells`] and
-//! [`names`] check for their kinds of file. The reason that a change was settled says which promise
-//! a read that misses it has broken.
+//! A change that has returned is not yet durable: it may be lost with its machine. It becomes
+//! *settled* when something shows it to be permanent, and [`evidence`] finds the earliest such
+//! moment for each change. From then on every read must reflect it, which [`logs`], [`cells`] and
+//! [`names`] check for their kinds of file. The reason why a change was settled tells which promise
+//! is broken by a read that misses it.
 
 mod calls;
 mod cells;

@@ -1,9 +1,10 @@
-//! Three copies of one volume: commit (R1, R4), the volume lease (R7), takeover (R12), handover
-//! (R8), and restart with the same, an old or an empty disk (R13).
+//! A model of the three copies of one volume: commit (R1, R4), the volume lease (R7), takeover
+//! (R12), handover (R8), and restart with the same, an old or an empty disk (R13).
 //!
-//! The first half of a takeover only chooses who should try, so here anyone may claim at any time.
-//! A pause or a partition needs no step of its own: it is a node that does nothing for a while.
-//! The one assumption is the design's: no second disk is lost until the first has caught up.
+//! The pre-vote only chooses the candidate, so in this model any node may become a candidate at any
+//! time. A pause or a partition needs no step of its own, since it is a node that does nothing for
+//! a while. The one assumption is the design's: no second disk is lost until the first has caught
+//! up.
 
 mod state;
 mod steps;

@@ -94,7 +94,7 @@ pub(super) enum RecoveryState {
     CaughtUp,
 }
 
-/// What a copy brings to a takeover.
+/// The state that a copy reports in an election.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct VoterState {
     pub last: Position,
@@ -118,7 +118,7 @@ pub(super) struct Said {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Node {
     pub role: Role,
-    /// The greatest epoch that it knows to have been claimed.
+    /// The greatest epoch that the copy knows to have been claimed.
     pub epoch: Epoch,
     pub recovery: RecoveryState,
     pub log: Log,

@@ -20,7 +20,7 @@ use super::{Env, Job, Primary};
 use crate::Shared;
 use crate::message::{RequestId, Response, ToSession};
 
-/// The watches of one file. There are as many of these as files are open on the nodes.
+/// The callbacks on one file. There is one of these for each file that is open on any node.
 #[derive(Default)]
 pub(super) struct FileCallbacks {
     by: BTreeMap<NodeId, Callback>,
@@ -28,21 +28,23 @@ pub(super) struct FileCallbacks {
 }
 
 struct Callback {
-    /// The route's latest word that it watches. Only a later one ends that.
+    /// The latest request that registered the callback. Only a later request drops it.
     since: RequestId,
-    /// The node has been told of a change, so a call that was begun before may be on its way.
+    /// The node has been sent an invalidation, so a call that its kernel began earlier may still
+    /// arrive.
     disturbed: bool,
     owed: Option<Owed>,
 }
 
-/// The changes that a node has yet to acknowledge, as one.
+/// The invalidations that a node has yet to acknowledge, merged into one.
 struct Owed {
-    /// None is older than this.
+    /// The index of the oldest of them, or an earlier one.
     from: Index,
     all: Invalidation,
 }
 
-/// That the watchers know of all changes up to one: all of them, or only one.
+/// A condition for a reply: all holders, or `only` one, have acknowledged the changes `upto` an
+/// index.
 #[derive(Clone, Copy)]
 pub(super) struct Awaited {
     upto: Index,
@@ -73,7 +75,7 @@ impl Callback {
 }
 
 impl Primary {
-    /// Returns whether the watch is new.
+    /// Registers a callback, and returns whether it is new.
     pub(super) fn add_callback(&mut self, node: NodeId, inode: InodeId, since: RequestId) -> bool {
         let by = &mut self.callbacks.entry(inode).or_default().by;
         let is_new = !by.contains_key(&node);
@@ -82,7 +84,8 @@ impl Primary {
         is_new
     }
 
-    /// Takes up the watches of an earlier epoch or session. What they have missed is not known.
+    /// Registers the callbacks of an earlier epoch or session again. The changes that they missed
+    /// are unknown, so each file is invalidated in full.
     pub(super) fn resume_callbacks<J: Journal, S: SharedArea>(
         &mut self,
         node: NodeId,
@@ -97,7 +100,7 @@ impl Primary {
             {
                 continue;
             }
-            // Without the inode, the kernel is made to ask for it.
+            // If the inode is not in memory, the invalidation makes the kernel ask for it.
             let file = file.ok().flatten();
             let foreign = file.is_none_or(|file| file.writer != session);
             let size = file.map_or(0, |file| file.size);
@@ -109,7 +112,7 @@ impl Primary {
         self.stop_awaiting(node, env.shared);
     }
 
-    /// Whether a node watches any file, or may.
+    /// Whether a node holds any callback, or is in its grace period.
     pub(super) fn holds_callbacks(&self, node: NodeId) -> bool {
         self.grace_periods.contains_key(&node)
             || self.callbacks.values().any(|it| it.by.contains_key(&node))
@@ -148,7 +151,7 @@ impl Primary {
         }
     }
 
-    /// Ends the watches of a node whose session has ended.
+    /// Drops the callbacks of a node whose session has ended.
     pub(super) fn end_callbacks(&mut self, node: NodeId, shared: &mut Shared) {
         for inode in self.callbacks.keys().copied().collect::<Vec<_>>() {
             self.drop_callbacks(node, inode, RequestId::MAX, shared);
@@ -186,14 +189,16 @@ impl Primary {
             .is_some_and(|it| it.lags(Awaited { upto: self.acknowledged, only: None }))
     }
 
-    /// Whether a call changes a file under a kernel that it does not come through.
+    /// Whether a call changes a file that is cached by a kernel through which the call did not
+    /// come.
     pub(super) fn needs_invalidation(&self, job: &Job) -> bool {
         let is_unaware = |&node: &NodeId| node != job.node || job.request.role == Role::None;
         job.request.op.changes_contents()
             && self.callbacks.get(&job.request.inode).is_some_and(|it| it.by.keys().any(is_unaware))
     }
 
-    /// Tells the watchers of the change that has just been appended, which left the file with `size`.
+    /// Sends the invalidations for the change that has just been appended, which left the file with
+    /// `size`.
     pub(super) fn send_invalidations(&mut self, job: &Job, size: u64, shared: &mut Shared) {
         let mut change = self.invalidation(job.request.inode, size);
         match &job.request.op {
@@ -207,7 +212,7 @@ impl Primary {
         let Some(callbacks) = self.callbacks.get_mut(&job.request.inode) else { return };
         let mut news = Vec::new();
         for (&node, callback) in &mut callbacks.by {
-            // What is still owed may be sent again, and must not bring back an old size.
+            // An unacknowledged invalidation may be resent, and must not bring back an old size.
             if node != job.node || job.request.role == Role::None {
                 news.push((node, callback.owe(change.position.index, change)));
             } else if let Some(owed) = &mut callback.owed {
@@ -219,7 +224,7 @@ impl Primary {
         }
     }
 
-    /// Tells again whoever has not acknowledged.
+    /// Resends the invalidations that have not been acknowledged.
     pub(super) fn resend_invalidations(&mut self, shared: &mut Shared) {
         let callbacks = self.callbacks.values().flat_map(|callbacks| &callbacks.by);
         let owed =
@@ -230,7 +235,7 @@ impl Primary {
         }
     }
 
-    /// The size is shown to processes, so it waits for the commit (R5).
+    /// Processes can see the new size, so the invalidation waits for the commit (R5).
     fn send_invalidation(&mut self, node: NodeId, all: Invalidation, shared: &mut Shared) {
         let response = Response::In(self.sessions[&node].id, ToSession::Invalidation(all));
         self.hold(all.position.index, node, response, shared);
@@ -241,8 +246,8 @@ impl Primary {
         Invalidation { file, size, shrunk: false, foreign: true, start: 0, end: u64::MAX, position }
     }
 
-    /// The changes that the watchers must know of before a call is answered, if they do not yet.
-    /// It is asked before the call's own record is appended.
+    /// The invalidations that must be acknowledged before this call is answered, if any are
+    /// outstanding. Call this before appending the call's own record.
     pub(super) fn awaited_by(&self, job: &Job) -> Option<Awaited> {
         let (callbacks, has_grace_periods) =
             (self.callbacks.get(&job.request.inode), !self.grace_periods.is_empty());
@@ -259,13 +264,14 @@ impl Primary {
             }
             Op::Lock { lock, .. } if lock.mode == LockMode::Unlocked => None,
             Op::Sync | Op::Lock { .. } => acknowledged(None),
-            // A kernel that is told of an older size while it waits for this would keep that one.
+            // If the kernel got an invalidation with an older size while it waited for this reply,
+            // it would keep the older size.
             Op::GetAttr if job.request.role == Role::Plain => acknowledged(Some(job.node)),
             _ => None,
         }
     }
 
-    /// As [`Self::hold`], and once the watchers know what they need to.
+    /// As [`Self::hold`], and also waits until the invalidations in `needs` have been acknowledged.
     pub(super) fn respond_after_invalidations(
         &mut self,
         job: &Job,
@@ -289,7 +295,7 @@ impl Primary {
             self.callbacks.remove(&inode);
         }
         for Waiting { commit_dependency, node, response, .. } in free {
-            // A watcher may have been let go by a record that is not committed yet.
+            // A holder's session may have been ended by a record that is not committed yet.
             self.hold(commit_dependency.max(self.last_ending), node, response, shared);
         }
     }

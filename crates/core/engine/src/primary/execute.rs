@@ -1,4 +1,5 @@
-//! Executes a call: plan it, clear the leases in its way, append its record, hold its answer.
+//! Executes a call at the primary: plans it, recalls conflicting leases, appends its record, and
+//! holds its reply until the commit.
 
 use std::time::Duration;
 
@@ -15,31 +16,33 @@ use super::{Env, Job, PermitRevocation, Primary, sessions};
 use crate::Shared;
 use crate::message::{CallReply, CallRequest, Dedup, Grant, Response, ToSession};
 
-/// A parked call fails this long after it came: late enough for a silent holder's leases to have
-/// run out, and early enough for the route to learn that nothing was changed.
+/// A parked call fails this long after it arrived. That is late enough for an unreachable holder's
+/// leases to have expired, and early enough for the route to learn that nothing was changed.
 const PARKED_MAX: Duration = CALL_DEADLINE.saturating_sub(Duration::from_millis(150));
 
-/// How long the permit stays withdrawn for a node that may be about to take a write lease.
+/// How long the permit to log writes stays revoked, for a node that may be about to take a write
+/// lease.
 const PERMIT_REVOCATION: Duration = Duration::from_secs(1);
 
-/// What a call came to.
+/// The result of planning a call.
 pub(super) struct Outcome {
     pub answer: Answer,
     pub edit: Option<Edit>,
-    /// What must be committed before it is answered, its own record aside.
+    /// The index that must be committed before the reply is sent, apart from the call's own record.
     pub commit_dependency: Index,
     pub grants: Vec<Grant>,
     pub urgency: Urgency,
 }
 
-/// How an answer stands to the call's own record, unless the call is unstable.
+/// Whether a reply waits for the call's own record. An unstable change never does.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Urgency {
-    /// It waits for the record, which is flushed at once.
+    /// The reply waits for the record, which is flushed at once.
     Usual,
-    /// It waits, but the record may linger: the flush had better serve somebody else as well.
+    /// The reply waits, but the record may be deferred so that it shares a flush with another.
     Deferred,
-    /// It does not wait, since an earlier record says all that a successor must know.
+    /// The reply does not wait, since an earlier record has everything that the next primary must
+    /// know.
     AlreadyRecorded,
 }
 
@@ -71,8 +74,8 @@ impl Primary {
         self.send_recalls(env.shared);
     }
 
-    /// Tries the parked calls in order of arrival. Returns whether to do so again, because a leased
-    /// write was made that had been overtaken by calls which wait for it.
+    /// Retries the parked calls in order of arrival. Returns whether to make another pass, because
+    /// a leased write was applied that earlier calls were waiting for.
     fn pass_over_parked<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) -> bool {
         let shortage = env.shared.shortages.remove(&self.volume);
         for (node, (attempt, replaces)) in std::mem::take(&mut self.openings) {
@@ -85,7 +88,8 @@ impl Primary {
             let is_leased = job.request.dedup == Dedup::Leased;
             let is_logged = job.request.acknowledged && !is_leased;
             let Some(job) = self.execute(job, env) else {
-                // Its route sends the next only now, and that is older than most who wait here.
+                // The writer's route sends its next logged write only now, and that write is older
+                // than most parked calls, so the volume keeps its place in the queue for space.
                 env.shared
                     .shortages
                     .extend(shortage.filter(|_| is_logged).map(|it| (self.volume, it)));
@@ -105,8 +109,8 @@ impl Primary {
         is_worth_repeating
     }
 
-    /// Answers a question from this node, unless it or its answer would have to wait. The call is
-    /// then as it was, and must come the usual way.
+    /// The fast path for a read-only call from this node. Returns `None`, and leaves the call
+    /// unchanged, if the call or its reply would have to wait.
     pub fn answer_at_once<J: Journal, S: SharedArea>(
         &mut self,
         session: SessionId,
@@ -199,9 +203,9 @@ impl Primary {
         }
     }
 
-    /// Whether a call from another node must wait for a write that a local process has logged, and
-    /// that is itself still waiting (R2, R9). Local calls do so in their route. A leased write
-    /// must not: it may be what the logged one is waiting for.
+    /// Whether a call from another node must wait for a write that a local process has logged and
+    /// that has not been applied yet (R2, R9). Local calls wait in their route. A leased write
+    /// never waits, because the logged write may be waiting for it.
     fn follows_logged_write(&self, Job { node, request, .. }: &Job, shared: &Shared) -> bool {
         *node != shared.config.node
             && shared.logged.contains_key(&FileId { volume: self.volume, inode: request.inode })
@@ -209,7 +213,8 @@ impl Primary {
             && !matches!(request.op, Op::Lock { .. })
     }
 
-    /// The same for the files that a call finds by name, which no route can know of beforehand.
+    /// As [`Self::follows_logged_write`], for the files that a call finds by name, which the route
+    /// cannot know in advance.
     fn reaches_logged_write(
         &self,
         request: &CallRequest,
@@ -232,14 +237,16 @@ impl Primary {
         Ok(clear.then(|| Outcome::plain(Ok(Reply::Done), covers)))
     }
 
-    /// The writer has been told that this write succeeded, so its node must give up the session and
-    /// fence it. The session stays until then, since the node may still be using its leases.
+    /// Refuses a write that has already returned success, so the writer's node must end its session
+    /// and fence the writer. The session stays until then, since the node may still be using its
+    /// leases.
     fn refuse_leased_write(&mut self, job: &Job, shared: &mut Shared) {
         self.sessions.get_mut(&job.node).expect("jobs end with their session").refused = true;
         self.respond(job.node, Response::In(job.session, ToSession::Ended), shared);
     }
 
-    /// Works out what a call to the file system does, or `None` if it must wait for leases or room.
+    /// Plans a file system call. Returns `None` if the call must wait for a lease recall or for
+    /// journal space.
     fn plan<J: Journal, S: SharedArea>(
         &mut self,
         job: &Job,
@@ -282,7 +289,8 @@ impl Primary {
         let blocked = touches.iter().filter(|&&it| !self.leases.clear(now, it, session, access));
         if blocked.count() > 0
             || self.reaches_logged_write(request, &touches, env.shared)
-            // Of a file's last writer and the next holder to its lock, only one can have had the lease.
+            // Either the file's last writer or the next holder of its lock may have had the lease,
+            // but not both.
             || (!leased && self.awaits_replay(&touches, session, env)?)
             || (edit.is_some() && !self.ask_for_room(job, env))
         {
@@ -320,7 +328,7 @@ impl Primary {
                 }
             }
         }
-        // What comes with a lease is shown to every process on the holder's machine.
+        // Every process on the holder's node can see what comes with a lease.
         commit_dependency = grants
             .iter()
             .map(|grant| self.fs.last_change(grant.inode))
@@ -328,12 +336,13 @@ impl Primary {
         if is_planted(Bug::ShowUncommitted) {
             commit_dependency = Index(0);
         }
-        // On a file that several nodes are writing, an unstable write would cost each of the others'
-        // fsyncs a second commit. So it waits like theirs, and then every fsync is free.
+        // If several nodes are writing a file, an unstable write would cost each of the others'
+        // fsyncs a second commit. So this write waits for the commit like theirs, and every fsync
+        // then returns at once.
         if writes && !wrote_last && !request.acknowledged {
             commit_dependency = commit_dependency.max(last_change);
         }
-        // A node that changes a file twice running is likely to go on.
+        // A node that changes a file twice in a row is likely to continue.
         if wrote_last && !leased && self.may_lease_writes(job, env) {
             for change in edit.iter().flat_map(|edit| &edit.changes) {
                 if let Change::PutInode(inode, attributes) = *change {
@@ -350,7 +359,8 @@ impl Primary {
         Ok(Some(Outcome { answer, edit, commit_dependency, grants, urgency: Urgency::Usual }))
     }
 
-    /// A writer that does not wait can be neither paced nor told that the disk is full.
+    /// Whether the caller's node may get a write lease. Leased writes return at once, so they can
+    /// neither be throttled nor fail with `ENOSPC`.
     pub(super) fn may_lease_writes<J: Journal, S>(&self, job: &Job, env: &Env<'_, J, S>) -> bool {
         job.node != env.shared.config.node
             && !env.replicator.space_low(self.volume)
@@ -377,8 +387,8 @@ impl Primary {
         Some(Grant { inode, number, write, attributes, after, contents: Vec::new() })
     }
 
-    /// Stops local processes from logging, so that a write lease is exclusive (R8). Returns whether
-    /// they have stopped, and all that they logged has been handed in.
+    /// Stops local processes from logging writes, so that a write lease is exclusive (R8). Returns
+    /// whether they have stopped, and everything that they logged has reached the engine.
     pub(super) fn revoke_permit(&mut self, shared: &Shared) -> bool {
         let since = self
             .permit_revocation
@@ -388,10 +398,11 @@ impl Primary {
         since < shared.batch
     }
 
-    /// Appends a call's record, if it has one, and answers it when that may be done.
+    /// Appends a call's record, if it has one, and replies as soon as that is allowed.
     ///
-    /// A change is either *unstable*: answered now, and never sent again. Or it is answered once it is
-    /// committed, and carries a cached reply in case a takeover comes in between.
+    /// An *unstable* change is acknowledged now, before its commit, and is never resent. Any other
+    /// change is acknowledged once it is committed. Its record then includes the reply, so that the
+    /// next primary can answer a resend after a takeover.
     pub(super) fn conclude<J: Journal, S>(
         &mut self,
         job: &Job,
@@ -414,7 +425,7 @@ impl Primary {
             let is_unstable = request.allow_unstable
                 && node == env.shared.config.node
                 && commit_dependency <= self.committed
-                // On any other machine, the lock would have brought the write lease.
+                // On any other node, the lock would have come with a write lease.
                 && (awaited.is_none() || self.writes_under_lock(job));
             if is_unstable {
                 awaited = None;
@@ -444,7 +455,7 @@ impl Primary {
         if !reply.pause.is_zero() {
             env.shared.counters.paced += 1;
             if request.dedup == Dedup::Leased {
-                // A writer that does not wait cannot be paced, so it loses its lease.
+                // A leased write cannot be throttled, so the writer loses its lease.
                 self.leases.clear(now, request.inode, session, Access::Change);
                 self.send_recalls(env.shared);
             }

@@ -1,11 +1,13 @@
-//! Sends a large write's data ahead of it, in [`Fragments`](emberfs_types::Fragments).
+//! Sends the data of a large write ahead of the write itself, in
+//! [`Fragments`](emberfs_types::Fragments), so that small records can pass it.
 //!
-//! That is only a saving. The write is planned, checked and answered like any other when its call
-//! comes, and its record leaves out whatever of its data is in the stream already. If the pieces have
-//! been dropped by then, it goes whole.
+//! This is only an optimization. The write is planned, checked and answered like any other when its
+//! call arrives, and its record omits the data that is already in the stream. If the fragments have
+//! been dropped by then, the record carries all the data.
 //!
-//! No copy can digest from the first piece on, so the pieces are dropped before that is much or long.
-//! Until then no other write goes ahead: one that fails is not paced, and could fill the journal.
+//! No copy can digest past the first fragment of an unfinished write, so the fragments are dropped
+//! if too much time passes or too many records follow. Only one write is fragmented at a time,
+//! because a write that fails is not throttled, and many such writes could fill the journal.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -15,33 +17,34 @@ use emberfs_types::{Change, Edit, Instant, Journal, RECORD_MAX, Stage};
 
 use super::{Env, Primary};
 
-/// Pieces, and the records between them, get one part in so many of a journal at most.
+/// Fragments, and the records between them, may use the journal's size divided by this.
 const JOURNAL_SHARE: usize = 16;
 
 /// What a record takes beyond its body, at most.
 const RECORD_OVERHEAD: usize = 128;
 
-/// A write that has not come this long after its first piece has been parked or refused.
+/// A write that has not arrived this long after its first fragment has been parked or refused.
 const FRAGMENT_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// The write whose pieces are in the stream.
+/// The write whose fragments are in the stream.
 pub(super) struct FragmentedWrite {
     data: Bytes,
     sent: usize,
-    /// How much more of others' records may come before it.
+    /// How many more bytes of other records may be interleaved before the fragments are dropped.
     room: usize,
     began: Instant,
 }
 
 impl FragmentedWrite {
-    /// It holds on to the memory, so no other bytes can be there.
+    /// Comparing addresses is enough: `self.data` keeps the buffer alive, so no other data can be
+    /// at the same address.
     fn is_for(&self, data: &Bytes) -> bool {
         self.data.as_ptr_range() == data.as_ptr_range()
     }
 }
 
 impl Primary {
-    /// Puts a piece of `data` in the stream, if it is the first or the next, and there is room.
+    /// Appends a fragment of `data`, if it is the first or the next one and the journal has space.
     pub fn send_ahead<J: Journal, S>(
         &mut self,
         data: &Bytes,
@@ -66,7 +69,8 @@ impl Primary {
         }
     }
 
-    /// It waits for no room, as it may be what lets digestion make some.
+    /// Drops the fragments of a write that has not arrived. This needs no free journal space, since
+    /// it may be what lets digestion free some.
     pub(super) fn drop_stale_fragments<J: Journal, S>(&mut self, env: &mut Env<'_, J, S>) {
         if self.ahead.take_if(|ahead| env.shared.now - ahead.began >= FRAGMENT_TIMEOUT).is_some() {
             self.append(Edit::default(), None, env);

@@ -1,4 +1,5 @@
-//! Tells the replicas what is being read, so that whichever takes over has it in memory.
+//! Read hints: the primary tells the replicas what is being read, so that the one that takes over
+//! has a warm cache.
 
 use std::time::Duration;
 
@@ -8,10 +9,11 @@ use rustc_hash::FxHashSet;
 /// A range of a file. With a length of zero, just its inode.
 type Range = (InodeId, u64, u32);
 
-/// The most hints in one batch. Further reads go unmentioned until they are made again.
+/// The most hints in one batch. Further reads are not reported until they are repeated.
 const BATCH_MAX: usize = 4096;
 
-/// A read is mentioned again after this long, or this many others, in case it has been evicted.
+/// A read is reported again after this long, or after this many other reads, in case the replicas
+/// have evicted it.
 const MEMORY: Duration = Duration::from_secs(30);
 const MEMORY_MAX: usize = 1 << 16;
 
@@ -25,7 +27,7 @@ pub(super) struct Hints {
 impl Hints {
     pub fn note(&mut self, op: &Op, inodes: &[InodeId]) {
         let (offset, len) = if let Op::Read { offset, len } = *op { (offset, len) } else { (0, 0) };
-        // The directory of a lookup was mentioned when it was itself looked up.
+        // The directory of a lookup was reported when it was itself looked up.
         if let Some(&inode) = inodes.last()
             && self.batch.len() < BATCH_MAX
             && self.mentioned.insert((inode, offset, len))

@@ -1,14 +1,16 @@
-//! Gives out a full journal's room in the order in which calls came for it.
+//! Allocates the space of a full journal, first come, first served.
 //!
-//! Once a change has found no room, the volume's later changes queue behind it, even if they would
-//! fit. Whenever there is room again the volume that has waited longest goes first, and before the
-//! records of other primaries, which replication writes later in the turn. Room is asked for last, so
-//! a change has done its fetching and recalling by then, and does not miss its turn over them.
+//! Once a change has found no space, the volume's later changes queue behind it, even if they would
+//! fit. When space is freed, the volume that has waited longest goes first. It also goes before the
+//! records from other primaries, which replication writes later in the turn. A change asks for
+//! space last, after any disk reads and lease recalls, so that it does not lose its place because
+//! of them.
 //!
-//! A leased or logged write does not queue, and may use the reserve. Its writer has been answered,
-//! and later calls wait for it (R2), even those that only read: after a leased write, all of its
-//! node's. There are few, since leases and the permit to log end before the journal is so full. The
-//! records of sessions use the reserve too, and go first, as a node can do nothing without one.
+//! A leased or logged write does not queue, and may use the journal's reserve. It has already
+//! returned to its writer, and later calls wait for it (R2), even calls that only read. Such writes
+//! are few, since leases and the permit to log are revoked before the journal is this full. The
+//! records that open and close sessions also use the reserve, and go first, because a node can do
+//! nothing without a session.
 
 use emberfs_types::{Instant, Journal, NodeId, Op, SessionId, SharedArea};
 

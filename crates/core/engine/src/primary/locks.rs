@@ -1,11 +1,15 @@
-//! File locks. Who holds them is a note in the stream, so they survive a takeover if their holder
-//! does. Who waits for them is not: a waiter's route asks the new primary again.
+//! File locks at the primary.
 //!
-//! A grant to another node would so cost a commit, on top of the one for each holder's fsync. To save
-//! it, the note also names the next in line, the *next holder*, and is committed with what the holder
-//! writes. The next holder is then told the moment that the lock is free. A new primary takes a next holder to
-//! hold its lock, until its route says that it is still waiting. So a next holder may be refused only once
-//! a note without it is committed.
+//! The holders of a file's locks are a metadata entry in the stream, so a lock survives a takeover
+//! if its holder's node does. Waiters are not recorded: a waiter's route repeats its request to the
+//! new primary.
+//!
+//! Granting a lock to another node would therefore cost a commit, in addition to the commit for
+//! each holder's fsync. To save it, the entry also names the first waiter as the *next holder*, and
+//! is committed together with the current holder's writes. The next holder then gets the lock the
+//! moment that it is free. A new primary assumes that a recorded next holder has the lock, until
+//! that node's route reports that it is still waiting. So a next holder may be refused only after
+//! an entry without it has been committed.
 
 use bytes::Bytes;
 use emberfs_lease::{GrantReason, Holder};
@@ -19,10 +23,11 @@ use super::execute::{Outcome, Urgency};
 use super::{Env, Job, Primary, Session};
 use crate::message::{Grant, RequestId};
 
-/// The most that the note of one file's locks can take.
+/// The largest size of the metadata entry for one file's locks.
 const LOCKS_ENTRY_MAX: usize = 64 << 10;
 
-/// How much of each end of a file goes to a next holder: an index has a header, and grows at its end.
+/// How many bytes from each end of a file are sent to the next holder with its lock. A mail index
+/// has a header, and grows at its end.
 const END_BYTES: u64 = 4 << 10;
 const END_FRAGMENTS: usize = 16;
 
@@ -34,7 +39,7 @@ pub(super) struct LockWait {
 }
 
 impl Primary {
-    /// Executes a request for a lock, or gives it back if there is no room to note the result.
+    /// Executes a lock request. Returns the job if the journal has no space to record the result.
     pub(super) fn lock<J: Journal, S: SharedArea>(
         &mut self,
         job: Job,
@@ -70,7 +75,8 @@ impl Primary {
             let edit = self.record_locks(inode, env);
             self.append(edit, None, env);
         }
-        // Whatever is lost, those who wait will ask again, so the file is contended all the same.
+        // If the file has waiters, the refusal depends on no uncommitted record: they would ask
+        // again after a takeover, so the lock would still be contended.
         let commit_dependency =
             if self.locks.has_waiters(inode) { self.committed } else { self.last };
         self.conclude(job, Outcome::plain(Err(errno), commit_dependency), env);
@@ -84,13 +90,14 @@ impl Primary {
                 .excludes_others(request.inode, Holder { session, process: request.caller.process })
     }
 
-    /// Whether a successor might find that a call, which is not in the queue, is a next holder.
+    /// Whether the stream may still name this call as a next holder, although it has left the
+    /// queue.
     pub(super) fn may_be_recorded_as_next_holder(&self, Job { request, .. }: &Job) -> bool {
         matches!(request.op, Op::Lock { .. }) && self.locks_unrecorded.contains(&request.inode)
     }
 
-    /// A call that is already in hand has come again. If it no longer wants to wait, it has been
-    /// interrupted.
+    /// Handles a resend of a call that is still in progress. If the resend no longer wants to wait,
+    /// the caller has been interrupted.
     pub(super) fn handle_repeated_lock<J: Journal, S: SharedArea>(
         &mut self,
         repeat: Job,
@@ -103,7 +110,8 @@ impl Primary {
             self.locks.cancel(inode, &token);
             self.locks_unsettled.insert(inode);
             if named.is_some() && !is_planted(Bug::KeepRefusedNextHolder) {
-                // As a last try, it waits for room to note that it is the next holder no longer.
+                // The last attempt waits until the journal has space to record that it is no longer
+                // the next holder.
                 self.locks_unrecorded.insert(inode);
                 self.start(repeat, env);
             } else {
@@ -113,7 +121,8 @@ impl Primary {
         }
     }
 
-    /// Takes a session's word on which of the last primary's next holders are still `waiting`.
+    /// Takes a session's report of which of the previous primary's next holders are still
+    /// `waiting`.
     pub(super) fn resolve_next_holders<J: Journal, S: SharedArea>(
         &mut self,
         session: SessionId,
@@ -138,7 +147,7 @@ impl Primary {
         self.locks_unsettled.extend(inodes);
     }
 
-    /// Notes the locks that went with a session, and grants those that can now be had.
+    /// Records the locks that ended with a session, and grants the locks that have become free.
     pub(super) fn settle_locks<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         while let Some(&inode) = self.locks_unsettled.first() {
             if !self.holds_lease(env) || !self.can_record_locks(inode, env) {
@@ -162,7 +171,7 @@ impl Primary {
     }
 
     fn can_record_locks<J: Journal, S>(&self, inode: InodeId, env: &Env<'_, J, S>) -> bool {
-        // One more lock adds far less to the note than the slack that every record is given.
+        // One more lock adds far less to the entry than the slack that every record is given.
         self.can_append(LOCKS_ENTRY_MAX, env)
             || match self.locks.note(inode) {
                 Change::PutMeta(_, note) => self.can_append(note.len(), env),
@@ -192,7 +201,8 @@ impl Primary {
         Edit { changes: [self.locks.note(inode)].into_iter().collect(), ..Edit::default() }
     }
 
-    /// Answers a call that has had its way. If it was the next holder, it was `named` in that record.
+    /// Replies to a successful lock request. If the caller was the next holder, `named` is the
+    /// record that says so.
     fn conclude_lock<J: Journal, S: SharedArea>(
         &mut self,
         job: &Job,
@@ -227,16 +237,16 @@ impl Primary {
         );
     }
 
-    /// What the last holders wrote at the two ends of a file, which is what the next has not seen.
-    /// A read of anything else must wait for the commit of the next holder's grant.
+    /// The recent writes at both ends of a file, which the next holder has not seen. A read of any
+    /// other range must wait for the commit of the grant.
     fn recent_writes(&self, inode: InodeId, size: u64) -> Vec<(u64, Bytes)> {
         let last = size.saturating_sub(END_BYTES).max(END_BYTES);
         let ends = [0..END_BYTES, last..last + END_BYTES];
         ends.into_iter().flat_map(|end| self.fs.recent(inode, end).take(END_FRAGMENTS)).collect()
     }
 
-    /// The write lease goes with an exclusive lock, so that all the writes made under the lock share
-    /// one commit. The inode that comes with it names its new writer, and must be recorded.
+    /// Grants a write lease along with an exclusive lock, so that all writes under the lock share
+    /// one commit. The inode in the grant names the new writer, and must be recorded.
     fn lease_with_lock<J: Journal, S: SharedArea>(
         &mut self,
         job: &Job,
@@ -244,7 +254,8 @@ impl Primary {
     ) -> Option<Grant> {
         let exclusive =
             matches!(job.request.op, Op::Lock { lock, .. } if lock.mode == LockMode::Exclusive);
-        // A backlog's files are known by the writer that they name, so that must not change yet.
+        // The files of a replay queue are identified by their last writer, so that must not change
+        // yet.
         let has_replay = self.sessions.values().any(Session::may_have_replay);
         // A lock does not wait for a logged write, but what is written under it must (R2).
         let is_behind = env

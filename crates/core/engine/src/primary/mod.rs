@@ -1,12 +1,13 @@
-//! Serves one volume for one epoch: executes the calls of every node's route.
+//! The primary of one volume in one epoch. It executes the calls that every node's route sends.
 //!
 //! A call is executed at once, against everything appended so far, and only while the volume lease
-//! holds (R10). What waits is its *answer*, which is held until all that it shows is committed (R5),
-//! so any number of callers share a commit. A call that cannot be executed yet, because a file lease
-//! must be recalled, the journal is full or the disk must be read, is *parked* and planned afresh later.
+//! holds (R10). Its *reply* is then held until every record that the reply depends on is committed
+//! (R5), so any number of callers share one commit. Some calls cannot be executed yet, because a
+//! file lease must be recalled, the journal is full, or data must be read from disk. Such a call is
+//! *parked*, and planned again later.
 //!
-//! All that a successor must know is in the stream. When this node is deposed the rest is dropped,
-//! and the routes send their calls again.
+//! Everything that the next primary needs is in the stream. When this node is deposed it drops all
+//! other state, and the routes resend their calls.
 
 mod cacheable;
 mod callbacks;
@@ -47,16 +48,16 @@ use orphans::Reaper;
 use pacing::Pacer;
 use sessions::Session;
 
-/// How often recalls are repeated and hints passed on.
+/// How often recalls are repeated and read hints are sent.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(200);
 
-/// How many digested changes are freed at a tick, if lulls have left any.
+/// How many digested changes are freed at each tick, if idle time has not freed them all.
 const TIDY_TICK: usize = 256;
 
 /// Commits that have not advanced for this long are stuck, and not merely slow.
 const STUCK: Duration = Duration::from_millis(2500);
 
-/// What a primary works with but does not own.
+/// The node's state that a primary uses but does not own.
 pub(crate) struct Env<'a, J, S> {
     pub shared: &'a mut Shared,
     pub replicator: &'a mut Replicator<J>,
@@ -72,7 +73,7 @@ impl<J: Journal, S> Env<'_, J, S> {
     }
 }
 
-/// A call that has been taken on.
+/// A call that the primary has accepted.
 #[derive(Debug)]
 struct Job {
     node: NodeId,
@@ -81,21 +82,23 @@ struct Job {
     arrived: Instant,
 }
 
-/// Where a planned handover stands.
+/// The progress of a planned handover.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum HandoverState {
     Staying,
-    /// File leases rest on the volume lease, so they are recalled before it is given up (R8).
+    /// File leases depend on the volume lease, so they are recalled before it is released (R8).
     Recalling(NodeId),
     Leaving,
 }
 
-/// Local processes may not log writes, because another node has a write lease or wants one.
+/// While this exists, local processes may not log writes without waiting, because another node
+/// holds a write lease or wants one.
 #[derive(Clone, Copy)]
 struct PermitRevocation {
-    /// The batch of inputs in which it began.
+    /// The batch of inputs in which the revocation began.
     since: u64,
-    /// It lasts at least until this, and then while any write lease is out.
+    /// The revocation lasts at least until this time, and then for as long as any write lease is
+    /// held.
     until: Instant,
 }
 
@@ -109,22 +112,23 @@ pub(crate) struct Primary {
     committed: Index,
     /// Since when the next commit has been awaited, if one is.
     awaited_since: Instant,
-    /// The last record whose author has heard of it. Later ones are of calls that have not returned,
-    /// which no fsync has to cover.
+    /// The last record whose call has returned to its caller. Later records belong to calls that
+    /// have not returned, which no fsync has to cover.
     acknowledged: Index,
     /// Where each epoch began, this one last.
     history: Vec<(Epoch, Index)>,
 
     sessions: BTreeMap<NodeId, Session>,
-    /// The latest record that ends a session, or a next holder's claim to a lock. Every answer shows it:
-    /// were it lost, that session's leased writes could land after others had been told that they
-    /// are not there, and the next holder could be left with a lock that it was refused.
+    /// The latest record that ends a session, or that removes a lock's next holder. Every reply
+    /// depends on it. If it were lost, that session's leased writes could land after other nodes
+    /// had been told that they do not exist, or a process could be left holding a lock that it was
+    /// refused.
     last_ending: Index,
     parked: Vec<Job>,
-    /// Each node's last request for a session, if it found no room.
+    /// Each node's last request for a session, if the journal had no space for it.
     openings: BTreeMap<NodeId, (Attempt, Option<SessionId>)>,
-    /// Since when the journal has taken no record. A change's wait counts from then, since the
-    /// kernel lets a file's appenders in one at a time and their waits must not add up (R11).
+    /// Since when the journal has been full. A change's timeout counts from then, because the
+    /// kernel passes on a file's appends one at a time and their waits must not add up (R11).
     full_since: Option<Instant>,
     /// Responses, by the index that must be committed first and then by order of arrival.
     held: BTreeMap<(Index, u64), (NodeId, Response)>,
@@ -132,14 +136,17 @@ pub(crate) struct Primary {
 
     leases: LeaseTable,
     callbacks: BTreeMap<InodeId, FileCallbacks>,
-    /// The nodes that may have watches and have not named them, and until when each is waited for.
+    /// The nodes that may hold callbacks and have not reclaimed them yet, and when each one's grace
+    /// period ends.
     grace_periods: BTreeMap<NodeId, Instant>,
     permit_revocation: Option<PermitRevocation>,
     locks: LockTable<(NodeId, RequestId)>,
     lock_waits: BTreeMap<(NodeId, RequestId), LockWait>,
-    /// The next holders that the last primary left, which it may have given a lock and a write lease.
+    /// The next holders that the previous primary recorded. It may have granted each its lock and a
+    /// write lease.
     next_holders: BTreeSet<(InodeId, SessionId)>,
-    /// Files that may have a waiter to grant, and those of them whose locks changed unrecorded.
+    /// Files whose lock may be grantable to a waiter, and those of them whose locks have changed
+    /// since they were last recorded.
     locks_unsettled: BTreeSet<InodeId>,
     locks_unrecorded: BTreeSet<InodeId>,
 
@@ -152,8 +159,8 @@ pub(crate) struct Primary {
 }
 
 impl Primary {
-    /// Takes up a volume whose epoch has just been opened. A `fallen` primary has been silent for a
-    /// term already, so its session ends at once.
+    /// Loads a volume whose epoch has just begun. A `fallen` primary has already been silent for a
+    /// lease term, so its session ends at once.
     pub fn load<J: Journal, S: SharedArea>(
         volume: VolumeId,
         Promotion { epoch, tail, fallen }: Promotion,
@@ -200,7 +207,7 @@ impl Primary {
             hints: Hints::default(),
             housekeeping_at: now,
         };
-        // Notes come in order of key, so a session precedes its cached replies.
+        // Metadata entries come in key order, so a session precedes its cached replies.
         for (key, value) in notes {
             match key {
                 MetaKey::EpochStart(epoch) => this.history.push((epoch, read_meta(&value))),
@@ -217,7 +224,7 @@ impl Primary {
                 _ => {}
             }
         }
-        // The last primary may have ended a session and not got to noting that its locks are gone.
+        // The previous primary may have ended a session without recording that its locks are gone.
         this.drop_ended_locks();
         this.next_holders = this.locks.next_holders().collect();
         let moved = Response::Moved { primary: env.shared.config.node };
@@ -272,9 +279,9 @@ impl Primary {
         Ok(())
     }
 
-    /// Whether no logged write would be left over for a successor, where other nodes' later calls
-    /// could overtake it (R2). One that is being logged just now is made at once unless room is
-    /// short.
+    /// Whether all logged writes have been applied. One that was left for the successor could be
+    /// overtaken by other nodes' later calls (R2). A write that is being logged just now is applied
+    /// at once, unless journal space is short.
     fn has_made_logged_writes<J: Journal, S>(&mut self, env: &Env<'_, J, S>) -> bool {
         (env.replicator.pressure(self.volume) <= 0.0 || self.revoke_permit(env.shared))
             && !env.shared.logged.keys().any(|file| file.volume == self.volume)
@@ -305,12 +312,12 @@ impl Primary {
         shared.wake_soon();
     }
 
-    /// Frees about so many digested changes, and says whether more are left.
+    /// Frees about this many digested changes, and returns whether more are left.
     pub fn tidy(&mut self, changes: usize) -> bool {
         self.fs.tidy(changes)
     }
 
-    /// Sets about getting what a plan lacked.
+    /// Starts to fetch what a plan lacked, or reports the damage that it met.
     fn handle_miss<J: Journal, S>(&mut self, miss: Miss, env: &mut Env<'_, J, S>) {
         match miss {
             Miss::Cold(query) if self.fs.begin_fetch(&query) => {
@@ -362,7 +369,8 @@ impl Primary {
         env.shared.wake_at(self.housekeeping_at);
     }
 
-    /// Goes back to whatever was waiting for a lease to return, a session to end, or room.
+    /// Retries whatever was waiting for a lease to return, for a session to end, or for journal
+    /// space.
     fn retry<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         self.settle_locks(env);
         self.retry_parked(env);
@@ -384,8 +392,8 @@ impl Primary {
         if self.committed < self.last && waited > STUCK { waited } else { Duration::ZERO }
     }
 
-    /// Appends a record, for which [`Self::can_append`] has found room. A small one lingers until
-    /// an answer waits for it.
+    /// Appends a record for which [`Self::can_append`] has found space. A small record is deferred
+    /// for group commit until a reply waits for it.
     fn append<J: Journal, S>(
         &mut self,
         mut edit: Edit,

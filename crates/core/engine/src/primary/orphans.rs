@@ -1,8 +1,9 @@
-//! Reclaims files that have lost their last name, once no machine has them open.
+//! Reclaims orphans, the files that have lost their last name, once no node has them open.
 //!
-//! Telling the primary of every close would put it on the path of each. Instead it asks every
-//! session about a batch of orphans at a time. An open that comes after a session has answered must
-//! reach the primary, since a leased file is never asked about, and that spares the file.
+//! Reporting every `close` to the primary would cost each one a round trip. Instead the primary
+//! asks every session about a batch of orphans at a time. A file under lease is never in a batch,
+//! so an open that comes after a session has replied must reach the primary, which then keeps the
+//! file.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -41,7 +42,7 @@ impl Reaper {
         Self { ask_at, ..Self::default() }
     }
 
-    /// Forgets what has been learned, because the set of sessions has changed.
+    /// Restarts the round, because the set of sessions has changed.
     pub fn start_over(&mut self) {
         self.unheard.clear();
         self.doomed.clear();
@@ -71,7 +72,8 @@ impl Primary {
             return;
         }
         env.shared.wake_at(now + BUSY);
-        // Those that must be fetched stay doomed, and are all fetched at once.
+        // Orphans whose inodes must be read from disk stay on the list, and are all fetched at
+        // once.
         due.retain(|&inode| {
             self.fs.inode(env.area, inode).map_err(|miss| self.handle_miss(miss, env)).is_ok()
         });

@@ -1,13 +1,14 @@
-//! Leased writes that were still on their way when the last primary was lost (R8).
+//! Replays the leased writes that were still in flight when the previous primary was lost (R8).
 //!
-//! Their writers have been told that they succeeded, so each must either be made before anyone else
-//! looks at its file, or never. This primary does not know what leases were out, but a write lease
-//! is only ever held by the session that last changed the file, or by the next holder to its lock. So until
-//! a session has said what it still has to send, and has sent it, those files wait for it. One that
-//! says nothing for [`GRACE`] is waited for no longer, and whatever it turns out to have is refused.
+//! Those writes have already returned success, so each must either be applied before anyone else
+//! accesses its file, or never. A new primary does not know which leases were granted. But a write
+//! lease is only ever held by the session that last changed the file, or by the next holder of the
+//! file's lock. So calls on such a file wait until that session has reported its *replay queue* and
+//! has resent the writes in it. A session that reports nothing within [`GRACE`] is not waited for
+//! any longer, and its writes are refused if they arrive later.
 //!
-//! None of this is in the stream. Instead a backlog is taken only by the very next primary, since a
-//! later one cannot know whether it has been passed over.
+//! None of this state is in the stream. So only the very next primary accepts a replay queue, since
+//! a later one cannot know whether the queue has already been passed over.
 
 use std::time::Duration;
 
@@ -17,16 +18,17 @@ use emberfs_types::{InodeId, Journal, NodeId, SessionId, SharedArea};
 use super::{Env, Primary, Session};
 use crate::message::ReplayQueue;
 
-/// Many round trips, yet short enough for a call to outlast a takeover and this too.
+/// Long enough for many round trips, and short enough that a call can wait through a takeover and
+/// through this too.
 pub(super) const GRACE: Duration = Duration::from_millis(200);
 
-/// What is known of a session's backlog.
+/// What the primary knows about a session's replay queue.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Owed {
     Unknown,
-    /// Unknown, and others have gone ahead without it.
+    /// The queue is unknown, and other calls have proceeded without it.
     PassedOver,
-    /// It is in once this many of the session's leased writes are.
+    /// The replay is complete once this many of the session's leased writes have been applied.
     UpTo(u64),
 }
 
@@ -41,7 +43,8 @@ impl Session {
 }
 
 impl Primary {
-    /// Takes a session's word on its backlog. Returns false if that can no longer be accepted.
+    /// Accepts a session's report of its replay queue. Returns false if it is too late to replay
+    /// it.
     pub(super) fn accept_replay(&mut self, node: NodeId, replay: Option<ReplayQueue>) -> bool {
         let previous = self.history.iter().rev().nth(1).map(|&(epoch, _)| epoch);
         let session = self.sessions.get_mut(&node).expect("the caller found the session");
@@ -56,7 +59,8 @@ impl Primary {
         !session.refused
     }
 
-    /// Whether a call must wait, because another session's backlog may hold writes to these files.
+    /// Whether a call must wait, because another session's replay queue may hold writes to these
+    /// files.
     pub(super) fn awaits_replay<J: Journal, S: SharedArea>(
         &mut self,
         inodes: &[InodeId],

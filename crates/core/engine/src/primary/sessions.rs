@@ -1,8 +1,10 @@
-//! Sessions at the primary: who is in touch, and what each has already done (R6).
+//! Sessions at the primary: which nodes are connected, and which of their calls have been applied
+//! (R6).
 //!
-//! A session and its cached replies are notes in the stream, so they survive a takeover together with the
-//! changes that they describe. A session ends when its node has been silent or deaf for a term,
-//! by which time every file lease that it held has run out (R8), or when the node replaces it.
+//! A session and its reply cache are metadata entries in the stream, so they survive a takeover
+//! together with the changes that they describe. A session ends when its node opens a new one, or
+//! when the node has not sent or received for a lease term. By then every file lease that it held
+//! has expired (R8).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,12 +22,13 @@ use crate::message::{
     ToSession,
 };
 
-/// The cached reply of this slot, beyond the others, is the count of leased writes.
+/// This extra slot of the reply cache holds the session's count of leased writes.
 const LEASED_SLOT: u16 = SLOTS;
-/// That of this one is whether the next primary must wait for the session to name its watches.
+/// This extra slot says whether the next primary must give the session a grace period to reclaim
+/// its callbacks.
 const CALLBACK_HOLDER_SLOT: u16 = SLOTS + 1;
 
-/// What the sessions get to make themselves heard after this node has itself been paused.
+/// How long sessions get to renew after this node has itself been paused.
 const WAKING_GRACE: Duration = Duration::from_millis(400);
 
 /// The most calls of one session that are parked or waiting. More are dropped, and sent again.
@@ -35,21 +38,22 @@ pub(super) struct Session {
     pub id: SessionId,
     attempt: Option<Attempt>,
     expires: Instant,
-    /// The latest renewal whose answer the node has said that it got.
+    /// The latest renewal whose reply the node has confirmed receiving.
     heard: Option<Instant>,
-    /// Whether orphans wait for its word. A node that had no session is not waited for until it
-    /// shows that it can hear, or a deaf one could put off reclaiming for ever by opening more.
+    /// Whether orphans are kept until this session has been asked about them. A node that had no
+    /// session is not waited for until it shows that it receives replies. Otherwise a node that can
+    /// only send could postpone reclamation for ever by opening new sessions.
     pub keeps_orphans: bool,
     reply_cache: BTreeMap<u16, CachedReply>,
     /// How many of its leased writes have been applied.
     pub leased: u64,
     pub owed: Owed,
-    /// One of them has been refused, or the node has closed the session. So it is only waiting to
-    /// be replaced or to expire.
+    /// A leased write has been refused, or the node has closed the session. The session then only
+    /// waits to be replaced or to expire.
     pub refused: bool,
     /// What the stream says in [`CALLBACK_HOLDER_SLOT`].
     pub is_recorded_holder: bool,
-    /// Calls taken on and not yet answered.
+    /// The calls that have been accepted and not yet answered.
     pub in_progress: BTreeSet<RequestId>,
 }
 
@@ -60,7 +64,7 @@ struct CachedReply {
 }
 
 impl Session {
-    /// Without an `attempt`, it is one that an earlier primary opened.
+    /// A session without an `attempt` was opened by an earlier primary.
     pub fn new(id: SessionId, attempt: Option<Attempt>, expires: Instant) -> Self {
         let (reply_cache, in_progress) = Default::default();
         let owed = if attempt.is_some() { Owed::UpTo(0) } else { Owed::Unknown };
@@ -119,7 +123,8 @@ impl Session {
     }
 }
 
-/// The note that tells a later primary that a call has been executed.
+/// The metadata entry that tells a later primary that a call has been executed, and with what
+/// result.
 pub(super) fn cached_reply(job: &Job, answer: &Answer) -> Option<Change> {
     let key = |slot| MetaKey::CachedReply(job.node, slot);
     match job.request.dedup {
@@ -158,8 +163,9 @@ impl Primary {
         match request {
             InSession::Renew { sent, heard, history, replay, waiting, callbacks } => {
                 let lease = env.replicator.lease(volume);
-                // A deaf node can give nothing back, so it is let go like a silent one. But while
-                // this primary cannot answer, not hearing proves nothing.
+                // A node that cannot receive cannot return leases, so its session expires like that
+                // of a silent node. But while this primary has no lease it sends no replies, so
+                // their absence proves nothing.
                 if Some(heard) > session.heard || now >= lease {
                     session.heard = session.heard.max(Some(heard));
                     session.expires = now + LEASE_TERM;
@@ -287,8 +293,9 @@ impl Primary {
         self.respond_after(Index(session.0), node, Response::Opened { attempt, session }, env);
     }
 
-    /// A node whose session is not committed yet gets no renewals. It would go on failing calls at
-    /// once, as it did while this primary was out of its reach.
+    /// Shows a node that the primary is alive while its session is not committed yet and cannot be
+    /// renewed. Otherwise the node would keep failing calls at once, as it did while the primary
+    /// was unreachable.
     fn show_life<J: Journal, S>(&self, node: NodeId, sent: Instant, env: &mut Env<'_, J, S>) {
         let is_undecided = |session: &Session| Index(session.id.0) > self.committed;
         if self.sessions.get(&node).is_some_and(is_undecided) && self.holds_lease(env) {
@@ -298,7 +305,8 @@ impl Primary {
         }
     }
 
-    /// Whether a successor would wait for the node, if it is to have one soon.
+    /// Whether the node may register a callback. During a handover, the stream must first tell the
+    /// successor to wait for that node.
     pub(super) fn may_add_callback<J: Journal, S>(
         &mut self,
         node: NodeId,
@@ -338,7 +346,8 @@ impl Primary {
         self.sessions[&node].is_recorded_holder || !callbacks
     }
 
-    /// Ends a node's session, if it has one. Returns false if the journal has no room to say so.
+    /// Ends a node's session, if it has one. Returns false if the journal has no space to record
+    /// that.
     fn end_session<J: Journal, S: SharedArea>(
         &mut self,
         node: NodeId,
@@ -382,7 +391,7 @@ impl Primary {
         }
     }
 
-    /// The silence was this node's own, so the sessions get a chance to be heard.
+    /// This node was itself paused, so the sessions get time to renew.
     pub fn handle_pause(&mut self, now: Instant) {
         for session in self.sessions.values_mut() {
             session.expires = session.expires.max(now + WAKING_GRACE);

@@ -1,11 +1,10 @@
-//! What keeps the calls of one route in order.
+//! Ordering barriers between the calls of one route.
 //!
-//! The process of a pending logged write has moved on, so later calls by that process, or about
-//! that file, wait behind it (R2, R9).
-//!
-//! A pending call for a lock, other than a wait, is a barrier too. Nobody may be waiting for it, if
-//! its process has died or the route made it, so only this keeps an owner's locks and unlocks
-//! in order. And an unlock waits for the writes that were made under its lock.
+//! A logged write has already returned to its process. So later calls by that process, or on that
+//! file, wait until the write has been applied (R2, R9). A pending lock call that does not block is
+//! a barrier too. No process may be waiting for that call, because the process has died or the
+//! route made the call itself, so only the barrier keeps an owner's locks and unlocks in order.
+//! Finally, an unlock waits for the writes that were made under its lock.
 
 use std::hash::Hash;
 

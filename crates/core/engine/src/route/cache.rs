@@ -1,8 +1,8 @@
-//! What a node knows of the files on which it holds leases.
+//! The node's cache of the files on which it holds leases.
 //!
-//! Nobody else changes a file while its lease is held, so what was learned under the lease stays
-//! true until the holder itself writes. All of it is committed (R5), and all of it goes with the
-//! lease. Whether the leases are still in date is for the route to check (R10).
+//! No other node changes a file while its lease is held, so cached data stays valid until the
+//! holder itself writes. Everything cached is committed (R5), and is dropped with the lease. The
+//! route checks that the leases have not expired (R10).
 
 use std::collections::BTreeMap;
 use std::time::Duration;

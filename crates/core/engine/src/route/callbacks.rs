@@ -1,8 +1,9 @@
-//! Watches at their holder: the files that this node's kernel remembers something of.
+//! Cache callbacks at their holder: the files that this node's kernel may have cached.
 //!
-//! The primary learns of a watch from the call that begins it. If a lease has answered that call,
-//! no other node can change the file yet. It learns when the lease is returned, or from a change
-//! that this node's library makes meanwhile.
+//! The primary learns of a callback from the call that opens or reads the file. If that call was
+//! answered under a lease, no other node can change the file yet. The primary then learns of the
+//! callback when the lease is returned, or from a change that a local process makes through the
+//! library.
 
 use emberfs_types::{
     Call, FileId, InodeId, Instant, Invalidation, Op, Position, RecoveryTable, Role,
@@ -14,7 +15,8 @@ use crate::writers::Writers;
 use crate::{Output, Shared};
 
 impl Route {
-    /// Watches all that an earlier daemon had open, not knowing which of it the kernel remembers.
+    /// Registers callbacks on all files that were open under an earlier daemon, since the kernel
+    /// may have cached any of them.
     pub fn register_open_files<L: RecoveryTable>(&mut self, writers: &Writers<L>) {
         self.callbacks.extend(writers.open_in(self.volume));
     }
@@ -27,7 +29,8 @@ impl Route {
         self.callbacks_until
     }
 
-    /// Begins a watch. If the file was open without one, the kernel may have missed anything.
+    /// Registers a callback. If the file was open without one, the kernel may have missed any
+    /// change.
     pub(super) fn add_callback<L: RecoveryTable>(&mut self, file: FileId, writers: &Writers<L>) {
         if self.callbacks.insert(file.inode) && writers.is_open(file) {
             self.disturbed.insert(file.inode);
@@ -47,7 +50,8 @@ impl Route {
         writers: &Writers<L>,
         shared: &mut Shared,
     ) {
-        // Changes that shared a commit come together, and are to share a trip to the kernel.
+        // Changes that shared a commit arrive together, and are merged into one notification to the
+        // kernel.
         let queued = shared.outputs.iter_mut().rev().find_map(|output| match output {
             Output::Invalidation(queued) => Some(queued),
             _ => None,
@@ -60,7 +64,7 @@ impl Route {
             }
             _ => shared.outputs.push_back(Output::Invalidation(invalidation)),
         }
-        // The word that ended the watch may have been lost.
+        // The message that dropped the callback may have been lost.
         let inode = invalidation.file.inode;
         if !writers.is_open(invalidation.file) && !self.is_creating(self.next_request_id) {
             self.callbacks.remove(&inode);
@@ -81,7 +85,7 @@ impl Route {
             && (self.disturbed.contains(&inode) || self.leased.iter().any(went_around))
     }
 
-    /// Ends the watches of files that are no longer open, all in one message.
+    /// Drops the callbacks on files that are no longer open, in one message.
     pub(super) fn drop_closed_callbacks<L: RecoveryTable>(
         &mut self,
         writers: &Writers<L>,
@@ -103,7 +107,7 @@ impl Route {
         self.tell(InSession::DropCallbacks(at, inodes), shared);
     }
 
-    /// Those of `inodes` that are watched, as the primary is told of them.
+    /// Those of `inodes` that have callbacks, with a request id that orders the message.
     pub(super) fn callbacks_among(
         &mut self,
         inodes: impl Iterator<Item = InodeId>,
@@ -112,7 +116,7 @@ impl Route {
         (self.take_request_id(), callbacks)
     }
 
-    /// All watches, for a primary that has not confirmed the session yet.
+    /// All callbacks, for a primary that has not confirmed the session yet.
     pub(super) fn callbacks_to_resume(&mut self) -> Option<(RequestId, Vec<InodeId>)> {
         (!self.is_ready())
             .then(|| (self.take_request_id(), self.callbacks.iter().copied().collect()))

@@ -1,4 +1,4 @@
-//! The life of a call: queued, sent, answered.
+//! The stages of a call in a route: it is queued, sent to the primary, and answered.
 
 use emberfs_types::{
     Answer, Arrival, CALL_DEADLINE, Call, CallId, Caller, Create, EioCause, Errno, FileId, Instant,
@@ -39,8 +39,9 @@ impl Route {
         self.submit(Some(id), call, role, writers, shared);
     }
 
-    /// The session in which this node's own primary may be asked directly: if the call would be sent
-    /// at once, and its answer would leave nothing to do here.
+    /// The session in which a read-only call may go directly to the primary on this node. That is
+    /// allowed if the call would be sent at once, and its reply would leave the route nothing to
+    /// do.
     pub fn needs_no_message<L: RecoveryTable>(
         &mut self,
         call: &Call,
@@ -176,7 +177,7 @@ impl Route {
         self.is_ready() && !(call.op.mutates() && self.slots.is_full())
     }
 
-    /// Sends the queued calls that nothing stands before any more.
+    /// Sends the queued calls that no barrier blocks any more.
     pub(super) fn send_queued<L: RecoveryTable>(
         &mut self,
         writers: &mut Writers<L>,
@@ -279,8 +280,8 @@ impl Route {
         self.sent.insert(request_id, sent);
     }
 
-    /// Sends again what has gone unanswered although a renewal sent well after it, at `renewal`,
-    /// got through.
+    /// Resends the calls that are unanswered although a renewal that was sent well after them, at
+    /// `renewal`, has been answered.
     pub(super) fn resend(&mut self, renewal: Instant, shared: &mut Shared) {
         let now = shared.now;
         let is_due = |at: &mut Instant| {
@@ -336,7 +337,7 @@ impl Route {
             return self.confirm_leased(request_id, writers, shared);
         };
         sent.pending.was_lost = repeated;
-        // An answer that was long on its way shows only that the primary was there when it was asked.
+        // A delayed reply shows only that the primary was alive when the request was sent.
         self.silent_since = self.silent_since.map(|since| since.min(sent.at));
         let call = &sent.pending.call;
         if answer == Err(Errno::EIO) && self.primary != Some(shared.config.node) {

@@ -1,4 +1,5 @@
-//! File leases at their holder: answering from the cache, writing without waiting, giving back.
+//! File leases at their holder: it answers reads from its cache, acknowledges writes at once, and
+//! returns leases when they are recalled.
 
 use std::time::Duration;
 
@@ -109,7 +110,7 @@ impl Route {
         Some(Reply::Written { end })
     }
 
-    /// Sends the leased writes that were waiting for company.
+    /// Sends the leased writes that were deferred for group commit.
     pub(super) fn ship_deferred(&mut self, shared: &mut Shared) {
         for request in std::mem::take(&mut self.deferred) {
             self.tell(InSession::Call(request), shared);
@@ -177,7 +178,7 @@ impl Route {
         self.send_returns(returns, shared);
     }
 
-    /// Gives back in advance what a change would have recalled, which saves it a round trip.
+    /// Returns in advance the leases that a change would recall, which saves a round trip.
     pub(super) fn return_leases_touched_by(&mut self, call: &Call, shared: &mut Shared) {
         if self.cache.len() > 0 {
             let touched = self.cache.touched_by(call);

@@ -1,10 +1,14 @@
-//! Carries the calls of local processes to a volume's primary, wherever that is.
+//! A route is a node's client for one volume. It carries the calls of local processes to the
+//! volume's primary, which may be on this node or on another.
 //!
-//! A call is *queued* until the route has a session that the present primary has confirmed, then
-//! *sent* until it is answered, and sent again to each new primary. It is checked against the
-//! fences whenever it leaves the queue, so nothing slips past a loss that was found meanwhile.
-//! A call that outlasts its deadline fails (R11); if it was a change, nobody knows whether it was
-//! made, so the session is given up, and the next one shuts the old one out.
+//! A call is *queued* until the route has a session that the current primary has confirmed. It is
+//! then *sent*, and resent to each new primary until it is answered. The caller's fences are
+//! checked whenever the call leaves the queue, so no call is applied after a loss that was
+//! discovered while it waited.
+//!
+//! A call that passes its deadline fails (R11). If it was a change, nobody knows whether it was
+//! applied. So the route ends its session, and the next session makes the primary reject anything
+//! left from the old one.
 
 mod barriers;
 mod cache;
@@ -35,15 +39,15 @@ struct Pending {
     role: Role,
     arrived: Instant,
     deadline: Instant,
-    /// What its system call may have waited for already.
+    /// An earlier delay that the same system call may already have waited through.
     behind: Option<Stall>,
-    /// It had to be sent again to be answered.
+    /// The call had to be resent before it was answered.
     was_lost: bool,
-    /// It was a wait for a lock, and a signal has turned it into a last try.
+    /// The call was waiting for a lock, and a signal has turned it into one last attempt.
     interrupted: bool,
-    /// A wait for a lock is in no order with its owner's other calls, and has crossed this one, an
-    /// unlock; or this is such a wait, and has crossed the close of its file; or this makes a lock
-    /// file or writes, and has crossed the exit of its process.
+    /// The call has raced with another event, in one of three ways. It is an unlock, and its
+    /// owner's blocking lock request was granted meanwhile. Or it is a blocking lock request, and
+    /// its file was closed. Or it creates a lock file or writes, and its process has exited.
     crossed: bool,
 }
 
@@ -61,7 +65,8 @@ struct Sent {
     lock: Option<Slot>,
 }
 
-/// The slots through which changes are made. A route that makes few keeps few.
+/// The session's slots in the primary's reply cache. Slots are reused, so a route that makes few
+/// changes occupies few.
 #[derive(Default)]
 struct Slots {
     ever_used: u16,
@@ -82,23 +87,24 @@ impl Slots {
     }
 }
 
-/// This node's dealings with one volume.
+/// This node's client for one volume.
 pub(crate) struct Route {
     volume: VolumeId,
     primary: Option<NodeId>,
     epoch: Epoch,
     session: Session,
-    /// Until when file leases hold, and the primary counts as heard from.
+    /// Until when the file leases are valid, and the primary counts as reachable.
     valid_until: Instant,
     /// When the latest renewal that has been answered was sent.
     heard: Instant,
     renew_at: Instant,
-    /// Since when the primary has owed the present step of opening the session.
+    /// Since when the route has waited for the current step of opening the session.
     asking_since: Instant,
     search: Option<Search>,
     used: Instant,
-    /// When the primary was last asked for a sign of life, and since when it has given none. A
-    /// call's deadline runs from then, since one system call may be several calls (R11).
+    /// When the last renewal was sent, and since when the primary has answered none. A call's
+    /// deadline counts from the start of the silence, since one system call may be several calls
+    /// (R11).
     asked: Instant,
     silent_since: Option<Instant>,
     silence_ended: Instant,
@@ -113,26 +119,29 @@ pub(crate) struct Route {
     next_request_id: RequestId,
     slots: Slots,
     barriers: Barriers,
-    /// Answers kept back to pace their callers.
+    /// Answers that are withheld to throttle their callers.
     paused: BTreeMap<(Instant, CallId), Answer>,
 
     cache: Cache,
-    /// Open files, and those closed since the last renewal, that the kernel remembers.
+    /// The files that the kernel may have cached: those that are open, or were closed since the
+    /// last renewal.
     callbacks: BTreeSet<InodeId>,
-    /// Until when they are waited for: by this primary, or by one that it hands over to.
+    /// Until when a primary waits for this node to acknowledge invalidations, even across a
+    /// handover.
     callbacks_until: Instant,
-    /// Those of them that another writer has changed.
+    /// The files with callbacks that another writer has changed.
     disturbed: BTreeSet<InodeId>,
     /// Leased writes not yet committed, each with when it was last sent, and their total size.
     leased: VecDeque<(CallRequest, Instant)>,
     leased_bytes: usize,
-    /// The last few of them, which have not been sent at all.
+    /// The last few leased writes, which are deferred and have not been sent yet.
     deferred: Vec<CallRequest>,
     /// How many leased writes this session has made.
     leased_count: u64,
-    /// Those of them that the present primary did not grant the leases for.
+    /// The leased writes that were made under an earlier primary's leases.
     replay: Option<ReplayQueue>,
-    /// A question about orphans, which waits for the creates before this request id.
+    /// The primary's question about open orphans. The reply waits for the creates before this
+    /// request id.
     orphans: Option<(u64, Vec<InodeId>, RequestId)>,
 }
 

@@ -1,4 +1,4 @@
-//! Finds the primary, and opens, renews and gives up the session with it.
+//! The route's session: it finds the primary, and opens, renews and ends the session with it.
 
 use std::time::Duration;
 
@@ -15,7 +15,8 @@ use crate::{Output, Shared, TICK};
 /// How often a session is renewed. Lost calls are sent again at the same pace.
 pub(super) const RENEW: Duration = Duration::from_millis(250);
 
-/// The same while calls are waiting, so that it is known closely when the primary fell silent.
+/// The renewal interval while calls are waiting. It is shorter, so that the route knows more
+/// exactly when the primary became unreachable.
 const RENEW_BUSY: Duration = Duration::from_millis(50);
 
 /// How often a primary that has not answered yet is asked again: at first, and in the end. It
@@ -30,8 +31,9 @@ const ISOLATION: Duration = Duration::from_millis(150);
 const SILENCE: Duration = Duration::from_secs(1);
 const SEARCH: Duration = Duration::from_millis(100);
 
-/// The map is asked too in these rounds of a search, and then once in so many. That is seldom, since
-/// every node that uses a silent volume asks, just when the map is needed for the takeover.
+/// The rounds of a search in which the map is read too, and the interval after those. Reads are
+/// rare, because every node that uses an unreachable volume makes them, just when the takeover
+/// needs the map.
 const MAP_ROUNDS: [u64; 2] = [3, 20];
 const MAP_EVERY: u64 = 100;
 
@@ -41,7 +43,7 @@ const IDLE: Duration = Duration::from_secs(30);
 /// How long after a planned handover a write logged before it is still passed on.
 const HANDOVER_GRACE: Duration = Duration::from_secs(1);
 
-/// What a call gets to find the primary again after this node has itself been paused.
+/// How long a call gets to find the primary again after this node has itself been paused.
 const WAKING_GRACE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
@@ -76,15 +78,17 @@ impl Route {
         matches!(self.session, Session::Ready(_))
     }
 
-    /// Takes news of who leads in an epoch. It does not end a silence: a node that is cut off still
-    /// hears of takeovers from the map, and its callers must not start their wait afresh (R11).
+    /// Takes a report of which node leads in an epoch. It does not reset the deadlines: a
+    /// partitioned node still learns of takeovers from the map, and its callers must not start
+    /// their waits again (R11).
     pub fn follow(&mut self, primary: NodeId, epoch: Epoch, shared: &mut Shared) {
         if epoch > self.epoch || self.primary.is_none() {
             self.turn_to(primary, epoch, shared);
         }
     }
 
-    /// Takes a primary's own word. That outranks hearsay: a restored map can name another for its epoch.
+    /// Takes a message from the primary itself. That overrides other reports, since a restored map
+    /// can name a different node for the same epoch.
     pub fn follow_winner(&mut self, primary: NodeId, epoch: Epoch, shared: &mut Shared) {
         if epoch == self.epoch && self.primary != Some(primary) {
             self.turn_to(primary, epoch, shared);
@@ -111,7 +115,7 @@ impl Route {
         self.lose_primary(shared);
     }
 
-    /// The silence was this node's own, so the primary gets another chance.
+    /// This node was itself paused, so the primary's silence does not count.
     pub fn handle_pause(&mut self, now: Instant) {
         self.forgive_silence();
         for pending in self.pending_mut() {
@@ -128,8 +132,9 @@ impl Route {
         self.silent_since.is_some_and(|since| now - since > RENEW)
     }
 
-    /// The primary has answered a renewal, with `term` left of its own lease. One that has lost touch
-    /// with its replicas, or is `stuck`, can commit nothing, so it counts as silent from then.
+    /// Notes the primary's reply to a renewal, with `term` left of its own lease. A primary that
+    /// has lost its replicas, or is `stuck`, can commit nothing, so it counts as unreachable from
+    /// then on.
     fn note_sign_of_life(&mut self, sent: Instant, term: Duration, stuck: Duration) {
         if self.is_silent(sent) {
             self.silence_ended = sent;
@@ -178,9 +183,10 @@ impl Route {
         shared.wake_at(self.renew_at);
     }
 
-    /// Asks the other copies while the primary is silent. The map tells only them of a takeover,
-    /// and a new primary's word to the sessions may be lost, or this node may have none yet. In the
-    /// end it asks the map, since all whom it knows to have held the volume may be gone.
+    /// Asks the other copies who leads, while the primary is unreachable. The map notifies only
+    /// members of a takeover, the new primary's announcement may be lost, and this node may have no
+    /// session yet. Eventually it reads the map too, since every node that it knows to have held
+    /// the volume may be gone.
     pub fn search(&mut self, namespace: &Namespace, shared: &mut Shared) {
         if self.valid_until - shared.now > LEASE_TERM.saturating_sub(SILENCE)
             || self.renew_at == Instant::NEVER
@@ -332,8 +338,8 @@ impl Route {
         }
     }
 
-    /// Lets calls flow to a new primary, once it has said what became of the changes that this
-    /// node answered early when it led.
+    /// Starts sending calls to a new primary, once that primary has reported which of this node's
+    /// unstable changes survived.
     fn confirm_session<L: RecoveryTable>(
         &mut self,
         session: SessionId,
@@ -345,7 +351,7 @@ impl Route {
         if lost > 0 {
             tracing::warn!(volume = %self.volume, lost, "uncommitted changes were lost: fencing");
             shared.note_fences(lost);
-            // Among them may be an unlock, which only the end of the session makes good.
+            // One of them may be an unlock, which only the end of the session can make up for.
             return self.end_session(writers, shared);
         }
         if writers.oldest_appended(self.volume).is_none_or(|epoch| epoch == self.epoch) {
@@ -364,7 +370,8 @@ impl Route {
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
-        // Its logged writes hold nobody back from now on, so none that is parked may still be made.
+        // The session's logged writes no longer block other calls, so the primary must not apply
+        // any that it has parked.
         self.tell(InSession::Close, shared);
         let replaces = self.session.id();
         self.session = Session::Closed;

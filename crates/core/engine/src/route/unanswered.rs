@@ -1,4 +1,4 @@
-//! What becomes of a call that its primary has not answered: it waits on, is taken back, or fails.
+//! Timeouts and retries for calls that the primary has not answered.
 
 use super::barriers::is_unlock;
 use super::{Pending, Route, Sent};
@@ -39,8 +39,9 @@ impl Route {
         self.fail(pending, cause, writers, shared);
     }
 
-    /// Takes back the calls of a session that has ended. Those that change nothing start again, as
-    /// do those for locks: whatever they took went with the session.
+    /// Handles the unanswered calls of a session that has ended. Read-only calls and lock calls are
+    /// queued again, since any lock that they took ended with the session. Other changes fail as in
+    /// doubt.
     pub(super) fn recall_sent<L: RecoveryTable>(
         &mut self,
         writers: &mut Writers<L>,
@@ -86,8 +87,8 @@ impl Route {
         }
     }
 
-    /// Fails the logged writes that a process has left behind one that was lost. Its fence would stop
-    /// them when their turn came, but that is lifted when it exits (R6).
+    /// Fails the logged writes that a process queued behind a lost one. Its fence would stop them
+    /// when their turn came, but the fence is lifted when the process exits (R6).
     pub fn refuse_fenced_writes<L: RecoveryTable>(
         &mut self,
         process: ProcessId,
@@ -126,7 +127,8 @@ impl Route {
             .collect()
     }
 
-    /// A wait for a lock lasts for as long as the primary is heard from.
+    /// Extends the deadlines of blocking lock requests, which may wait for as long as the primary
+    /// is reachable.
     pub(super) fn prolong_lock_waits(&mut self, heard: Instant) {
         for Sent { pending, .. } in self.sent.values_mut() {
             if pending.waits_for_lock() {

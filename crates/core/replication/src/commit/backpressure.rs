@@ -15,23 +15,26 @@ use crate::copy::VolumeCopy;
 pub(crate) const FILL_EASY: f64 = 0.5;
 pub(crate) const FILL_STOP: f64 = 0.9;
 
-/// Beyond this fill a replica writes only a record that has waited so long for its commit. The others
-/// can bypass the journal, which the records of this node's own volumes cannot.
+/// Beyond this fill, a replica journals only a record that has waited `NEEDED` for its commit. A
+/// replica's other records can bypass the journal, but the records of volumes that this node leads
+/// cannot.
 pub(crate) const FILL_SPARE: f64 = 0.91;
 pub(crate) const NEEDED: Duration = Duration::from_millis(30);
 
-/// No new change is admitted beyond this fill. The rest is the reserve, and for takeovers.
+/// No new change is admitted beyond this fill. The remaining space is reserved for takeovers and
+/// for records that other callers depend on.
 const FILL_MAX: f64 = 0.94;
 
-/// A volume's uncommitted records get one part in so many of a journal, so that one which has lost
-/// both replicas leaves room for the others.
+/// A volume's uncommitted records may use the journal's size divided by this, so that a volume that
+/// has lost both replicas leaves space for the others.
 const UNDECIDED_SHARE: u64 = 4;
 
 /// The most that a primary keeps in memory alone while it leaves a sick disk. It is enough for the
 /// writes that several nodes have made under their leases, which must be committed first.
 const UNWRITTEN_MAX: u64 = 32 << 20;
 
-/// How lately a spare replica must have flushed something for writers to wait for it.
+/// A replica that the quorum does not need slows writers only if it has flushed something this
+/// recently.
 const ATTENTION: Duration = Duration::from_millis(20);
 
 /// The most pressure that a spare replica can cause.
@@ -65,7 +68,7 @@ impl VolumeCopy {
         let own = ramp(cx.journal.fill(), FILL_EASY, FILL_STOP);
         let Some(leading) = self.serving() else { return own };
         let keeping_up = || leading.peers.iter().filter(|peer| !peer.is_degraded);
-        // Commits need one replica, so the one that is best off counts in full.
+        // A commit needs one replica, so the least loaded one counts in full.
         let needed = keeping_up().map(|peer| self.strain(cx, peer)).reduce(f64::min);
         let spare = keeping_up()
             .filter(|peer| cx.now - peer.progressed < ATTENTION && peer.is_in_sync(cx))

@@ -1,19 +1,22 @@
-//! Deciding records when the journals have no room for them (R1, R4).
+//! Commits records when the journals have no space for them, which avoids a deadlock (R1, R4).
 //!
-//! Only a commit frees a record's room, and a commit needs room on a second copy. So journals that
-//! are full of different volumes' records could wait for each other for ever. They do not, because
-//! no step towards a commit needs ordinary room:
+//! Only a commit frees a record's journal space, and a commit needs space on a second copy.
+//! Journals that are full of different volumes' records could therefore wait for each other for
+//! ever. Two rules ensure that no step toward a commit needs ordinary journal space:
 //!
-//! - A new primary has all its records on its disk. Between primaries a copy drops those that found
-//!   no room, which it has never acknowledged, and a journal keeps room for seals and openings.
-//! - A replica that has no room digests the records from memory, and the next checkpoint is its flush.
+//! - A new primary has all its records on disk. During an election a copy drops the records that
+//!   found no space, which it has never acknowledged. The journal reserves space for seals and
+//!   no-op records.
+//! - A replica with a full journal *bypasses* it: the replica digests records straight from memory,
+//!   and the next checkpoint of the shared area serves as its flush.
 //!
-//! Digestion cannot be undone. So of records that are not committed yet, a replica digests only
-//! those that would be if it flushed them, in one batch that ends in its primary's epoch. If that
-//! batch outlives a crash, it is committed. If not, it has left no trace: until the checkpoint the
-//! copy neither exports nor imports, and does not call it committed. Nor can a rival win meanwhile,
-//! since any quorum has this copy in it, or a majority's other member, which has flushed the records.
-//! The primary may never hear of it, so a change of copies treats all that it has flushed as committed.
+//! Digestion cannot be undone. So a replica digests an uncommitted record only if its own flush
+//! would commit that record, and only in one batch that ends in the current primary's epoch. If the
+//! batch survives a crash, it is committed. If it does not, it has left no trace, because until the
+//! checkpoint the copy neither sends nor receives snapshots, and does not report the batch as
+//! committed. No conflicting record can win meanwhile: every quorum includes either this copy or
+//! the other member of the majority, which has flushed the records. The primary may never learn of
+//! the batch, so a membership change treats everything that the primary has flushed as committed.
 
 use emberfs_types::{Index, Integrity};
 
@@ -21,9 +24,9 @@ use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 
 impl VolumeCopy {
-    /// What the shared area durably holds is as good as flushed, and so committed.
+    /// Treats the records that are durable in the shared area as flushed and committed.
     pub fn credit_checkpoint(&mut self, cx: &mut Cx<'_>) {
-        // A checkpoint may be reported ahead of the import that it covers.
+        // A checkpoint may be reported before the snapshot that it covers.
         let durable = self.area.durable.min(self.area.digested);
         self.committed = self.committed.max(durable);
         if durable > Index(0) && self.integrity.is_complete {
@@ -32,7 +35,7 @@ impl VolumeCopy {
         self.log.release(cx, durable);
     }
 
-    /// The log can never be cut back beyond this.
+    /// The log can never be truncated below this index.
     pub fn irrevocable(&self) -> Index {
         self.committed.max(self.area.offered)
     }
@@ -42,9 +45,9 @@ impl VolumeCopy {
         self.area.offered > self.committed
     }
 
-    /// Between primaries, forgets the undecided records that the journal has no room for. So it does
-    /// the pieces of an unfinished write, even committed ones: it could not digest those either, and
-    /// they would stand before its opening.
+    /// During an election, drops the uncommitted records that do not fit in the journal. It also
+    /// drops the fragments of an unfinished write, even committed ones, because they cannot be
+    /// digested and would keep the no-op record out of the journal.
     pub fn drop_unwritten(&mut self, cx: &mut Cx<'_>) {
         if matches!(self.role, Role::Waiting | Role::Candidate(_)) && self.write(cx).is_err() {
             let kept = self.log.written().max(self.log.stop_by(self.irrevocable()));
@@ -53,7 +56,7 @@ impl VolumeCopy {
         }
     }
 
-    /// How far beyond the commit this copy may digest, if it has to for want of room.
+    /// How far beyond the commit index this copy may digest, if its journal is full.
     pub fn bypass(&self) -> Option<Index> {
         let Role::Following(following) = &self.role else { return None };
         let needless = self.log.written().max(self.committed);

@@ -1,10 +1,11 @@
-//! Small records that nobody waits for yet, kept back to share the flush of one that is awaited.
+//! Group commit: small records wait briefly, so that they share the flush of a record that somebody
+//! is waiting for.
 //!
-//! A journal has one flush in flight. A lock or a create that started its own would make the fsync
-//! that follows it wait for two. So such a record has its position at once, but enters the log only
-//! with the next large one, when somebody comes to wait for it, or after [`GROUP_COMMIT_DELAY`].
+//! A journal has one flush in flight. If a lock or a create started its own flush, the fsync that
+//! follows would wait for two. So such a record gets its position at once, but enters the log only
+//! with the next large record, or when a caller waits for it, or after [`GROUP_COMMIT_DELAY`].
 //!
-//! Until then it is as uncommitted as any other record, and is lost with the primary's role.
+//! Until then it is an ordinary uncommitted record, and is lost if the primary is deposed.
 
 use std::time::Duration;
 
@@ -14,24 +15,25 @@ use emberfs_types::{Index, Instant, Position, Record};
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 
-/// Covers the calls that lead up to an fsync, even through the mount, and keeps within R2.
+/// Long enough for the calls that lead up to an fsync, even through the mount, and within the limit
+/// of R2.
 const GROUP_COMMIT_DELAY: Duration = Duration::from_micros(500);
 
-/// A larger record is a message, whose fsync is the very next call.
+/// A larger record is probably a mail message, whose fsync is the very next call.
 const SMALL: usize = 1 << 10;
 
-/// The most records that linger at once.
+/// The most records that are deferred at once.
 const RECORDS_MAX: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct GroupCommit {
     bodies: Vec<Bytes>,
-    /// When the oldest is due.
+    /// When the oldest deferred record must enter the log.
     until: Instant,
 }
 
 impl VolumeCopy {
-    /// Gives a record the next position. It lingers if it `may`, and is small.
+    /// Gives a record the next position. The record is deferred if it `may` be, and is small.
     pub fn append(&mut self, cx: &mut Cx<'_>, body: Bytes, may: bool) -> Position {
         let Role::Leading(leading) = &mut self.role else { panic!("only a primary appends") };
         let GroupCommit { bodies, until } = &mut leading.group_commit;
@@ -47,8 +49,8 @@ impl VolumeCopy {
         Position { epoch: self.epoch, index }
     }
 
-    /// Ends the lingering if it is due, or a successor must get every record. Returns when it will
-    /// be.
+    /// Moves the deferred records into the log if they are due, or if a handover needs every
+    /// record. Returns when they will be due.
     pub fn advance_group_commit(&mut self, cx: &mut Cx<'_>) -> Instant {
         let Role::Leading(leading) = &self.role else { return Instant::NEVER };
         let GroupCommit { bodies, until } = &leading.group_commit;

@@ -1,14 +1,16 @@
-//! A primary's side of commit (R1).
+//! The primary's side of log replication: it counts acknowledgements and advances the commit index
+//! (R1).
 //!
-//! A record is committed once a majority of trusted copies have flushed it, whether or not the
-//! primary is among them. Only a record of the primary's own epoch is committed by counting: an
-//! older one on two copies could still lose to a third whose log ends in a later epoch. So every
-//! epoch begins with an opening record, and the volume is served once that is committed.
+//! A record is committed once a majority of caught-up copies have flushed it, whether or not the
+//! primary is among them. As in Raft, only a record of the primary's own epoch is committed by
+//! counting, because an older record on two copies could still be overwritten by a third whose log
+//! ends in a later epoch. So every epoch begins with a no-op record, and the primary serves the
+//! volume once that record is committed.
 //!
-//! There is one exception. A record that *every* copy has flushed has no rival left, whatever its
-//! epoch. Without that, journals full of records that nobody knows to be committed, as after a
-//! power cut, could leave no room for the opening that would free them. A copy that the
-//! operator has given up is no rival either.
+//! There is one exception: a record that *every* copy has flushed is committed whatever its epoch,
+//! since no conflicting record is left. Without this rule, journals that are full of records of
+//! unknown status, as after a power cut, could have no space for the no-op record that would free
+//! them. A copy that the operator has declared lost does not count here.
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{Epoch, Index, Instant, LEASE_TERM, NodeId, Position, Record, less_drift};
@@ -33,7 +35,7 @@ pub(crate) struct Leading {
     majority: usize,
     pub opening: Index,
     succession: Succession,
-    /// The copies that were given up when it won.
+    /// The nodes that an operator had declared lost when this primary was elected.
     given_up: Vec<NodeId>,
     /// Whether [`Notice::Promoted`] has been given.
     pub is_serving: bool,
@@ -41,10 +43,11 @@ pub(crate) struct Leading {
     pub handover: Option<Handover>,
     pub replacement: Option<Replacement>,
     pub leadership: LeadershipCheck,
-    /// Nodes that have been replaced in this epoch. None may return in it: an acknowledgement from
-    /// before it erased its copy could still arrive.
+    /// Nodes that were replaced in this epoch. None of them may rejoin in the same epoch, because
+    /// an acknowledgement from before it erased its copy could still arrive.
     pub departed: Vec<NodeId>,
-    /// If it is unfit: whether it has asked how its replicas are, and when to act next.
+    /// For a primary that needs to hand over: whether it has polled its replicas, and when to act
+    /// next.
     pub is_inquiring: bool,
     pub complain_at: Instant,
 }
@@ -54,7 +57,7 @@ pub(crate) struct Leading {
 pub(crate) struct Succession {
     pub previous: Option<NodeId>,
     pub planned: bool,
-    /// When it began its claim.
+    /// When it became a candidate.
     pub claimed: Instant,
 }
 
@@ -67,20 +70,20 @@ impl Leading {
         self.peers.iter_mut().find(|peer| peer.node == node)
     }
 
-    /// The node that the volume, or a copy of it, is on its way to.
+    /// The target node of the handover or replacement that is under way.
     pub fn busy_with(&self) -> Option<NodeId> {
         let successor = self.handover.as_ref().map(|handover| handover.successor);
         successor.or(self.replacement.as_ref().map(|change| change.incoming))
     }
 
-    /// Until when no other primary can be chosen.
+    /// The end of the volume lease. No other primary can be elected before that time.
     pub fn lease(&self, now: Instant) -> Instant {
         self.least_over_sets(|outsider| self.lease_without(outsider, now))
             .max(self.old_quorum_lease())
     }
 
     pub fn lease_without(&self, outsider: Option<NodeId>, now: Instant) -> Instant {
-        // A primary is bound by its own lease, however long that is.
+        // With a single copy there is no other voter, so the lease always has a full term left.
         let own = if self.majority == 1 { now + less_drift(LEASE_TERM) } else { Instant::NEVER };
         self.reached_without(outsider, own, |peer| Some(peer.promised))
     }
@@ -90,8 +93,8 @@ impl Leading {
         self.reached_without(outsider, own, |peer| peer.is_trusted.then_some(peer.flushed))
     }
 
-    /// How far the commit would reach if `replica` had flushed all that this copy has. Only one
-    /// whose journal is filling has a use for that.
+    /// The commit index that would result if `replica` flushed all that this copy has flushed. Only
+    /// a replica whose journal is filling needs it (see `bypass`).
     fn decisive_for(&self, cx: &Cx<'_>, replica: &Peer, own: Index) -> Index {
         if !replica.is_admitted || cx.health_of(replica.node).fill.share() < FILL_EASY {
             return Index(0);
@@ -106,7 +109,7 @@ impl Leading {
         self.least_over_sets(|outsider| self.reached_without(outsider, own, flushed))
     }
 
-    /// The greatest value that a majority of the copies but `outsider` reach.
+    /// The greatest value that a majority of the copies reach, not counting `outsider`.
     pub fn reached_without<T: Ord + Copy + Default>(
         &self,
         outsider: Option<NodeId>,
@@ -118,11 +121,12 @@ impl Leading {
         reached_by(self.majority, peers.filter_map(value).chain(own))
     }
 
-    /// Starts afresh with a replica that has restarted. Its promise stands: it honours a full term.
+    /// Resets the state of a replica that has restarted. Its lease promise still holds, because a
+    /// restarted node waits a full term before it votes.
     pub fn forget(&mut self, cx: &mut Cx<'_>, node: NodeId, last: Index) {
         let Some(peer) = self.peer_mut(node) else { return };
         peer.restart(last, cx.now);
-        // Their promises are what lets it be vouched for.
+        // The other replicas' promises let the primary admit it, so ask for them now.
         for peer in &self.peers {
             cx.links.entry(peer.node).or_default().is_urgent = true;
         }
@@ -137,7 +141,7 @@ fn reached_by<T: Ord + Copy + Default>(count: usize, values: impl Iterator<Item 
 }
 
 impl VolumeCopy {
-    /// The claim has been granted: this log holds every committed record.
+    /// Becomes the primary. The election has shown that this log holds every committed record.
     pub fn begin_leading(
         &mut self,
         cx: &mut Cx<'_>,
@@ -160,7 +164,8 @@ impl VolumeCopy {
         self.imports.behind = None;
         self.takeover.settle(cx.now);
         if self.placement.epoch != self.epoch || self.entry().copies != self.placement.copies {
-            // The map has gone back since the claim, or a vote has shown later copies than it names.
+            // Either the map was restored after the claim, or a vote carried a newer membership
+            // than the map has.
             self.map.read_by(cx.now);
         }
         self.role = Role::Leading(Leading {
@@ -203,7 +208,8 @@ impl VolumeCopy {
         }
     }
 
-    /// Commits, ships and hands over. Returns when it next has something to do.
+    /// Does the primary's work: commits, ships records and hands over. Returns when to call it
+    /// again.
     pub fn lead(&mut self, cx: &mut Cx<'_>) -> Instant {
         let deadline = self.admit_restarted_replicas(cx);
         self.commit(cx);
@@ -252,8 +258,8 @@ impl VolumeCopy {
             }
         }
 
-        // A copy that cannot be read can win, if it has records that no other has. Unless that soon
-        // mends, it only passes them on, and then hands over.
+        // An unreadable copy can win the election if it has records that no other copy has. Unless
+        // it becomes readable soon, it only replicates those records and then hands over.
         if !leading.is_serving && self.committed >= leading.opening && self.area.is_readable() {
             leading.is_serving = true;
             leading.handover = None;

@@ -1,8 +1,9 @@
-//! A replica's side of commit: take the primary's records, and acknowledge them once flushed.
+//! The replica's side of log replication: it appends the primary's records, and acknowledges them
+//! once they are flushed.
 //!
-//! Records are taken only after a position that both logs hold, so by induction two logs that
-//! share a position share everything before it. A copy truncates only at a record that the primary
-//! contradicts (R4).
+//! A replica accepts records only after a position that both logs contain. By induction, two logs
+//! that share a position share everything before it (Raft's log matching property). A replica
+//! truncates its log only at a record that conflicts with the primary's (R4).
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{Edit, Epoch, Index, Instant, MembershipVersion, NodeId, Position, Record};
@@ -17,29 +18,31 @@ pub(crate) struct Following {
     epoch: Epoch,
     /// The echo on which the promise was last renewed.
     pub echo: Option<Instant>,
-    /// This log is known to be the primary's up to here.
+    /// This log is known to match the primary's up to this index.
     matched: Index,
     /// As in [`Append`].
     decisive: Index,
     /// How much the primary has said is committed, which may be more than this copy has.
     pub committed_elsewhere: Index,
-    /// The end of the primary's log at some moment after it vouched for this node. Whatever that
-    /// acknowledged in a past life lies before it (R13).
+    /// The end of the primary's log at some moment after the primary admitted this node. Everything
+    /// that an earlier incarnation acknowledged lies before this index, so the replica has caught
+    /// up once it has flushed that far (R13).
     goal: Option<Index>,
     has_membership: bool,
     /// The round of the latest `Append` that matched.
     round: Option<u32>,
-    /// What the primary was last told, unless it has asked to be told again.
+    /// The last acknowledgement sent, unless the primary has asked for another.
     reported: Option<(Index, Condition, Option<MembershipVersion>)>,
 }
 
 impl Following {
-    /// How far the stream is committed once this copy has made durable what it has.
+    /// The commit index that results once this copy has made its records durable.
     pub fn decisive(&self) -> Index {
         self.decisive.min(self.matched)
     }
 
-    /// An import has brought the copy to `index`. The primary is told without waiting to be asked.
+    /// Notes that a snapshot has brought the copy to `index`. The next turn acknowledges that to
+    /// the primary.
     pub fn resume(&mut self, index: Index) {
         self.matched = self.matched.max(index);
         self.round.get_or_insert(0);
@@ -47,7 +50,8 @@ impl Following {
 }
 
 impl VolumeCopy {
-    /// `primary` has spoken as the winner of `epoch`. Follows it, unless it is out of date.
+    /// Follows `primary`, which has sent a message as the primary of `epoch`. Returns false if that
+    /// epoch is stale.
     pub fn recognize(&mut self, cx: &mut Cx<'_>, primary: NodeId, epoch: Epoch) -> bool {
         if matches!(&self.role, Role::Following(following) if following.epoch == epoch) {
             return true;
@@ -63,10 +67,12 @@ impl VolumeCopy {
         {
             return false;
         }
-        // No promise stands in the way: whoever has won has waited for the old lease to end.
+        // This copy's promise need not have expired: the winner has already waited for the old
+        // lease to end.
         self.log.seal(epoch);
         self.last_primary = Some((epoch, primary));
-        // The primary needs an echo before it can get a promise, and a newcomer has sent none.
+        // The primary needs an echo before it can get a promise, and a new replica has sent no
+        // heartbeat yet.
         cx.links.entry(primary).or_default().is_urgent = true;
         self.takeover.settle(cx.now);
         self.role = Role::Following(Following {
@@ -104,7 +110,8 @@ impl VolumeCopy {
         following.committed_elsewhere = following.committed_elsewhere.max(append.committed);
         let Append { epoch, round, previous, .. } = append;
 
-        // Every primary has what is committed, so that matches even where it has left memory.
+        // Every primary has all committed records, so those match even if they are no longer in
+        // memory.
         if previous.index > self.committed && !self.log.holds(previous) {
             if append.is_oldest && is_planted(Bug::KeepCacheOnRejoin) {
                 self.skip_to(cx, previous);
@@ -136,7 +143,7 @@ impl VolumeCopy {
         following.round = following.round.max(Some(round));
         following.decisive = following.decisive.max(append.decisive);
         if !is_news {
-            // No flush is coming to prompt an answer.
+            // No flush will follow to trigger an acknowledgement, so send one now.
             following.reported = None;
         }
         self.committed = self.committed.max(append.committed.min(following.matched));
@@ -153,13 +160,14 @@ impl VolumeCopy {
         self.committed = position.index;
     }
 
-    /// Tells the primary how far this copy has flushed, if that is news.
+    /// Tells the primary how far this copy has flushed, if that has changed.
     pub fn acknowledge(&mut self, cx: &mut Cx<'_>) {
         let condition = self.condition();
         let Role::Following(following) = &mut self.role else { return };
         let Some(round) = following.round else { return };
-        // Records on top of an incomplete copy could not bring the volume back, so they count for
-        // nothing (R1). And a copy that cannot digest yet must leave the journal to those that can.
+        // Records on top of an incomplete copy could not restore the volume, so they must not count
+        // toward a commit (R1). And a copy that cannot digest yet must leave the journal's space to
+        // those that can.
         let is_withheld = self.area.incomplete.is_some()
             || (!self.area.is_readable() && cx.journal.fill() >= FILL_EASY);
         let flushed =

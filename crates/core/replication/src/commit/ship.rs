@@ -1,9 +1,9 @@
-//! Getting a primary's records to one replica.
+//! Ships a primary's records to one replica, and tracks that replica's progress.
 //!
-//! Records are pipelined, and never sent twice on a timer: a replica that is frozen would only be
-//! buried deeper. When the line goes quiet with something unsettled, the primary sends a probe,
-//! which the replica answers with how far it has got or where it parted. The same probe carries
-//! the last commit index, so a busy volume sends none at all.
+//! Records are pipelined, and never resent on a timer, which would only pile more data on a frozen
+//! replica. When the stream goes quiet while something is unacknowledged, the primary sends a
+//! probe. The replica answers with its flushed index, or with the position where the logs diverge.
+//! The probe also carries the commit index, so a busy volume needs no probes.
 
 use std::time::Duration;
 
@@ -18,23 +18,26 @@ use crate::context::Cx;
 use crate::log::Log;
 use crate::message::{Ack, Append, Condition, MembershipUpdate, Mismatch, Topic};
 
-/// The most that is sent beyond what the replica has flushed, give or take a message.
+/// The flow control window: the most bytes sent beyond what the replica has flushed, plus at most
+/// one message.
 pub(crate) const WINDOW: u64 = 4 << 20;
 
-/// A message ends with the record that takes it past this weight.
+/// A message ends with the record that takes it past this size.
 pub(crate) const BATCH: u64 = 512 << 10;
 
-/// The first probe comes this long after the last message. Each one unanswered doubles the wait.
+/// The first probe is sent this long after the last message. Each unanswered probe doubles the
+/// wait.
 const PROBE_MIN: Duration = Duration::from_millis(10);
 const PROBE_MAX: Duration = Duration::from_millis(160);
 
 /// A replica this far behind is degraded, and writers are no longer slowed for it.
 pub(crate) const LAG_MAX: Duration = Duration::from_millis(500);
 
-/// A replica answers probes even if its disk hangs. If it has not for this long, they do not get there.
+/// A replica answers probes even if its disk hangs. After this long without an answer, the probes
+/// are not reaching it.
 const UNANSWERED_MAX: Duration = Duration::from_secs(1);
 
-/// What a primary has to offer.
+/// The primary's state that shipping reads.
 pub(crate) struct Stream<'a> {
     pub volume: VolumeId,
     pub epoch: Epoch,
@@ -50,36 +53,37 @@ pub(crate) struct Stream<'a> {
     pub unclean_elections: &'a [Position],
 }
 
-/// What a primary knows of one replica.
+/// The primary's view of one replica.
 #[expect(clippy::struct_excessive_bools, reason = "they vary independently")]
 pub(crate) struct Peer {
     pub node: NodeId,
-    /// Until when its promise may be counted on.
+    /// Until when the replica's lease promise counts.
     pub promised: Instant,
-    /// When the last heartbeat that it answered with a promise was sent, counted on or not.
+    /// When the last heartbeat was sent that the replica answered with a promise, whether or not it
+    /// had been admitted.
     pub consented: Instant,
     pub is_admitted: bool,
     pub is_trusted: bool,
-    /// The membership that it durably has.
+    /// The membership version that the replica has persisted.
     pub noted: Option<MembershipVersion>,
-    /// Unknown until it has answered.
+    /// Unknown until the replica has answered.
     pub condition: Option<Condition>,
     pub flushed: Index,
-    /// How much it last had, if only in memory.
+    /// The last index that the replica has received, though perhaps only in memory.
     held: Index,
-    /// How much it knows to be committed.
+    /// The commit index that this copy knows of.
     committed: Index,
     sent: Index,
     round: u32,
-    /// False while looking for the place where the logs agree.
+    /// False while the primary searches for the last position that both logs share.
     is_streaming: bool,
-    /// When it last answered, and when it last flushed more.
+    /// When the replica last answered, and when its flushed index last advanced.
     pub answered: Instant,
     pub progressed: Instant,
-    /// When it was first sent something after it last replied in any way.
+    /// When the first message since the replica's last reply was sent.
     unanswered: Option<Instant>,
     pub is_degraded: bool,
-    /// Whether it must answer once more, even if it has nothing new to say.
+    /// Whether the replica must answer once more, even if nothing has changed.
     is_questioned: bool,
     probe_at: Instant,
     probe_wait: Duration,
@@ -123,7 +127,7 @@ impl Peer {
         }
     }
 
-    /// Counts on it from now on, and has it told so.
+    /// Counts the replica toward quorums from now on, and tells it so.
     pub fn admit(&mut self, now: Instant) {
         self.is_admitted = true;
         self.handle_promise(self.consented);
@@ -134,13 +138,14 @@ impl Peer {
         !self.is_trusted || self.noted != Some(stream.membership.version)
     }
 
-    /// Asks for an answer now.
+    /// Probes the replica now.
     pub fn question(&mut self, now: Instant) {
         self.is_questioned = true;
         (self.probe_at, self.probe_wait) = (now, PROBE_MIN);
     }
 
-    /// Whether records reach it and its answers come back. Heartbeats take another connection.
+    /// Whether records reach the replica and its replies come back. Heartbeats use another
+    /// connection, so they do not show this.
     pub fn is_reached(&self, now: Instant) -> bool {
         self.unanswered.is_none_or(|since| now - since < UNANSWERED_MAX)
     }
@@ -150,13 +155,13 @@ impl Peer {
         !self.is_degraded && cx.is_live(self.node) && !cx.health_of(self.node).is_sick()
     }
 
-    /// How long the oldest record that it has not flushed has been waiting.
+    /// The age of the oldest record that the replica has not flushed.
     pub fn lag(&self, log: &Log, now: Instant) -> Duration {
         let oldest = self.flushed.max(log.base().index).next();
         log.arrival(oldest).map_or(Duration::ZERO, |arrived| now - arrived)
     }
 
-    /// Whether all that it lacks is on its way.
+    /// Whether everything that the replica lacks fits in the window.
     pub fn is_close(&self, log: &Log) -> bool {
         self.flushed >= log.base().index && log.weight(self.flushed, log.last().index) <= WINDOW
     }
@@ -169,7 +174,7 @@ impl Peer {
         self.is_questioned = false;
         self.is_trusted |= ack.trusted;
         if self.is_trusted && !self.is_admitted {
-            // An earlier primary has.
+            // An earlier primary has already admitted it.
             self.admit(now);
         }
         self.noted = self.noted.max(ack.noted);
@@ -192,7 +197,8 @@ impl Peer {
         }
         let shared = log.last_within(mismatch.hint).unwrap_or(log.base());
         let resume = shared.index.max(self.flushed);
-        // A replica that is importing gives the same answer for a while, and is asked at leisure.
+        // A replica that is receiving a snapshot repeats the same mismatch, so it is probed at the
+        // usual pace.
         if resume != self.sent {
             self.probe_at = now;
         }
@@ -211,7 +217,8 @@ impl Peer {
         if self.sent < log.base().index {
             self.seek(log.base().index);
         }
-        // A replica with a full journal can do nothing with a new primary's log short of the opening.
+        // A replica with a full journal cannot flush a new primary's log until it has received the
+        // no-op record too.
         let taken = if stream.is_serving { self.flushed } else { self.flushed.max(self.held) };
         let may_send = self.is_streaming && !stream.is_suspended;
         while may_send && self.sent < last && log.weight(taken, self.sent) < WINDOW {
@@ -220,7 +227,8 @@ impl Peer {
 
         self.assess(cx, log);
 
-        // A replica says once that it has mended, and that may be lost.
+        // A replica reports only once that it has been repaired, and that message may be lost, so
+        // keep probing it.
         let is_settled = self.is_streaming
             && self.condition == Some(Condition::Sound)
             && !self.is_questioned
@@ -237,8 +245,8 @@ impl Peer {
         self.probe_at
     }
 
-    /// Writers are slowed for a replica that is not degraded. So one that has been catching up
-    /// stays degraded until it has also digested the burst.
+    /// Decides whether the replica is degraded. Writers are slowed for a replica that is not, so
+    /// one that has been catching up stays degraded until it has also digested the backlog.
     fn assess(&mut self, cx: &Cx<'_>, log: &Log) {
         let lag = self.lag(log, cx.now);
         let is_behind = if self.is_degraded {

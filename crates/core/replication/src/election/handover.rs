@@ -1,9 +1,10 @@
-//! Giving up the lease on purpose.
+//! Planned handover: the primary transfers leadership to a replica without waiting for the lease to
+//! expire.
 //!
-//! The primary serves until its successor has nearly caught up and the map is known to answer. Then
-//! it admits nothing more until the successor has every record, and releases all promises made to
-//! it. An ordinary takeover follows at once, with the successor first in line. Until the release
-//! nothing has been given away, so a successor that does not answer costs only a short pause.
+//! The primary keeps serving until its successor has nearly caught up and the map is known to be
+//! available. It then stops accepting changes until the successor has every record, and releases
+//! its lease. An ordinary election follows at once, in which the successor goes first. Nothing is
+//! given up before the release, so a successor that does not answer costs only a short pause.
 
 use std::time::Duration;
 
@@ -19,13 +20,13 @@ use crate::message::{Condition, Release};
 /// A handover that has not happened in this time is abandoned.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// The longest that writers are stopped for the successor, and how long they then run before it
-/// gets another chance.
+/// How long writers are stopped at most while the successor catches up, and how long they run
+/// before the next attempt.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(70);
 const DRAIN_INTERVAL: Duration = Duration::from_millis(200);
 
-/// How long a primary that is unfit gives its replicas to say how they are, and how often it then
-/// asks to be relieved.
+/// How long an unhealthy primary waits for its replicas to report their condition, and how often it
+/// then asks the engine for a handover.
 const INQUIRY: Duration = Duration::from_millis(50);
 const COMPLAINT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -54,7 +55,8 @@ pub enum Refusal {
 
 pub(crate) struct Handover {
     pub successor: NodeId,
-    /// With the map down nobody could claim, and the volume would be left without a primary.
+    /// Whether the map has answered. Without the map nobody could claim the next epoch, and the
+    /// volume would have no primary.
     pub has_read_map: bool,
     phase: Phase,
     deadline: Instant,
@@ -62,9 +64,9 @@ pub(crate) struct Handover {
 
 #[derive(Clone, Copy)]
 enum Phase {
-    /// Serving, until at least this time.
+    /// The primary keeps serving, at least until this time.
     CatchingUp(Instant),
-    /// Admitting nothing, since this time.
+    /// The primary has accepted no change since this time.
     Draining(Instant),
 }
 
@@ -116,7 +118,7 @@ impl VolumeCopy {
         Ok(())
     }
 
-    /// Takes a handover as far as it can go. Returns when there is next something to do.
+    /// Advances a handover as far as possible. Returns when to call it again.
     pub fn hand_over(&mut self, cx: &mut Cx<'_>) -> Instant {
         let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
         let Some(handover) = &mut leading.handover else { return self.seek_relief(cx) };
@@ -180,8 +182,8 @@ impl VolumeCopy {
         } else if cx.now < leading.complain_at {
             return leading.complain_at;
         }
-        // Only a fresh answer counts: a replica may have just met the same damage, or the news
-        // that it has been repaired may have been lost.
+        // Only a fresh answer counts: a replica may have just found the same damage, or its report
+        // of a repair may have been lost.
         let is_fresh = |peer: &&Peer| cx.now - peer.answered <= 2 * INQUIRY;
         let fit = leading.peers.iter().filter(is_fresh).filter(|peer| is_fit(cx, peer, needed));
         let merit = |it: &&Peer| (it.condition, !cx.health_of(it.node).is_sick(), it.flushed);

@@ -1,12 +1,13 @@
-//! The volume lease (R7), and the heartbeats that carry it.
+//! The volume lease (R7), a leader lease that heartbeats renew.
 //!
-//! A replica that answers a heartbeat with a promise will seal no later epoch for one term from
-//! when it *heard* the heartbeat. The primary counts the same term from when it *sent* it, less a
-//! margin for drift, so its lease always ends first. A takeover needs the seals of a majority,
-//! which must include either the primary or a replica whose promise it rests on.
+//! A replica renews the lease by replying to a heartbeat with a *promise*: it will not vote for one
+//! lease term, counted from when it received the heartbeat. The primary counts the same term from
+//! when it sent the heartbeat, less a margin for clock drift, so its lease always ends first. An
+//! election needs the votes of a majority, and every majority includes either the primary or a
+//! replica whose promise the lease depends on.
 //!
-//! Heartbeats go between each pair of nodes that share any volume, so their number does not grow
-//! with the number of volumes.
+//! Each pair of nodes that share any volume exchanges one stream of heartbeats, so the number of
+//! heartbeats does not grow with the number of volumes.
 
 use std::time::Duration;
 
@@ -18,31 +19,31 @@ use crate::message::Health;
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A node that has answered no heartbeat for this long is not waited for.
+/// A node that has answered no heartbeat for this long counts as down.
 const SILENCE: Duration = Duration::from_millis(600);
 
-/// A heartbeat that proves only that its sender could hear this long ago renews nothing. It may
-/// have lain in a socket while this node was paused, and its sender may since have died.
+/// A heartbeat whose echo is older than this renews nothing. It may have waited in a socket while
+/// this node was paused, and its sender may have died since.
 const ECHO_AGE_MAX: Duration = Duration::from_secs(2);
 
-/// What is known of another node.
+/// What this node knows about a peer.
 #[derive(Default)]
 pub(crate) struct Link {
     pub incarnation: Option<Incarnation>,
-    /// When that incarnation was first heard, and when last.
+    /// When this incarnation of the peer was first heard from, and when last.
     pub met: Instant,
     pub heard: Option<Instant>,
-    /// When its latest heartbeat was sent, by its own clock.
+    /// When the peer sent its latest heartbeat, by the peer's clock.
     pub echo: Option<Instant>,
-    /// When it last answered one of ours.
+    /// When the peer last answered one of our heartbeats.
     pub answered: Option<Instant>,
     pub health: Health,
-    /// Whether to send it a heartbeat now, and not wait for the next.
+    /// Whether to send the peer a heartbeat now, ahead of the schedule.
     pub is_urgent: bool,
 }
 
 impl Link {
-    /// Whether its heartbeats arrive, even if ours do not.
+    /// Whether the peer's heartbeats arrive here, even if ours do not arrive there.
     pub fn is_heard(&self, now: Instant) -> bool {
         self.heard.max(self.answered).is_some_and(|heard| now - heard < SILENCE)
     }
@@ -52,7 +53,8 @@ impl Link {
     }
 }
 
-/// Until `until`, this copy helps nobody succeed the primary of `epoch` or of any before it.
+/// A lease promise: until `until`, this copy votes for no successor to the primary of `epoch` or of
+/// an earlier epoch.
 #[derive(Clone, Copy)]
 pub(crate) struct Promise {
     pub epoch: Epoch,
@@ -60,8 +62,8 @@ pub(crate) struct Promise {
 }
 
 impl VolumeCopy {
-    /// Whether to promise `primary` another term. `echo` is when this node sent the latest
-    /// heartbeat that the primary has heard.
+    /// Renews the promise to `primary` if that is allowed, and returns whether it did. `echo` is
+    /// when this node sent the latest heartbeat that the primary has received.
     pub fn renew_promise(
         &mut self,
         cx: &mut Cx<'_>,
@@ -73,7 +75,8 @@ impl VolumeCopy {
             return false;
         }
         let Role::Following(following) = &mut self.role else { return false };
-        // A deaf primary repeats its last echo. It can commit nothing, so it must be let go.
+        // A primary that cannot receive repeats its last echo. It can commit nothing, so its lease
+        // must be allowed to expire.
         if echo <= following.echo || echo.is_none_or(|echo| cx.now - echo > ECHO_AGE_MAX) {
             return false;
         }

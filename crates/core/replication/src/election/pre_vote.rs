@@ -1,12 +1,14 @@
-//! The first half of a takeover: agreeing that there should be one, and who should try.
+//! Pre-vote, the first phase of an election: the copies agree that an election is needed, and pick
+//! the candidate.
 //!
-//! A copy whose promise is running out says so to the others, with how far its log goes. Only one
-//! that hears the same from enough others claims an epoch in the map, so a copy that is merely cut
-//! off disturbs nobody. Nothing here is needed for safety, which rests on the seals in `claim`:
-//! this half makes it likely that one copy claims, once, and that its claim succeeds.
+//! A copy whose lease promise is about to expire sends the others a pre-vote with the end of its
+//! log. A copy claims a new epoch in the map only after it has received pre-votes from a quorum, so
+//! a node that is merely partitioned cannot depose a healthy primary. Safety does not depend on
+//! this phase, but on the seals in `vote`. The pre-vote makes it likely that there is one
+//! candidate, and that the candidate wins.
 //!
-//! Recovery after a restart (R13), the first start of a volume and a planned handover are the same
-//! procedure. They differ only in when the promises end, and in what counts as enough.
+//! Recovery after a restart (R13), the first start of a volume and a planned handover all use this
+//! procedure. They differ only in when the promises expire and in what counts as a quorum.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -21,55 +23,57 @@ use crate::election::vote::{GrantedVote, VoteRequest};
 use crate::map::MAP_TIMEOUT;
 use crate::message::{RecoveryState, Release, Topic, VoterState};
 
-/// A copy begins to seek this long before its promise ends, so that the map has that much longer
-/// to take the claim: an election in etcd takes a second or two, or three after a split vote. It seals nothing early.
+/// A copy starts its pre-vote this long before its promise expires, which gives the map more time
+/// to accept the claim. An election inside etcd takes one or two seconds, or three after a split
+/// vote. The copy still seals nothing before its promise has expired.
 const HEAD_START: Duration = LEASE_TERM.checked_div(3).unwrap();
 
-/// A copy says that it is seeking this often at first, and less often as the outage goes on.
+/// A copy repeats its pre-vote this often at first, and less often as the outage goes on.
 const ANNOUNCE_MIN: Duration = Duration::from_millis(20);
 const ANNOUNCE_MAX: Duration = Duration::from_millis(200);
 
-/// How often a copy that is seeking reads the map.
+/// How often a copy reads the map during a pre-vote.
 const RECHECK: Duration = Duration::from_secs(1);
 
-/// How long another copy's word that it is seeking is good for.
+/// How long a pre-vote from another copy stays valid.
 const PRE_VOTE_LIFETIME: Duration = Duration::from_millis(650);
 
-/// How old that word may be when it arrives.
+/// A pre-vote that is older than this when it arrives is ignored.
 const COMPLAINT_AGE_MAX: Duration = Duration::from_secs(1);
 
-/// How long a copy waits for each better candidate, and for one whose claim is under way.
+/// How long a copy waits for each better candidate, and for an election that is under way.
 const RANK_DELAY: Duration = Duration::from_millis(150);
 const CANDIDATE_BACKOFF: Duration = Duration::from_millis(400);
 
-/// Having sought a takeover, a copy renews no promise for this long (R7). It cannot know whether
-/// another has taken it at its word.
+/// After sending a pre-vote, a copy renews no promise for this long (R7), because another copy may
+/// have become a candidate on the strength of that pre-vote.
 const AGREEMENT: Duration = Duration::from_millis(250);
 
-/// How long a primary that has shown a sign of life has to get its promise renewed.
+/// How long a primary that has been heard from again has to renew its lease.
 const GRACE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Takeover {
-    /// The copies that are seeking too, and when each last said so.
+    /// The pre-votes of other copies, and when each last arrived.
     heard: BTreeMap<NodeId, (VoterState, Instant)>,
     pre_voting_since: Option<Instant>,
     announce_at: Instant,
-    /// Since when this copy has had the support to claim.
+    /// Since when this copy has had a quorum of pre-votes.
     eligible_since: Option<Instant>,
-    /// It does not seek before this, does not claim before that, and until the last has agreed.
+    /// The copy sends no pre-vote before `quiet_until`, does not become a candidate before
+    /// `defer_until`, and renews no promise before `agreed_until`.
     quiet_until: Instant,
     defer_until: Instant,
     agreed_until: Instant,
-    /// Until when the answer to a swap is awaited.
+    /// Until when the copy waits for the result of its compare-and-swap on the map.
     swap_until: Instant,
-    /// The epoch that this copy last asked the map for, until it is seen there.
+    /// The epoch that this copy last tried to claim, until the map shows it.
     pub asked_for: Option<Epoch>,
     release: Option<Release>,
     withdrawn: Option<Epoch>,
-    /// Whom the map named before this copy's own claims replaced it.
+    /// The primary that the map named before this copy's own claims replaced it.
     pub ousted: Option<NodeId>,
-    /// Claims that have come to nothing since there was last a primary.
+    /// How many candidacies have failed since the volume last had a primary.
     pub failures: u32,
     /// As in [`VoterState`].
     pub accepted_loss: Option<Position>,
@@ -81,7 +85,7 @@ pub(crate) struct Takeover {
 }
 
 impl Takeover {
-    /// Lets another copy's claim run its course.
+    /// Backs off, so that another copy's election can finish.
     pub fn back_off(&mut self, now: Instant) {
         self.defer(now + CANDIDATE_BACKOFF);
     }
@@ -96,14 +100,15 @@ impl Takeover {
         self.swap_until = self.swap_until.min(retry);
     }
 
-    /// The primary is alive after all. Stops seeking, and says whether a promise may be renewed:
-    /// a claim may be on its way, and a new promise would hold it up for a whole term.
+    /// Ends the pre-vote because the primary is alive. Returns whether the promise may be renewed
+    /// yet: a vote request may be on its way, and a new promise would delay that election for a
+    /// whole lease term.
     pub fn cancel_pre_vote(&mut self, now: Instant) -> bool {
         self.quiet_until = now + GRACE;
         now >= self.agreed_until
     }
 
-    /// An epoch has been won.
+    /// Resets the election state, because some node has won an epoch.
     pub fn settle(&mut self, now: Instant) {
         let Self { lapsed, promoted, .. } = *self;
         *self = Self { quiet_until: now + GRACE, lapsed, promoted, ..Self::default() };
@@ -188,7 +193,7 @@ impl VolumeCopy {
         })
     }
 
-    /// The primary of `release.epoch` has given up its lease.
+    /// Notes that the primary of `release.epoch` has released its lease.
     pub fn learn_release(&mut self, cx: &mut Cx<'_>, release: Release) {
         let is_old = self.last_primary.is_some_and(|(epoch, _)| epoch > release.epoch);
         if is_old || self.takeover.is_released(release.epoch) {
@@ -205,7 +210,8 @@ impl VolumeCopy {
         }
     }
 
-    /// The candidate of `epoch` has given up, so there is nobody to make way for.
+    /// Notes that the candidate for `epoch` has withdrawn, so this copy need not back off any
+    /// longer.
     pub fn learn_withdrawal(&mut self, now: Instant, epoch: Epoch) {
         if epoch == self.epoch && !self.takeover.is_withdrawn(epoch) {
             self.takeover.withdrawn = Some(epoch);
@@ -213,7 +219,7 @@ impl VolumeCopy {
         }
     }
 
-    /// Takes in the news that any standing carries.
+    /// Updates this copy from the state in a pre-vote, a vote request or a vote.
     pub fn learn_voter_state(&mut self, cx: &mut Cx<'_>, from: NodeId, state: &VoterState) {
         self.learn_epoch(cx, state.epoch);
         self.learn_membership(cx, &state.membership);
@@ -224,8 +230,9 @@ impl VolumeCopy {
         if let Some(epoch) = state.withdrawn {
             self.learn_withdrawal(cx.now, epoch);
         }
-        // An old disk can bring back a rival to a record that was committed for having none. It
-        // may even end in a later epoch, and must not win by that.
+        // A record that every copy had flushed counts as committed whatever its epoch. An old disk
+        // can bring back a conflicting record, even from a later epoch, which must not win the
+        // election.
         let settled = state.committed;
         let is_rival =
             settled.index > self.committed && settled < self.log.last() && !self.log.holds(settled);
@@ -239,8 +246,8 @@ impl VolumeCopy {
         }
     }
 
-    /// When this copy may begin to seek. After a pause of its own, the primary's silence says
-    /// nothing about the primary.
+    /// When this copy may start a pre-vote. After this node was itself paused, the primary's
+    /// silence is no evidence of a failure.
     fn free_at(&self, cx: &Cx<'_>) -> Instant {
         let awake = if cx.woke == Instant(0) { cx.woke } else { cx.woke + GRACE };
         let early = if self.is_member(cx) { HEAD_START.as_nanos() as u64 } else { 0 };
@@ -258,7 +265,7 @@ impl VolumeCopy {
     ) {
         self.learn_voter_state(cx, from, &state);
         self.offer_records(cx, from, &state);
-        // A claim on the strength of a complaint that has been settled would depose a healthy primary.
+        // A stale pre-vote must not count, or the election would depose a healthy primary.
         let is_current = self.last_primary.is_none_or(|(epoch, _)| epoch <= state.epoch)
             && echo.is_some_and(|echo| cx.now - echo < COMPLAINT_AGE_MAX);
         if self.is_member(cx)
@@ -271,7 +278,7 @@ impl VolumeCopy {
         }
     }
 
-    /// Seeks a new primary if it is time to. Returns when there is next something to do.
+    /// Runs the pre-vote, if the promise is about to expire. Returns when to call it again.
     pub fn take_over(&mut self, cx: &mut Cx<'_>) -> Instant {
         let free_at = match self.role {
             Role::Waiting | Role::Following(_) => self.free_at(cx),
@@ -295,7 +302,7 @@ impl VolumeCopy {
         takeover.lapsed = Some(self.promise.until);
         takeover.agreed_until = now + AGREEMENT;
         let since = *takeover.pre_voting_since.get_or_insert(now);
-        // If this takes long, it may be because the copies have changed.
+        // If the pre-vote takes long, the membership may have changed.
         self.map.read_by(now + RECHECK);
         let state = self.voter_state(cx);
         if self.takeover.announce_at <= now {
@@ -308,14 +315,14 @@ impl VolumeCopy {
         self.consider_candidacy(cx, &state).min(self.takeover.announce_at)
     }
 
-    /// Whether enough copies are seeking for one of them to win.
+    /// Whether the pre-votes so far would let one of the copies win.
     pub fn is_agreed(&self, cx: &Cx<'_>, own: &VoterState) -> bool {
         let all = self.takeover.pre_voters().chain([(cx.config.node, own)]);
         all.clone().any(|(_, best)| self.is_quorum(best.last, &all))
     }
 
     fn consider_candidacy(&mut self, cx: &mut Cx<'_>, own: &VoterState) -> Instant {
-        // A copy whose disk hangs would only get in the way of one that can finish.
+        // A copy whose disk hangs could not finish the election, and would delay one that can.
         let is_able = self.log.is_seal_flushed() && !cx.is_stalled();
         let is_eligible = is_able
             && self.is_quorum(own.last, &self.takeover.pre_voters().chain([(cx.config.node, own)]));
@@ -332,7 +339,7 @@ impl VolumeCopy {
         }
         takeover.swap_until = cx.now + MAP_TIMEOUT;
         takeover.ousted.get_or_insert(self.placement.primary);
-        // The standings have raised `epoch` to the greatest that the quorum has seen (R12).
+        // The pre-votes have raised `epoch` to the greatest that the quorum has seen (R12).
         let (epoch, primary) = (self.epoch.next(), cx.config.node);
         takeover.asked_for = Some(epoch);
         let new = Box::new(Placement { epoch, primary, ..self.entry() });
@@ -340,7 +347,7 @@ impl VolumeCopy {
         self.takeover.swap_until
     }
 
-    /// How many copies should get their chance before this one.
+    /// How many copies are better candidates than this one, and should try first.
     fn better_candidates(&self, cx: &Cx<'_>, own: &VoterState) -> u32 {
         let me = cx.config.node;
         let successor = self.takeover.release.map(|release| release.successor);
@@ -356,7 +363,7 @@ impl VolumeCopy {
                 && !cx.health_of(node).stalled
                 && merit(node, state) > merit(me, own)
         });
-        // The successor is waited for even before it has been heard from.
+        // The designated successor of a handover goes first, even before its pre-vote has arrived.
         better.count() as u32 + u32::from(successor.is_some_and(|successor| successor != me))
     }
 }

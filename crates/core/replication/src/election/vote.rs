@@ -1,15 +1,17 @@
-//! The second half of a takeover, on which safety rests: sealing the old epoch (R12).
+//! The vote, the second phase of an election, on which safety depends (R12).
 //!
-//! A copy that has written its claim into the map asks the others to seal its epoch. Each does so
-//! only once its own promise has run out, for one candidate only, and answers only when the seal is
-//! durable. From then on it takes nothing from an older primary, so the log that it reports is
-//! final. The candidate wins if its own log is as advanced as those of a quorum,
-//! under the latest membership that any of them knows.
+//! A candidate claims a new epoch in the map, and then asks the other copies to vote for it. A copy
+//! votes by *sealing* that epoch: it writes to its journal that it refuses all earlier epochs. It
+//! does so only after its own lease promise has expired and for one candidate only, and it replies
+//! only when the seal is durable. From then on it accepts nothing from an older primary, so the log
+//! that it reports is final. The candidate wins if its log is at least as advanced as the logs of a
+//! quorum, under the latest membership that any voter knows.
 //!
-//! The others make way for a claim while it is pressed. So one that cannot win is withdrawn at once.
+//! The other copies back off while a candidate keeps asking for votes, so a candidate that cannot
+//! win withdraws at once.
 //!
-//! The map makes duels rare, but two claims to one epoch, as after the map has been restored from
-//! a backup, are still decided here.
+//! The map makes competing candidates rare. Two claims to one epoch are still possible after the
+//! map has been restored from a backup, and the vote decides between them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,8 +25,8 @@ use crate::message::{RecoveryState, Topic, VoterState};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(25);
 
-/// A claim is abandoned after this long. Each failure doubles it, three times at most, so that
-/// even very slow disks get to finish.
+/// A candidate gives up after this long. Each failure doubles the timeout, at most three times, so
+/// that even very slow disks can finish.
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(750);
 
 pub(crate) struct Candidacy {
@@ -41,15 +43,15 @@ impl Candidacy {
     }
 }
 
-/// Who asks this copy to seal which epoch.
+/// A vote request that this copy has received: the candidate and its epoch.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct VoteRequest {
     epoch: Epoch,
     candidate: (NodeId, Option<Incarnation>),
 }
 
-/// For whom this copy sealed an epoch. It is not kept on disk: after a restart, an epoch that was
-/// sealed is granted to nobody.
+/// The candidate for which this copy sealed an epoch. This is not persisted, so after a restart the
+/// copy gives no vote in an epoch that it has already sealed.
 pub(crate) struct GrantedVote {
     vote_request: VoteRequest,
     is_owed: bool,
@@ -71,7 +73,7 @@ impl VolumeCopy {
         }
     }
 
-    /// Presses this copy's claim, if it has one. Returns when there is next something to do.
+    /// Requests and counts votes, if this copy is a candidate. Returns when to call it again.
     pub fn campaign(&mut self, cx: &mut Cx<'_>) -> Instant {
         let Role::Candidate(candidacy) = &mut self.role else { return Instant::NEVER };
         let is_taken = !candidacy.is_sealed && self.log.sealed() >= self.epoch;
@@ -108,7 +110,7 @@ impl VolumeCopy {
             self.learn_withdrawal(cx.now, self.epoch);
             return cx.now;
         }
-        // Those that have voted are asked too, so that they know the claim is alive.
+        // The request also goes to copies that have voted, so that they keep backing off.
         for node in self.others(cx.config.node).filter(|_| should_ask) {
             cx.send(node, self.volume, Topic::RequestVote(own.clone().into()));
         }
@@ -119,7 +121,7 @@ impl VolumeCopy {
         }
     }
 
-    /// Whether a voter is ahead, and the votes that may yet come could not make up for that.
+    /// Whether a voter's log is ahead, and the missing votes could not make a quorum without it.
     fn is_hopeless(&self, cx: &Cx<'_>, candidacy: &Candidacy, own: &VoterState) -> bool {
         let best_case = VoterState { recovery: RecoveryState::CaughtUp, ..own.clone() };
         let vote_of = |node: NodeId| {
@@ -157,7 +159,7 @@ impl VolumeCopy {
         self.consider_vote_request(cx);
     }
 
-    /// Seals the epoch that was last asked for, if no promise forbids that any longer.
+    /// Seals the epoch of the pending vote request, once this copy's promise has expired.
     fn consider_vote_request(&mut self, cx: &Cx<'_>) {
         let Some(vote_request) =
             self.takeover.vote_request.take_if(|_| cx.now >= self.promise.until)
@@ -178,7 +180,7 @@ impl VolumeCopy {
         }
     }
 
-    /// Answers a claim, once the seal is durable. Returns when there is next something to do.
+    /// Sends the vote once the seal is durable. Returns when to call it again.
     pub fn vote(&mut self, cx: &mut Cx<'_>) -> Instant {
         self.consider_vote_request(cx);
         if let Some(grant) = &mut self.takeover.grant

@@ -1,13 +1,14 @@
-//! Freeing the space of a copy that has left.
+//! Erases the copy on a node that is no longer a member.
 //!
-//! That the map no longer names this node is not enough, since the map may have been restored from
-//! a backup. The node asks the primary, which dismisses it only while it holds the lease and three
-//! sound copies have all that this one has. A primary that is *behind* it, or whose epoch began
-//! before the end of what it has committed, is proof that something has been forgotten, and the
-//! copy is then kept. Only the operator's removal of the whole volume needs nobody's word.
+//! The map may have been restored from a backup, so it is not enough that the map no longer names
+//! this node. The node asks the primary. The primary agrees only while it holds the lease and three
+//! sound copies have everything that this copy has. If the primary is behind this copy, or its
+//! epoch began before this copy's last committed record, then committed data has been lost
+//! elsewhere, and this copy is kept. Only a volume that the operator has removed is erased without
+//! asking.
 //!
-//! From the first step the copy is marked incomplete (R14). So it is never read,
-//! and the node can be asked back at any moment.
+//! The first step marks the copy incomplete (R14). It is therefore never read, and the node can
+//! rejoin at any moment.
 
 use std::time::Duration;
 
@@ -26,22 +27,23 @@ const ASK_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Erasure {
-    /// The copy is wanted.
+    /// The copy is in use.
     #[default]
     None,
-    /// It has been unwanted ever since it drew this number, so an answer that repeats it is current.
+    /// The copy has been unused ever since it chose this serial number, so a reply with the same
+    /// number is current.
     Asking {
         serial: u64,
         again: Instant,
     },
     Dismissed,
     Erasing,
-    /// Erased, or to be kept.
+    /// The copy has been erased, or is to be kept.
     Ended,
 }
 
 impl VolumeCopy {
-    /// Takes the erasure of a copy that has left a step further. Returns when to do so again.
+    /// Advances the erasure of a copy that has left. Returns when to call it again.
     pub fn erase(&mut self, cx: &mut Cx<'_>) -> Instant {
         if !self.has_read_map || !self.has_left(cx) {
             self.erasure = Erasure::None;
@@ -58,7 +60,7 @@ impl VolumeCopy {
             Erasure::Dismissed => self.begin_erasing(cx, holds),
             Erasure::None => Erasure::Asking { serial: cx.serial(), again: cx.now + ASK_EVERY },
             Erasure::Asking { serial, again } if again <= cx.now => {
-                // The map tells only the copies of a new primary.
+                // The map notifies only current members of a new primary, so read it.
                 self.map.read_by(cx.now);
                 cx.links.entry(self.placement.primary).or_default();
                 let request =
@@ -71,7 +73,7 @@ impl VolumeCopy {
         if let Erasure::Asking { again, .. } = self.erasure { again } else { Instant::NEVER }
     }
 
-    /// Whether heartbeats must pass, so that this copy can ask that node.
+    /// Whether this copy needs heartbeats with `node` in order to send it a decommission request.
     pub fn is_asking(&self, node: NodeId) -> bool {
         matches!(self.erasure, Erasure::Asking { .. }) && node == self.placement.primary
     }
@@ -122,7 +124,7 @@ impl VolumeCopy {
         Erasure::Erasing
     }
 
-    /// One step at a time, so that other volumes are digested in between.
+    /// Continues the erasure. It runs in steps, so that other volumes are digested in between.
     pub fn handle_erased(&mut self, cx: &mut Cx<'_>, next: Option<InodeId>) {
         if self.erasure == Erasure::Erasing && self.has_left(cx) {
             match next.zip(self.area.incomplete) {

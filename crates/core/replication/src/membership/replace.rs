@@ -1,14 +1,16 @@
-//! Replacing one copy of a volume with another, while it is being served.
+//! Replaces one copy of a volume with another while the volume is being served, by joint consensus.
 //!
-//! A takeover may come at any moment, under any membership that a copy still has. So each membership's
-//! quorums overlap those of the one before, and it is on a quorum before the next is made:
+//! An election may happen at any moment, under any membership that some copy still has. So the
+//! quorums of each membership overlap those of the previous one, and a quorum persists each
+//! membership before the primary issues the next. A replacement has four phases:
 //!
-//! 1. *Learning.* The newcomer follows like any replica, but counts for nothing.
-//! 2. *Overlapping.* A commit, and the lease, need a majority of the old copies and a majority of
-//!    the new. This lasts until the new ones have all that the old ones alone had vouched for.
-//! 3. *Joint.* The membership says so, and a takeover needs both majorities too. Whoever wins one goes
-//!    on from here, forward or back, once both majorities have the membership on their disks.
-//! 4. *Switching.* The membership names the new copies alone. The change ends when the map shows it.
+//! 1. *Learning.* The new node follows the primary as a learner, which counts toward no quorum.
+//! 2. *Overlapping.* Commits and the lease need a majority of the old copies and a majority of the
+//!    new. This lasts until the new majority has everything that the old one committed alone.
+//! 3. *Joint.* The persisted membership names both sets, so an election needs both majorities too.
+//!    A newly elected primary completes or reverts the change from here, once both majorities have
+//!    persisted the joint membership.
+//! 4. *Switching.* The membership names only the new copies. The change ends when the map shows it.
 
 use std::time::Duration;
 
@@ -25,13 +27,13 @@ use crate::message::{Condition, RecoveryState};
 /// A newcomer that is silent, or whose disk is sick, for this long is given up, unless it is too late.
 const NEWCOMER_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// How often a replacement is looked at, when nothing else prompts it.
+/// How often a replacement is re-examined when no input triggers that.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Replacement {
     pub outgoing: NodeId,
     pub incoming: NodeId,
-    /// Whether the newcomer is then to be handed the volume.
+    /// Whether the volume is to be handed over to the new node afterwards.
     pub is_move: bool,
     phase: Phase,
     /// When the newcomer was last known to be alive and on a sound disk.
@@ -46,7 +48,7 @@ enum Phase {
     Switching(OldQuorum),
 }
 
-/// What may have been committed, and how long the lease ran, on the word of the old copies alone.
+/// The commit index and the lease that the old copies alone may have established.
 #[derive(Clone, Copy)]
 struct OldQuorum {
     committed: Index,
@@ -54,13 +56,13 @@ struct OldQuorum {
 }
 
 impl Replacement {
-    /// Takes up the exchange that a new primary was chosen under.
+    /// Resumes the joint membership under which a new primary was elected.
     pub fn inherit(JointConfig { outgoing, incoming }: JointConfig, opening: Index) -> Self {
         let phase = Phase::Joint(OldQuorum { committed: opening, lease: Instant(0) });
         Self { outgoing, incoming, is_move: false, phase, heard: Instant(0) }
     }
 
-    /// Decides which of the two stays, and gives the copies that are left of the joint ones.
+    /// Decides whether the outgoing or the incoming node stays, and returns the remaining copies.
     fn settle(&mut self, cx: &Cx<'_>, joint: &[NodeId]) -> Vec<NodeId> {
         let (&newcomer, old) = joint.split_last().expect("the newcomer is the last");
         let worth = |node| (node == cx.config.node, cx.is_live(node));
@@ -72,8 +74,8 @@ impl Replacement {
 }
 
 impl Leading {
-    /// What `measure` gives for the least of the sets of copies that have a say. It is told which
-    /// node, if any, is outside the set.
+    /// The minimum of `measure` over the voter sets. `measure` is given the node, if any, that is
+    /// outside the set.
     pub fn least_over_sets<T: Ord>(&self, measure: impl Fn(Option<NodeId>) -> T) -> T {
         match &self.replacement {
             None => measure(None),
@@ -82,7 +84,7 @@ impl Leading {
         }
     }
 
-    /// Whether this node is a newcomer that counts for nothing yet.
+    /// Whether `node` is a learner, which counts toward no quorum yet.
     pub fn is_learner(&self, node: NodeId) -> bool {
         let is_it = |it: &Replacement| it.incoming == node && matches!(it.phase, Phase::Learning);
         self.replacement.as_ref().is_some_and(is_it)
@@ -95,7 +97,8 @@ impl Leading {
         }
     }
 
-    /// The lease never shortens: file leases already rest on it.
+    /// The lease that the old copies granted. It still holds, because file leases already depend on
+    /// it.
     pub fn old_quorum_lease(&self) -> Instant {
         match self.replacement.as_ref().map(|change| change.phase) {
             Some(
@@ -145,7 +148,7 @@ impl VolumeCopy {
         Ok(())
     }
 
-    /// Takes a replacement as far as it can go. Returns when there is next something to do.
+    /// Advances a replacement as far as possible. Returns when to call it again.
     pub fn replace(&mut self, cx: &mut Cx<'_>) -> Instant {
         let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
         let Some(mut change) = leading.replacement.take() else { return Instant::NEVER };
@@ -178,7 +181,8 @@ impl VolumeCopy {
             }
             Phase::Learning | Phase::Overlapping(_) if !is_ready => Phase::Learning,
             Phase::Learning => Phase::Overlapping(OldQuorum {
-                // A replica may have been told that its word alone would commit this much (`bypass`).
+                // A replica may have been told that its own flush would commit this much (see
+                // `bypass`).
                 committed: self.committed.max(own),
                 lease: leading.lease_without(old, cx.now),
             }),
@@ -208,19 +212,22 @@ impl VolumeCopy {
         cx.now + REVIEW_INTERVAL
     }
 
-    /// The membership does not name this node, and no primary has wanted it since `unwanted`.
+    /// Stops taking part. The membership does not name this node, and no primary has contacted it
+    /// since `unwanted`.
     pub fn retire(&mut self, cx: &mut Cx<'_>, unwanted: Instant) {
         self.role = Role::Waiting;
         self.imports.behind = None;
         if self.map.answered < unwanted {
             return self.map.read_by(cx.now);
         }
-        // Within the epoch in which it followed, a membership that names it may yet come, and count on
-        // all that it acknowledged. Only the primary can say otherwise, by having it erased.
+        // In the epoch in which this copy was a learner, a membership that names it may still
+        // arrive and rely on everything that it acknowledged. Only the primary can rule that out,
+        // by having the copy erased.
         if self.placement.epoch <= self.log.sealed() {
             return;
         }
-        // Even now its last records stay: if the map was restored, they may be the only ones.
+        // The copy still keeps its last records. If the map was restored, no other node may have
+        // them.
         self.recovery = RecoveryState::Recovering;
         self.everywhere = self.committed;
     }
@@ -237,7 +244,7 @@ impl VolumeCopy {
         leading.peers.retain(|peer| peer.node != change.outgoing);
         leading.departed.push(change.outgoing);
         if change.is_move {
-            // If the newcomer has fallen silent just now, the volume stays where it is.
+            // If the new node has just become unreachable, the volume keeps its primary.
             let _ = self.begin_handover(cx, change.incoming);
         }
     }

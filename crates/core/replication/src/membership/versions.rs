@@ -18,11 +18,11 @@ use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 use crate::message::{MembershipUpdate, Topic};
 
-/// Older breaches are forgotten. Each takes an operator's command.
+/// Older unclean elections are forgotten. Each one takes an operator's command, so they are rare.
 const UNCLEAN_ELECTIONS_MAX: usize = 16;
 
 impl VolumeCopy {
-    /// Takes up a membership that the map or another copy shows, if it is news.
+    /// Adopts a membership from the map or from another copy, if it is newer.
     pub fn learn_membership(&mut self, cx: &mut Cx<'_>, membership: &Membership) {
         if !membership.supersedes(&self.membership) {
             return;
@@ -44,14 +44,14 @@ impl VolumeCopy {
         self.persist_metadata();
     }
 
-    /// Puts right a node that has spoken under an older membership.
+    /// Sends the current membership to a node that has used an older one.
     pub fn correct(&self, cx: &mut Cx<'_>, node: NodeId, theirs: &Membership) {
         if self.membership.supersedes(theirs) {
             cx.send(node, self.volume, Topic::Membership(self.membership.clone()));
         }
     }
 
-    /// Makes this primary's next membership.
+    /// Issues this primary's next membership.
     pub fn issue_membership(&mut self, copies: Vec<NodeId>, joint: Option<JointConfig>) {
         let last = self.membership.version;
         let step = if last.epoch == self.epoch { last.step + 1 } else { 0 };
@@ -60,10 +60,10 @@ impl VolumeCopy {
         self.persist_metadata();
     }
 
-    /// Begins an epoch with the membership that it was won under. Its new version outranks whatever
-    /// an earlier primary made and told too few of.
+    /// Reissues the membership at the start of an epoch. The new version supersedes any that an
+    /// earlier primary issued and sent to too few copies.
     pub fn renew_membership(&mut self, opening: Position, is_unclean: bool) {
-        // An epoch that left no record here has come to nothing.
+        // An epoch that left no record in this log had no effect.
         let last = self.log.last().epoch;
         self.unclean_elections.retain(|unclean| unclean.epoch <= last);
         self.unclean_elections.extend(is_unclean.then_some(opening));
@@ -72,7 +72,7 @@ impl VolumeCopy {
         self.issue_membership(self.membership.copies.clone(), self.membership.joint);
     }
 
-    /// Takes the word of the primary that this copy follows.
+    /// Adopts the metadata from the primary that this copy follows.
     pub fn handle_membership_update(&mut self, cx: &mut Cx<'_>, update: &MembershipUpdate) {
         let is_news = self.unclean_elections != update.unclean_elections;
         self.unclean_elections.clone_from(&update.unclean_elections);
@@ -82,21 +82,22 @@ impl VolumeCopy {
         }
     }
 
-    /// Whether the stream has gone on without the record at this position.
+    /// Whether an unclean election has discarded the record at this position.
     pub fn is_abandoned(&self, position: Position) -> bool {
         self.unclean_elections
             .iter()
             .any(|it| position.epoch < it.epoch && position.index >= it.index)
     }
 
-    /// What has bypassed the journal counts too, as it cannot be taken back.
+    /// Whether this copy holds committed records that an unclean election discarded. Records that
+    /// bypassed the journal count too, since they cannot be undone.
     pub fn has_diverged(&self) -> bool {
         !self.unclean_elections.is_empty()
             && self.log.position_at(self.irrevocable()).is_some_and(|it| self.is_abandoned(it))
     }
 
-    /// The map's entry, with the copies put right. The map is not told of an exchange, and during
-    /// one this copy may not know what came before.
+    /// The map entry with the current copies. The map never holds a joint membership, and during
+    /// one this copy may not know the previous membership, so the entry is then left as it is.
     pub fn entry(&self) -> Placement {
         let mut entry = self.placement.clone();
         if self.membership.joint.is_none() {
@@ -109,7 +110,8 @@ impl VolumeCopy {
 
     pub fn persist_metadata(&mut self) {
         let entry = Placement { epoch: self.epoch, is_restored: true, ..self.entry() };
-        // During an exchange, what was kept before it may be later than what the map last said.
+        // During a joint membership, the entry kept earlier may be newer than the last one read
+        // from the map.
         self.kept = entry.mended(&self.kept).unwrap_or(entry);
         self.is_kept_news = true;
         self.log.keep(CopyMetadata {

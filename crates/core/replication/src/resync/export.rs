@@ -1,7 +1,8 @@
-//! Serving another copy's import from a snapshot of this one.
+//! The sending side of a snapshot transfer: this copy *exports* a snapshot to a copy that is
+//! behind.
 //!
-//! A few pieces are in flight at once, and are kept until the importer has applied them. So the
-//! importer's disk sets the pace, and a lost piece is sent again without starting over.
+//! A few chunks are in flight at once, and are kept until the importer has applied them. So the
+//! importer's disk sets the pace, and a lost chunk is resent without restarting the transfer.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -30,7 +31,7 @@ pub(crate) struct Exports {
 struct Export {
     id: ExportId,
     transfer: TransferId,
-    /// How many pieces the importer has applied, and those made since.
+    /// How many chunks the importer has applied, and the chunks produced since.
     applied: u32,
     chunks: VecDeque<SnapshotChunk>,
     /// Whether the shared area is making a part, and whether it has made the last.
@@ -59,7 +60,8 @@ impl VolumeCopy {
     pub fn handle_fetch(&mut self, cx: &mut Cx<'_>, from: NodeId, fetch: &Fetch) {
         let transfer = fetch.transfer;
         // A new primary may have forgotten that it once digested this far, and be unable to commit
-        // again until the importer has its snapshot. The importer's need is proof enough.
+        // until the importer has its snapshot. The request proves that the stream is committed that
+        // far.
         self.learn_epoch(cx, fetch.epoch);
         if matches!(&self.role, Role::Leading(leading) if !leading.is_serving) {
             self.committed = self.committed.max(self.log.stop_from(fetch.at_least));
@@ -134,7 +136,8 @@ impl VolumeCopy {
         export.chunks.push_back(part);
     }
 
-    /// Asks for pieces that there is room for. Returns when an export will next expire.
+    /// Asks the shared area for as many chunks as the window allows. Returns when an export will
+    /// next expire.
     pub fn export(&mut self, cx: &mut Cx<'_>) -> Instant {
         let mut deadline = Instant::NEVER;
         self.exports.running.retain(|_, export| {

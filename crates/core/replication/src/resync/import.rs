@@ -28,7 +28,7 @@ use crate::copy::{Role, VolumeCopy};
 use crate::message::{Fetch, SnapshotChunk, Topic, TransferId};
 use crate::resync::export::CHUNKS_IN_FLIGHT;
 
-/// How long to wait for a piece before asking again.
+/// How long to wait for a chunk before asking again.
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A source that answers heartbeats but has sent nothing for this long is given up.
@@ -37,8 +37,8 @@ const SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The wait after a failed attempt.
 const RETRY: Duration = Duration::from_millis(25);
 
-/// Bytes a second for all the copies that are not yet one of their volume's three. Each piece takes up the source's core
-/// for a moment, and that of this node, and both have mail to serve.
+/// The limit in bytes a second for all copies on this node that are not members yet. Each chunk
+/// briefly occupies the engine threads of both nodes, which also have mail to serve.
 const JOINING_RATE: f64 = 32e6;
 
 /// A copy on a full disk imports removals at intervals of half the time for which the disk has been
@@ -70,14 +70,15 @@ struct Import {
     export: Option<ExportId>,
     wanted: Wanted,
     at_least: Index,
-    /// How many pieces have come without a gap, and those that came before their turn.
+    /// How many chunks have arrived without a gap, and the chunks that arrived out of order.
     received: u32,
     early: BTreeMap<u32, Chunk>,
-    /// The last piece has gone to the shared area, so the source is no longer needed.
+    /// The last chunk has gone to the shared area, so the source is no longer needed.
     is_whole: bool,
     /// What the source was last told had been applied.
     reported: u32,
-    /// When it may be told of each of the latest pieces, which holds it back.
+    /// When each of the latest chunks may be acknowledged. Delaying the acknowledgement throttles
+    /// the source.
     held_until: VecDeque<Instant>,
     heard: Instant,
     ask_at: Instant,
@@ -121,7 +122,7 @@ impl VolumeCopy {
             || self.repairs.is_inspecting()
     }
 
-    /// Begins, continues or abandons an import. Returns when there is next something to do.
+    /// Starts, continues or abandons an import. Returns when to call it again.
     pub fn import(&mut self, cx: &mut Cx<'_>) -> Instant {
         let is_full = cx.disk.full_since().is_some();
         let is_needed = self.must_import() || (is_full && self.committed_elsewhere().is_some());
@@ -299,8 +300,8 @@ impl VolumeCopy {
         }
     }
 
-    /// Has what an import left put in place or thrown away: a step at a time, so that other volumes
-    /// are digested in between.
+    /// Installs or discards a staged import. It runs in steps, so that other volumes are digested
+    /// in between.
     pub fn unstage(&mut self, cx: &mut Cx<'_>) {
         if self.area.staged.is_some() && !self.imports.is_active() && !self.imports.is_unstaging {
             self.imports.is_unstaging = true;

@@ -1,14 +1,16 @@
-//! When a primary may count on a replica that has restarted (R13).
+//! Decides when a primary may count a restarted replica toward a quorum again (R13).
 //!
-//! Such a replica may have sealed a later epoch and lost the disk that said so. It reads the map to
-//! find out, but the map may have been restored from a backup. A deposed primary and that replica
-//! would then be a quorum. So the replica's promises and acknowledgements count only once the
-//! primary *vouches* for it, knowing that it had no successor when it met this incarnation:
+//! A restarted replica may have voted in a later epoch and then lost the disk that recorded the
+//! vote. It reads the map to find out, but the map may have been restored from a backup. A deposed
+//! primary and that replica could then form a quorum. So the replica's promises and
+//! acknowledgements count only after the primary *admits* it. The primary does so once it knows
+//! that it had no successor at the time when it first heard from the new incarnation. It knows that
+//! in any of three cases:
 //!
-//! - The replica's last life was still bound by its promise.
-//! - Or enough other copies have promised since, or all of them have.
-//! - Or the primary has been reading the map ever since one of those, with no gap in which it could
-//!   have been restored. Only this rests on time, and only so that one replica's return is enough.
+//! - The replica's previous incarnation was still bound by a lease promise at that time.
+//! - Enough other copies have renewed the lease since then, or all the copies have.
+//! - The primary has read the map continuously since one of the above, with no gap long enough for
+//!   a restore. Only this case depends on time. It lets one returning replica restore the quorum.
 
 use std::time::Duration;
 
@@ -18,19 +20,20 @@ use crate::commit::primary::Leading;
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 
-/// Restoring the map takes it away for longer than this.
+/// Restoring the map makes it unavailable for longer than this.
 const RESTORE_MIN: Duration = Duration::from_secs(2);
 
-/// How often a primary that gets too few promises reads the map, and how often once a replica waits.
+/// How often a primary with too few promises reads the map, and how often it does while a replica
+/// waits to be admitted.
 const MAP_INTERVAL: Duration = Duration::from_millis(400);
 const URGENT_MAP_INTERVAL: Duration = Duration::from_millis(10);
 
-/// What a primary knows of its having no successor.
+/// The primary's evidence that no successor has been elected.
 #[derive(Clone, Copy)]
 pub(crate) struct LeadershipCheck {
-    /// It had none at this time.
+    /// The primary certainly had no successor at this time.
     sure: Instant,
-    /// When it last heard so, if only from the map.
+    /// When the primary last had such evidence, if only from the map.
     heard: Instant,
 }
 
@@ -39,7 +42,8 @@ impl LeadershipCheck {
         Self { sure, heard: sure }
     }
 
-    /// The map has been read, and shows no later claim. The answer may be as old as the last one.
+    /// Notes a read of the map that shows no later epoch. The result may be as old as the previous
+    /// read.
     pub fn handle_read(&mut self, now: Instant) {
         if now - self.heard <= RESTORE_MIN {
             *self = Self { sure: self.heard, heard: now };
@@ -48,12 +52,13 @@ impl LeadershipCheck {
 }
 
 impl Leading {
-    /// Whether some replica has yet to be vouched for.
+    /// Whether some replica has yet to be admitted.
     pub fn has_unadmitted_replicas(&self) -> bool {
         self.peers.iter().any(|peer| !peer.is_admitted)
     }
 
-    /// The latest time since which the copies but `outsider` have shown that they follow.
+    /// The latest time at which enough copies, not counting `outsider`, still followed this
+    /// primary.
     fn followed_since(&self, cx: &Cx<'_>, outsider: Option<NodeId>) -> Instant {
         let peers = self.peers.iter().filter(|peer| Some(peer.node) != outsider);
         let expected = peers.filter(|peer| !cx.given_up.contains(&peer.node));
@@ -65,7 +70,7 @@ impl Leading {
 }
 
 impl VolumeCopy {
-    /// Vouches for whom it now can. Returns when there is next something to do.
+    /// Admits every restarted replica for which that is now safe. Returns when to call it again.
     pub fn admit_restarted_replicas(&mut self, cx: &mut Cx<'_>) -> Instant {
         let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
         let due = leading.leadership.heard + MAP_INTERVAL;

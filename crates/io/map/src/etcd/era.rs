@@ -1,12 +1,12 @@
-//! Noticing that etcd has been restored from a snapshot.
+//! Detects that etcd has been restored from a snapshot.
 //!
-//! Every entry is stored with the *era* in which it was written, and is
-//! [restored](emberfs_types::Placement::is_restored) in any other. Whoever first finds etcd restored
-//! begins a new era, and nobody believes an entry before it has looked.
+//! Every entry is stored with the *era* in which it was written, and counts as
+//! [restored](emberfs_types::Placement::is_restored) in any other era. The first client that finds
+//! etcd restored starts a new era, and every client checks for a restore before it trusts an entry.
 //!
-//! A restore leaves the cluster's id as it was, unless the operator gives a new token. But it keeps
-//! the revision and starts Raft's log afresh. Each revision takes an entry of that log, so the
-//! *surplus* of entries over revisions never falls in any other way.
+//! A restore keeps the cluster's id, unless the operator gives a new token. It also keeps the
+//! revision, but starts a new Raft log. Each revision takes one entry of that log, so the *surplus*
+//! of log entries over revisions can fall only through a restore.
 
 use std::sync::MutexGuard;
 use std::time::{Duration, Instant, SystemTime};

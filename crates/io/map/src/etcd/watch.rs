@@ -1,9 +1,10 @@
-//! Following the map in etcd: a listing, and then the news on two keys.
+//! Follows the map in etcd: one full listing, and then a watch on two notification keys.
 //!
-//! The listing is the one thing whose cost grows with the fleet, and 1,200 at once would keep etcd
-//! from the takeovers. So a watch that breaks is taken up where it left off, provided that etcd still
-//! has the history which it had been following. A new era says that it has not. But so might old disks,
-//! although the revisions have the same numbers: so the last news heard on each key is looked for again.
+//! The listing is the only operation whose cost grows with the fleet, and 1,200 listings at once
+//! would keep etcd from serving takeovers. So a broken watch resumes where it left off, provided
+//! that etcd still has the same history. A new era shows that it has not. Old etcd disks could also
+//! have a different history under the same revision numbers, so the client checks that the last
+//! notification on each key is still there.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,11 +1,12 @@
-//! How connections come and go.
+//! Opens, replaces and closes connections.
 //!
-//! A link has one connection, used both ways so that TCP's acknowledgements ride on the answers.
-//! Whichever end first has something to say dials. It greets, and sends no message until it has
-//! been greeted back, so a connection that is turned down loses nothing.
+//! A link has one connection, used in both directions so that TCP's acknowledgements ride on the
+//! replies. Whichever end first has a message dials. It sends a hello, and sends no message until
+//! it has received the peer's hello, so a refused connection loses nothing.
 //!
-//! A connection that arrives replaces the one that stands, since the peer evidently has lost that.
-//! The exception is when both ends dial at once: then the lower node's connection is kept.
+//! An incoming connection replaces the existing one, since the peer has evidently lost that. The
+//! exception is when both ends dial at once. The connection of the node with the lower id is then
+//! kept.
 
 use std::io::{self, ErrorKind};
 use std::mem;
