@@ -245,10 +245,10 @@ impl VolumeCopy {
             Topic::PatchRequest(request) => self.repairs.handle_request(from, request),
             Topic::Patch(transfer, patch) => self.repairs.handle_patch(from, transfer, patch),
             Topic::DecommissionRequest(request) => {
-                self.handle_decommission_request(cx, from, request)
+                self.handle_decommission_request(cx, from, request);
             }
             Topic::DecommissionReply(serial, reply) => {
-                self.handle_decommission_reply(serial, reply)
+                self.handle_decommission_reply(serial, reply);
             }
             Topic::Warm(ranges) if self.area.is_readable() => {
                 cx.store(StoreJob::Warm(self.volume, ranges));

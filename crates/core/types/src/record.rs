@@ -176,7 +176,7 @@ impl Fragments {
         let mut edit = Edit::decode(&record.body).expect("a record holds an edit");
         match edit.changes.first() {
             Some(Change::Fragmented(Stage::Fragment)) => {
-                self.0.push(std::mem::take(&mut edit.data))
+                self.0.push(std::mem::take(&mut edit.data));
             }
             Some(Change::Fragmented(Stage::Interleaved)) => {}
             Some(&Change::Fragmented(Stage::End(ahead))) => {

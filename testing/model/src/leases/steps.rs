@@ -53,7 +53,7 @@ impl Leases {
         match step {
             Step::Call(route, kind) => self.call(&mut state.routes[route], kind)?,
             Step::Execute { route, request_id, grant } => {
-                self.execute(state, route, request_id, grant)?
+                self.execute(state, route, request_id, grant)?;
             }
             Step::NameNextHolder(route, request_id) => {
                 let is_here =

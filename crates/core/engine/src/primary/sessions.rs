@@ -198,7 +198,7 @@ impl Primary {
                 }
             }
             InSession::Call(request) => {
-                self.accept(Job { node, session: id, request, arrived: now }, env)
+                self.accept(Job { node, session: id, request, arrived: now }, env);
             }
             InSession::Close => session.refused = true,
             InSession::DropCallbacks(at, inodes) => {

@@ -327,7 +327,7 @@ impl Route {
             ToSession::CallReply(reply) => self.handle_reply(reply, writers, shared),
             ToSession::Recall(leases) => self.handle_recall(&leases, shared),
             ToSession::Invalidation(invalidation) => {
-                self.handle_invalidation(invalidation, writers, shared)
+                self.handle_invalidation(invalidation, writers, shared);
             }
             ToSession::Orphans { round, inodes } => {
                 if self.orphans.as_ref().is_none_or(|(waiting, ..)| *waiting < round) {

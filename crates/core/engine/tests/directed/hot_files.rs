@@ -17,7 +17,7 @@ fn finish_all(rig: &mut Rig, calls: &[CallId]) {
 fn delivery_overtakes_crowd(is_mail_about: bool) -> bool {
     let mut rig = Rig::new();
     let (hot, mailbox) = (rig.create(A).file, rig.create(A));
-    let writers: Vec<_> = [B, C].repeat(20).into_iter().map(|node| rig.open(node, hot)).collect();
+    let appenders: Vec<_> = [B, C].repeat(20).into_iter().map(|node| rig.open(node, hot)).collect();
     let mut writes = Vec::new();
     // Long enough for the crowd's own first write, which looked like mail, to be forgotten.
     for _ in 0..40 {
@@ -25,7 +25,7 @@ fn delivery_overtakes_crowd(is_mail_about: bool) -> bool {
         if is_mail_about {
             rig.call(mailbox, write("mail")).unwrap();
         }
-        writes = writers.iter().map(|&open| rig.begin(open, write("x"))).collect();
+        writes = appenders.iter().map(|&open| rig.begin(open, write("x"))).collect();
     }
     rig.run(Duration::from_millis(2));
     rig.call(mailbox, write("mail")).unwrap();
@@ -47,9 +47,9 @@ fn a_large_crowd_on_slow_disks_meets_no_deadline() {
     let mut rig = Rig::new();
     let hot = rig.create(A).file;
     let mailboxes: Vec<_> = (0..50).map(|_| rig.create(A)).collect();
-    let writers: Vec<_> = (0..300).map(|_| rig.open(A, hot)).collect();
+    let appenders: Vec<_> = (0..300).map(|_| rig.open(A, hot)).collect();
     rig.run(Duration::from_millis(10));
-    let writes: Vec<_> = writers.iter().map(|&open| rig.begin(open, write("x"))).collect();
+    let writes: Vec<_> = appenders.iter().map(|&open| rig.begin(open, write("x"))).collect();
     // Each flush takes a tenth of a second, and there is mail in every one.
     for mailbox in mailboxes {
         rig.hung = vec![A, B, C];
@@ -66,11 +66,11 @@ fn a_large_crowd_on_slow_disks_meets_no_deadline() {
 fn a_write_in_a_crowd_does_not_outlast_the_lock_on_another_file_that_it_was_made_under() {
     let mut rig = Rig::new();
     let (hot, guard, mailbox) = (rig.create(A).file, rig.create(A), rig.create(A));
-    let writers: Vec<_> = (0..40).map(|_| rig.open(A, hot)).collect();
+    let appenders: Vec<_> = (0..40).map(|_| rig.open(A, hot)).collect();
     rig.call(guard, lock(1)).unwrap();
     rig.run(Duration::from_millis(10));
     rig.begin(mailbox, write("mail"));
-    for &open in &writers {
+    for &open in &appenders {
         rig.begin(
             open,
             Op::Write(Write { offset: Some(9), data: "x".into(), sync: false, drop_setid: false }),
@@ -78,12 +78,12 @@ fn a_write_in_a_crowd_does_not_outlast_the_lock_on_another_file_that_it_was_made
     }
 
     // The holder is killed while it waits for its write.
-    rig.begin(Open { pid: guard.pid, ..writers[0] }, write("locked"));
+    rig.begin(Open { pid: guard.pid, ..appenders[0] }, write("locked"));
     let next = rig.open(A, guard.file);
     rig.call(guard, Op::Release).unwrap();
     while rig.call(next, lock(2)).is_err() {
         rig.run(Duration::from_millis(1));
     }
-    let read = rig.call(writers[1], Op::Read { offset: 0, len: 6 });
+    let read = rig.call(appenders[1], Op::Read { offset: 0, len: 6 });
     assert_eq!(read, Ok(Reply::Data("locked".into())));
 }
