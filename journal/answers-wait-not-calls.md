@@ -1,5 +1,13 @@
 # Execute at once, and hold the answer
 
+> - **Problem.** No caller may see data that could still be lost, yet most of Dovecot's reads are of
+>   files with unsynced writes.
+> - **Options.** Delay the call until the file is clean, keep a committed and an uncommitted state,
+>   or execute at once and delay the reply.
+> - **Decision.** The primary executes each call at once, and holds the reply until the records that
+>   it depends on are committed. A read waits for at most one commit. The options were compared on
+>   paper.
+
 **Problem.** Nobody may be shown what could still be lost (R5). With Dovecot's default settings, 40
 to 75% of reads are of a file that holds another process's unsynced write, so this is on the hot
 path. And 300 appenders to one file must share a commit rather than queue for one each.

@@ -1,5 +1,9 @@
 # Attacking replication and the engine by reading
 
+> - **Problem.** Tests find only the faults that their authors thought of.
+> - **Result.** People who had not written the code read it in search of broken promises. The page
+>   lists what they found, what was fixed, and what is still open.
+
 Someone who had not written `replication`, `engine` or the journal's recovery read them looking for
 a lost confirmed write, a stale read, a write out of order, an unfenced writer, a lock held twice, a
 call that hangs, a panic, or a volume stuck for good. Reading proves nothing absent:

@@ -1,5 +1,10 @@
 # Auditing the promises on separate machines
 
+> - **Problem.** The promises must hold on separate machines, where power can really be lost.
+> - **Result.** The third audit, of commit b745aa6, recorded 7.3 million calls and found no lost
+>   fsync and no stale `read`. It did find 102 calls that took over 5 s, and 84 stale results from
+>   `sendfile`.
+
 Done three times, each time by someone who wrote none of the system. The promises are listed in
 [promises.md](../docs/promises.md).
 

@@ -1,5 +1,10 @@
 # The baseline
 
+> - **Problem.** Later versions need a fixed commit to be measured against.
+> - **Result.** The baseline is commit 2b13ec6, the first on which a cluster and the mail benchmark
+>   worked together. Through the mount, with journals on disk, its write and fsync had a p99 of 1.05
+>   to 1.32 ms.
+
 The tag `baseline` is commit `2b13ec6`, the first on which `emberfs dev` and `emberfs bench mail`
 worked together. It has TLS, and no client library. Later versions are measured against it:
 

@@ -1,5 +1,13 @@
 # What the benchmarks time
 
+> - **Problem.** A benchmark can hide a stall, or measure its own queueing and its own late
+>   wake-ups.
+> - **Options.** Time each call from its start or from when it was due, and give each writer its own
+>   arrivals or share one sequence.
+> - **Decision.** The writers share one Poisson sequence of arrivals, and each delivery is timed
+>   from when it was due. The time from the call is reported beside it: on tmpfs the two medians
+>   were 12.0 and 11.8 µs.
+
 The wait that matters may be 20 µs, and the stall that matters may be a second. A benchmark can hide
 either.
 

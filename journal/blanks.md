@@ -1,5 +1,12 @@
 # Opening a file without the kernel
 
+> - **Problem.** Opening and closing a real FUSE descriptor put the caller to sleep five times, so a
+>   delivery's p99 on tmpfs was about 30 times the floor's.
+> - **Options.** Check permissions in the daemon, let the kernel cache attributes briefly, open with
+>   `O_TMPFILE`, or keep a pool of descriptors that were opened in advance ("blanks").
+> - **Decision.** The pool was built, and cut the p99 from about 1.3 ms to between 0.6 and 1.0 ms.
+>   Lazy descriptors have since replaced it, and its code is gone.
+
 **Problem.** Most mailboxes are cold, so a delivery opens and closes. With journals on tmpfs its p99
 was 28 to 32 times the floor's, where write and fsync alone were 5 times. A descriptor must be real
 (R15), and a ticket and its close put the caller to sleep five times

@@ -1,5 +1,12 @@
 # Bursts, and pacing
 
+> - **Problem.** Beside 400 MB/s of large writes, mail waited 3 to 5 ms at the median, because the
+>   engine's thread was saturated.
+> - **Options.** Fewer copies, another allocator, sending from other threads, holding heavy writes
+>   back, and splitting large writes.
+> - **Decision.** All but the first were kept. With 1 MB writes sent in fragments, mail's p99 beside
+>   the burst fell from 5.4 to 8.3 ms to under 1 ms.
+
 **Problem.** 400 MB/s into one node must hold, with ordinary mail beside it under 1 ms at p99. At
 first the rate barely held, and the mail waited 3 to 5 ms at the *median*. The core thread was
 saturated, so every small call queued behind megabytes.

@@ -1,5 +1,13 @@
 # Checking the promises on real nodes
 
+> - **Problem.** The simulator does not run the kernel, libc or the client library, but a promise is
+>   kept or broken at a system call.
+> - **Options.** A fixed set of busy client processes, or those together with short-lived ones that
+>   keep arriving.
+> - **Decision.** `emberfs check` records every call of real processes under faults, and checks the
+>   history. The short-lived clients raised the number of planted bugs that it catches from six to
+>   nine of eleven.
+
 **Problem.** The simulator runs the protocols, but not the kernel, libc, the library, threads or
 files, and a promise is kept or broken at a system call. `emberfs check` is the same workload and the
 same rules on real processes. [docs/promises.md](../docs/promises.md) lists what each rule is for.

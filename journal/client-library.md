@@ -1,5 +1,12 @@
 # The client library
 
+> - **Problem.** The library must open files quickly, and still agree with the mount.
+> - **Options.** Open through the kernel, open a one-time name that the node has resolved (a
+>   "ticket"), or hand out a placeholder descriptor.
+> - **Decision.** The placeholder was two to three times faster flat out, but the ticket was kept
+>   because raw system calls fail on a placeholder. Lazy descriptors have since reversed that
+>   decision.
+
 Figures are from Linux 7.3 on a 32-core virtual machine. Where a load is given, others were using
 the machine, and only figures of the same round can be compared.
 

@@ -1,5 +1,12 @@
 # Cold mailboxes, and what the core does for a call
 
+> - **Problem.** The engine's thread read the shared area itself, so one read from the disk delayed
+>   every other caller.
+> - **Options.** Read on the engine's thread, or read only what is in memory there and park the call
+>   while another thread fetches the rest.
+> - **Decision.** Other threads fetch. With a slow disk, the p99 of an fsync beside cold `stat`
+>   calls fell from 75 to 111 ms to 5 to 7 ms, on a busy machine.
+
 One thread serves every caller on a node, so whatever it does for one is in the p99 of the others.
 With 750,000 mailboxes the mount's p99 had been three times that with 5,000, and we suspected the
 core's own reads of the shared area.

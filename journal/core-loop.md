@@ -1,5 +1,11 @@
 # The core loop: one thread, and how it waits
 
+> - **Problem.** Waking a sleeping thread costs more than all the other work of a replicated fsync
+>   on tmpfs.
+> - **Options.** Sleep in epoll, poll epoll, or poll each socket.
+> - **Decision.** The engine's thread polled one epoll set while there was traffic. That cut a round
+>   trip from about 80 µs to 15, at the cost of a whole core.
+
 The number that matters is the p99 of a write and its fsync. The unavoidable work in it is about
 15 µs, and waking one sleeping thread costs more than that. So one thread per node runs the engine
 and polls the mount, the peers and the process logs itself. This page is about what that thread

@@ -1,5 +1,12 @@
 # Five seconds, for a call whose beginning cannot be seen
 
+> - **Problem.** Promise 5 limits a system call to five seconds, but the daemon sees only its
+>   separate requests, and not the time that it queued in the kernel. Audits saw calls of up to 6.9
+>   s.
+> - **Options.** Shorten the lease, and charge a request for the late replies just before it.
+> - **Decision.** Both were done: the lease is 3 s. With 600 appenders and two faults in a row, the
+>   longest call fell from 8.7 s to 4.7 s.
+
 **Problem.** Promise 5 is about a system call, but a node sees only requests. One `open` is several, and
 before each the kernel may hold it behind another process's call: on the file, on the directory, or for the
 mount's one rename lock. Every request had 4.6 s of its own. So the [audits](audit.md) saw 5.4 s in a crowd of

@@ -1,5 +1,12 @@
 # What bounds a Maildir delivery, and Dovecot's
 
+> - **Problem.** Maildir and Dovecot deliveries through the library ran at 24 to 41% of local ext4's
+>   rate.
+> - **Options.** Cheaper opens, directory fsync through the library, fewer commits for each
+>   delivery, a cache of each process's last path, and waking callers from other threads.
+> - **Decision.** All were kept at the time, and Dovecot's commits for each delivery fell from four
+>   to two. The target of ext4's rate was still missed, which led to lazy descriptors.
+
 **Problem.** Through the library, Maildir deliveries ran at 27 to 41% of ext4's rate, and Dovecot's at
 24 to 36%. The aim is ext4's rate, and **it is still missed**: [docs/performance.md](../docs/performance.md).
 Profiles and traces here are from twelve cores of **a very busy** Intel machine. They say where time goes.

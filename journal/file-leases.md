@@ -1,5 +1,12 @@
 # File leases are held by nodes, and survive a takeover by validation
 
+> - **Problem.** A node that holds a write lease acknowledges writes before they are committed. A
+>   takeover ends every lease, and must not fail the programs on healthy machines.
+> - **Options.** Refuse those writes, record leases in the stream, or validate each write against
+>   the file's last writer.
+> - **Decision.** The new primary validates and replays the writes. A file waits up to 200 ms for
+>   its last writer's node to report them. The options were compared on paper.
+
 **Problem.** A reader on another machine should cost no round trip, and a writer there should not
 wait for a commit on every write. But each lease is something that others must wait for when its
 holder dies, and something that a takeover must deal with.

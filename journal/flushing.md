@@ -1,5 +1,12 @@
 # Flushing the journal: `msync` or direct writes
 
+> - **Problem.** A commit on disk is one flush on each of two nodes, so the way of flushing sets the
+>   latency and the throughput.
+> - **Options.** `msync` of a mapped file or direct writes from memory, each with one, two or four
+>   flushes in flight.
+> - **Decision.** Direct writes with one flush in flight. They committed 66,000 to 78,000 records a
+>   second, against 20,000 for `msync`.
+
 A commit on disk is one flush on each of two nodes, and little else. The design began with a mapped
 file and `msync`. A first probe had direct writes level with that at 4 KB (80 against 85 µs) and
 twice as fast at 256 KB, so the guess was that they would help only in bursts. The second guess was

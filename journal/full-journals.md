@@ -1,5 +1,13 @@
 # Full journals: no deadlock, and no node left waiting
 
+> - **Problem.** Journals that are full of different volumes' uncommitted records could wait for
+>   each other for ever.
+> - **Options.** Limit uncommitted records for each node or volume, lend out a reserve, or let a
+>   replica digest records straight from memory.
+> - **Decision.** A replica with a full journal digests from memory, so committing needs no journal
+>   space. A test with 32 volumes that used to deadlock now finishes. The other options were
+>   rejected on paper.
+
 Two faults were known when a journal ran out of room. Both were reproduced before they were mended.
 
 ## Journals that wait for each other

@@ -1,5 +1,12 @@
 # The mount
 
+> - **Problem.** The engine belongs to one thread, and a restarted daemon must take over the
+>   existing mount.
+> - **Options.** Use the fuser crate, or speak the FUSE protocol directly.
+> - **Decision.** The daemon speaks the protocol itself, which takes 32 opcodes. Handing each
+>   request over from fuser's threads would cost 42 to 75 µs, against 17 µs for a network round
+>   trip. fuser was not measured.
+
 Figures are from Linux 7.3 on a 32-core virtual machine. Each behaviour was seen on a real mount,
 unless it says otherwise; most are now tests in `crates/fuse/tests`.
 

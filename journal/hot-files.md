@@ -1,5 +1,12 @@
 # A hot file: move the lease, or send the operation?
 
+> - **Problem.** 300 processes share one index, and a lease that moves to each writer costs a recall
+>   and a commit every time.
+> - **Options.** Always move the write lease, never grant one, grant it only on uncontended files,
+>   or also grant it with an exclusive lock.
+> - **Decision.** The last option. With 300 appenders it did 33,000 to 37,000 operations a second,
+>   against 4,100 to 4,800 for a lease that always moves.
+
 **Problem.** 300 processes share one index. A lease that moves to each writer costs a recall and a
 commit every time. But without a lease, a writer on another machine waits for a commit on every
 write, and Dovecot makes several for each update.

@@ -1,5 +1,12 @@
 # Imports: never give up a state before the next is whole
 
+> - **Problem.** A copy that was receiving a snapshot was unusable until the end, so one lost disk
+>   at the wrong moment could lose the volume.
+> - **Options.** Allow one transfer at a time, import under a second set of keys, spool the whole
+>   transfer, or store the bytes once and stage only the index rows.
+> - **Decision.** Only the rows are staged, and the last chunk switches the copy atomically. The
+>   simulator had lost a volume in 1 of 27 seeds aimed at this case.
+
 **Problem.** A copy that is behind, or has a damaged file, imports the difference from another's
 snapshot. That used to be applied as it came, so the copy was of no use from the first chunk to the
 last, and needed a source to finish. With both replicas in that state, the loss of one disk lost the

@@ -1,5 +1,12 @@
 # The journal's format, and how its space comes back
 
+> - **Problem.** Any subset of unflushed pages may survive a crash, nothing beyond a gap may come
+>   back, and one stuck volume must not fill the journal.
+> - **Options.** Sequence numbers, chained checksums, zeroing the rest at start-up, or a new segment
+>   for each start.
+> - **Decision.** Each entry holds its address, the previous checksum and a random id of the
+>   daemon's run, and live entries are copied forward. The options were compared on paper.
+
 Two rules shape it. Any subset of unflushed pages may survive a crash, and nothing beyond a gap may
 ever return (R3). And a volume that cannot release its records must not stop the others (R4). The
 options below were weighed on paper; only the chosen ones were built.

@@ -1,5 +1,11 @@
 # Links between nodes
 
+> - **Problem.** After a partition healed, TCP's retransmission backoff kept a link silent for
+>   seconds.
+> - **Options.** TCP's defaults, or a short `TCP_USER_TIMEOUT` with repeated dials.
+> - **Decision.** The short timeout. After a partition of 3.5 s the silence fell from 3.1 s to under
+>   0.1 s. The page also covers the choice of TLS provider and of congestion control.
+
 The protocols retransmit and tolerate repeats, so the network layer promises only that a message
 arrives whole and from whom it says. That lets every buffer have a bound with one simple behaviour:
 drop.

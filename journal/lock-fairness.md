@@ -1,5 +1,12 @@
 # Fair locks that add no deadlock
 
+> - **Problem.** Linux's locks let readers starve a writer, but a strict queue can deadlock programs
+>   that work on a local disk.
+> - **Options.** Let a request overtake the queue if its owner has a lock on that file, if queueing
+>   would close a cycle, or if its process holds any lock in the volume.
+> - **Decision.** The last option. The options were compared by reasoning and by a property test,
+>   and not by speed.
+
 **Problem.** Locks must be fair, and Linux's are not: a request is checked against held locks only,
 so readers can starve a writer. But a strict queue makes a request wait for a *waiter*, and programs
 were not written for that. With A reading file 1, W waiting to write it, and B holding file 2: if B

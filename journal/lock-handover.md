@@ -1,5 +1,11 @@
 # Passing a lock on without a commit
 
+> - **Problem.** 300 processes taking turns under one lock ran at 0.28 to 0.38 of the rate of a
+>   single process, because each turn took three commits.
+> - **Options.** Grant before the commit and fence on a loss, have nodes reclaim locks as NFS does,
+>   pass the lock within a node, or record the next holder (the "heir") in advance.
+> - **Decision.** The next holder is recorded in advance, and a turn takes one commit.
+
 **Problem.** 300 processes that lock, read, write, fsync and unlock ran at 0.28 to 0.38 of the rate
 of one over three nodes, and at 0.16 over eight. The target is a half. A turn cannot cost less than
 its fsync, so everything else in it has to fit in the time of one more commit.

@@ -1,5 +1,12 @@
 # Real mail software
 
+> - **Problem.** Stock Dovecot and Postfix must survive the loss of a node. Dovecot's lock files
+>   outlived their node, and blocked a mailbox for two minutes.
+> - **Options.** Document it, remove the files from a hook, show them as old, or end them with their
+>   holder's session.
+> - **Decision.** Lock files end with the session. The page also records an index corruption that
+>   appeared in 3 of 40 failover tests, and its cure.
+
 The drill (`crates/mail`) has three Dovecots deliver to and read from the same four inboxes while
 the primary is lost. All figures are from a machine that was busy with other work.
 

@@ -1,5 +1,12 @@
 # The map: a swap that nobody can hold up
 
+> - **Problem.** Every takeover needs a compare-and-swap in the map, just when some process or
+>   machine has frozen.
+> - **Options.** For the embedded map, a lock or `link(2)`. For etcd, the client's load balancer or
+>   a connection to each member.
+> - **Decision.** `link(2)`, and a connection to each member. With one member of etcd frozen, 32
+>   claims took 13 to 71 ms, against 9 to 14 s through the balancer.
+
 The map is off the path of reads and fsyncs, but on the path of every takeover, which has 250 ms from
 the end of the lease. It is needed at the very moment when something has frozen.
 

@@ -1,5 +1,10 @@
 # Two small models, checked in every state
 
+> - **Problem.** The simulator samples schedules, and can miss one that needs four epochs and a lost
+>   disk in exactly the right order.
+> - **Result.** Small models of the protocols are checked in every state. No property failed in up
+>   to 30 million states, and all 24 deliberate flaws were caught.
+
 **Problem.** The simulator samples schedules, and some that matter need four epochs and a lost disk
 in just the right order. `crates/model` specifies the volume protocol and the file leases, and
 stateright visits every state. They were written from the code, by someone who had not written it.

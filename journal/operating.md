@@ -1,5 +1,13 @@
 # Seeing a running cluster
 
+> - **Problem.** `fsck` must compare the copies of a busy volume at one position, without stopping
+>   it.
+> - **Options.** Pause digestion, put a marker in the stream, or have the primary name a position on
+>   the connection that carries its records.
+> - **Decision.** The primary names the position. The options were compared on paper. The page also
+>   covers what the metrics cost, about 0.1 µs for each fsync, and what rehearsing the runbook
+>   found.
+
 ## fsck: one position, without stopping
 
 Each copy digests in batches of its own, about every 50 ms, so snapshots of a busy volume never

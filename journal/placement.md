@@ -1,5 +1,12 @@
 # Placement, repair, and a node that does not notice the fleet
 
+> - **Problem.** A node must not pay for the size of a fleet of 1,200.
+> - **Options.** Copies on any three nodes, on fixed sets of three, or within groups of twelve. One
+>   elected planner or one on each primary. Every node watching the whole map, or only its own
+>   entries.
+> - **Decision.** Groups of twelve, a planner on each primary, and notifications only to a volume's
+>   copies. Losing a rack then causes 3,840 notifications, where it caused 1.5 million.
+
 The figures, and the commands for them, are in [docs/scale.md](../docs/scale.md). All times were taken
 on an overloaded machine.
 

@@ -1,5 +1,12 @@
 # Replication: one way for an epoch to begin
 
+> - **Problem.** An epoch can begin in four ways: a takeover, a restart, a planned handover, and a
+>   volume's first start.
+> - **Options.** Four procedures, or one.
+> - **Decision.** One election serves all four. In virtual time, 30 volumes were served again within
+>   100 ms of the lease's end. [docs/replication.md](../docs/replication.md) compares the protocol
+>   with Raft.
+
 `crates/replication` commits records, keeps the volume lease, chooses primaries and catches copies
 up. This is why it has the shape that it has. Times marked *virtual* come from its tests, where a
 message takes about 0.2 ms, a flush 1 ms and a job of the shared area 2 ms. They count round trips

@@ -1,5 +1,12 @@
 # A map that goes back in time
 
+> - **Problem.** A map that is restored from a backup could bring back a volume's former copies, and
+>   so fork the volume.
+> - **Options.** A tombstone on the copy that leaves, the membership as an entry in the stream, or a
+>   versioned membership (a "roster") beside the stream.
+> - **Decision.** The versioned membership, with joint consensus. A change of copies costs two more
+>   flushes, and no writer waits for them.
+
 "A map restored from an old backup costs time, never data" was true only if the backup was newer than
 the last change of copies, and no disk was lost as well. The random test steered clear of both, and a
 scenario even asserted the fork. The map was doing three jobs that nothing else could do, and each

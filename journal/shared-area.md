@@ -1,5 +1,13 @@
 # The shared area: where the contents of files live
 
+> - **Problem.** The shared area must take 400 MB/s on the disk that the journal flushes to, without
+>   delaying those flushes.
+> - **Options.** File contents as RocksDB values, in RocksDB's blob files, or in our own append-only
+>   segment files.
+> - **Decision.** Segment files, written back in small steps, with only the index in RocksDB. They
+>   took 750 to 970 MB/s with a journal p99 of 1 to 2 ms, against 320 to 450 MB/s for the others, on
+>   a busy machine.
+
 The shared area has to take 400 MB/s a node, on the disk that the journal flushes to, without
 spoiling the p99 of those flushes. The design's first choice was RocksDB with blob files. What
 ships keeps only the index in RocksDB, and puts contents in append-only segment files.

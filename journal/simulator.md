@@ -1,5 +1,11 @@
 # The simulator, and what it found
 
+> - **Problem.** Most faults that matter are too rare to meet on real machines, and too hard to
+>   repeat there.
+> - **Options.** A general linearizability checker, or rules about when a change became permanent.
+> - **Decision.** A deterministic simulator runs the shipped core under seeded faults, and its
+>   checker uses the rules. A seed took about 75 ms. The page lists the bugs that it found.
+
 `crates/sim` runs the engine, replication, the journal and the shared area, as they ship, in virtual
 time. `crates/history` makes the workload and judges the answers. It was written from the promises and
 the rules, and knows only POSIX calls, so `emberfs check` uses it on real mounts too.

@@ -1,5 +1,12 @@
 # Clusters for tests: the real command, and nothing left behind
 
+> - **Problem.** Tests must kill, freeze and partition real nodes, and leave no mount behind even
+>   when they are killed themselves.
+> - **Options.** Link the node into the test, or run the real command. For partitions, a proxy,
+>   firewall rules, or dropping traffic in the daemon.
+> - **Decision.** Tests run `emberfs dev`, which removes itself when its parent dies, and the daemon
+>   drops the traffic. The options were compared on paper.
+
 Tests, benchmarks and the checker all start `emberfs dev` and do their faults with `emberfs dev kill`
 and its like. Linking the node into the test would start faster, but a node in the test's own process
 cannot be killed or frozen, and the interface that scripts rely on would go untested.

@@ -1,5 +1,12 @@
 # The primary's view of a volume
 
+> - **Problem.** The primary must answer from the shared area plus the undigested records, and know
+>   which uncommitted records each reply depends on.
+> - **Options.** Wait for all records, for the last change to each inode, or for the last change
+>   that another process made to each value.
+> - **Decision.** An in-memory overlay tracks the last foreign change to each value, so a `stat`
+>   does not wait for other mailboxes' flushes. The options were compared on paper.
+
 **Problem.** A call must be answered from the shared area plus the records that are not digested
 yet, on the thread that commits. Digestion runs on another thread, so the area may be ahead of what
 it has reported. And R5 needs to know, for each answer, which uncommitted records it would give away.

@@ -1,5 +1,12 @@
 # Waiting for the disk
 
+> - **Problem.** With journals on disk, a whole delivery's p99 was about three times the floor's,
+>   although write and fsync alone were at the floor.
+> - **Options.** Let polling callers yield or sleep, and let the flusher poll for the end of its
+>   write.
+> - **Decision.** Callers yielded after 100 µs, and the flusher polled. The delivery's p99 fell from
+>   1.75 ms to 1.28 ms.
+
 **Problem.** On disk, write and fsync cost what the floor does, but the p99 of a whole delivery was 2.6 to
 3.4 times the floor's on our AMD machine, against a target of 2. On the Intel one it was 1.3. We had
 blamed the 750,000 mailboxes: cold reads, or compaction after they were made.

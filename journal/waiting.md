@@ -1,5 +1,11 @@
 # Who gets the processor while a caller waits
 
+> - **Problem.** Beside a burst, mail's p99 was 2 to 2.7 ms. The digest thread caused the delay, but
+>   priorities could not help, because polling callers were yielding their processors to it.
+> - **Options.** Digest in smaller steps, stop callers from yielding, move the engine's thread to
+>   another processor, or wake callers from other threads.
+> - **Decision.** The first three were kept at the time, and the p99 beside a burst fell to 0.7 ms.
+
 **Problem.** On the AMD machine, mail's p99 beside a burst was 2 to 2.7 ms whatever the rate, and no
 change to the core had moved it ([bursts.md](bursts.md)). All figures here are from that machine,
 idle, with journals on tmpfs: service time at 1,667/s through the library, in µs.

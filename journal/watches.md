@@ -1,5 +1,13 @@
 # Keeping the kernel's memory true
 
+> - **Problem.** The kernel answers some calls from its cached size and pages without asking the
+>   daemon. In the worst case, 199 of one machine's 200 appends were overwritten.
+> - **Options.** Refuse those calls, drop pages after each read, report a huge size, tie the cache
+>   to the read lease, or register callbacks ("watches") with the primary.
+> - **Decision.** Callbacks: the primary invalidates each kernel's cache before a change returns.
+>   All seven tests that had failed then passed. The remaining races are a stated limit of the bare
+>   mount.
+
 **Problem.** Direct I/O and zero timeouts still leave the kernel an open file's size, and any pages
 that `sendfile` or a mapping has read. It answers from those without a request, so no lease can be
 checked ([fuse.md](fuse.md)). The seven tests in `promises/kernel.rs` all failed before this work. In the
