@@ -26,7 +26,7 @@ impl Primary {
         let Plan { answer, commit_dependency, .. } =
             self.fs.resolve(env.area, &context, dir.inode, name).ok()?;
         let must_go = matches!(&answer, Ok(Reply::Found(_, file)) if self.is_abandoned(name, file, &env.shared.config));
-        (commit_dependency <= self.committed && !must_go).then_some((answer, until))
+        (commit_dependency <= self.commits.committed() && !must_go).then_some((answer, until))
     }
 
     /// The reply to a call that only looks at one file, and when the volume lease runs out.
@@ -49,7 +49,7 @@ impl Primary {
         let Plan { answer, commit_dependency, .. } =
             self.fs.plan(env.area, &context, file.inode, op).ok()?;
         self.hints.note(op, &[file.inode]);
-        Some((answer.ok().filter(|_| commit_dependency <= self.committed)?, until))
+        Some((answer.ok().filter(|_| commit_dependency <= self.commits.committed())?, until))
     }
 
     fn cacheable_context<'a, J: Journal, S>(
@@ -60,7 +60,8 @@ impl Primary {
         let session = self.sessions.get(&env.shared.config.node)?.id;
         let context = Context { caller, session, now: env.shared.wall, space_low: false };
         let until = env.replicator.lease(self.volume);
-        (env.shared.now < until && self.last_ending <= self.committed).then_some((context, until))
+        (env.shared.now < until && self.commits.barrier() <= self.commits.committed())
+            .then_some((context, until))
     }
 
     /// Revokes the entries that an edit makes untrue.

@@ -13,7 +13,8 @@
 use std::collections::BTreeMap;
 
 use emberfs_types::{
-    FileId, Index, InodeId, Invalidation, Journal, Kind, LockMode, NodeId, Op, Role, SharedArea,
+    FileId, Index, InodeId, Instant, Invalidation, Journal, Kind, LockMode, NodeId, Op, Role,
+    SharedArea,
 };
 
 use super::{Env, Job, Primary};
@@ -22,7 +23,7 @@ use crate::message::{RequestId, Response, ToSession};
 
 /// The callbacks on one file. There is one of these for each file that is open on any node.
 #[derive(Default)]
-pub(super) struct FileCallbacks {
+struct FileCallbacks {
     by: BTreeMap<NodeId, Callback>,
     waiting: Vec<Waiting>,
 }
@@ -74,10 +75,29 @@ impl Callback {
     }
 }
 
+#[derive(Default)]
+pub(super) struct Callbacks {
+    files: BTreeMap<InodeId, FileCallbacks>,
+    /// The nodes that may hold callbacks and have not reclaimed them yet, and when each one's grace
+    /// period ends.
+    grace_periods: BTreeMap<NodeId, Instant>,
+}
+
+impl Callbacks {
+    /// Assumes that `node` holds a callback on every file, until it says otherwise or until `end`.
+    pub fn begin_grace_period(&mut self, node: NodeId, end: Instant) {
+        self.grace_periods.entry(node).or_insert(end);
+    }
+
+    pub fn is_in_grace_period(&self, node: NodeId) -> bool {
+        self.grace_periods.contains_key(&node)
+    }
+}
+
 impl Primary {
     /// Registers a callback, and returns whether it is new.
     pub(super) fn add_callback(&mut self, node: NodeId, inode: InodeId, since: RequestId) -> bool {
-        let by = &mut self.callbacks.entry(inode).or_default().by;
+        let by = &mut self.callbacks.files.entry(inode).or_default().by;
         let is_new = !by.contains_key(&node);
         let callback = by.entry(node).or_insert(Callback { since, disturbed: false, owed: None });
         callback.since = callback.since.max(since);
@@ -105,7 +125,7 @@ impl Primary {
             let foreign = file.is_none_or(|file| file.writer != session);
             let size = file.map_or(0, |file| file.size);
             let all = Invalidation { shrunk: foreign, foreign, ..self.invalidation(inode, size) };
-            let callbacks = self.callbacks.get_mut(&inode).expect("it has just been watched");
+            let callbacks = self.callbacks.files.get_mut(&inode).expect("it has just been watched");
             callbacks.by.get_mut(&node).expect("by this node").owe(Index(0), all);
             self.send_invalidation(node, all, env.shared);
         }
@@ -114,13 +134,13 @@ impl Primary {
 
     /// Whether a node holds any callback, or is in its grace period.
     pub(super) fn holds_callbacks(&self, node: NodeId) -> bool {
-        self.grace_periods.contains_key(&node)
-            || self.callbacks.values().any(|it| it.by.contains_key(&node))
+        self.callbacks.grace_periods.contains_key(&node)
+            || self.callbacks.files.values().any(|it| it.by.contains_key(&node))
     }
 
     /// Ends the grace periods of nodes whose watches have run out.
     pub(super) fn expire_grace_periods(&mut self, shared: &mut Shared) {
-        for (node, until) in self.grace_periods.clone() {
+        for (node, until) in self.callbacks.grace_periods.clone() {
             if until <= shared.now {
                 self.stop_awaiting(node, shared);
             } else {
@@ -130,8 +150,8 @@ impl Primary {
     }
 
     fn stop_awaiting(&mut self, node: NodeId, shared: &mut Shared) {
-        if self.grace_periods.remove(&node).is_some() {
-            for inode in self.callbacks.keys().copied().collect::<Vec<_>>() {
+        if self.callbacks.grace_periods.remove(&node).is_some() {
+            for inode in self.callbacks.files.keys().copied().collect::<Vec<_>>() {
                 self.release_waiting(inode, shared);
             }
         }
@@ -144,7 +164,7 @@ impl Primary {
         at: RequestId,
         shared: &mut Shared,
     ) {
-        let Some(callbacks) = self.callbacks.get_mut(&inode) else { return };
+        let Some(callbacks) = self.callbacks.files.get_mut(&inode) else { return };
         if callbacks.by.get(&node).is_some_and(|callback| callback.since < at) {
             callbacks.by.remove(&node);
             self.release_waiting(inode, shared);
@@ -153,7 +173,7 @@ impl Primary {
 
     /// Drops the callbacks of a node whose session has ended.
     pub(super) fn end_callbacks(&mut self, node: NodeId, shared: &mut Shared) {
-        for inode in self.callbacks.keys().copied().collect::<Vec<_>>() {
+        for inode in self.callbacks.files.keys().copied().collect::<Vec<_>>() {
             self.drop_callbacks(node, inode, RequestId::MAX, shared);
         }
     }
@@ -165,7 +185,8 @@ impl Primary {
         upto: Index,
         shared: &mut Shared,
     ) {
-        let Some(callback) = self.callbacks.get_mut(&inode).and_then(|it| it.by.get_mut(&node))
+        let Some(callback) =
+            self.callbacks.files.get_mut(&inode).and_then(|it| it.by.get_mut(&node))
         else {
             return;
         };
@@ -178,15 +199,17 @@ impl Primary {
 
     /// Whether a write may be an append that its kernel placed by an out-of-date file size.
     pub(super) fn may_have_stale_size(&self, job: &Job, size: u64) -> bool {
-        let callback = self.callbacks.get(&job.request.inode).and_then(|it| it.by.get(&job.node));
+        let callback =
+            self.callbacks.files.get(&job.request.inode).and_then(|it| it.by.get(&job.node));
         matches!(&job.request.op, Op::Write(write) if write.offset.is_some_and(|at| at != size))
             && callback.is_some_and(|callback| callback.disturbed)
     }
 
     pub(super) fn is_refreshing(&self, inode: InodeId) -> bool {
         self.callbacks
+            .files
             .get(&inode)
-            .is_some_and(|it| it.lags(Awaited { upto: self.acknowledged, only: None }))
+            .is_some_and(|it| it.lags(Awaited { upto: self.commits.acknowledged(), only: None }))
     }
 
     /// Whether a call changes a file that is cached by a kernel through which the call did not
@@ -194,7 +217,11 @@ impl Primary {
     pub(super) fn needs_invalidation(&self, job: &Job) -> bool {
         let is_unaware = |&node: &NodeId| node != job.node || job.request.role == Role::None;
         job.request.op.changes_contents()
-            && self.callbacks.get(&job.request.inode).is_some_and(|it| it.by.keys().any(is_unaware))
+            && self
+                .callbacks
+                .files
+                .get(&job.request.inode)
+                .is_some_and(|it| it.by.keys().any(is_unaware))
     }
 
     /// Sends the invalidations for the change that has just been appended, which left the file with
@@ -209,7 +236,7 @@ impl Primary {
             }
             op => change.shrunk = matches!(op, Op::SetAttr(_)),
         }
-        let Some(callbacks) = self.callbacks.get_mut(&job.request.inode) else { return };
+        let Some(callbacks) = self.callbacks.files.get_mut(&job.request.inode) else { return };
         let mut news = Vec::new();
         for (&node, callback) in &mut callbacks.by {
             // An unacknowledged invalidation may be resent, and must not bring back an old size.
@@ -226,10 +253,10 @@ impl Primary {
 
     /// Resends the invalidations that have not been acknowledged.
     pub(super) fn resend_invalidations(&mut self, shared: &mut Shared) {
-        let callbacks = self.callbacks.values().flat_map(|callbacks| &callbacks.by);
+        let callbacks = self.callbacks.files.values().flat_map(|callbacks| &callbacks.by);
         let owed =
             callbacks.filter_map(|(&node, callback)| Some((node, callback.owed.as_ref()?.all)));
-        let due = owed.filter(|(_, all)| all.position.index <= self.committed);
+        let due = owed.filter(|(_, all)| all.position.index <= self.commits.committed());
         for (node, all) in due.collect::<Vec<_>>() {
             self.send_invalidation(node, all, shared);
         }
@@ -242,25 +269,29 @@ impl Primary {
     }
 
     fn invalidation(&self, inode: InodeId, size: u64) -> Invalidation {
-        let (file, position) = (FileId { volume: self.volume, inode }, self.position(self.last));
+        let (file, position) =
+            (FileId { volume: self.volume, inode }, self.position(self.commits.last()));
         Invalidation { file, size, shrunk: false, foreign: true, start: 0, end: u64::MAX, position }
     }
 
     /// The invalidations that must be acknowledged before this call is answered, if any are
     /// outstanding. Call this before appending the call's own record.
     pub(super) fn awaited_by(&self, job: &Job) -> Option<Awaited> {
-        let (callbacks, has_grace_periods) =
-            (self.callbacks.get(&job.request.inode), !self.grace_periods.is_empty());
+        let (callbacks, has_grace_periods) = (
+            self.callbacks.files.get(&job.request.inode),
+            !self.callbacks.grace_periods.is_empty(),
+        );
         let lags = |&needs: &Awaited| {
             (has_grace_periods && needs.only.is_none())
                 || callbacks.is_some_and(|it| it.lags(needs))
         };
-        let acknowledged = |only| Some(Awaited { upto: self.acknowledged, only }).filter(lags);
+        let acknowledged =
+            |only| Some(Awaited { upto: self.commits.acknowledged(), only }).filter(lags);
         match &job.request.op {
             // Never delay a write that is already acknowledged: later calls queue behind it.
             _ if job.request.acknowledged => None,
             op if self.needs_invalidation(job) || (has_grace_periods && op.changes_contents()) => {
-                Some(Awaited { upto: self.last.next(), only: None })
+                Some(Awaited { upto: self.commits.last().next(), only: None })
             }
             Op::Lock { lock, .. } if lock.mode == LockMode::Unlocked => None,
             Op::Sync | Op::Lock { .. } => acknowledged(None),
@@ -279,24 +310,25 @@ impl Primary {
         response: Response,
         shared: &mut Shared,
     ) {
-        let callbacks = self.callbacks.entry(job.request.inode).or_default();
+        let callbacks = self.callbacks.files.entry(job.request.inode).or_default();
         callbacks.waiting.push(Waiting { needs, commit_dependency, node: job.node, response });
         self.release_waiting(job.request.inode, shared);
     }
 
     fn release_waiting(&mut self, inode: InodeId, shared: &mut Shared) {
-        let callbacks = self.callbacks.get_mut(&inode).expect("the caller found it");
+        let callbacks = self.callbacks.files.get_mut(&inode).expect("the caller found it");
         let all = std::mem::take(&mut callbacks.waiting).into_iter();
         let (waiting, free): (_, Vec<_>) = all.partition(|Waiting { needs, .. }| {
-            callbacks.lags(*needs) || (needs.only.is_none() && !self.grace_periods.is_empty())
+            callbacks.lags(*needs)
+                || (needs.only.is_none() && !self.callbacks.grace_periods.is_empty())
         });
         callbacks.waiting = waiting;
         if callbacks.by.is_empty() && callbacks.waiting.is_empty() {
-            self.callbacks.remove(&inode);
+            self.callbacks.files.remove(&inode);
         }
         for Waiting { commit_dependency, node, response, .. } in free {
             // A holder's session may have been ended by a record that is not committed yet.
-            self.hold(commit_dependency.max(self.last_ending), node, response, shared);
+            self.hold(commit_dependency.max(self.commits.barrier()), node, response, shared);
         }
     }
 }

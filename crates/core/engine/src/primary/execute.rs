@@ -8,17 +8,13 @@ use emberfs_fs::{Author, Context, Miss, Plan};
 use emberfs_lease::{Access, GrantReason};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, CALL_DEADLINE, Call, Change, Edit, EioCause, Errno, FileId, Index, Inode, InodeId,
-    Journal, Op, Reply, Role, SessionId, SharedArea,
+    Answer, Call, Change, Edit, EioCause, Errno, FileId, Index, Inode, InodeId, Journal, Op, Reply,
+    Role, SessionId, SharedArea,
 };
 
 use super::{Env, Job, PermitRevocation, Primary, sessions};
 use crate::Shared;
 use crate::message::{CallReply, CallRequest, Dedup, Grant, Response, ToSession};
-
-/// A parked call fails this long after it arrived. That is late enough for an unreachable holder's
-/// leases to have expired, and early enough for the route to learn that nothing was changed.
-const PARKED_MAX: Duration = CALL_DEADLINE.saturating_sub(Duration::from_millis(150));
 
 /// How long the permit to log writes stays revoked, for a node that may be about to take a write
 /// lease.
@@ -53,62 +49,6 @@ impl Outcome {
 }
 
 impl Primary {
-    pub(super) fn start<J: Journal, S: SharedArea>(&mut self, job: Job, env: &mut Env<'_, J, S>) {
-        let unblocks = job.request.dedup == Dedup::Leased && !self.parked.is_empty();
-        match self.execute(job, env) {
-            Some(job) => {
-                self.parked.push(job);
-                self.send_recalls(env.shared);
-                env.shared.wake_soon();
-            }
-            None if unblocks => self.retry_parked(env),
-            None => {}
-        }
-    }
-
-    pub fn retry_parked<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
-        let is_full = !self.can_append(0, env);
-        self.full_since = is_full.then(|| self.full_since.unwrap_or(env.shared.now));
-        while self.pass_over_parked(env) {}
-        self.fs.forget_fetched(!self.parked.is_empty());
-        self.send_recalls(env.shared);
-    }
-
-    /// Retries the parked calls in order of arrival. Returns whether to make another pass, because
-    /// a leased write was applied that earlier calls were waiting for.
-    fn pass_over_parked<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) -> bool {
-        let shortage = env.shared.shortages.remove(&self.volume);
-        for (node, (attempt, replaces)) in std::mem::take(&mut self.openings) {
-            self.open(node, attempt, replaces, env);
-        }
-        let (mut is_any_early, mut is_worth_repeating) = (false, false);
-        for job in std::mem::take(&mut self.parked) {
-            let Some(session) = self.session_mut(job.node, job.session) else { continue };
-            is_any_early |= job.request.after > session.leased;
-            let is_leased = job.request.dedup == Dedup::Leased;
-            let is_logged = job.request.acknowledged && !is_leased;
-            let Some(job) = self.execute(job, env) else {
-                // The writer's route sends its next logged write only now, and that write is older
-                // than most parked calls, so the volume keeps its place in the queue for space.
-                env.shared
-                    .shortages
-                    .extend(shortage.filter(|_| is_logged).map(|it| (self.volume, it)));
-                is_worth_repeating |= is_leased && is_any_early;
-                continue;
-            };
-            let full_since = self.full_since.filter(|_| job.request.op.mutates());
-            let since = full_since.map_or(job.arrived, |since| since.min(job.arrived));
-            if self.may_fail(&job) && env.shared.now - since >= PARKED_MAX {
-                let file = FileId { volume: self.volume, inode: job.request.inode };
-                let errno = EioCause::Blocked.report(file, job.request.caller.process.pid);
-                self.conclude(&job, Outcome::plain(Err(errno), Index(0)), env);
-            } else {
-                self.parked.push(job);
-            }
-        }
-        is_worth_repeating
-    }
-
     /// The fast path for a read-only call from this node. Returns `None`, and leaves the call
     /// unchanged, if the call or its reply would have to wait.
     pub fn answer_at_once<J: Journal, S: SharedArea>(
@@ -139,7 +79,7 @@ impl Primary {
         };
         let job = Job { node, session, request, arrived: env.shared.now };
         if let Ok(Some(Outcome { answer, commit_dependency, .. })) = self.plan(&job, env)
-            && commit_dependency.max(self.last_ending) <= self.committed
+            && commit_dependency.max(self.commits.barrier()) <= self.commits.committed()
         {
             env.shared.counters.executed += 1;
             return Some(answer);
@@ -148,13 +88,8 @@ impl Primary {
         None
     }
 
-    /// Whether a job that cannot be done may be answered with an error.
-    fn may_fail(&self, job: &Job) -> bool {
-        job.request.dedup != Dedup::Leased && !self.may_be_recorded_as_next_holder(job)
-    }
-
     /// Gives the job back if it must wait.
-    fn execute<J: Journal, S: SharedArea>(
+    pub(super) fn execute<J: Journal, S: SharedArea>(
         &mut self,
         job: Job,
         env: &mut Env<'_, J, S>,
@@ -172,7 +107,7 @@ impl Primary {
             Op::Lock { lock, wait } => return self.lock(job, lock, wait, env),
             Op::TestLock(lock) => {
                 let conflict = self.locks.test(request.inode, job.session, &lock);
-                Ok(Some(Outcome::plain(Ok(Reply::Conflict(conflict)), self.last)))
+                Ok(Some(Outcome::plain(Ok(Reply::Conflict(conflict)), self.commits.last())))
             }
             Op::Sync => self.sync(&job, env),
             Op::Release => Ok(Some(Outcome::plain(Ok(Reply::Done), Index(0)))),
@@ -233,7 +168,7 @@ impl Primary {
     ) -> Result<Option<Outcome>, Miss> {
         let clear = !self.awaits_replay(&[inode], session, env)?
             && self.leases.clear(env.shared.now, inode, session, Access::Read);
-        let covers = self.fs.last_change(inode).min(self.acknowledged);
+        let covers = self.fs.last_change(inode).min(self.commits.acknowledged());
         Ok(clear.then(|| Outcome::plain(Ok(Reply::Done), covers)))
     }
 
@@ -259,9 +194,9 @@ impl Primary {
         let writes = matches!(request.op, Op::Write(_));
         let last_change = self.fs.last_change(request.inode);
         let wrote_last = writes
-            && (remote || leased || last_change > self.committed)
+            && (remote || leased || last_change > self.commits.committed())
             && self.fs.inode(env.area, request.inode)?.is_some_and(|inode| inode.writer == session);
-        if leased && !wrote_last && !self.next_holders.contains(&(request.inode, session)) {
+        if leased && !wrote_last && !self.locks.was_next_holder(request.inode, session) {
             // Its lease ended with an earlier epoch, and the file has been changed since (R8).
             return Ok(Some(Outcome::plain(Err(Errno::ESTALE), Index(0))));
         }
@@ -410,7 +345,7 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) {
         let Outcome { answer, edit, commit_dependency, grants, urgency } = outcome;
-        let mut commit_dependency = commit_dependency.max(self.last_ending);
+        let mut commit_dependency = commit_dependency.max(self.commits.barrier());
         let Job { node, session, ref request, .. } = *job;
         let now = env.shared.now;
         let mut reply = CallReply { grants, ..CallReply::plain(request, answer) };
@@ -424,7 +359,7 @@ impl Primary {
         if let Some(mut edit) = edit {
             let is_unstable = request.allow_unstable
                 && node == env.shared.config.node
-                && commit_dependency <= self.committed
+                && commit_dependency <= self.commits.committed()
                 // On any other node, the lock would have come with a write lease.
                 && (awaited.is_none() || self.writes_under_lock(job));
             if is_unstable {
@@ -444,7 +379,7 @@ impl Primary {
                 self.send_invalidations(job, size, env.shared);
             }
             if is_unstable || request.acknowledged {
-                self.acknowledged = index;
+                self.commits.acknowledge(index);
             }
             if is_unstable {
                 reply.unconfirmed = Some(self.position(index));
@@ -462,7 +397,7 @@ impl Primary {
         }
         let response = Response::In(session, ToSession::CallReply(reply));
         if let Some(needs) = awaited {
-            env.replicator.expedite(self.volume, self.last);
+            env.replicator.expedite(self.volume, self.commits.last());
             self.respond_after_invalidations(job, (needs, commit_dependency), response, env.shared);
         } else if urgency == Urgency::Deferred {
             self.hold(commit_dependency, node, response, env.shared);

@@ -65,7 +65,7 @@ impl Primary {
             }
             return Some(job);
         }
-        if self.fs.last_change(inode) <= self.committed
+        if self.fs.last_change(inode) <= self.commits.committed()
             && !self.hot_files.queues.contains_key(&inode)
         {
             env.shared.mail_until = now + MEMORY;
@@ -106,7 +106,7 @@ impl Primary {
 
     /// Without a commit to come, nothing would let them go.
     fn holds_crowds_back(&self, shared: &Shared) -> bool {
-        shared.now < shared.mail_until && self.committed < self.last
+        shared.now < shared.mail_until && self.commits.committed() < self.commits.last()
     }
 
     /// Executes the first write that waits for a file, and says whether there was one.

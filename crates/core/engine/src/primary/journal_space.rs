@@ -64,7 +64,7 @@ impl Primary {
         request: (Attempt, Option<SessionId>),
         shared: &mut Shared,
     ) {
-        self.openings.insert(node, request);
+        self.parked.push_opening(node, request);
         shared.shortages.entry(self.volume).or_insert(Shortage { since: shared.now, len: 0 });
     }
 

@@ -11,8 +11,10 @@
 //! that node's route reports that it is still waiting. So a next holder may be refused only after
 //! an entry without it has been committed.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
-use emberfs_lease::{GrantReason, Holder};
+use emberfs_lease::{GrantReason, Holder, LockTable};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Change, Edit, Errno, FileId, Index, Inode, InodeId, Journal, Kind, Lock, LockMode, NodeId, Op,
@@ -32,10 +34,49 @@ const END_BYTES: u64 = 4 << 10;
 const END_FRAGMENTS: usize = 16;
 
 /// A call that waits for a lock.
-pub(super) struct LockWait {
-    pub job: Job,
+struct LockWait {
+    job: Job,
     /// The record that named it as the next holder, if one has.
     named: Option<Index>,
+}
+
+#[derive(Default)]
+pub(super) struct Locks {
+    table: LockTable<(NodeId, RequestId)>,
+    waits: BTreeMap<(NodeId, RequestId), LockWait>,
+    /// The next holders that the previous primary recorded. It may have granted each its lock and a
+    /// write lease.
+    inherited: BTreeSet<(InodeId, SessionId)>,
+    /// Files whose lock may be grantable to a waiter, and those of them whose locks have changed
+    /// since they were last recorded.
+    unsettled: BTreeSet<InodeId>,
+    unrecorded: BTreeSet<InodeId>,
+}
+
+impl Locks {
+    /// Loads a file's locks from its metadata entry.
+    pub fn restore(&mut self, inode: InodeId, entry: &[u8]) {
+        self.table.restore(inode, entry);
+    }
+
+    /// Notes which next holders the previous primary left, once all locks have been restored.
+    pub fn inherit_next_holders(&mut self) {
+        self.inherited = self.table.next_holders().collect();
+    }
+
+    /// Whether the previous primary may have granted this session the file's lock and write lease.
+    pub fn was_next_holder(&self, inode: InodeId, session: SessionId) -> bool {
+        self.inherited.contains(&(inode, session))
+    }
+
+    /// A lock that conflicts with `lock`, if there is one.
+    pub fn test(&self, inode: InodeId, session: SessionId, lock: &Lock) -> Option<Lock> {
+        self.table.test(inode, session, lock)
+    }
+
+    pub fn end_waits(&mut self, session: SessionId) {
+        self.waits.retain(|_, wait| wait.job.session != session);
+    }
 }
 
 impl Primary {
@@ -53,32 +94,35 @@ impl Primary {
         }
         let holder = Holder { session: job.session, process: job.request.caller.process };
         let token = (job.node, job.request.request_id);
-        let granted = match self.locks.set(inode, holder, lock) {
+        let granted = match self.locks.table.set(inode, holder, lock) {
             Err(Errno::EAGAIN) if wait => {
-                self.locks.wait(inode, holder, lock, token).map(|()| false)
+                self.locks.table.wait(inode, holder, lock, token).map(|()| false)
             }
             set => set.map(|_| true),
         };
         match granted {
             Ok(true) => self.conclude_lock(&job, None, env),
-            Ok(false) => drop(self.lock_waits.insert(token, LockWait { job, named: None })),
+            Ok(false) => drop(self.locks.waits.insert(token, LockWait { job, named: None })),
             Err(errno) => self.refuse_lock(&job, errno, env),
         }
-        self.locks_unsettled.insert(inode);
+        self.locks.unsettled.insert(inode);
         self.settle_locks(env);
         None
     }
 
     fn refuse_lock<J: Journal, S>(&mut self, job: &Job, errno: Errno, env: &mut Env<'_, J, S>) {
         let inode = job.request.inode;
-        if self.locks_unrecorded.contains(&inode) {
+        if self.locks.unrecorded.contains(&inode) {
             let edit = self.record_locks(inode, env);
             self.append(edit, None, env);
         }
         // If the file has waiters, the refusal depends on no uncommitted record: they would ask
         // again after a takeover, so the lock would still be contended.
-        let commit_dependency =
-            if self.locks.has_waiters(inode) { self.committed } else { self.last };
+        let commit_dependency = if self.locks.table.has_waiters(inode) {
+            self.commits.committed()
+        } else {
+            self.commits.last()
+        };
         self.conclude(job, Outcome::plain(Err(errno), commit_dependency), env);
     }
 
@@ -87,13 +131,14 @@ impl Primary {
         matches!(request.op, Op::Write(_))
             && self
                 .locks
+                .table
                 .excludes_others(request.inode, Holder { session, process: request.caller.process })
     }
 
     /// Whether the stream may still name this call as a next holder, although it has left the
     /// queue.
     pub(super) fn may_be_recorded_as_next_holder(&self, Job { request, .. }: &Job) -> bool {
-        matches!(request.op, Op::Lock { .. }) && self.locks_unrecorded.contains(&request.inode)
+        matches!(request.op, Op::Lock { .. }) && self.locks.unrecorded.contains(&request.inode)
     }
 
     /// Handles a resend of a call that is still in progress. If the resend no longer wants to wait,
@@ -105,17 +150,21 @@ impl Primary {
     ) {
         let (token, inode) = ((repeat.node, repeat.request.request_id), repeat.request.inode);
         if let Op::Lock { wait: false, .. } = repeat.request.op
-            && let Some(LockWait { job, named }) = self.lock_waits.remove(&token)
+            && let Some(LockWait { job, named }) = self.locks.waits.remove(&token)
         {
-            self.locks.cancel(inode, &token);
-            self.locks_unsettled.insert(inode);
+            self.locks.table.cancel(inode, &token);
+            self.locks.unsettled.insert(inode);
             if named.is_some() && !is_planted(Bug::KeepRefusedNextHolder) {
                 // The last attempt waits until the journal has space to record that it is no longer
                 // the next holder.
-                self.locks_unrecorded.insert(inode);
+                self.locks.unrecorded.insert(inode);
                 self.start(repeat, env);
             } else {
-                self.conclude(&job, Outcome::plain(Err(Errno::EAGAIN), self.committed), env);
+                self.conclude(
+                    &job,
+                    Outcome::plain(Err(Errno::EAGAIN), self.commits.committed()),
+                    env,
+                );
             }
             self.settle_locks(env);
         }
@@ -130,11 +179,11 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) {
         for &(inode, _) in
-            self.next_holders.iter().filter(|&&(_, next_holder)| next_holder == session)
+            self.locks.inherited.iter().filter(|&&(_, next_holder)| next_holder == session)
         {
-            if self.locks.resolve_next_holders(inode, session, waiting) {
-                self.locks_unrecorded.insert(inode);
-                self.locks_unsettled.insert(inode);
+            if self.locks.table.resolve_next_holders(inode, session, waiting) {
+                self.locks.unrecorded.insert(inode);
+                self.locks.unsettled.insert(inode);
             }
         }
         self.settle_locks(env);
@@ -142,30 +191,31 @@ impl Primary {
 
     /// Drops the locks and the waits of sessions that have ended.
     pub(super) fn drop_ended_locks(&mut self) {
-        let inodes = self.locks.retain_sessions(|id| self.sessions.values().any(|it| it.id == id));
-        self.locks_unrecorded.extend(&inodes);
-        self.locks_unsettled.extend(inodes);
+        let inodes =
+            self.locks.table.retain_sessions(|id| self.sessions.values().any(|it| it.id == id));
+        self.locks.unrecorded.extend(&inodes);
+        self.locks.unsettled.extend(inodes);
     }
 
     /// Records the locks that ended with a session, and grants the locks that have become free.
     pub(super) fn settle_locks<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
-        while let Some(&inode) = self.locks_unsettled.first() {
+        while let Some(&inode) = self.locks.unsettled.first() {
             if !self.holds_lease(env) || !self.can_record_locks(inode, env) {
                 return env.shared.wake_soon();
             }
-            if let Some((token, ..)) = self.locks.grant_next(inode) {
-                let wait = self.lock_waits.remove(&token).expect("every waiter has its call");
-                if self.locks.has_waiters(inode) {
+            if let Some((token, ..)) = self.locks.table.grant_next(inode) {
+                let wait = self.locks.waits.remove(&token).expect("every waiter has its call");
+                if self.locks.table.has_waiters(inode) {
                     env.shared.outputs.push_back(crate::Output::LockPassed);
                 }
                 self.conclude_lock(&wait.job, wait.named, env);
-            } else if self.locks_unrecorded.contains(&inode)
+            } else if self.locks.unrecorded.contains(&inode)
                 || self.next_holder_candidate(inode, env).is_some()
             {
                 let edit = self.record_locks(inode, env);
                 self.append(edit, None, env);
             } else {
-                self.locks_unsettled.remove(&inode);
+                self.locks.unsettled.remove(&inode);
             }
         }
     }
@@ -173,7 +223,7 @@ impl Primary {
     fn can_record_locks<J: Journal, S>(&self, inode: InodeId, env: &Env<'_, J, S>) -> bool {
         // One more lock adds far less to the entry than the slack that every record is given.
         self.can_append(LOCKS_ENTRY_MAX, env)
-            || match self.locks.note(inode) {
+            || match self.locks.table.note(inode) {
                 Change::PutMeta(_, note) => self.can_append(note.len(), env),
                 _ => self.can_append(0, env),
             }
@@ -185,20 +235,25 @@ impl Primary {
         inode: InodeId,
         env: &Env<'_, J, S>,
     ) -> Option<(NodeId, RequestId)> {
-        self.locks.candidate(inode).copied().filter(|&(node, _)| node != env.shared.config.node)
+        self.locks
+            .table
+            .candidate(inode)
+            .copied()
+            .filter(|&(node, _)| node != env.shared.config.node)
     }
 
     /// The edit that records a file's locks. It must be the very next to be appended.
     fn record_locks<J, S>(&mut self, inode: InodeId, env: &Env<'_, J, S>) -> Edit {
-        let index = self.last.next();
-        if self.locks_unrecorded.remove(&inode) {
-            self.last_ending = index;
+        let index = self.commits.last().next();
+        if self.locks.unrecorded.remove(&inode) {
+            self.commits.set_barrier(index);
         }
         if let Some(token @ (_, request_id)) = self.next_holder_candidate(inode, env) {
-            self.locks.name_next_holder(inode, request_id);
-            self.lock_waits.get_mut(&token).expect("every waiter has its call").named = Some(index);
+            self.locks.table.name_next_holder(inode, request_id);
+            self.locks.waits.get_mut(&token).expect("every waiter has its call").named =
+                Some(index);
         }
-        Edit { changes: [self.locks.note(inode)].into_iter().collect(), ..Edit::default() }
+        Edit { changes: [self.locks.table.note(inode)].into_iter().collect(), ..Edit::default() }
     }
 
     /// Replies to a successful lock request. If the caller was the next holder, `named` is the
@@ -224,10 +279,10 @@ impl Primary {
                 (named.max(self.fs.last_change(inode)), Urgency::AlreadyRecorded)
             }
             // The next holder's fsync would have to wait for a flush that began now.
-            None if is_unlock && self.locks.has_waiters(inode) => {
-                (self.committed, Urgency::Deferred)
+            None if is_unlock && self.locks.table.has_waiters(inode) => {
+                (self.commits.committed(), Urgency::Deferred)
             }
-            None => (self.committed, Urgency::Usual),
+            None => (self.commits.committed(), Urgency::Usual),
         };
         let (answer, grants) = (Ok(Reply::Done), grant.into_iter().collect());
         self.conclude(

@@ -11,6 +11,7 @@
 
 mod cacheable;
 mod callbacks;
+mod commits;
 mod execute;
 mod fragments;
 mod hints;
@@ -20,32 +21,35 @@ pub(crate) mod lock_files;
 mod locks;
 mod orphans;
 mod pacing;
+mod parked;
 mod replay;
 mod sessions;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use emberfs_fs::{Author, Cache, Miss, Volume};
-use emberfs_lease::{LeaseTable, LockTable};
+use emberfs_lease::LeaseTable;
 use emberfs_replication::{Refusal, Replicator};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Damage, Edit, Epoch, Fetch, Index, InodeId, Instant, Journal, LEASE_TERM, MetaKey, NodeId,
-    Position, Query, Reading, SessionId, SharedArea, VolumeId, read_meta,
+    Damage, Edit, Epoch, Fetch, Index, Instant, Journal, LEASE_TERM, MetaKey, NodeId, Position,
+    Query, Reading, SessionId, SharedArea, VolumeId, read_meta,
 };
 
 use crate::fetching::Promotion;
-use crate::message::{Attempt, Body, CallRequest, RequestId, Response, ToSession};
+use crate::message::{Body, CallRequest, Response, ToSession};
 use crate::{Output, Shared};
-use callbacks::FileCallbacks;
+use callbacks::Callbacks;
+use commits::Commits;
 use fragments::FragmentedWrite;
 use hints::Hints;
 use hot_files::HotFiles;
-use locks::LockWait;
+use locks::Locks;
 use orphans::Reaper;
 use pacing::Pacer;
+use parked::Parked;
 use sessions::Session;
 
 /// How often recalls are repeated and read hints are sent.
@@ -53,9 +57,6 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How many digested changes are freed at each tick, if idle time has not freed them all.
 const TIDY_TICK: usize = 256;
-
-/// Commits that have not advanced for this long are stuck, and not merely slow.
-const STUCK: Duration = Duration::from_millis(2500);
 
 /// The node's state that a primary uses but does not own.
 pub(crate) struct Env<'a, J, S> {
@@ -108,47 +109,17 @@ pub(crate) struct Primary {
     promoted: Instant,
     handover: HandoverState,
     fs: Volume,
-    last: Index,
-    committed: Index,
-    /// Since when the next commit has been awaited, if one is.
-    awaited_since: Instant,
-    /// The last record whose call has returned to its caller. Later records belong to calls that
-    /// have not returned, which no fsync has to cover.
-    acknowledged: Index,
+    commits: Commits,
+    parked: Parked,
     /// Where each epoch began, this one last.
     history: Vec<(Epoch, Index)>,
 
     sessions: BTreeMap<NodeId, Session>,
-    /// The latest record that ends a session, or that removes a lock's next holder. Every reply
-    /// depends on it. If it were lost, that session's leased writes could land after other nodes
-    /// had been told that they do not exist, or a process could be left holding a lock that it was
-    /// refused.
-    last_ending: Index,
-    parked: Vec<Job>,
-    /// Each node's last request for a session, if the journal had no space for it.
-    openings: BTreeMap<NodeId, (Attempt, Option<SessionId>)>,
-    /// Since when the journal has been full. A change's timeout counts from then, because the
-    /// kernel passes on a file's appends one at a time and their waits must not add up (R11).
-    full_since: Option<Instant>,
-    /// Responses, by the index that must be committed first and then by order of arrival.
-    held: BTreeMap<(Index, u64), (NodeId, Response)>,
-    held_count: u64,
 
     leases: LeaseTable,
-    callbacks: BTreeMap<InodeId, FileCallbacks>,
-    /// The nodes that may hold callbacks and have not reclaimed them yet, and when each one's grace
-    /// period ends.
-    grace_periods: BTreeMap<NodeId, Instant>,
+    callbacks: Callbacks,
+    locks: Locks,
     permit_revocation: Option<PermitRevocation>,
-    locks: LockTable<(NodeId, RequestId)>,
-    lock_waits: BTreeMap<(NodeId, RequestId), LockWait>,
-    /// The next holders that the previous primary recorded. It may have granted each its lock and a
-    /// write lease.
-    next_holders: BTreeSet<(InodeId, SessionId)>,
-    /// Files whose lock may be grantable to a waiter, and those of them whose locks have changed
-    /// since they were last recorded.
-    locks_unsettled: BTreeSet<InodeId>,
-    locks_unrecorded: BTreeSet<InodeId>,
 
     ahead: Option<FragmentedWrite>,
     hot_files: HotFiles,
@@ -172,33 +143,21 @@ impl Primary {
         let (mut fs, notes) = Volume::load(volume, notes, &tail, cache);
         let committed = env.replicator.committed(volume);
         fs.committed(committed);
+        let last = tail.last().map_or(committed, |record| record.position.index);
         let mut this = Self {
             volume,
             epoch,
             promoted: now,
             handover: HandoverState::Staying,
             fs,
-            last: tail.last().map_or(committed, |record| record.position.index),
-            committed,
-            awaited_since: now,
-            acknowledged: committed,
+            commits: Commits::new(last, committed, now),
+            parked: Parked::default(),
             history: Vec::new(),
             sessions: BTreeMap::new(),
-            last_ending: Index(0),
-            parked: Vec::new(),
-            openings: BTreeMap::new(),
-            full_since: None,
-            held: BTreeMap::new(),
-            held_count: 0,
             leases: LeaseTable::default(),
-            callbacks: BTreeMap::new(),
-            grace_periods: BTreeMap::new(),
+            callbacks: Callbacks::default(),
+            locks: Locks::default(),
             permit_revocation: None,
-            locks: LockTable::default(),
-            lock_waits: BTreeMap::new(),
-            next_holders: BTreeSet::new(),
-            locks_unsettled: BTreeSet::new(),
-            locks_unrecorded: BTreeSet::new(),
             ahead: None,
             hot_files: HotFiles::default(),
             pacer: Pacer::default(),
@@ -226,11 +185,11 @@ impl Primary {
         }
         // The previous primary may have ended a session without recording that its locks are gone.
         this.drop_ended_locks();
-        this.next_holders = this.locks.next_holders().collect();
+        this.locks.inherit_next_holders();
         let moved = Response::Moved { primary: env.shared.config.node };
         for (&node, session) in &this.sessions {
             if session.is_recorded_holder && fallen != Some(node) {
-                this.grace_periods.insert(node, now + LEASE_TERM);
+                this.callbacks.begin_grace_period(node, now + LEASE_TERM);
             }
             this.respond(node, moved.clone(), env.shared);
         }
@@ -292,16 +251,15 @@ impl Primary {
         index: Index,
         env: &mut Env<'_, J, S>,
     ) {
-        if !self.stuck_for(env.shared.now).is_zero() {
+        if !self.commits.stuck_for(env.shared.now).is_zero() {
             // Routes were told that commits are stuck, and fail calls early until their next renewal.
             // This message makes them renew at once.
             let moved = Response::Moved { primary: env.shared.config.node };
             self.sessions.keys().for_each(|&node| self.respond(node, moved.clone(), env.shared));
         }
-        (self.committed, self.awaited_since) = (index, env.shared.now);
+        self.commits.advance(index, env.shared.now);
         self.fs.committed(index);
-        while let Some(first) = self.held.first_entry().filter(|first| first.key().0 <= index) {
-            let (node, response) = first.remove();
+        while let Some((node, response)) = self.commits.pop_released() {
             self.release(node, response, env.shared);
         }
         self.admit_hot_files(env);
@@ -386,12 +344,6 @@ impl Primary {
         env.shared.now < env.replicator.lease(self.volume) || is_planted(Bug::SkipLeaseCheck)
     }
 
-    /// For how long nothing could be committed. Replicas whose disks hang still renew the lease.
-    fn stuck_for(&self, now: Instant) -> Duration {
-        let waited = now - self.awaited_since;
-        if self.committed < self.last && waited > STUCK { waited } else { Duration::ZERO }
-    }
-
     /// Appends a record for which [`Self::can_append`] has found space. A small record is deferred
     /// for group commit until a reply waits for it.
     fn append<J: Journal, S>(
@@ -411,14 +363,12 @@ impl Primary {
         author: Option<Author>,
         env: &mut Env<'_, J, S>,
     ) -> Index {
-        if self.last == self.committed {
-            self.awaited_since = env.shared.now;
-        }
         self.revoke_changed(edit, env.shared);
-        self.last = env.replicator.append_deferred(self.volume, body).index;
-        env.shared.shape += u64::from(self.fs.apply(self.last, edit, author));
-        self.full_since = None;
-        self.last
+        let index = env.replicator.append_deferred(self.volume, body).index;
+        self.commits.appended(index, env.shared.now);
+        env.shared.shape += u64::from(self.fs.apply(index, edit, author));
+        self.parked.note_space();
+        index
     }
 
     fn respond(&self, node: NodeId, response: Response, shared: &mut Shared) {
@@ -433,7 +383,7 @@ impl Primary {
         response: Response,
         env: &mut Env<'_, J, S>,
     ) {
-        if commit_dependency > self.committed {
+        if commit_dependency > self.commits.committed() {
             env.replicator.expedite(self.volume, commit_dependency);
         }
         self.hold(commit_dependency, node, response, env.shared);
@@ -447,11 +397,10 @@ impl Primary {
         response: Response,
         shared: &mut Shared,
     ) {
-        if commit_dependency <= self.committed {
+        if commit_dependency <= self.commits.committed() {
             return self.release(node, response, shared);
         }
-        self.held_count += 1;
-        self.held.insert((commit_dependency, self.held_count), (node, response));
+        self.commits.hold(commit_dependency, node, response);
     }
 
     fn release(&mut self, node: NodeId, response: Response, shared: &mut Shared) {

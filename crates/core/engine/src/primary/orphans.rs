@@ -91,7 +91,7 @@ impl Primary {
     fn ask_about_orphans(&mut self, shared: &mut Shared) {
         if self.reaper.unheard.is_empty() {
             let is_eligible = |inode: &InodeId| {
-                self.fs.last_change(*inode) <= self.committed
+                self.fs.last_change(*inode) <= self.commits.committed()
                     && !self.leases.is_leased(*inode)
                     && !self.reaper.doomed.contains_key(inode)
             };

@@ -70,7 +70,7 @@ impl Primary {
         for session in self.sessions.values_mut().filter(|it| it.id != by && !it.refused) {
             let is_open = session.may_have_replay();
             for &inode in inodes.iter().filter(|_| is_open) {
-                if !self.next_holders.contains(&(inode, session.id))
+                if !self.locks.was_next_holder(inode, session.id)
                     && self.fs.inode(env.area, inode)?.is_none_or(|it| it.writer != session.id)
                 {
                     continue;

@@ -192,7 +192,7 @@ impl Primary {
                     let history = history.map(|from| {
                         self.history.iter().copied().filter(|&(epoch, _)| epoch >= from).collect()
                     });
-                    let stuck = self.stuck_for(now);
+                    let stuck = self.commits.stuck_for(now);
                     let renewed = ToSession::Renewed { sent, term, stuck, history };
                     self.respond(node, Response::In(id, renewed), env.shared);
                 }
@@ -242,15 +242,15 @@ impl Primary {
             let response = Response::In(job.session, reply);
             match self.awaited_by(&job) {
                 Some(needs) => {
-                    env.replicator.expedite(self.volume, self.last);
+                    env.replicator.expedite(self.volume, self.commits.last());
                     self.respond_after_invalidations(
                         &job,
-                        (needs, self.last),
+                        (needs, self.commits.last()),
                         response,
                         env.shared,
                     );
                 }
-                None => self.respond_after(self.last, job.node, response, env),
+                None => self.respond_after(self.commits.last(), job.node, response, env),
             }
         } else if session.in_progress.len() < IN_PROGRESS_MAX {
             session.in_progress.insert(request_id);
@@ -276,12 +276,12 @@ impl Primary {
             earlier => {
                 let keeps_orphans = earlier.is_some_and(|session| session.keeps_orphans);
                 if let Some(earlier) = earlier.filter(|_| self.holds_callbacks(node)) {
-                    self.grace_periods.entry(node).or_insert(earlier.expires);
+                    self.callbacks.begin_grace_period(node, earlier.expires);
                 }
                 if !self.end_session(node, env) || !self.has_reserve(0, env) {
                     return self.queue_opening(node, (attempt, replaces), env.shared);
                 }
-                let id = SessionId(self.last.next().0);
+                let id = SessionId(self.commits.last().next().0);
                 let changes = [Change::put_meta(MetaKey::Session(node), &id)].into_iter().collect();
                 self.append(Edit { changes, ..Edit::default() }, None, env);
                 let session = Session::new(id, Some(attempt), env.shared.now + LEASE_TERM);
@@ -297,10 +297,11 @@ impl Primary {
     /// renewed. Otherwise the node would keep failing calls at once, as it did while the primary
     /// was unreachable.
     fn show_life<J: Journal, S>(&self, node: NodeId, sent: Instant, env: &mut Env<'_, J, S>) {
-        let is_undecided = |session: &Session| Index(session.id.0) > self.committed;
+        let is_undecided = |session: &Session| Index(session.id.0) > self.commits.committed();
         if self.sessions.get(&node).is_some_and(is_undecided) && self.holds_lease(env) {
             let now = env.shared.now;
-            let (term, stuck) = (env.replicator.lease(self.volume) - now, self.stuck_for(now));
+            let (term, stuck) =
+                (env.replicator.lease(self.volume) - now, self.commits.stuck_for(now));
             self.respond(node, Response::Opening { sent, term, stuck }, env.shared);
         }
     }
@@ -325,7 +326,7 @@ impl Primary {
         let nodes: Vec<_> = self.sessions.keys().copied().collect();
         nodes.into_iter().all(|node| {
             let awaited =
-                self.grace_periods.contains_key(&node) || is_leaving && self.holds_callbacks(node);
+                self.callbacks.is_in_grace_period(node) || is_leaving && self.holds_callbacks(node);
             self.record_callback_holder(node, awaited, env)
         })
     }
@@ -362,13 +363,14 @@ impl Primary {
             return false;
         }
         let id = session.id;
-        self.last_ending = self.append(edit, None, env);
+        let ending = self.append(edit, None, env);
+        self.commits.set_barrier(ending);
         self.sessions.remove(&node);
         self.leases.end_session(id);
         self.end_callbacks(node, env.shared);
         self.drop_ended_locks();
-        self.parked.retain(|job| job.session != id);
-        self.lock_waits.retain(|_, wait| wait.job.session != id);
+        self.parked.end_session(id);
+        self.locks.end_waits(id);
         self.reaper.start_over();
         env.shared.counters.sessions_ended += 1;
         env.shared.wake_at(env.shared.now);

@@ -5,6 +5,8 @@
 //! callback when the lease is returned, or from a change that a local process makes through the
 //! library.
 
+use std::collections::BTreeSet;
+
 use emberfs_types::{
     Call, FileId, InodeId, Instant, Invalidation, Op, Position, RecoveryTable, Role,
 };
@@ -14,26 +16,53 @@ use crate::message::{CallRequest, InSession, RequestId};
 use crate::writers::Writers;
 use crate::{Output, Shared};
 
+#[derive(Default)]
+pub(super) struct Callbacks {
+    /// The files that the kernel may have cached: those that are open, or were closed since the
+    /// last renewal.
+    files: BTreeSet<InodeId>,
+    /// Until when a primary waits for this node to acknowledge invalidations, even across a
+    /// handover.
+    until: Instant,
+    /// The files with callbacks that another writer has changed.
+    disturbed: BTreeSet<InodeId>,
+}
+
+impl Callbacks {
+    pub fn is_empty(&self) -> bool {
+        self.files.is_empty()
+    }
+
+    /// Registers a callback on a file that has just been created.
+    pub fn insert(&mut self, inode: InodeId) {
+        self.files.insert(inode);
+    }
+
+    pub fn extend_until(&mut self, until: Instant) {
+        self.until = self.until.max(until);
+    }
+}
+
 impl Route {
     /// Registers callbacks on all files that were open under an earlier daemon, since the kernel
     /// may have cached any of them.
     pub fn register_open_files<L: RecoveryTable>(&mut self, writers: &Writers<L>) {
-        self.callbacks.extend(writers.open_in(self.volume));
+        self.callbacks.files.extend(writers.open_in(self.volume));
     }
 
     pub fn has_callback(&self, inode: InodeId) -> bool {
-        self.callbacks.contains(&inode)
+        self.callbacks.files.contains(&inode)
     }
 
     pub fn callbacks_until(&self) -> Instant {
-        self.callbacks_until
+        self.callbacks.until
     }
 
     /// Registers a callback. If the file was open without one, the kernel may have missed any
     /// change.
     pub(super) fn add_callback<L: RecoveryTable>(&mut self, file: FileId, writers: &Writers<L>) {
-        if self.callbacks.insert(file.inode) && writers.is_open(file) {
-            self.disturbed.insert(file.inode);
+        if self.callbacks.files.insert(file.inode) && writers.is_open(file) {
+            self.callbacks.disturbed.insert(file.inode);
         }
     }
 
@@ -67,10 +96,10 @@ impl Route {
         // The message that dropped the callback may have been lost.
         let inode = invalidation.file.inode;
         if !writers.is_open(invalidation.file) && !self.is_creating(self.next_request_id) {
-            self.callbacks.remove(&inode);
+            self.callbacks.files.remove(&inode);
             self.drop_callbacks(vec![inode], shared);
         } else if invalidation.foreign {
-            self.disturbed.insert(inode);
+            self.callbacks.disturbed.insert(inode);
         }
     }
 
@@ -80,9 +109,9 @@ impl Route {
         let inode = call.file.inode;
         let size = self.cache.writable_size(inode);
         let went_around =
-            |(request, _): &(CallRequest, _)| request.inode == inode && request.role == Role::None;
+            |request: &CallRequest| request.inode == inode && request.role == Role::None;
         matches!(&call.op, Op::Write(write) if write.offset != size)
-            && (self.disturbed.contains(&inode) || self.leased.iter().any(went_around))
+            && (self.callbacks.disturbed.contains(&inode) || self.leased.iter().any(went_around))
     }
 
     /// Drops the callbacks on files that are no longer open, in one message.
@@ -93,7 +122,7 @@ impl Route {
     ) {
         let volume = self.volume;
         let is_closed = |&inode: &InodeId| !writers.is_open(FileId { volume, inode });
-        let closed: Vec<_> = self.callbacks.extract_if(.., is_closed).collect();
+        let closed: Vec<_> = self.callbacks.files.extract_if(.., is_closed).collect();
         if !closed.is_empty() {
             self.drop_callbacks(closed, shared);
         }
@@ -101,7 +130,7 @@ impl Route {
 
     fn drop_callbacks(&mut self, inodes: Vec<InodeId>, shared: &mut Shared) {
         for inode in &inodes {
-            self.disturbed.remove(inode);
+            self.callbacks.disturbed.remove(inode);
         }
         let at = self.take_request_id();
         self.tell(InSession::DropCallbacks(at, inodes), shared);
@@ -112,14 +141,14 @@ impl Route {
         &mut self,
         inodes: impl Iterator<Item = InodeId>,
     ) -> (RequestId, Vec<InodeId>) {
-        let callbacks = inodes.filter(|inode| self.callbacks.contains(inode)).collect();
+        let callbacks = inodes.filter(|inode| self.callbacks.files.contains(inode)).collect();
         (self.take_request_id(), callbacks)
     }
 
     /// All callbacks, for a primary that has not confirmed the session yet.
     pub(super) fn callbacks_to_resume(&mut self) -> Option<(RequestId, Vec<InodeId>)> {
         (!self.is_ready())
-            .then(|| (self.take_request_id(), self.callbacks.iter().copied().collect()))
+            .then(|| (self.take_request_id(), self.callbacks.files.iter().copied().collect()))
     }
 
     fn take_request_id(&mut self) -> RequestId {

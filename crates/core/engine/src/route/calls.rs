@@ -1,8 +1,8 @@
 //! The stages of a call in a route: it is queued, sent to the primary, and answered.
 
 use emberfs_types::{
-    Answer, Arrival, CALL_DEADLINE, Call, CallId, Caller, Create, EioCause, Errno, FileId, Instant,
-    Lock, LockMode, Op, ProcessId, RecoveryTable, Reply, Role, SessionId, SetAttr, SetTime,
+    Answer, Arrival, Call, CallId, Caller, Create, EioCause, Errno, FileId, Instant, Lock,
+    LockMode, Op, ProcessId, RecoveryTable, Reply, Role, SessionId, SetAttr, SetTime,
 };
 
 use super::barriers::{Barriers, count_down, is_unlock, lock_barrier};
@@ -133,7 +133,7 @@ impl Route {
         shared: &mut Shared,
     ) {
         let arrived = shared.now;
-        let deadline = self.silent_since.unwrap_or(arrived).min(arrived) + CALL_DEADLINE;
+        let deadline = self.liveness.deadline(arrived);
         let behind = id.and_then(|_| shared.stalls.behind(&call, role, arrived));
         let deadline = behind.map_or(deadline, |stall| deadline.min(stall.deadline(arrived)));
         let (interrupted, crossed) = (false, false);
@@ -163,7 +163,7 @@ impl Route {
         } else if call.arrival == Arrival::Repeated && call.op.mutates() {
             return self.finish_in_doubt(pending, writers, shared);
         }
-        if self.unreachable || shared.stalls.is_doomed(call, role, arrived) {
+        if self.liveness.is_unreachable() || shared.stalls.is_doomed(call, role, arrived) {
             self.time_out(pending, writers, shared);
         } else if blocked || !self.can_send(call) || self.outruns_a_write(&pending, writers) {
             self.queued.push_back(pending);
@@ -258,7 +258,7 @@ impl Route {
                 unconfirmed = writers.reserve();
             }
         }
-        let (after, allow_unstable) = (self.leased_count, unconfirmed.is_some());
+        let (after, allow_unstable) = (self.leased.count(), unconfirmed.is_some());
         let has_callback = self.has_callback(call.file.inode);
         let sent = Sent {
             pending,
@@ -291,7 +291,7 @@ impl Route {
             }
             due
         };
-        let leased = (self.leased.iter_mut())
+        let leased = (self.leased.with_send_times())
             .filter_map(|(request, at)| is_due(at).then(|| request.clone()));
         let sent = (self.sent.iter_mut()).filter_map(|(&request_id, sent)| {
             is_due(&mut sent.at).then(|| sent.request(request_id))
@@ -337,14 +337,13 @@ impl Route {
             return self.confirm_leased(request_id, writers, shared);
         };
         sent.pending.was_lost = repeated;
-        // A delayed reply shows only that the primary was alive when the request was sent.
-        self.silent_since = self.silent_since.map(|since| since.min(sent.at));
+        self.liveness.call_answered(sent.at);
         let call = &sent.pending.call;
         if answer == Err(Errno::EIO) && self.primary != Some(shared.config.node) {
             EioCause::Remote.report(call.file, call.caller.process.pid);
         }
         // What was read may be older than a leased write made since.
-        let is_current = grants.iter().all(|grant| grant.after == self.leased_count);
+        let is_current = grants.iter().all(|grant| grant.after == self.leased.count());
         let current = is_current.then_some((call, &answer));
         self.take_grants(grants, current, shared);
         if let Some(position) = unconfirmed {
@@ -448,7 +447,9 @@ impl Route {
         match (&call.op, call.handle, &answer) {
             (Op::Create(_), Some(handle), &Ok(Reply::Found(file, _))) => {
                 writers.opened(handle, file);
-                self.callbacks.extend((role == Role::Remember).then_some(file.inode));
+                if role == Role::Remember {
+                    self.callbacks.insert(file.inode);
+                }
             }
             (Op::Open { .. }, Some(handle), Err(_)) => writers.closed(handle),
             (_, _, Err(_)) if matches!(call.arrival, Arrival::Logged(_)) => {
@@ -465,7 +466,7 @@ impl Route {
     fn note_wait(&self, pending: &Pending, has_failed: bool, shared: &mut Shared) {
         if let Pending { id: Some(_), ref call, role, arrived, deadline, behind, .. } = *pending {
             let met_silence =
-                pending.was_lost || arrived < self.silence_ended || self.is_silent(shared.now);
+                pending.was_lost || self.liveness.was_silent_since(arrived, shared.now);
             let wait = Wait { arrived, deadline, behind, met_silence, has_failed };
             shared.stalls.note_answer(call, role, wait, shared.now);
         }
@@ -487,7 +488,7 @@ impl Route {
         inodes.retain(|&inode| {
             writers.is_open(FileId { volume: self.volume, inode })
                 || self.barriers.has_logged(inode)
-                || self.leased.iter().any(|(request, _)| request.inode == inode)
+                || self.leased.iter().any(|request| request.inode == inode)
         });
         self.tell(InSession::InUse { round, inodes }, shared);
     }

@@ -15,10 +15,6 @@ use crate::Shared;
 use crate::message::{CallRequest, Dedup, Grant, InSession, RequestId};
 use crate::writers::{Unconfirmed, Writers};
 
-/// The most that may be written under leases and not yet be committed. Beyond it, writers wait.
-const LEASED_BYTES_MAX: usize = 8 << 20;
-const LEASED_WRITES_MAX: usize = 1024;
-
 /// A leased write smaller than this waits this long for the next call. An update to an index is
 /// several of them, and if the first went alone the rest would wait for a second flush.
 const SMALL: usize = 1 << 10;
@@ -37,7 +33,7 @@ impl Route {
         shared: &mut Shared,
     ) -> Option<Answer> {
         if self.cache.len() == 0
-            || (shared.now >= self.valid_until && !is_planted(Bug::SkipLeaseCheck))
+            || (shared.now >= self.liveness.valid_until() && !is_planted(Bug::SkipLeaseCheck))
         {
             return None;
         }
@@ -56,12 +52,13 @@ impl Route {
     /// The answer that the node's leases give to a call that changes nothing, and when they run out.
     pub fn peek(&mut self, call: &Call, shared: &Shared) -> Option<(Answer, Instant)> {
         let now = shared.now;
-        let is_current =
-            self.is_ready() && now < self.valid_until && !self.barriers.has_logged(call.file.inode);
+        let is_current = self.is_ready()
+            && now < self.liveness.valid_until()
+            && !self.barriers.has_logged(call.file.inode);
         // Only the primary knows whether a lock file has been abandoned.
         let is_lock = matches!(&call.op, Op::Lookup(name) if shared.config.is_lock_file(name));
         (is_current && !is_lock).then_some(())?;
-        Some((self.cache.answer(call, now)?, self.valid_until))
+        Some((self.cache.answer(call, now)?, self.liveness.valid_until()))
     }
 
     fn write_under_lease<L: RecoveryTable>(
@@ -74,8 +71,7 @@ impl Route {
     ) -> Option<Reply> {
         let size = self.cache.writable_size(call.file.inode)?;
         let end = write.offset.unwrap_or(size).checked_add(write.data.len() as u64)?;
-        let has_room =
-            self.leased.len() < LEASED_WRITES_MAX && self.leased_bytes < LEASED_BYTES_MAX;
+        let has_room = self.leased.has_room();
         if write.sync || write.data.is_empty() || end > Lock::END || !has_room {
             return None;
         }
@@ -83,7 +79,7 @@ impl Route {
         writers.leased(slot, Unconfirmed::of(call));
         let request = CallRequest {
             request_id: self.next_request_id,
-            after: self.leased_count,
+            after: self.leased.count(),
             dedup: Dedup::Leased,
             caller: call.caller.clone(),
             inode: call.file.inode,
@@ -95,12 +91,9 @@ impl Route {
             has_callback: self.has_callback(call.file.inode),
         };
         self.next_request_id += 1;
-        self.leased_count += 1;
-        self.leased_bytes += write.data.len();
         shared.revoke(Topic::File(call.file));
         self.cache.written(request.inode, end, request.request_id, shared.now);
-        self.deferred.push(request.clone());
-        self.leased.push_back((request, shared.now));
+        self.leased.push(request, shared.now);
         if write.data.len() >= SMALL {
             self.ship_deferred(shared);
         } else {
@@ -112,7 +105,7 @@ impl Route {
 
     /// Sends the leased writes that were deferred for group commit.
     pub(super) fn ship_deferred(&mut self, shared: &mut Shared) {
-        for request in std::mem::take(&mut self.deferred) {
+        for request in self.leased.take_deferred() {
             self.tell(InSession::Call(request), shared);
         }
     }
@@ -124,19 +117,10 @@ impl Route {
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
-        let Ok(at) =
-            self.leased.binary_search_by_key(&request_id, |(request, _)| request.request_id)
-        else {
-            return;
-        };
         let mut written = Vec::new();
-        for (request, _) in self.leased.drain(..=at) {
-            if let Op::Write(write) = request.op {
-                self.leased_bytes -= write.data.len();
-            }
+        for request in self.leased.confirm(request_id) {
             writers.confirm_leased(self.volume);
             written.push(request.inode);
-            self.replay.take_if(|replay| request.after + 1 >= replay.upto);
         }
         written.retain(|&inode| self.cache.is_wanted_back(inode));
         self.give_back(written, shared);
@@ -210,7 +194,7 @@ impl Route {
         if !is_planted(Bug::SkipRevocationOnReturn) {
             shared.revoke(Topic::File(FileId { volume: self.volume, inode }));
         }
-        let oldest = self.leased.front().map(|(request, _)| request.request_id);
+        let oldest = self.leased.iter().next().map(|request| request.request_id);
         if self.cache.want_back(inode, number, oldest) && !is_planted(Bug::MoveLeaseEarly) {
             return None;
         }

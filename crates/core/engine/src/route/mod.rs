@@ -14,21 +14,26 @@ mod barriers;
 mod cache;
 mod callbacks;
 mod calls;
+mod leased_writes;
 mod leases;
+mod liveness;
 mod session;
 mod unanswered;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use emberfs_types::{Answer, Call, CallId, Epoch, InodeId, Instant, NodeId, Role, VolumeId};
 
-use crate::message::{Body, CallRequest, Dedup, InSession, ReplayQueue, Request, RequestId, SLOTS};
+use crate::message::{Body, Dedup, InSession, Request, RequestId, SLOTS};
 use crate::stalls::Stall;
 use crate::writers::Slot;
 use crate::{Shared, VolumeUse};
 use barriers::Barriers;
 use cache::Cache;
-use session::{Search, Session};
+use callbacks::Callbacks;
+use leased_writes::LeasedWrites;
+use liveness::Liveness;
+use session::{Renewal, Session};
 
 /// A call that has not been answered.
 #[derive(Debug)]
@@ -93,24 +98,8 @@ pub(crate) struct Route {
     primary: Option<NodeId>,
     epoch: Epoch,
     session: Session,
-    /// Until when the file leases are valid, and the primary counts as reachable.
-    valid_until: Instant,
-    /// When the latest renewal that has been answered was sent.
-    heard: Instant,
-    renew_at: Instant,
-    /// Since when the route has waited for the current step of opening the session.
-    asking_since: Instant,
-    search: Option<Search>,
-    used: Instant,
-    /// When the last renewal was sent, and since when the primary has answered none. A call's
-    /// deadline counts from the start of the silence, since one system call may be several calls
-    /// (R11).
-    asked: Instant,
-    silent_since: Option<Instant>,
-    silence_ended: Instant,
-    /// A call has timed out and the primary is still silent, so others fail without waiting. The
-    /// kernel queues callers behind its own locks, and their waits must not add up (R11).
-    unreachable: bool,
+    renewal: Renewal,
+    liveness: Liveness,
     /// The epoch whose logged writes are accepted, and until when.
     accepts_logged: Option<(Epoch, Instant)>,
 
@@ -123,23 +112,8 @@ pub(crate) struct Route {
     paused: BTreeMap<(Instant, CallId), Answer>,
 
     cache: Cache,
-    /// The files that the kernel may have cached: those that are open, or were closed since the
-    /// last renewal.
-    callbacks: BTreeSet<InodeId>,
-    /// Until when a primary waits for this node to acknowledge invalidations, even across a
-    /// handover.
-    callbacks_until: Instant,
-    /// The files with callbacks that another writer has changed.
-    disturbed: BTreeSet<InodeId>,
-    /// Leased writes not yet committed, each with when it was last sent, and their total size.
-    leased: VecDeque<(CallRequest, Instant)>,
-    leased_bytes: usize,
-    /// The last few leased writes, which are deferred and have not been sent yet.
-    deferred: Vec<CallRequest>,
-    /// How many leased writes this session has made.
-    leased_count: u64,
-    /// The leased writes that were made under an earlier primary's leases.
-    replay: Option<ReplayQueue>,
+    leased: LeasedWrites,
+    callbacks: Callbacks,
     /// The primary's question about open orphans. The reply waits for the creates before this
     /// request id.
     orphans: Option<(u64, Vec<InodeId>, RequestId)>,
@@ -152,16 +126,8 @@ impl Route {
             primary: None,
             epoch: Epoch::default(),
             session: Session::Closed,
-            valid_until: Instant::default(),
-            heard: Instant::default(),
-            renew_at: now,
-            asking_since: now,
-            search: None,
-            used: now,
-            asked: now,
-            silent_since: None,
-            silence_ended: now,
-            unreachable: false,
+            renewal: Renewal::new(now),
+            liveness: Liveness::new(now),
             accepts_logged: None,
             queued: VecDeque::new(),
             sent: BTreeMap::new(),
@@ -170,14 +136,8 @@ impl Route {
             barriers: Barriers::default(),
             paused: BTreeMap::new(),
             cache: Cache::default(),
-            callbacks: BTreeSet::new(),
-            callbacks_until: Instant::default(),
-            disturbed: BTreeSet::new(),
-            leased: VecDeque::new(),
-            leased_bytes: 0,
-            deferred: Vec::new(),
-            leased_count: 0,
-            replay: None,
+            leased: LeasedWrites::default(),
+            callbacks: Callbacks::default(),
             orphans: None,
         }
     }
@@ -192,7 +152,7 @@ impl Route {
             volume: self.volume,
             primary: self.primary,
             epoch: self.epoch,
-            unreachable: self.unreachable,
+            unreachable: self.liveness.is_unreachable(),
             waiting: self.queued.len() + self.sent.len(),
             leases: self.cache.len(),
         }
@@ -205,7 +165,7 @@ impl Route {
 
     /// Whether the session was closed for lack of use, and nothing else depends on this route.
     pub fn is_idle(&self, now: Instant) -> bool {
-        self.renew_at == Instant::NEVER
+        self.renewal.has_stopped()
             && !self.has_calls()
             && self.paused.is_empty()
             && self.callbacks.is_empty()

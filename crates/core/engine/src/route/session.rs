@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Epoch, Index, Instant, LEASE_TERM, MapRequest, NodeId, RecoveryTable, SessionId, less_drift,
+    Epoch, Index, Instant, LEASE_TERM, MapRequest, NodeId, RecoveryTable, SessionId,
 };
 
 use super::Route;
-use crate::message::{Attempt, Body, InSession, ReplayQueue, Request, Response, ToSession};
+use super::leased_writes::LeasedWrites;
+use crate::message::{Attempt, Body, InSession, Request, Response, ToSession};
 use crate::namespace::Namespace;
 use crate::writers::Writers;
 use crate::{Output, Shared, TICK};
@@ -17,15 +18,12 @@ pub(super) const RENEW: Duration = Duration::from_millis(250);
 
 /// The renewal interval while calls are waiting. It is shorter, so that the route knows more
 /// exactly when the primary became unreachable.
-const RENEW_BUSY: Duration = Duration::from_millis(50);
+pub(super) const RENEW_BUSY: Duration = Duration::from_millis(50);
 
 /// How often a primary that has not answered yet is asked again: at first, and in the end. It
 /// may be silent because a hundred nodes are asking.
 const PROBE: Duration = TICK.saturating_mul(2);
 const PROBE_MAX: Duration = PROBE.saturating_mul(5);
-
-/// A primary's lease that has run down by this much has missed a heartbeat.
-const ISOLATION: Duration = Duration::from_millis(150);
 
 /// After about this long without a renewal, a volume's other copies are asked who leads, this often.
 const SILENCE: Duration = Duration::from_secs(1);
@@ -59,9 +57,29 @@ pub(super) enum Session {
 }
 
 /// The search for a primary that is silent.
-pub(super) struct Search {
+struct Search {
     ask_at: Instant,
     rounds: u64,
+}
+
+/// When the session is renewed, and for how long it is worth keeping.
+pub(super) struct Renewal {
+    renew_at: Instant,
+    /// Since when the route has waited for the current step of opening the session.
+    asking_since: Instant,
+    search: Option<Search>,
+    used: Instant,
+}
+
+impl Renewal {
+    pub const fn new(now: Instant) -> Self {
+        Self { renew_at: now, asking_since: now, search: None, used: now }
+    }
+
+    /// Whether the session has been left to expire, because nothing uses it.
+    pub fn has_stopped(&self) -> bool {
+        self.renew_at == Instant::NEVER
+    }
 }
 
 impl Session {
@@ -97,8 +115,7 @@ impl Route {
     }
 
     fn turn_to(&mut self, primary: NodeId, epoch: Epoch, shared: &mut Shared) {
-        let since = self.replay.map_or(self.epoch, |replay| replay.since);
-        self.replay = self.leased.back().map(|_| ReplayQueue { since, upto: self.leased_count });
+        self.leased.end_epoch(self.epoch);
         self.primary = Some(primary);
         self.epoch = epoch;
         self.lose_primary(shared);
@@ -117,34 +134,11 @@ impl Route {
 
     /// This node was itself paused, so the primary's silence does not count.
     pub fn handle_pause(&mut self, now: Instant) {
-        self.forgive_silence();
+        self.liveness.forgive_silence();
         for pending in self.pending_mut() {
             (pending.arrived, pending.behind) = (now, None);
             pending.deadline = pending.deadline.max(now + WAKING_GRACE);
         }
-    }
-
-    fn forgive_silence(&mut self) {
-        (self.unreachable, self.silent_since) = (false, None);
-    }
-
-    pub(super) fn is_silent(&self, now: Instant) -> bool {
-        self.silent_since.is_some_and(|since| now - since > RENEW)
-    }
-
-    /// Notes the primary's reply to a renewal, with `term` left of its own lease. A primary that
-    /// has lost its replicas, or is `stuck`, can commit nothing, so it counts as unreachable from
-    /// then on.
-    fn note_sign_of_life(&mut self, sent: Instant, term: Duration, stuck: Duration) {
-        if self.is_silent(sent) {
-            self.silence_ended = sent;
-        }
-        let isolated = less_drift(LEASE_TERM).saturating_sub(term).max(stuck);
-        self.silent_since = if isolated > ISOLATION {
-            Some(Instant(sent.0.saturating_sub(isolated.as_nanos() as u64)) + RENEW_BUSY)
-        } else {
-            self.silent_since.filter(|_| sent < self.asked).map(|it| it.max(sent + RENEW_BUSY))
-        };
     }
 
     /// File leases end with the epoch (R8, R14). The session itself is in the stream, and lives on.
@@ -153,8 +147,8 @@ impl Route {
             shared.revoke_all();
         }
         self.orphans = None;
-        self.deferred.clear();
-        self.valid_until = Instant::default();
+        self.leased.take_deferred();
+        self.liveness.expire_leases();
         if let Session::Ready(id) = self.session {
             self.session = Session::Unconfirmed(id);
         }
@@ -162,25 +156,25 @@ impl Route {
     }
 
     fn renew_now(&mut self, shared: &mut Shared) {
-        (self.renew_at, self.asking_since) = (shared.now, shared.now);
+        (self.renewal.renew_at, self.renewal.asking_since) = (shared.now, shared.now);
         shared.wake_at(shared.now);
     }
 
     pub(super) fn renew_soon(&mut self, shared: &mut Shared) {
-        self.renew_at = self.renew_at.min(shared.now + RENEW_BUSY);
-        shared.wake_at(self.renew_at);
+        self.renewal.renew_at = self.renewal.renew_at.min(shared.now + RENEW_BUSY);
+        shared.wake_at(self.renewal.renew_at);
     }
 
     pub fn tick<L: RecoveryTable>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
         self.ship_deferred(shared);
         self.release_paused(shared);
         self.expire_calls(writers, shared);
-        if shared.now >= self.renew_at {
+        if shared.now >= self.renewal.renew_at {
             self.return_idle_leases(shared);
             self.drop_closed_callbacks(writers, shared);
             self.renew(writers, shared);
         }
-        shared.wake_at(self.renew_at);
+        shared.wake_at(self.renewal.renew_at);
     }
 
     /// Asks the other copies who leads, while the primary is unreachable. The map notifies only
@@ -188,15 +182,15 @@ impl Route {
     /// session yet. Eventually it reads the map too, since every node that it knows to have held
     /// the volume may be gone.
     pub fn search(&mut self, namespace: &Namespace, shared: &mut Shared) {
-        if self.valid_until - shared.now > LEASE_TERM.saturating_sub(SILENCE)
-            || self.renew_at == Instant::NEVER
+        if self.liveness.valid_until() - shared.now > LEASE_TERM.saturating_sub(SILENCE)
+            || self.renewal.renew_at == Instant::NEVER
         {
-            self.search = None;
+            self.renewal.search = None;
             return;
         }
         let Self { volume, epoch, primary, .. } = *self;
         let now = shared.now;
-        let search = self.search.get_or_insert(Search { ask_at: now + SEARCH, rounds: 0 });
+        let search = self.renewal.search.get_or_insert(Search { ask_at: now + SEARCH, rounds: 0 });
         let Some(row) = namespace.row(volume).filter(|_| now >= search.ask_at) else { return };
         *search = Search { ask_at: now + SEARCH, rounds: search.rounds + 1 };
         for &node in row.copies.iter().filter(|&&node| Some(node) != primary) {
@@ -211,26 +205,25 @@ impl Route {
 
     /// Notes that the volume is in use, and opens a session if there is none.
     pub(super) fn keep_session(&mut self, shared: &mut Shared) {
-        self.used = shared.now;
+        self.renewal.used = shared.now;
         if matches!(self.session, Session::Closed) {
             self.renew_now(shared);
         }
     }
 
     fn renew<L: RecoveryTable>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
-        let needed = shared.now - self.used < IDLE
+        let needed = shared.now - self.renewal.used < IDLE
             || self.is_leading()
             || !self.sent.is_empty()
             || !self.leased.is_empty()
             || writers.depends_on(self.volume);
         if !needed {
             self.end_session(writers, shared);
-            self.forgive_silence();
-            self.renew_at = Instant::NEVER;
+            self.liveness.forgive_silence();
+            self.renewal.renew_at = Instant::NEVER;
             return;
         }
-        self.asked = shared.now;
-        self.silent_since.get_or_insert(shared.now);
+        self.liveness.renewal_sent(shared.now);
         if let Session::Closed = self.session {
             let attempt = (shared.config.incarnation, self.next_request_id);
             self.next_request_id += 1;
@@ -240,7 +233,7 @@ impl Route {
             self.request(Request::Open { attempt, replaces, sent: shared.now }, shared);
         } else {
             let history = writers.oldest_appended(self.volume).filter(|&it| it < self.epoch);
-            let (sent, heard, replay) = (shared.now, self.heard, self.replay);
+            let (sent, heard, replay) = (shared.now, self.liveness.heard(), self.leased.replay());
             let callbacks = self.callbacks_to_resume();
             let waiting = if self.is_ready() { Vec::new() } else { self.lock_waits() };
             self.tell(
@@ -248,12 +241,12 @@ impl Route {
                 shared,
             );
         }
-        self.renew_at = match (self.unreachable, self.is_ready()) {
+        self.renewal.renew_at = match (self.liveness.is_unreachable(), self.is_ready()) {
             (true, _) => shared.next_beat(PROBE_MAX),
             (false, true) if self.sent.is_empty() => shared.next_beat(RENEW),
             (false, true) => shared.next_beat(RENEW_BUSY),
             (false, false) => {
-                shared.now + ((shared.now - self.asking_since) / 2).clamp(PROBE, PROBE_MAX)
+                shared.now + ((shared.now - self.renewal.asking_since) / 2).clamp(PROBE, PROBE_MAX)
             }
         };
     }
@@ -279,8 +272,7 @@ impl Route {
         match (response, self.session) {
             (Response::Moved { .. }, _) => self.renew_now(shared),
             (Response::Opening { sent, term, stuck }, Session::Opening { .. }) => {
-                self.unreachable &= shared.now >= sent + less_drift(term);
-                self.note_sign_of_life(sent, term, stuck);
+                self.liveness.opening(sent, term, stuck, shared.now);
             }
             (Response::Opened { attempt, session }, Session::Opening { attempt: ours, .. })
                 if attempt == ours =>
@@ -311,11 +303,8 @@ impl Route {
     ) {
         match response {
             ToSession::Renewed { sent, term, stuck, history } => {
-                self.valid_until = self.valid_until.max(sent + less_drift(term));
-                self.callbacks_until = self.callbacks_until.max(self.valid_until);
-                self.heard = self.heard.max(sent);
-                self.unreachable &= shared.now >= self.valid_until;
-                self.note_sign_of_life(sent, term, stuck);
+                self.liveness.renewed(sent, term, stuck, shared.now);
+                self.callbacks.extend_until(self.liveness.valid_until());
                 self.prolong_lock_waits(sent + RENEW_BUSY);
                 if self.is_ready() {
                     self.resend(sent, shared);
@@ -356,8 +345,8 @@ impl Route {
         }
         if writers.oldest_appended(self.volume).is_none_or(|epoch| epoch == self.epoch) {
             self.session = Session::Ready(session);
-            self.renew_at = shared.now + RENEW_BUSY;
-            shared.wake_at(self.renew_at);
+            self.renewal.renew_at = shared.now + RENEW_BUSY;
+            shared.wake_at(self.renewal.renew_at);
             self.refuse_stale_calls(writers, shared);
             self.resend(Instant::NEVER, shared);
             self.send_queued(writers, shared);
@@ -376,8 +365,7 @@ impl Route {
         let replaces = self.session.id();
         self.session = Session::Closed;
         self.lose_primary(shared);
-        self.leased.clear();
-        (self.leased_bytes, self.leased_count, self.replay) = (0, 0, None);
+        self.leased = LeasedWrites::default();
         let lost = writers.end_session(self.volume);
         if lost > 0 {
             let session = replaces.unwrap_or_default();

@@ -32,7 +32,8 @@ impl Route {
         shared: &mut Shared,
     ) {
         shared.counters.timeouts += 1;
-        let cause = if self.unreachable { EioCause::NoPrimary } else { EioCause::Timeout };
+        let cause =
+            if self.liveness.is_unreachable() { EioCause::NoPrimary } else { EioCause::Timeout };
         if is_unlock(&pending.call) {
             self.end_session(writers, shared);
         }
@@ -151,9 +152,8 @@ impl Route {
             return shared.wake_at(deadline);
         }
 
-        if (now >= self.valid_until || self.is_silent(now)) && !self.unreachable {
+        if self.liveness.call_timed_out(now) {
             tracing::warn!(volume = %self.volume, "no primary answers: calls fail until one does");
-            self.unreachable = true;
         }
         let is_late = |pending: &Pending| now >= pending.deadline;
         if self.sent.values().any(|sent| is_late(&sent.pending) && sent.dedup != Dedup::Idempotent)

@@ -1,0 +1,99 @@
+//! The primary's positions in the stream, and the replies that wait for a commit (R5).
+//!
+//! Invariant: a held reply is released exactly when the commit index reaches its dependency, and
+//! replies with the same dependency leave in the order in which they were held.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use emberfs_types::{Index, Instant, NodeId};
+
+use crate::message::Response;
+
+/// Commits that have not advanced for this long are stuck, and not merely slow.
+const STUCK: Duration = Duration::from_millis(2500);
+
+pub(super) struct Commits {
+    last: Index,
+    committed: Index,
+    /// Since when the next commit has been awaited, if one is.
+    awaited_since: Instant,
+    /// The last record whose call has returned to its caller. Later records belong to calls that
+    /// have not returned, which no fsync has to cover.
+    acknowledged: Index,
+    /// The latest record that ends a session, or that removes a lock's next holder. Every reply
+    /// depends on it. If it were lost, that session's leased writes could land after other nodes
+    /// had been told that they do not exist, or a process could be left holding a lock that it was
+    /// refused.
+    barrier: Index,
+    /// Responses, by the index that must be committed first and then by order of arrival.
+    held: BTreeMap<(Index, u64), (NodeId, Response)>,
+    held_count: u64,
+}
+
+impl Commits {
+    pub fn new(last: Index, committed: Index, now: Instant) -> Self {
+        Self {
+            last,
+            committed,
+            awaited_since: now,
+            acknowledged: committed,
+            barrier: Index(0),
+            held: BTreeMap::new(),
+            held_count: 0,
+        }
+    }
+
+    pub const fn last(&self) -> Index {
+        self.last
+    }
+
+    pub const fn committed(&self) -> Index {
+        self.committed
+    }
+
+    pub const fn acknowledged(&self) -> Index {
+        self.acknowledged
+    }
+
+    pub const fn barrier(&self) -> Index {
+        self.barrier
+    }
+
+    pub fn appended(&mut self, index: Index, now: Instant) {
+        if self.last == self.committed {
+            self.awaited_since = now;
+        }
+        self.last = index;
+    }
+
+    /// Notes that the call which made this record has returned to its caller.
+    pub const fn acknowledge(&mut self, index: Index) {
+        self.acknowledged = index;
+    }
+
+    /// Makes every later reply depend on this record.
+    pub const fn set_barrier(&mut self, index: Index) {
+        self.barrier = index;
+    }
+
+    pub const fn advance(&mut self, committed: Index, now: Instant) {
+        (self.committed, self.awaited_since) = (committed, now);
+    }
+
+    pub fn hold(&mut self, dependency: Index, node: NodeId, response: Response) {
+        self.held_count += 1;
+        self.held.insert((dependency, self.held_count), (node, response));
+    }
+
+    /// The next held reply whose dependency is committed.
+    pub fn pop_released(&mut self) -> Option<(NodeId, Response)> {
+        Some(self.held.first_entry().filter(|first| first.key().0 <= self.committed)?.remove())
+    }
+
+    /// For how long nothing could be committed. Replicas whose disks hang still renew the lease.
+    pub fn stuck_for(&self, now: Instant) -> Duration {
+        let waited = now - self.awaited_since;
+        if self.committed < self.last && waited > STUCK { waited } else { Duration::ZERO }
+    }
+}

@@ -1,0 +1,109 @@
+//! The calls that the primary cannot execute yet. They wait for a lease recall, for journal space
+//! or for a disk read, and are planned again in order of arrival whenever one of those ends.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use emberfs_types::{
+    CALL_DEADLINE, EioCause, FileId, Index, Instant, Journal, NodeId, SessionId, SharedArea,
+};
+
+use super::execute::Outcome;
+use super::{Env, Job, Primary};
+use crate::message::{Attempt, Dedup};
+
+/// A parked call fails this long after it arrived. That is late enough for an unreachable holder's
+/// leases to have expired, and early enough for the route to learn that nothing was changed.
+const PARKED_MAX: Duration = CALL_DEADLINE.saturating_sub(Duration::from_millis(150));
+
+#[derive(Default)]
+pub(super) struct Parked {
+    jobs: Vec<Job>,
+    /// Each node's last request for a session, if the journal had no space for it.
+    openings: BTreeMap<NodeId, (Attempt, Option<SessionId>)>,
+    /// Since when the journal has been full. A change's timeout counts from then, because the
+    /// kernel passes on a file's appends one at a time and their waits must not add up (R11).
+    full_since: Option<Instant>,
+}
+
+impl Parked {
+    pub const fn is_empty(&self) -> bool {
+        self.jobs.is_empty()
+    }
+
+    pub fn push_opening(&mut self, node: NodeId, request: (Attempt, Option<SessionId>)) {
+        self.openings.insert(node, request);
+    }
+
+    /// Notes that the journal has just taken a record.
+    pub const fn note_space(&mut self) {
+        self.full_since = None;
+    }
+
+    pub fn end_session(&mut self, session: SessionId) {
+        self.jobs.retain(|job| job.session != session);
+    }
+}
+
+impl Primary {
+    pub(super) fn start<J: Journal, S: SharedArea>(&mut self, job: Job, env: &mut Env<'_, J, S>) {
+        let unblocks = job.request.dedup == Dedup::Leased && !self.parked.jobs.is_empty();
+        match self.execute(job, env) {
+            Some(job) => {
+                self.parked.jobs.push(job);
+                self.send_recalls(env.shared);
+                env.shared.wake_soon();
+            }
+            None if unblocks => self.retry_parked(env),
+            None => {}
+        }
+    }
+
+    pub fn retry_parked<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
+        let is_full = !self.can_append(0, env);
+        self.parked.full_since = is_full.then(|| self.parked.full_since.unwrap_or(env.shared.now));
+        while self.pass_over_parked(env) {}
+        self.fs.forget_fetched(!self.parked.jobs.is_empty());
+        self.send_recalls(env.shared);
+    }
+
+    /// Whether a job that cannot be done may be answered with an error.
+    pub(super) fn may_fail(&self, job: &Job) -> bool {
+        job.request.dedup != Dedup::Leased && !self.may_be_recorded_as_next_holder(job)
+    }
+
+    /// Retries the parked calls in order of arrival. Returns whether to make another pass, because
+    /// a leased write was applied that earlier calls were waiting for.
+    fn pass_over_parked<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) -> bool {
+        let shortage = env.shared.shortages.remove(&self.volume);
+        for (node, (attempt, replaces)) in std::mem::take(&mut self.parked.openings) {
+            self.open(node, attempt, replaces, env);
+        }
+        let (mut is_any_early, mut is_worth_repeating) = (false, false);
+        for job in std::mem::take(&mut self.parked.jobs) {
+            let Some(session) = self.session_mut(job.node, job.session) else { continue };
+            is_any_early |= job.request.after > session.leased;
+            let is_leased = job.request.dedup == Dedup::Leased;
+            let is_logged = job.request.acknowledged && !is_leased;
+            let Some(job) = self.execute(job, env) else {
+                // The writer's route sends its next logged write only now, and that write is older
+                // than most parked calls, so the volume keeps its place in the queue for space.
+                env.shared
+                    .shortages
+                    .extend(shortage.filter(|_| is_logged).map(|it| (self.volume, it)));
+                is_worth_repeating |= is_leased && is_any_early;
+                continue;
+            };
+            let full_since = self.parked.full_since.filter(|_| job.request.op.mutates());
+            let since = full_since.map_or(job.arrived, |since| since.min(job.arrived));
+            if self.may_fail(&job) && env.shared.now - since >= PARKED_MAX {
+                let file = FileId { volume: self.volume, inode: job.request.inode };
+                let errno = EioCause::Blocked.report(file, job.request.caller.process.pid);
+                self.conclude(&job, Outcome::plain(Err(errno), Index(0)), env);
+            } else {
+                self.parked.jobs.push(job);
+            }
+        }
+        is_worth_repeating
+    }
+}

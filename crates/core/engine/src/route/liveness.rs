@@ -1,0 +1,121 @@
+//! Whether a volume's primary is reachable, as the replies to a route's renewals show.
+//!
+//! Two things follow from that. File leases are valid only until the time that the last reply allows
+//! (R10). And a call's deadline counts from when the primary stopped answering (R11).
+
+use std::time::Duration;
+
+use emberfs_types::{CALL_DEADLINE, Instant, LEASE_TERM, less_drift};
+
+use super::session::{RENEW, RENEW_BUSY};
+
+/// A primary's lease that has run down by this much has missed a heartbeat.
+const ISOLATION: Duration = Duration::from_millis(150);
+
+pub(super) struct Liveness {
+    /// Until when the file leases are valid, and the primary counts as reachable.
+    valid_until: Instant,
+    /// When the latest renewal that has been answered was sent.
+    heard: Instant,
+    /// When the last renewal was sent, and since when the primary has answered none. A call's
+    /// deadline counts from the start of the silence, since one system call may be several calls
+    /// (R11).
+    asked: Instant,
+    silent_since: Option<Instant>,
+    silence_ended: Instant,
+    /// A call has timed out and the primary is still silent, so others fail without waiting. The
+    /// kernel queues callers behind its own locks, and their waits must not add up (R11).
+    unreachable: bool,
+}
+
+impl Liveness {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            valid_until: Instant::default(),
+            heard: Instant::default(),
+            asked: now,
+            silent_since: None,
+            silence_ended: now,
+            unreachable: false,
+        }
+    }
+
+    pub const fn valid_until(&self) -> Instant {
+        self.valid_until
+    }
+
+    pub const fn heard(&self) -> Instant {
+        self.heard
+    }
+
+    pub const fn is_unreachable(&self) -> bool {
+        self.unreachable
+    }
+
+    pub fn is_silent(&self, now: Instant) -> bool {
+        self.silent_since.is_some_and(|since| now - since > RENEW)
+    }
+
+    /// Whether the primary has been silent at any time since a call `arrived`.
+    pub fn was_silent_since(&self, arrived: Instant, now: Instant) -> bool {
+        arrived < self.silence_ended || self.is_silent(now)
+    }
+
+    /// The deadline of a call that arrives now.
+    pub fn deadline(&self, now: Instant) -> Instant {
+        self.silent_since.unwrap_or(now).min(now) + CALL_DEADLINE
+    }
+
+    pub fn renewal_sent(&mut self, now: Instant) {
+        self.asked = now;
+        self.silent_since.get_or_insert(now);
+    }
+
+    /// The primary has renewed the session for `term`, counted from when the renewal was `sent`.
+    pub fn renewed(&mut self, sent: Instant, term: Duration, stuck: Duration, now: Instant) {
+        self.valid_until = self.valid_until.max(sent + less_drift(term));
+        self.heard = self.heard.max(sent);
+        self.unreachable &= now >= self.valid_until;
+        self.note_sign_of_life(sent, term, stuck);
+    }
+
+    /// The primary is alive, but has not committed the session yet.
+    pub fn opening(&mut self, sent: Instant, term: Duration, stuck: Duration, now: Instant) {
+        self.unreachable &= now >= sent + less_drift(term);
+        self.note_sign_of_life(sent, term, stuck);
+    }
+
+    /// A call has been answered. That shows only that the primary was alive when the call was `sent`.
+    pub fn call_answered(&mut self, sent: Instant) {
+        self.silent_since = self.silent_since.map(|since| since.min(sent));
+    }
+
+    /// A call has timed out. Returns true if that makes the primary newly unreachable.
+    pub fn call_timed_out(&mut self, now: Instant) -> bool {
+        let is_down = now >= self.valid_until || self.is_silent(now);
+        is_down && !std::mem::replace(&mut self.unreachable, true)
+    }
+
+    pub fn expire_leases(&mut self) {
+        self.valid_until = Instant::default();
+    }
+
+    pub fn forgive_silence(&mut self) {
+        (self.unreachable, self.silent_since) = (false, None);
+    }
+
+    /// Notes the primary's reply to a renewal, with `term` left of its own lease. A primary that
+    /// has lost its replicas, or is `stuck`, can commit nothing, so it counts as unreachable from
+    /// then on.
+    fn note_sign_of_life(&mut self, sent: Instant, term: Duration, stuck: Duration) {
+        if self.is_silent(sent) {
+            self.silence_ended = sent;
+        }
+        let isolated = less_drift(LEASE_TERM).saturating_sub(term).max(stuck);
+        self.silent_since = if isolated > ISOLATION {
+            Some(Instant(sent.0.saturating_sub(isolated.as_nanos() as u64)) + RENEW_BUSY)
+        } else {
+            self.silent_since.filter(|_| sent < self.asked).map(|it| it.max(sent + RENEW_BUSY))
+        };
+    }
+}
