@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Epoch, Index, Instant, Integrity, JournalCopy, JournalFull, LEASE_TERM, Membership, NodeId,
-    Placement, Position, StoreJob, StoredCopy, VolumeId,
+    Epoch, Index, Instant, Integrity, JournalCopy, JournalFull, LEASE_TERM, NodeId, Placement,
+    Position, StoreJob, StoredCopy, VolumeId,
 };
 
 use crate::commit::primary::Leading;
@@ -21,10 +21,12 @@ use crate::context::Cx;
 use crate::digest::Area;
 use crate::election::heartbeat::Promise;
 use crate::election::pre_vote::Takeover;
+use crate::election::vote::Ballot;
 use crate::election::vote::Candidacy;
 use crate::log::Log;
-use crate::map::MapReads;
+use crate::map::MapView;
 use crate::membership::decommission::Erasure;
+use crate::membership::versions::Members;
 use crate::message::{Condition, RecoveryState, Topic};
 use crate::repair::Repairs;
 use crate::resync::export::Exports;
@@ -46,17 +48,7 @@ pub(crate) enum Role {
 
 pub(crate) struct VolumeCopy {
     pub volume: VolumeId,
-    /// The volume's map entry as last read. It may be out of date.
-    pub placement: Placement,
-    /// The entry to write back if the map is restored without it, and whether that entry has
-    /// changed since it was last passed to the daemon.
-    pub kept: Placement,
-    pub is_kept_news: bool,
-    /// The nodes that hold the copies. This node is not among them while it is joining, or after it
-    /// has left.
-    pub membership: Membership,
-    /// As in [`CopyMetadata`](emberfs_types::CopyMetadata).
-    pub unclean_elections: Vec<Position>,
+    pub members: Members,
     pub integrity: Integrity,
     /// The greatest epoch known to have been claimed.
     pub epoch: Epoch,
@@ -64,11 +56,7 @@ pub(crate) struct VolumeCopy {
     pub last_primary: Option<(Epoch, NodeId)>,
     pub role: Role,
     pub recovery: RecoveryState,
-    /// Whether this node has read the map since it started, and found an entry that did not come
-    /// from a restore. Until then the copy may have forgotten a seal or a membership, so it takes
-    /// no part in the protocol (R13).
-    pub has_read_map: bool,
-    pub map: MapReads,
+    pub map: MapView,
     pub promise: Promise,
     pub log: Log,
     pub committed: Index,
@@ -76,6 +64,7 @@ pub(crate) struct VolumeCopy {
     pub everywhere: Index,
     pub area: Area,
     pub takeover: Takeover,
+    pub ballot: Ballot,
     pub logged: Logged,
     pub imports: Imports,
     pub exports: Exports,
@@ -96,21 +85,17 @@ impl VolumeCopy {
         now: Instant,
     ) -> Self {
         let integrity = journal.metadata.as_ref().map(|it| it.integrity).unwrap_or_default();
-        let (kept, membership, unclean_elections) = match journal.metadata.take() {
-            Some(metadata) => (metadata.placement, metadata.membership, metadata.unclean_elections),
-            None => (placement.clone(), Membership::from(&placement), Vec::new()),
-        };
+        let members = Members::recover(journal.metadata.take(), &placement);
         let log = Log::recover(placement.volume, journal, stored.digested, now);
-        let epoch =
-            placement.epoch.max(log.sealed()).max(log.last().epoch).max(membership.version.epoch);
+        let epoch = placement
+            .epoch
+            .max(log.sealed())
+            .max(log.last().epoch)
+            .max(members.current().version.epoch);
         let mut copy = Self {
             volume: placement.volume,
-            kept,
-            is_kept_news: false,
-            membership,
-            unclean_elections,
+            members,
             integrity,
-            placement,
             epoch,
             last_primary: None,
             role: Role::Waiting,
@@ -119,14 +104,14 @@ impl VolumeCopy {
             } else {
                 RecoveryState::Recovering
             },
-            has_read_map: false,
-            map: MapReads::new(now),
-            promise: Promise { epoch, until: started + LEASE_TERM },
+            map: MapView::new(placement, now),
+            promise: Promise::new(epoch, started + LEASE_TERM),
             log,
             committed: stored.digested.index,
             everywhere: Index(0),
             area: Area::new(stored),
             takeover: Takeover::default(),
+            ballot: Ballot::default(),
             logged: Logged::default(),
             imports: Imports::default(),
             exports: Exports::default(),
@@ -141,7 +126,7 @@ impl VolumeCopy {
 
     /// The other nodes that hold a copy.
     pub fn others(&self, me: NodeId) -> impl Iterator<Item = NodeId> {
-        self.membership.copies.iter().copied().filter(move |&node| node != me)
+        self.members.current().copies.iter().copied().filter(move |&node| node != me)
     }
 
     pub fn committed_position(&self) -> Position {
@@ -149,7 +134,7 @@ impl VolumeCopy {
     }
 
     pub fn is_member(&self, cx: &Cx<'_>) -> bool {
-        self.membership.copies.contains(&cx.config.node)
+        self.members.current().copies.contains(&cx.config.node)
     }
 
     /// Whether this node is neither a member nor in the process of joining.
@@ -163,7 +148,7 @@ impl VolumeCopy {
             Role::Leading(leading) => leading.peer(node).is_some(),
             Role::Following(following) if following.primary == node => true,
             _ if self.has_left(cx) => self.is_asking(node),
-            _ => self.membership.copies.contains(&node),
+            _ => self.members.current().copies.contains(&node),
         }
     }
 
@@ -190,7 +175,7 @@ impl VolumeCopy {
         self.credit_checkpoint(cx);
         self.drop_unwritten(cx);
         let mut deadline = self.advance_group_commit(cx);
-        if self.has_read_map && !self.has_diverged() {
+        if self.map.has_read() && !self.has_diverged() {
             deadline = deadline.min(self.vote(cx)).min(self.take_over(cx)).min(self.campaign(cx));
         }
         deadline = deadline.min(self.erase(cx));
@@ -208,8 +193,8 @@ impl VolumeCopy {
         self.serve_repairs(cx);
         self.unstage(cx);
         self.log_transitions();
-        if std::mem::take(&mut self.is_kept_news) {
-            cx.outputs.push_back(Output::Remember(self.kept.clone().into()));
+        if let Some(entry) = self.members.take_changed_entry() {
+            cx.outputs.push_back(Output::Remember(entry.into()));
         }
     }
 
@@ -223,7 +208,7 @@ impl VolumeCopy {
 
     pub fn handle_topic(&mut self, cx: &mut Cx<'_>, from: NodeId, topic: Topic) {
         let is_news = matches!(topic, Topic::Append(_) | Topic::Membership(_));
-        if !self.has_read_map || (self.has_diverged() && !is_news) {
+        if !self.map.has_read() || (self.has_diverged() && !is_news) {
             return;
         }
         match topic {
@@ -278,12 +263,18 @@ impl VolumeCopy {
         }
     }
 
+    /// Resets the state of the election, because some node has won it.
+    pub fn end_election(&mut self, now: Instant) {
+        self.takeover.settle(now);
+        self.ballot = Ballot::default();
+    }
+
     /// Gives up the copy's role in its current epoch.
     pub fn step_down(&mut self, cx: &mut Cx<'_>) {
         if let Role::Leading(leading) = &self.role {
             // File leases depend on the volume lease, so the former primary must wait for that
             // lease to expire, just as a replica waits for its promise (R8).
-            self.promise = Promise { epoch: self.epoch, until: leading.lease(cx.now) };
+            self.promise = Promise::new(self.epoch, leading.lease(cx.now));
             if leading.is_serving {
                 cx.notify(Notice::Deposed { volume: self.volume, planned: false });
             }

@@ -69,7 +69,8 @@ impl VolumeCopy {
         let is_whole = |copy: &NodeId| {
             all.clone().any(|(node, state)| node == *copy && state.has_lost_nothing(best))
         };
-        let nodes = self.membership.copies.iter().copied().filter(|copy| !is_whole(copy)).collect();
+        let nodes =
+            self.members.current().copies.iter().copied().filter(|copy| !is_whole(copy)).collect();
         Some(Loss { nodes, best_node, best })
     }
 

@@ -18,7 +18,7 @@ use emberfs_types::{
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
-use crate::election::heartbeat::Link;
+use crate::election::heartbeat::{Link, Promise};
 use crate::message::RecoveryState;
 
 /// How long to wait before retrying a request to the map, after a failure and after no reply.
@@ -28,17 +28,35 @@ pub(crate) const MAP_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a restored entry is read, until it has been confirmed.
 const RESTORED_RECHECK: Duration = Duration::from_secs(1);
 
-/// Reads of one volume's entry: one at a time, and repeated until answered.
-pub(crate) struct MapReads {
+/// A copy's view of its volume's entry. It makes one read at a time, and repeats it until answered.
+pub(crate) struct MapView {
+    /// The volume's map entry as last read. It may be out of date.
+    entry: Placement,
+    /// Whether this node has read the map since it started, and found an entry that did not come
+    /// from a restore. Until then the copy may have forgotten a seal or a membership, so it takes
+    /// no part in the protocol (R13).
+    has_read: bool,
     wanted_at: Instant,
     awaited_until: Option<Instant>,
     /// When a read was last answered.
-    pub answered: Instant,
+    answered: Instant,
 }
 
-impl MapReads {
-    pub fn new(now: Instant) -> Self {
-        Self { wanted_at: now, awaited_until: None, answered: Instant(0) }
+impl MapView {
+    pub fn new(entry: Placement, now: Instant) -> Self {
+        Self { entry, has_read: false, wanted_at: now, awaited_until: None, answered: Instant(0) }
+    }
+
+    pub const fn entry(&self) -> &Placement {
+        &self.entry
+    }
+
+    pub const fn has_read(&self) -> bool {
+        self.has_read
+    }
+
+    pub const fn answered(&self) -> Instant {
+        self.answered
     }
 
     /// Schedules a read of the entry no later than `time`.
@@ -65,11 +83,12 @@ impl VolumeCopy {
     pub fn handle_map(&mut self, cx: &mut Cx<'_>, event: MapEvent) {
         match event {
             // The notification is probably just late, but only a read can tell.
-            MapEvent::Seen(seen) if seen.epoch <= self.placement.epoch => {
+            MapEvent::Seen(seen) if seen.epoch <= self.map.entry.epoch => {
                 // If the entry is wrong, the result of a swap that corrected it may still be on its
                 // way.
-                let is_wrong = seen.epoch < self.epoch || seen.copies != self.membership.copies;
-                if is_wrong || seen != self.placement {
+                let is_wrong =
+                    seen.epoch < self.epoch || seen.copies != self.members.current().copies;
+                if is_wrong || seen != self.map.entry {
                     self.map.read_by(cx.now);
                 }
             }
@@ -78,9 +97,9 @@ impl VolumeCopy {
                 (self.map.awaited_until, self.map.answered) = (None, cx.now);
                 self.adopt(cx, read);
                 self.takeover.end_swap(cx.now);
-                if self.placement.is_restored {
+                if self.map.entry.is_restored {
                     self.map.read_by(cx.now + RESTORED_RECHECK);
-                } else if !self.has_read_map {
+                } else if !self.map.has_read {
                     self.join(cx);
                 }
                 self.confirm_map(cx);
@@ -104,13 +123,12 @@ impl VolumeCopy {
 
     fn adopt(&mut self, cx: &mut Cx<'_>, placement: Placement) {
         self.learn_epoch(cx, placement.epoch);
-        self.placement = placement;
-        self.learn_membership(cx, &Membership::from(&self.placement));
+        self.map.entry = placement;
+        self.learn_membership(cx, &Membership::from(&self.map.entry));
         self.complete_replacement(cx);
         // A claim has succeeded even if its reply was lost, as happens during an election in etcd.
-        let Placement { epoch, primary, .. } = self.placement;
-        if primary == cx.config.node && self.takeover.asked_for.take_if(|it| *it == epoch).is_some()
-        {
+        let Placement { epoch, primary, .. } = self.map.entry;
+        if primary == cx.config.node && self.takeover.confirm_claim(epoch) {
             self.begin_candidacy(cx, epoch);
         }
     }
@@ -127,13 +145,13 @@ impl VolumeCopy {
     /// an earlier incarnation of this node voted, acknowledged or promised. After an unnoticed
     /// restore that does not hold, and `resync::recovery` covers that case.
     fn join(&mut self, cx: &mut Cx<'_>) {
-        self.has_read_map = true;
-        self.promise.epoch = self.epoch;
+        self.map.has_read = true;
+        self.promise = Promise::new(self.epoch, self.promise.until());
         if self.epoch == Epoch(0) {
             self.recovery = RecoveryState::Bootstrapping;
             self.mark_complete();
-            self.promise.until = Instant(0);
-            if self.placement.primary != cx.config.node {
+            self.promise.release(self.epoch, Instant(0));
+            if self.map.entry.primary != cx.config.node {
                 self.takeover.defer(cx.now + LEASE_TERM);
             }
         }
@@ -150,23 +168,23 @@ impl VolumeCopy {
                 // If the membership was only reissued, the claim has already told the map all that
                 // it needs.
                 let is_renewal =
-                    self.membership.version.step == 0 && new.copies == self.placement.copies;
-                if is_renewal && self.placement.epoch == epoch {
-                    new.version = self.placement.version;
+                    self.members.current().version.step == 0 && new.copies == self.map.entry.copies;
+                if is_renewal && self.map.entry.epoch == epoch {
+                    new.version = self.map.entry.version;
                 }
-                new.is_restored |= self.placement.is_restored && leading.lease(cx.now) <= cx.now;
-                if new == self.placement && !new.is_restored {
+                new.is_restored |= self.map.entry.is_restored && leading.lease(cx.now) <= cx.now;
+                if new == self.map.entry && !new.is_restored {
                     leading.leadership.handle_read(cx.now);
                     leading.handover.iter_mut().for_each(|handover| handover.has_read_map = true);
                 }
             }
-            _ if self.membership.is_removed() && !self.placement.is_removed() => {
+            _ if self.members.current().is_removed() && !self.map.entry.is_removed() => {
                 new.epoch = epoch.next();
             }
             _ => return,
         }
-        if new != self.placement {
-            cx.ask_map(MapRequest::Swap { old: Box::new(self.placement.clone()), new: new.into() });
+        if new != self.map.entry {
+            cx.ask_map(MapRequest::Swap { old: Box::new(self.map.entry.clone()), new: new.into() });
             self.map.await_answer(cx.now);
         }
     }

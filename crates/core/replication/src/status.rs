@@ -207,11 +207,11 @@ impl VolumeCopy {
             has_lost_rows: self.repairs.has_lost_rows(),
             unrepairable: self.repairs.unrepairable().map(|report| report.files.clone()),
             importing_from: self.imports.source(),
-            bytes_imported: self.imports.bytes,
-            bytes_exported: self.exports.bytes,
+            bytes_imported: self.imports.bytes(),
+            bytes_exported: self.exports.bytes(),
             waiting_for: self.waiting_for(cx),
-            promise_expired: self.takeover.lapsed,
-            promoted: self.takeover.promoted,
+            promise_expired: self.takeover.lapsed(),
+            promoted: self.takeover.promoted(),
             lease_left: leading.map_or(Duration::ZERO, |leading| leading.lease(cx.now) - cx.now),
             pressure: self.pressure(cx),
             out_of_space: leading.is_some_and(|leading| leading.is_out_of_space(cx)),
@@ -225,10 +225,12 @@ impl VolumeCopy {
         if let Some(loss) = self.loss(cx) {
             return Some(WaitingFor::Loss(loss));
         }
-        let left = self.promise.until - cx.now;
+        let left = self.promise.until() - cx.now;
         match &self.role {
-            _ if !self.has_read_map && self.placement.is_restored => Some(WaitingFor::Confirmation),
-            _ if !self.has_read_map => Some(WaitingFor::Map),
+            _ if !self.map.has_read() && self.map.entry().is_restored => {
+                Some(WaitingFor::Confirmation)
+            }
+            _ if !self.map.has_read() => Some(WaitingFor::Map),
             _ if self.has_diverged() => None,
             Role::Leading(leading) if leading.is_serving && leading.lease(cx.now) > cx.now => None,
             Role::Leading(leading)

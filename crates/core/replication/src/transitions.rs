@@ -53,9 +53,9 @@ impl VolumeCopy {
             (logged.phase, logged.epoch) = (phase, epoch);
         }
 
-        let version = Some(self.membership.version);
+        let version = Some(self.members.current().version);
         if std::mem::replace(&mut logged.membership_version, version) != version {
-            let old = std::mem::replace(&mut logged.members, self.membership.copies.clone());
+            let old = std::mem::replace(&mut logged.members, self.members.current().copies.clone());
             if !old.is_empty() && old != logged.members {
                 let [from, to] = [&old, &logged.members]
                     .map(|nodes| nodes.iter().map(|node| node.0).collect::<Vec<_>>());
@@ -63,7 +63,7 @@ impl VolumeCopy {
                     volume,
                     ?from,
                     ?to,
-                    joint = self.membership.joint.is_some(),
+                    joint = self.members.current().joint.is_some(),
                     "membership: changed"
                 );
             }

@@ -161,9 +161,9 @@ impl VolumeCopy {
         self.log.push(Record::no_op(opening), cx.now);
         self.recovery = RecoveryState::CaughtUp;
         self.last_primary = Some((self.epoch, cx.config.node));
-        self.imports.behind = None;
-        self.takeover.settle(cx.now);
-        if self.placement.epoch != self.epoch || self.entry().copies != self.placement.copies {
+        self.imports.stop_following();
+        self.end_election(cx.now);
+        if self.map.entry().epoch != self.epoch || self.entry().copies != self.map.entry().copies {
             // Either the map was restored after the claim, or a vote carried a newer membership
             // than the map has.
             self.map.read_by(cx.now);
@@ -171,14 +171,18 @@ impl VolumeCopy {
         self.role = Role::Leading(Leading {
             node: cx.config.node,
             peers,
-            majority: self.membership.majority(),
+            majority: self.members.current().majority(),
             opening: last.next(),
             succession,
             given_up,
             is_serving: false,
             group_commit: GroupCommit::default(),
             handover: None,
-            replacement: self.membership.joint.map(|it| Replacement::inherit(it, opening.index)),
+            replacement: self
+                .members
+                .current()
+                .joint
+                .map(|it| Replacement::inherit(it, opening.index)),
             leadership: LeadershipCheck::new(succession.claimed),
             departed: Vec::new(),
             is_inquiring: false,
@@ -224,8 +228,8 @@ impl VolumeCopy {
             is_suspended: false,
             is_serving: leading.is_serving,
             everywhere: self.everywhere,
-            membership: &self.membership,
-            unclean_elections: &self.unclean_elections,
+            membership: self.members.current(),
+            unclean_elections: self.members.unclean_elections(),
         };
         (0..leading.peers.len()).fold(deadline, |deadline, at| {
             stream.decisive = leading.decisive_for(cx, &leading.peers[at], self.log.flushed());
@@ -263,7 +267,7 @@ impl VolumeCopy {
         if !leading.is_serving && self.committed >= leading.opening && self.area.is_readable() {
             leading.is_serving = true;
             leading.handover = None;
-            self.takeover.promoted = Some(cx.now);
+            self.takeover.note_promotion(cx.now);
             let tail = self.log.batch(self.area.digested, self.committed, u64::MAX).collect();
             let Succession { previous, planned, .. } = leading.succession;
             cx.notify(Notice::Promoted { volume, epoch: self.epoch, tail, previous, planned });

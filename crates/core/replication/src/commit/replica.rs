@@ -62,7 +62,7 @@ impl VolumeCopy {
         }
         self.learn_epoch(cx, epoch);
         if self.takeover.is_released(epoch)
-            || self.membership.is_removed()
+            || self.members.current().is_removed()
             || matches!(self.role, Role::Leading(_))
         {
             return false;
@@ -74,7 +74,7 @@ impl VolumeCopy {
         // The primary needs an echo before it can get a promise, and a new replica has sent no
         // heartbeat yet.
         cx.links.entry(primary).or_default().is_urgent = true;
-        self.takeover.settle(cx.now);
+        self.end_election(cx.now);
         self.role = Role::Following(Following {
             primary,
             epoch,
@@ -116,15 +116,13 @@ impl VolumeCopy {
             if append.is_oldest && is_planted(Bug::KeepCacheOnRejoin) {
                 self.skip_to(cx, previous);
             } else if append.is_oldest {
-                self.imports.behind = Some(previous.index);
+                self.imports.fall_behind(previous.index);
             }
             let hint = self.log.last_within(previous).unwrap_or(self.log.base());
             cx.send(from, self.volume, Topic::Mismatch(Mismatch { epoch, round, hint }));
             return;
         }
-        if self.imports.behind.is_some_and(|behind| behind <= previous.index) {
-            self.imports.behind = None;
-        }
+        self.imports.reconnect(previous.index);
 
         let mut matched = previous.index;
         let mut is_news = false;
@@ -180,7 +178,7 @@ impl VolumeCopy {
         }
         let Role::Following(following) = &mut self.role else { return };
         let is_noted = following.has_membership && self.log.is_metadata_flushed();
-        let noted = is_noted.then_some(self.membership.version);
+        let noted = is_noted.then_some(self.members.current().version);
         if following.reported == Some((flushed, condition, noted)) {
             return;
         }

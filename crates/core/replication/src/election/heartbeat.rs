@@ -57,8 +57,25 @@ impl Link {
 /// an earlier epoch.
 #[derive(Clone, Copy)]
 pub(crate) struct Promise {
-    pub epoch: Epoch,
-    pub until: Instant,
+    epoch: Epoch,
+    until: Instant,
+}
+
+impl Promise {
+    pub const fn new(epoch: Epoch, until: Instant) -> Self {
+        Self { epoch, until }
+    }
+
+    pub const fn until(self) -> Instant {
+        self.until
+    }
+
+    /// Ends the promise at `now`, unless it was made to a primary after that of `epoch`.
+    pub fn release(&mut self, epoch: Epoch, now: Instant) {
+        if self.epoch <= epoch {
+            self.until = self.until.min(now);
+        }
+    }
 }
 
 impl VolumeCopy {
@@ -71,7 +88,7 @@ impl VolumeCopy {
         epoch: Epoch,
         echo: Option<Instant>,
     ) -> bool {
-        if !self.has_read_map || self.has_diverged() || !self.recognize(cx, primary, epoch) {
+        if !self.map.has_read() || self.has_diverged() || !self.recognize(cx, primary, epoch) {
             return false;
         }
         let Role::Following(following) = &mut self.role else { return false };

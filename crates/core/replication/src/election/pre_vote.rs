@@ -19,7 +19,6 @@ use emberfs_types::{Epoch, Instant, LEASE_TERM, MapRequest, NodeId, Placement, P
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
-use crate::election::vote::{GrantedVote, VoteRequest};
 use crate::map::MAP_TIMEOUT;
 use crate::message::{RecoveryState, Release, Topic, VoterState};
 
@@ -68,20 +67,16 @@ pub(crate) struct Takeover {
     /// Until when the copy waits for the result of its compare-and-swap on the map.
     swap_until: Instant,
     /// The epoch that this copy last tried to claim, until the map shows it.
-    pub asked_for: Option<Epoch>,
+    asked_for: Option<Epoch>,
     release: Option<Release>,
     withdrawn: Option<Epoch>,
     /// The primary that the map named before this copy's own claims replaced it.
-    pub ousted: Option<NodeId>,
-    /// How many candidacies have failed since the volume last had a primary.
-    pub failures: u32,
+    ousted: Option<NodeId>,
     /// As in [`VoterState`].
     pub accepted_loss: Option<Position>,
-    pub vote_request: Option<VoteRequest>,
-    pub grant: Option<GrantedVote>,
     /// For the status: when the last promise ran out, and when this copy was last promoted.
-    pub lapsed: Option<Instant>,
-    pub promoted: Option<Instant>,
+    lapsed: Option<Instant>,
+    promoted: Option<Instant>,
 }
 
 impl Takeover {
@@ -123,6 +118,27 @@ impl Takeover {
         self.pre_voting_since.is_some()
     }
 
+    /// Whether this copy was waiting for the map to show its claim to `epoch`. It then waits no more.
+    pub fn confirm_claim(&mut self, epoch: Epoch) -> bool {
+        self.asked_for.take_if(|it| *it == epoch).is_some()
+    }
+
+    pub const fn ousted(&self) -> Option<NodeId> {
+        self.ousted
+    }
+
+    pub const fn note_promotion(&mut self, now: Instant) {
+        self.promoted = Some(now);
+    }
+
+    pub const fn lapsed(&self) -> Option<Instant> {
+        self.lapsed
+    }
+
+    pub const fn promoted(&self) -> Option<Instant> {
+        self.promoted
+    }
+
     pub fn is_released(&self, epoch: Epoch) -> bool {
         self.release.is_some_and(|release| release.epoch >= epoch)
     }
@@ -145,7 +161,7 @@ impl VolumeCopy {
     pub fn voter_state(&self, cx: &Cx<'_>) -> VoterState {
         VoterState {
             epoch: self.epoch,
-            membership: self.membership.clone().into(),
+            membership: self.members.current().clone().into(),
             last: self.log.last(),
             high_water_mark: self.high_water_mark(),
             accepted_loss: self.takeover.accepted_loss,
@@ -170,12 +186,12 @@ impl VolumeCopy {
         let is_trusted = |state: &VoterState| match state.recovery {
             RecoveryState::CaughtUp => true,
             RecoveryState::Bootstrapping => {
-                last == Position::default() && self.membership.version.epoch == Epoch(0)
+                last == Position::default() && self.members.current().version.epoch == Epoch(0)
             }
             RecoveryState::Recovering => false,
         };
-        let majority = self.membership.majority();
-        self.membership.sets().all(|set| {
+        let majority = self.members.current().majority();
+        self.members.current().sets().all(|set| {
             let covered = copies.clone().filter(|(node, state)| {
                 set.clone().any(|copy| copy == *node) && state.last <= last
             });
@@ -201,9 +217,7 @@ impl VolumeCopy {
         }
         self.takeover.release = Some(release);
         self.takeover.quiet_until = Instant(0);
-        if self.promise.epoch <= release.epoch {
-            self.promise.until = self.promise.until.min(cx.now);
-        }
+        self.promise.release(release.epoch, cx.now);
         if self.epoch == release.epoch {
             self.role = Role::Waiting;
             self.takeover.defer(cx.now);
@@ -251,7 +265,7 @@ impl VolumeCopy {
     fn free_at(&self, cx: &Cx<'_>) -> Instant {
         let awake = if cx.woke == Instant(0) { cx.woke } else { cx.woke + GRACE };
         let early = if self.is_member(cx) { HEAD_START.as_nanos() as u64 } else { 0 };
-        Instant(self.promise.until.0.saturating_sub(early))
+        Instant(self.promise.until().0.saturating_sub(early))
             .max(self.takeover.quiet_until)
             .max(awake)
     }
@@ -269,7 +283,7 @@ impl VolumeCopy {
         let is_current = self.last_primary.is_none_or(|(epoch, _)| epoch <= state.epoch)
             && echo.is_some_and(|echo| cx.now - echo < COMPLAINT_AGE_MAX);
         if self.is_member(cx)
-            && self.membership.copies.contains(&from)
+            && self.members.current().copies.contains(&from)
             && cx.now >= self.free_at(cx)
             && is_current
             && self.takeover.heard.insert(from, (state, cx.now)).is_none()
@@ -290,7 +304,7 @@ impl VolumeCopy {
             (takeover.pre_voting_since, takeover.eligible_since) = (None, None);
             return free_at;
         }
-        if !self.membership.copies.contains(&cx.config.node) {
+        if !self.members.current().copies.contains(&cx.config.node) {
             self.retire(cx, free_at);
             return Instant::NEVER;
         }
@@ -299,7 +313,7 @@ impl VolumeCopy {
             return Instant::NEVER;
         }
         takeover.heard.retain(|_, (_, heard)| now - *heard < PRE_VOTE_LIFETIME);
-        takeover.lapsed = Some(self.promise.until);
+        takeover.lapsed = Some(self.promise.until());
         takeover.agreed_until = now + AGREEMENT;
         let since = *takeover.pre_voting_since.get_or_insert(now);
         // If the pre-vote takes long, the membership may have changed.
@@ -338,12 +352,12 @@ impl VolumeCopy {
             return due;
         }
         takeover.swap_until = cx.now + MAP_TIMEOUT;
-        takeover.ousted.get_or_insert(self.placement.primary);
+        takeover.ousted.get_or_insert(self.map.entry().primary);
         // The pre-votes have raised `epoch` to the greatest that the quorum has seen (R12).
         let (epoch, primary) = (self.epoch.next(), cx.config.node);
         takeover.asked_for = Some(epoch);
         let new = Box::new(Placement { epoch, primary, ..self.entry() });
-        cx.ask_map(MapRequest::Swap { old: Box::new(self.placement.clone()), new });
+        cx.ask_map(MapRequest::Swap { old: Box::new(self.map.entry().clone()), new });
         self.takeover.swap_until
     }
 
@@ -352,8 +366,8 @@ impl VolumeCopy {
         let me = cx.config.node;
         let successor = self.takeover.release.map(|release| release.successor);
         let merit = |node: NodeId, state: &VoterState| {
-            let order = self.membership.copies.iter().position(|&copy| copy == node);
-            let is_named = node == self.placement.primary;
+            let order = self.members.current().copies.iter().position(|&copy| copy == node);
+            let is_named = node == self.map.entry().primary;
             let health = if node == me { cx.health() } else { cx.health_of(node) };
             let fitness = (state.condition, !health.is_sick());
             (state.last, Some(node) == successor, fitness, is_named, Reverse(order))

@@ -45,30 +45,39 @@ impl Candidacy {
 
 /// A vote request that this copy has received: the candidate and its epoch.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct VoteRequest {
+struct VoteRequest {
     epoch: Epoch,
     candidate: (NodeId, Option<Incarnation>),
 }
 
 /// The candidate for which this copy sealed an epoch. This is not persisted, so after a restart the
 /// copy gives no vote in an epoch that it has already sealed.
-pub(crate) struct GrantedVote {
+struct GrantedVote {
     vote_request: VoteRequest,
     is_owed: bool,
+}
+
+/// A copy's part in the election under way. It is reset when some node wins.
+#[derive(Default)]
+pub(crate) struct Ballot {
+    /// How many candidacies have failed since the volume last had a primary.
+    failures: u32,
+    vote_request: Option<VoteRequest>,
+    grant: Option<GrantedVote>,
 }
 
 impl VolumeCopy {
     /// The map has accepted this node's claim to `epoch`.
     pub fn begin_candidacy(&mut self, cx: &mut Cx<'_>, epoch: Epoch) {
         let is_free = matches!(self.role, Role::Waiting) && self.is_member(cx);
-        if epoch == self.epoch && self.has_read_map && is_free {
-            let timeout = ELECTION_TIMEOUT * (1 << self.takeover.failures.min(3));
+        if epoch == self.epoch && self.map.has_read() && is_free {
+            let timeout = ELECTION_TIMEOUT * (1 << self.ballot.failures.min(3));
             self.role = Role::Candidate(Candidacy {
                 votes: BTreeMap::new(),
                 began: cx.now,
                 is_sealed: false,
                 ask_at: cx.now,
-                deadline: cx.now.max(self.promise.until) + timeout,
+                deadline: cx.now.max(self.promise.until()) + timeout,
             });
         }
     }
@@ -79,11 +88,11 @@ impl VolumeCopy {
         let is_taken = !candidacy.is_sealed && self.log.sealed() >= self.epoch;
         if is_taken || cx.now >= candidacy.deadline {
             self.role = Role::Waiting;
-            self.takeover.failures += 1;
+            self.ballot.failures += 1;
             self.takeover.back_off(cx.now);
             return cx.now;
         }
-        if cx.now >= self.promise.until {
+        if cx.now >= self.promise.until() {
             self.log.seal(self.epoch);
             candidacy.is_sealed = true;
         }
@@ -117,7 +126,7 @@ impl VolumeCopy {
         if candidacy.is_sealed {
             candidacy.ask_at
         } else {
-            candidacy.ask_at.min(self.promise.until)
+            candidacy.ask_at.min(self.promise.until())
         }
     }
 
@@ -128,7 +137,7 @@ impl VolumeCopy {
             let may_vote = cx.is_live(node) && !cx.health_of(node).stalled;
             Some((node, candidacy.votes.get(&node).or(may_vote.then_some(&best_case))?))
         };
-        let votes = self.membership.copies.iter().filter(|&&node| node != cx.config.node);
+        let votes = self.members.current().copies.iter().filter(|&&node| node != cx.config.node);
         let votes = votes.filter_map(|&node| vote_of(node)).chain([(cx.config.node, own)]);
         candidacy.votes.values().any(|vote| vote.last > own.last)
             && !self.is_quorum(own.last, &votes)
@@ -139,7 +148,7 @@ impl VolumeCopy {
         let previous = match self.last_primary {
             _ if preceding == Epoch(0) => None,
             Some((epoch, primary)) if epoch == preceding => Some(primary),
-            _ => self.takeover.ousted,
+            _ => self.takeover.ousted(),
         };
         Succession { previous, planned: self.takeover.was_planned(preceding), claimed }
     }
@@ -155,14 +164,14 @@ impl VolumeCopy {
         }
         self.takeover.back_off(cx.now);
         let candidate = (from, cx.links.get(&from).and_then(|link| link.incarnation));
-        self.takeover.vote_request = Some(VoteRequest { epoch, candidate });
+        self.ballot.vote_request = Some(VoteRequest { epoch, candidate });
         self.consider_vote_request(cx);
     }
 
     /// Seals the epoch of the pending vote request, once this copy's promise has expired.
     fn consider_vote_request(&mut self, cx: &Cx<'_>) {
         let Some(vote_request) =
-            self.takeover.vote_request.take_if(|_| cx.now >= self.promise.until)
+            self.ballot.vote_request.take_if(|_| cx.now >= self.promise.until())
         else {
             return;
         };
@@ -174,8 +183,8 @@ impl VolumeCopy {
             self.log.seal(vote_request.epoch);
             let (volume, candidate) = (self.volume.0, vote_request.candidate.0);
             tracing::info!(volume, epoch = %self.epoch, %candidate, "election: voting");
-            self.takeover.grant = Some(GrantedVote { vote_request, is_owed: true });
-        } else if let Some(grant) = &mut self.takeover.grant {
+            self.ballot.grant = Some(GrantedVote { vote_request, is_owed: true });
+        } else if let Some(grant) = &mut self.ballot.grant {
             grant.is_owed |= grant.vote_request == vote_request;
         }
     }
@@ -183,7 +192,7 @@ impl VolumeCopy {
     /// Sends the vote once the seal is durable. Returns when to call it again.
     pub fn vote(&mut self, cx: &mut Cx<'_>) -> Instant {
         self.consider_vote_request(cx);
-        if let Some(grant) = &mut self.takeover.grant
+        if let Some(grant) = &mut self.ballot.grant
             && grant.is_owed
             && grant.vote_request.epoch == self.epoch
             && self.log.is_seal_flushed()
@@ -194,7 +203,7 @@ impl VolumeCopy {
                 cx.send(node, self.volume, Topic::Vote(self.voter_state(cx).into()));
             }
         }
-        self.takeover.vote_request.map_or(Instant::NEVER, |_| self.promise.until)
+        self.ballot.vote_request.map_or(Instant::NEVER, |_| self.promise.until())
     }
 
     pub fn handle_vote(&mut self, cx: &mut Cx<'_>, from: NodeId, state: VoterState) {

@@ -45,14 +45,14 @@ pub(crate) enum Erasure {
 impl VolumeCopy {
     /// Advances the erasure of a copy that has left. Returns when to call it again.
     pub fn erase(&mut self, cx: &mut Cx<'_>) -> Instant {
-        if !self.has_read_map || !self.has_left(cx) {
+        if !self.map.has_read() || !self.has_left(cx) {
             self.erasure = Erasure::None;
             return Instant::NEVER;
         } else if self.is_area_busy() || self.area.staged.is_some() {
             return Instant::NEVER;
         }
         let holds = self.committed.max(self.area.incomplete.unwrap_or_default());
-        let is_removed = self.membership.is_removed();
+        let is_removed = self.members.current().is_removed();
         self.erasure = match self.erasure {
             Erasure::None if holds.max(self.log.last().index) == Index(0) => Erasure::Ended,
             Erasure::None | Erasure::Asking { .. } if is_removed => self.begin_erasing(cx, holds),
@@ -62,10 +62,10 @@ impl VolumeCopy {
             Erasure::Asking { serial, again } if again <= cx.now => {
                 // The map notifies only current members of a new primary, so read it.
                 self.map.read_by(cx.now);
-                cx.links.entry(self.placement.primary).or_default();
+                cx.links.entry(self.map.entry().primary).or_default();
                 let request =
                     DecommissionRequest { serial, holds, committed: self.committed_position() };
-                cx.send(self.placement.primary, self.volume, Topic::DecommissionRequest(request));
+                cx.send(self.map.entry().primary, self.volume, Topic::DecommissionRequest(request));
                 Erasure::Asking { serial, again: cx.now + ASK_EVERY }
             }
             waiting => waiting,
@@ -75,7 +75,7 @@ impl VolumeCopy {
 
     /// Whether this copy needs heartbeats with `node` in order to send it a decommission request.
     pub fn is_asking(&self, node: NodeId) -> bool {
-        matches!(self.erasure, Erasure::Asking { .. }) && node == self.placement.primary
+        matches!(self.erasure, Erasure::Asking { .. }) && node == self.map.entry().primary
     }
 
     pub fn handle_decommission_request(

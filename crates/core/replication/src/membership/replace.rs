@@ -130,7 +130,7 @@ impl VolumeCopy {
             return Err(Refusal::Busy(node));
         } else if leading.peer(outgoing).is_none() {
             return Err(Refusal::NotReplica(outgoing));
-        } else if self.membership.copies.contains(&incoming) {
+        } else if self.members.current().copies.contains(&incoming) {
             return Err(Refusal::HasCopy(incoming));
         } else if leading.departed.contains(&incoming) {
             return Err(Refusal::JustLeft(incoming));
@@ -162,7 +162,7 @@ impl VolumeCopy {
                 && newcomer.is_close(&self.log)
         });
         let (old, new) = (Some(change.incoming), Some(change.outgoing));
-        let (own, version) = (self.log.flushed(), Some(self.membership.version));
+        let (own, version) = (self.log.flushed(), Some(self.members.current().version));
         let is_noted = |outsider| {
             let own = self.log.is_metadata_flushed();
             leading.reached_without(outsider, own, |it| Some(it.is_trusted && it.noted == version))
@@ -188,7 +188,7 @@ impl VolumeCopy {
             }),
             Phase::Overlapping(old_quorum) if has_caught_up(new, old_quorum) && is_noted(old) => {
                 let Replacement { outgoing, incoming, .. } = change;
-                let copies = [&self.membership.copies[..], &[incoming]].concat();
+                let copies = [&self.members.current().copies[..], &[incoming]].concat();
                 membership = Some((copies, Some(JointConfig { outgoing, incoming })));
                 Phase::Joint(old_quorum)
             }
@@ -197,7 +197,7 @@ impl VolumeCopy {
                     .into_iter()
                     .all(|it| is_noted(it) && has_caught_up(it, old_quorum)) =>
             {
-                membership = Some((change.settle(cx, &self.membership.copies), None));
+                membership = Some((change.settle(cx, &self.members.current().copies), None));
                 self.map.read_by(cx.now);
                 Phase::Switching(old_quorum)
             }
@@ -216,14 +216,14 @@ impl VolumeCopy {
     /// since `unwanted`.
     pub fn retire(&mut self, cx: &mut Cx<'_>, unwanted: Instant) {
         self.role = Role::Waiting;
-        self.imports.behind = None;
-        if self.map.answered < unwanted {
+        self.imports.stop_following();
+        if self.map.answered() < unwanted {
             return self.map.read_by(cx.now);
         }
         // In the epoch in which this copy was a learner, a membership that names it may still
         // arrive and rely on everything that it acknowledged. Only the primary can rule that out,
         // by having the copy erased.
-        if self.placement.epoch <= self.log.sealed() {
+        if self.map.entry().epoch <= self.log.sealed() {
             return;
         }
         // The copy still keeps its last records. If the map was restored, no other node may have
@@ -235,8 +235,8 @@ impl VolumeCopy {
     /// Ends a replacement if the map shows it.
     pub fn complete_replacement(&mut self, cx: &mut Cx<'_>) {
         let Role::Leading(leading) = &mut self.role else { return };
-        let is_shown =
-            self.placement.epoch == self.epoch && self.placement.copies == self.membership.copies;
+        let is_shown = self.map.entry().epoch == self.epoch
+            && self.map.entry().copies == self.members.current().copies;
         let is_done = |change: &mut Replacement| matches!(change.phase, Phase::Switching(_));
         let Some(change) = leading.replacement.take_if(|change| is_shown && is_done(change)) else {
             return;

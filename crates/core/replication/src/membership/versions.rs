@@ -21,10 +21,47 @@ use crate::message::{MembershipUpdate, Topic};
 /// Older unclean elections are forgotten. Each one takes an operator's command, so they are rare.
 const UNCLEAN_ELECTIONS_MAX: usize = 16;
 
+/// What a copy has persisted about the volume's members.
+pub(crate) struct Members {
+    /// The nodes that hold the copies. This node is not among them while it is joining, or after it
+    /// has left.
+    current: Membership,
+    /// As in [`CopyMetadata`].
+    unclean_elections: Vec<Position>,
+    /// The entry to write back if the map is restored without it, and whether that entry has
+    /// changed since it was last passed to the daemon.
+    kept: Placement,
+    is_kept_news: bool,
+}
+
+impl Members {
+    /// Starts from the journal's metadata, or from the map's entry if the journal had none.
+    pub fn recover(metadata: Option<Box<CopyMetadata>>, entry: &Placement) -> Self {
+        let (kept, current, unclean_elections) = match metadata {
+            Some(it) => (it.placement, it.membership, it.unclean_elections),
+            None => (entry.clone(), Membership::from(entry), Vec::new()),
+        };
+        Self { current, unclean_elections, kept, is_kept_news: false }
+    }
+
+    pub const fn current(&self) -> &Membership {
+        &self.current
+    }
+
+    pub fn unclean_elections(&self) -> &[Position] {
+        &self.unclean_elections
+    }
+
+    /// The entry for the daemon to remember, if it has changed since the last call.
+    pub fn take_changed_entry(&mut self) -> Option<Placement> {
+        std::mem::take(&mut self.is_kept_news).then(|| self.kept.clone())
+    }
+}
+
 impl VolumeCopy {
     /// Adopts a membership from the map or from another copy, if it is newer.
     pub fn learn_membership(&mut self, cx: &mut Cx<'_>, membership: &Membership) {
-        if !membership.supersedes(&self.membership) {
+        if !membership.supersedes(&self.members.current) {
             return;
         }
         self.learn_epoch(cx, membership.version.epoch);
@@ -36,26 +73,26 @@ impl VolumeCopy {
         if is_ousted {
             self.step_down(cx);
         }
-        if membership.copies != self.placement.copies {
+        if membership.copies != self.map.entry().copies {
             self.map.read_by(cx.now);
         }
-        self.membership.clone_from(membership);
+        self.members.current.clone_from(membership);
         self.link_up(cx);
         self.persist_metadata();
     }
 
     /// Sends the current membership to a node that has used an older one.
     pub fn correct(&self, cx: &mut Cx<'_>, node: NodeId, theirs: &Membership) {
-        if self.membership.supersedes(theirs) {
-            cx.send(node, self.volume, Topic::Membership(self.membership.clone()));
+        if self.members.current.supersedes(theirs) {
+            cx.send(node, self.volume, Topic::Membership(self.members.current.clone()));
         }
     }
 
     /// Issues this primary's next membership.
     pub fn issue_membership(&mut self, copies: Vec<NodeId>, joint: Option<JointConfig>) {
-        let last = self.membership.version;
+        let last = self.members.current.version;
         let step = if last.epoch == self.epoch { last.step + 1 } else { 0 };
-        self.membership =
+        self.members.current =
             Membership { version: MembershipVersion { epoch: self.epoch, step }, copies, joint };
         self.persist_metadata();
     }
@@ -65,17 +102,18 @@ impl VolumeCopy {
     pub fn renew_membership(&mut self, opening: Position, is_unclean: bool) {
         // An epoch that left no record in this log had no effect.
         let last = self.log.last().epoch;
-        self.unclean_elections.retain(|unclean| unclean.epoch <= last);
-        self.unclean_elections.extend(is_unclean.then_some(opening));
-        self.unclean_elections
-            .drain(..self.unclean_elections.len().saturating_sub(UNCLEAN_ELECTIONS_MAX));
-        self.issue_membership(self.membership.copies.clone(), self.membership.joint);
+        self.members.unclean_elections.retain(|unclean| unclean.epoch <= last);
+        self.members.unclean_elections.extend(is_unclean.then_some(opening));
+        self.members
+            .unclean_elections
+            .drain(..self.members.unclean_elections.len().saturating_sub(UNCLEAN_ELECTIONS_MAX));
+        self.issue_membership(self.members.current.copies.clone(), self.members.current.joint);
     }
 
     /// Adopts the metadata from the primary that this copy follows.
     pub fn handle_membership_update(&mut self, cx: &mut Cx<'_>, update: &MembershipUpdate) {
-        let is_news = self.unclean_elections != update.unclean_elections;
-        self.unclean_elections.clone_from(&update.unclean_elections);
+        let is_news = self.members.unclean_elections != update.unclean_elections;
+        self.members.unclean_elections.clone_from(&update.unclean_elections);
         self.learn_membership(cx, &update.membership);
         if is_news {
             self.persist_metadata();
@@ -84,7 +122,8 @@ impl VolumeCopy {
 
     /// Whether an unclean election has discarded the record at this position.
     pub fn is_abandoned(&self, position: Position) -> bool {
-        self.unclean_elections
+        self.members
+            .unclean_elections
             .iter()
             .any(|it| position.epoch < it.epoch && position.index >= it.index)
     }
@@ -92,17 +131,17 @@ impl VolumeCopy {
     /// Whether this copy holds committed records that an unclean election discarded. Records that
     /// bypassed the journal count too, since they cannot be undone.
     pub fn has_diverged(&self) -> bool {
-        !self.unclean_elections.is_empty()
+        !self.members.unclean_elections.is_empty()
             && self.log.position_at(self.irrevocable()).is_some_and(|it| self.is_abandoned(it))
     }
 
     /// The map entry with the current copies. The map never holds a joint membership, and during
     /// one this copy may not know the previous membership, so the entry is then left as it is.
     pub fn entry(&self) -> Placement {
-        let mut entry = self.placement.clone();
-        if self.membership.joint.is_none() {
+        let mut entry = self.map.entry().clone();
+        if self.members.current.joint.is_none() {
             (entry.version, entry.copies) =
-                (self.membership.version, self.membership.copies.clone());
+                (self.members.current.version, self.members.current.copies.clone());
             entry.is_restored = false;
         }
         entry
@@ -112,12 +151,12 @@ impl VolumeCopy {
         let entry = Placement { epoch: self.epoch, is_restored: true, ..self.entry() };
         // During a joint membership, the entry kept earlier may be newer than the last one read
         // from the map.
-        self.kept = entry.mended(&self.kept).unwrap_or(entry);
-        self.is_kept_news = true;
+        self.members.kept = entry.mended(&self.members.kept).unwrap_or(entry);
+        self.members.is_kept_news = true;
         self.log.keep(CopyMetadata {
-            placement: self.kept.clone(),
-            membership: self.membership.clone(),
-            unclean_elections: self.unclean_elections.clone(),
+            placement: self.members.kept.clone(),
+            membership: self.members.current.clone(),
+            unclean_elections: self.members.unclean_elections.clone(),
             integrity: self.integrity,
         });
     }

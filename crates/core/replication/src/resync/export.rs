@@ -25,7 +25,7 @@ const RESEND_RATE: f64 = 2.5e6;
 pub(crate) struct Exports {
     /// By importer.
     running: BTreeMap<NodeId, Export>,
-    pub bytes: u64,
+    bytes: u64,
 }
 
 struct Export {
@@ -42,6 +42,10 @@ struct Export {
 }
 
 impl Exports {
+    pub const fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// Ends the export to `node`, if there is one.
     pub fn forget(&mut self, cx: &mut Cx<'_>, node: NodeId) {
         if let Some(export) = self.running.remove(&node) {

@@ -49,7 +49,7 @@ const REMOVALS_INTERVAL_MAX: Duration = Duration::from_mins(10);
 #[derive(Default)]
 pub(crate) struct Imports {
     /// The primary's log begins after this index, which this copy has not reached.
-    pub behind: Option<Index>,
+    behind: Option<Index>,
     current: Option<Import>,
     /// Chunks that the shared area has not reported.
     jobs: u32,
@@ -61,7 +61,7 @@ pub(crate) struct Imports {
     failed: Instant,
     /// When an import of removals was last begun.
     removals_began: Instant,
-    pub bytes: u64,
+    bytes: u64,
 }
 
 struct Import {
@@ -87,6 +87,25 @@ struct Import {
 impl Imports {
     pub fn is_active(&self) -> bool {
         self.current.is_some() || self.jobs > 0
+    }
+
+    /// Notes that the primary's log begins after `index`, so that only a snapshot can help.
+    pub const fn fall_behind(&mut self, index: Index) {
+        self.behind = Some(index);
+    }
+
+    /// Notes that the primary's log connects to this copy's at `index`.
+    pub fn reconnect(&mut self, index: Index) {
+        self.behind.take_if(|behind| *behind <= index);
+    }
+
+    /// Notes that this copy no longer follows the primary that it was behind.
+    pub const fn stop_following(&mut self) {
+        self.behind = None;
+    }
+
+    pub const fn bytes(&self) -> u64 {
+        self.bytes
     }
 
     pub fn source(&self) -> Option<NodeId> {
@@ -143,12 +162,12 @@ impl VolumeCopy {
         }
         // Another source was only the first choice while the primary seemed to be out of reach.
         let primary = self.last_primary.map(|(_, node)| node);
-        let primary =
-            primary.filter(|node| self.membership.copies.contains(node) && cx.is_live(*node));
+        let primary = primary
+            .filter(|node| self.members.current().copies.contains(node) && cx.is_live(*node));
         if primary.is_some() && self.imports.failures == 0 {
             self.imports.current.take_if(|it| it.received == 0 && Some(it.source) != primary);
         }
-        if !self.is_area_busy() && self.area.staged.is_none() && self.has_read_map {
+        if !self.is_area_busy() && self.area.staged.is_none() && self.map.has_read() {
             let retry_at = (self.imports.failed + RETRY).max(self.removals_due(cx));
             if now < retry_at {
                 return retry_at;

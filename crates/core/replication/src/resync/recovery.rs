@@ -94,7 +94,7 @@ impl VolumeCopy {
         if cx.now < due {
             return due;
         } else if cx.now - leadership.heard <= RESTORE_MIN {
-            self.map.read_by(cx.now.max(self.map.answered + pause));
+            self.map.read_by(cx.now.max(self.map.answered() + pause));
         }
         cx.now + MAP_INTERVAL
     }
