@@ -17,6 +17,9 @@ use crate::open_files::{Entry, State};
 use crate::walk::Job;
 use crate::{Awaited, Server, Tree};
 
+/// The most data of long reads that a channel keeps. Beyond that they go through the mount.
+const UNREAD_MAX: usize = 2 * IO_MAX + READ_MAX;
+
 /// A call on an open file, as a process asked for it.
 #[derive(Clone, Copy)]
 pub struct FileRequest {
@@ -228,6 +231,11 @@ impl Server {
 
     /// Replies with as much of `data` as fits the slot, and keeps the rest.
     pub(crate) fn reply_with_data(&mut self, id: ChannelId, slot: Slot, data: Bytes) {
+        let unread = &mut self.channel(id).unread;
+        unread[slot.index()] = Bytes::new();
+        if unread.iter().map(Bytes::len).sum::<usize>() + data.len() > UNREAD_MAX {
+            return self.reply(id, slot, &Outcome::Declined, &[]);
+        }
         let outcome = Outcome::Data(data.len() as u32);
         self.reply(id, slot, &outcome, &data[..data.len().min(READ_MAX)]);
         if data.len() > READ_MAX {

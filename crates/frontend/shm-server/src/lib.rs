@@ -108,6 +108,8 @@ pub struct Server {
 
     gathered: Vec<(ChannelId, Received)>,
     calls: VecDeque<(CallId, Call)>,
+    /// Calls that are submitted at the start of the next turn.
+    next_turn: Vec<(Awaited, Call)>,
     interrupts: Vec<CallId>,
     raises: VecDeque<(CallId, FileId, u64)>,
     /// The appends that have been made, and wait until the kernel knows where they ended.
@@ -153,6 +155,7 @@ impl Server {
             last_channel: ChannelId::random()?,
             gathered: Vec::new(),
             calls: VecDeque::new(),
+            next_turn: Vec::new(),
             interrupts: Vec::new(),
             raises: VecDeque::new(),
             raising: FxHashMap::default(),
@@ -194,9 +197,10 @@ impl Server {
         id.0 & OURS != 0
     }
 
-    /// Whether any log that is polled has a record in it.
+    /// Whether any log that is polled has a record in it, or a call waits for the next turn.
     pub fn has_records(&self) -> bool {
-        self.awake.iter().any(|id| self.channels[id].log.receiver.has_more())
+        !self.next_turn.is_empty()
+            || self.awake.iter().any(|id| self.channels[id].log.receiver.has_more())
     }
 
     /// Whether the core may sleep. If so, processes ring the doorbell until [`Self::woke`].
@@ -221,6 +225,9 @@ impl Server {
     pub fn gather(&mut self, now: Instant, handles: &mut Handles, tree: Tree) -> bool {
         self.now = now;
         self.control.set_heartbeat(now);
+        for (awaited, call) in std::mem::take(&mut self.next_turn) {
+            self.submit(awaited, call);
+        }
         let mut gathered = std::mem::take(&mut self.gathered);
         for &id in &self.awake {
             let channel = self.channels.get_mut(&id).expect("only channels that exist are awake");

@@ -84,6 +84,10 @@ impl Server {
         let conclusion = match job.advance(answer) {
             // The engine has forgotten the process, and would never forget it a second time.
             _ if exited => Conclusion::Outcome(Outcome::Declined),
+            // A search through a huge directory must not keep the shard from other calls.
+            Progress::Ask(call) if matches!(call.op, Op::List { .. }) => {
+                return self.next_turn.push((Awaited::Path(id, slot, job), call));
+            }
             Progress::Ask(call) => {
                 self.submit(Awaited::Path(id, slot, job), call);
                 return;
