@@ -114,6 +114,10 @@ fn directories_are_listed_entered_moved_and_removed_without_the_kernel() {
             assert_eq!(rustix::fs::mkdir("raw", rustix::fs::Mode::RWXU), Err(Errno::NOENT));
             fs::rename(dir.join("box"), dir.join("moved")).unwrap();
             assert_eq!(env::current_dir().unwrap(), dir.join("moved"));
+
+            fs::create_dir("gone").and_then(|()| env::set_current_dir("gone")).unwrap();
+            fs::remove_dir(dir.join("moved/gone")).unwrap();
+            assert_eq!(errno(env::current_dir()), libc::ENOENT);
         });
     });
 }
@@ -158,6 +162,24 @@ fn a_raw_call_on_a_placeholder_fails_and_changes_nothing() {
             (local.metadata().unwrap().len(), raw_contents(&dir.join("other"))),
             (5, vec![])
         );
+    });
+}
+
+#[test]
+fn fcntl_shows_what_the_program_did_and_nothing_of_the_library_s() {
+    const F_SETSIG: i32 = 10;
+    const F_GETSIG: i32 = 11;
+    const F_CREATED_QUERY: i32 = 1028;
+    check(|dir, _| {
+        let (mut new, old) = (create(&dir.join("file")), File::open(dir.join("file")).unwrap());
+        let fcntl = |file: &File, command, value: i32| unsafe {
+            libc::fcntl(file.as_raw_fd(), command, value)
+        };
+        assert_eq!([&new, &old].map(|file| fcntl(file, F_CREATED_QUERY, 0)), [1, 0]);
+        let flags = fcntl(&new, libc::F_GETFL, 0);
+        assert_eq!([fcntl(&old, F_GETSIG, 0), fcntl(&new, F_SETSIG, 35)], [0, 0]);
+        served(dir, || new.write_all(b"real").unwrap());
+        assert_eq!([fcntl(&new, F_GETSIG, 0), fcntl(&new, libc::F_GETFL, 0)], [35, flags]);
     });
 }
 

@@ -176,6 +176,11 @@ pub fn get_flags(fd: RawFd) -> Option<i32> {
     lazy(fd).filter(|lazy| !lazy.is_upgraded()).map(|lazy| lazy.flags.load(SeqCst))
 }
 
+/// `F_CREATED_QUERY`.
+pub fn was_created(fd: RawFd) -> Option<bool> {
+    lazy(fd).map(|lazy| lazy.created.load(Relaxed))
+}
+
 /// `F_SETFL`.
 pub fn set_flags(fd: BorrowedFd, flags: i32) -> Served<()> {
     let is_usual = flags & (libc::O_ASYNC | libc::O_DIRECT | libc::O_NOATIME) == 0;

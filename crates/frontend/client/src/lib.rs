@@ -48,7 +48,7 @@ pub mod calls {
 
     pub use crate::descriptors::{
         closing, closing_range, duplicate, forget, get_flags, is_lazy_directory, leave_to_kernel,
-        set_close_on_exec, set_flags,
+        set_close_on_exec, set_flags, was_created,
     };
     pub use crate::directory::{change_directory, directory_changed, read_entries};
     pub use crate::io::{

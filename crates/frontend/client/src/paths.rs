@@ -160,11 +160,12 @@ impl<'a> Place<'a> {
             (!creates).then(|| it.cached_absence(self.cached_path(true)))?.map(Err)
         };
         self.serve_unless_cached(absent, (call, b""), |connection, reply| {
-            let Outcome::Opened { file, inode, open, token } = reply.outcome else {
+            let Outcome::Opened { file, inode, open, created, token } = reply.outcome else {
                 return conclude(reply.outcome, |_| None);
             };
             let is_directory = inode.kind == Kind::Directory;
-            let Some(lazy) = keep(Opened { mount: self.key.mount, file, open, is_directory })
+            let Some(lazy) =
+                keep(Opened { mount: self.key.mount, file, open, is_directory, created })
             else {
                 connection.tell(&Request::Close { open });
                 return None;

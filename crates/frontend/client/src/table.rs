@@ -80,6 +80,7 @@ pub struct LazyFile {
     /// As `F_GETFL` gives them.
     pub flags: AtomicI32,
     is_directory: AtomicBool,
+    pub created: AtomicBool,
     pub may_hold_flock: AtomicBool,
     pub grant: Grant,
 }
@@ -221,6 +222,7 @@ pub struct Opened {
     pub file: FileId,
     pub open: OpenId,
     pub is_directory: bool,
+    pub created: bool,
 }
 
 impl Lazy {
@@ -239,6 +241,7 @@ impl Lazy {
         new.offset.store(0, Relaxed);
         new.flags.store(flags, Relaxed);
         new.is_directory.store(opened.is_directory, Relaxed);
+        new.created.store(opened.created, Relaxed);
         new.may_hold_flock.store(false, Relaxed);
         new.grant.connection.store(0, Relaxed);
         new.references.store(1, SeqCst);

@@ -9,6 +9,8 @@ use libc::{AT_FDCWD, mode_t};
 use crate::hook::{at, descriptor, fail, hook, status};
 use crate::locks::lock_range;
 
+const F_CREATED_QUERY: c_int = 1028;
+
 unsafe fn open_at(
     dir: c_int,
     path: *const c_char,
@@ -90,6 +92,7 @@ hook!(fcntl | fcntl64(fd: c_int, command: c_int, argument: *mut libc::flock) -> 
         libc::F_GETFD | libc::F_SETFD => next(),
         libc::F_DUPFD | libc::F_DUPFD_CLOEXEC => calls::duplicate(fd, None, next),
         libc::F_GETFL => calls::get_flags(fd.max(-1)).unwrap_or_else(next),
+        F_CREATED_QUERY => calls::was_created(fd.max(-1)).map_or_else(next, c_int::from),
         libc::F_SETFL => set_flags(fd, argument.addr().cast_signed() as c_int, next),
         libc::F_SETLK | libc::F_SETLKW | libc::F_GETLK => {
             status(|| lock_range(fd, command, argument), || upgraded(fd, next))

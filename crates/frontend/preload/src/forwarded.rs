@@ -60,8 +60,7 @@ forward!(path::<1>; inotify_add_watch __xmknod);
 forward!(path_at; mknodat mkfifoat name_to_handle_at futimesat scandirat scandirat64);
 // `dlopen` goes by its caller's address, which the trampoline keeps.
 forward!(working_directory;
-    getcwd __getcwd_chk getwd get_current_dir_name fts_open fts64_open dlopen dlmopen tempnam
-    bindtextdomain);
+    getwd fts_open fts64_open dlopen dlmopen tempnam bindtextdomain);
 
 forward!(everything;
     _Fork execve execv execvp execvpe execl execlp execle fexecve execveat posix_spawn posix_spawnp

@@ -123,7 +123,7 @@ impl Server {
                     self.allow_logging(id, file, open)
                 });
                 attach(self);
-                self.reply(id, slot, &Outcome::Opened { file, inode, open, token }, &[]);
+                self.reply(id, slot, &Outcome::Opened { file, inode, open, created, token }, &[]);
             }
         }
     }

@@ -222,7 +222,7 @@ pub enum Outcome {
     /// The last byte was written just before `end`.
     Written { end: u64, token: WriteToken },
     /// The file is open. With a token, even the first write to it need not wait.
-    Opened { file: FileId, inode: Inode, open: OpenId, token: Option<WriteToken> },
+    Opened { file: FileId, inode: Inode, open: OpenId, created: bool, token: Option<WriteToken> },
     /// This lock stands in the way.
     Conflict { mode: LockMode, start: u64, end: u64, pid: u32 },
 }
