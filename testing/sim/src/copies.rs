@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use emberfs_store::Worker;
 use emberfs_store::{MemoryMedium, Reader};
-use emberfs_types::{Cookie, Damage, Entry, Inode, InodeId, MetaKey, Name, NodeId, VolumeId};
+use emberfs_types::{
+    Cookie, Damage, Entry, Inode, InodeId, MetaKey, Name, NodeId, Usage, VolumeId, read_meta,
+};
 
 use crate::Failure;
 use crate::world::World;
@@ -34,6 +36,7 @@ impl World {
                 let store = Worker::open(self.machine(node).disks.store.fork());
                 let store = store.map_err(|error| differs(error.to_string()))?;
                 let copy = read(&store.reader(), volume).map_err(|it| differs(it.to_string()))?;
+                check_usage(&copy).map_err(differs)?;
                 let Some((other, expected)) = &first else {
                     first = Some((node, copy));
                     continue;
@@ -49,6 +52,21 @@ impl World {
         }
         Ok(())
     }
+}
+
+/// Checks that the recorded usage, which quotas are enforced on, is the sum over the copy's files.
+fn check_usage(copy: &BTreeMap<Key, Item>) -> Result<(), String> {
+    let (mut recorded, mut counted) = (Usage::default(), Usage::default());
+    for (key, item) in copy {
+        match (key, item) {
+            (Key::Note(MetaKey::Usage), Item::Note(value)) => recorded = read_meta(value),
+            (&Key::File(id), Item::File(Some(inode), ..)) if id != InodeId::ROOT => {
+                counted = Usage { bytes: counted.bytes + inode.stored, files: counted.files + 1 };
+            }
+            _ => {}
+        }
+    }
+    if recorded == counted { Ok(()) } else { Err(format!("{recorded:?} should be {counted:?}")) }
 }
 
 /// The notes, and every file that a name or a note leads to.

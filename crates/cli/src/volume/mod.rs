@@ -3,6 +3,7 @@
 mod batch;
 mod create;
 mod remove;
+mod set;
 mod set_top;
 
 use std::collections::BTreeMap;
@@ -55,6 +56,11 @@ pub enum Command {
         #[arg(long)]
         dry_run: bool,
     },
+    /// Sets a volume's quota, and prints its usage
+    ///
+    /// A change that would exceed the quota fails with EDQUOT, and deleting always works. `df` inside
+    /// the volume shows the quota. Without an option, this only prints.
+    Set(set::Set),
     /// Removes empty volumes
     ///
     /// A volume is closed in the step that finds it empty, so no file can slip in. If the command
@@ -86,6 +92,7 @@ pub fn locate(Locate { path, json }: &Locate) -> Result<()> {
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Create(create) => create.run()?,
+        Command::Set(set) => set.run()?,
         Command::Remove(remove) => remove.run()?,
         Command::SetTop(set_top) => set_top.run()?,
         Command::List { mount, json } => {

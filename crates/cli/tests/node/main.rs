@@ -7,6 +7,7 @@ mod fuzz;
 mod invalidator;
 mod local_users;
 mod moves;
+mod quota;
 mod restart;
 mod sick_disks;
 

@@ -8,7 +8,7 @@ use emberfs_lease::GrantNumber;
 use emberfs_replication as replication;
 use emberfs_types::{
     Answer, Caller, Epoch, Incarnation, Index, Inode, InodeId, Instant, Invalidation, NodeId, Op,
-    Position, Role, SessionId, VolumeId,
+    Position, Role, SessionId, VolumeId, VolumeSpace,
 };
 use serde::{Deserialize, Serialize};
 
@@ -205,6 +205,8 @@ pub(crate) enum ToSession {
         term: Duration,
         stuck: Duration,
         history: Option<Vec<(Epoch, Index)>>,
+        /// For `statfs`, which never waits for the primary.
+        space: VolumeSpace,
     },
     /// The session is over, and its locks and leases with it.
     Ended,

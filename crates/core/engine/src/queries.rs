@@ -3,9 +3,10 @@
 use emberfs_replication as replication;
 use emberfs_types::{
     Epoch, FileId, Instant, Journal, Name, NodeId, Placement, ProcessId, RecoveryTable, SharedArea,
-    VolumeId,
+    VolumeId, VolumeSpace,
 };
 
+use crate::primary::Primary;
 use crate::route::Route;
 use crate::{Engine, Status};
 
@@ -30,6 +31,13 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             && !self.replicator.space_low(volume)
             && !self.replicator.is_nearly_full();
         open.then(|| (epoch, self.replicator.lease(volume)))
+    }
+
+    /// A volume's usage and quota. On a node other than the primary's they can be a renewal old,
+    /// and are empty until a local process has used the volume.
+    pub fn space(&self, volume: VolumeId) -> VolumeSpace {
+        let at_primary = self.primaries.get(&volume).map(Primary::space);
+        at_primary.or_else(|| self.routes.get(&volume).map(Route::space)).unwrap_or_default()
     }
 
     /// A number that changes whenever a path may come to lead to another directory, or to be closed
@@ -84,6 +92,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         Status {
             node: self.shared.config.node,
             replication: self.replicator.status(self.shared.now),
+            space: self.primaries.iter().map(|(&volume, it)| (volume, it.space())).collect(),
             routes: self.routes.values().map(Route::status).collect(),
             fenced_processes: self.writers.fenced_processes(),
             counters: self.shared.counters,

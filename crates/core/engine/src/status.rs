@@ -1,6 +1,6 @@
 //! What a node reports about itself.
 
-use emberfs_types::{Epoch, NodeId, VolumeId};
+use emberfs_types::{Epoch, NodeId, VolumeId, VolumeSpace};
 use serde::{Deserialize, Serialize};
 
 /// A node's state at one moment.
@@ -12,6 +12,9 @@ pub struct Status {
     pub replication: emberfs_replication::Status,
     /// The volumes that its processes use.
     pub routes: Vec<VolumeUse>,
+    /// The usage and the quota of each volume that it leads.
+    #[serde(default)]
+    pub space: Vec<(VolumeId, VolumeSpace)>,
     /// How many live processes have lost a write or a lock.
     pub fenced_processes: usize,
     /// Totals since the daemon started.

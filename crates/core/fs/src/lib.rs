@@ -91,4 +91,6 @@ pub struct Plan {
     pub commit_dependency: Index,
     /// The inodes that the edit changes or, if there is none, those that the answer reflects.
     pub touches: SmallVec<[InodeId; 4]>,
+    /// Whether the edit would take the volume beyond its quota.
+    pub exceeds_quota: bool,
 }

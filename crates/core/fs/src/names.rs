@@ -37,6 +37,7 @@ impl<A: SharedArea> Transaction<'_, A> {
             self.commit_dependency.max(InodeNumbers::safe_after(self.volume.applied.next()));
 
         let file = File { id, inode: self.new_inode(dir, create) };
+        self.count_new_file();
         self.attach(dir, &create.name, &file)?;
         if create.kind == Kind::Symlink {
             self.store(&file, 0, create.target.clone());

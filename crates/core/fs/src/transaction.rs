@@ -5,8 +5,8 @@
 //! an early error, is always complete (R5).
 
 use emberfs_types::{
-    Caller, Change, Edit, EioCause, Errno, FileId, Index, Inode, InodeId, Kind, Name, Query,
-    Reading, Reply, SharedArea,
+    Caller, Change, Edit, EioCause, Errno, FileId, Index, Inode, InodeId, Kind, MetaKey, Name,
+    Query, Reading, Reply, SharedArea, Usage,
 };
 use smallvec::SmallVec;
 
@@ -62,6 +62,8 @@ pub(crate) struct Transaction<'a, A> {
     pub edit: Edit,
     pub commit_dependency: Index,
     seen: SmallVec<[InodeId; 4]>,
+    /// The volume's usage without the old values of the inodes that the call changes.
+    unchanged: Usage,
 }
 
 impl<'a, A: SharedArea> Transaction<'a, A> {
@@ -73,6 +75,7 @@ impl<'a, A: SharedArea> Transaction<'a, A> {
             edit: Edit::default(),
             commit_dependency: Index(0),
             seen: SmallVec::new(),
+            unchanged: volume.space.used,
         }
     }
 
@@ -161,6 +164,8 @@ impl<'a, A: SharedArea> Transaction<'a, A> {
         if self.staged(file.id).is_none() {
             let (ctime, writer) = (self.context.now, self.context.session);
             self.push(Change::PutInode(file.id, Inode { ctime, writer, ..file.inode }));
+            self.unchanged.bytes = self.unchanged.bytes.wrapping_sub(file.inode.stored);
+            self.unchanged.files = self.unchanged.files.wrapping_sub(1);
         }
         self.staged(file.id).expect("it has been staged")
     }
@@ -186,12 +191,34 @@ impl<'a, A: SharedArea> Transaction<'a, A> {
         self.edit.changes.push(change);
     }
 
-    pub fn finish(self, outcome: Outcome<Reply>) -> Result<Plan, Miss> {
+    /// Counts a file that the call creates. [`Self::change`] then treats it like an existing one.
+    pub fn count_new_file(&mut self) {
+        self.unchanged.files = self.unchanged.files.wrapping_add(1);
+    }
+
+    /// The volume's usage after the call. The arithmetic wraps, because the top directory is taken
+    /// out and put back like any other inode, although it is not counted.
+    fn usage(&self) -> Usage {
+        self.edit.changes.iter().fold(self.unchanged, |usage, change| match change {
+            Change::PutInode(_, inode) => Usage {
+                bytes: usage.bytes.wrapping_add(inode.stored),
+                files: usage.files.wrapping_add(1),
+            },
+            _ => usage,
+        })
+    }
+
+    pub fn finish(mut self, outcome: Outcome<Reply>) -> Result<Plan, Miss> {
         let answer = match outcome {
             Ok(reply) => Ok(reply),
             Err(Stop::Refused(errno)) => Err(errno),
             Err(Stop::Missed(miss)) => return Err(miss),
         };
+        let usage = self.usage();
+        if usage != self.volume.space.used {
+            self.push(Change::put_meta(MetaKey::Usage, &usage));
+        }
+        let exceeds_quota = answer.is_ok() && !self.volume.space.allows(usage);
         let edit = (answer.is_ok() && !self.edit.changes.is_empty()).then_some(self.edit);
         let changed = |change: &Change| match change {
             Change::PutInode(id, _) => Some(*id),
@@ -206,6 +233,6 @@ impl<'a, A: SharedArea> Transaction<'a, A> {
         } else {
             Index(0)
         };
-        Ok(Plan { answer, edit, commit_dependency, touches })
+        Ok(Plan { answer, edit, commit_dependency, touches, exceeds_quota })
     }
 }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use emberfs_types::{
     Change, Damage, Edit, Errno, FileId, Fragments, Index, Inode, InodeId, Kind, MetaKey, Name, Op,
-    Query, Reading, Record, Reply, SharedArea, Timestamp, VolumeId, read_meta,
+    Query, Reading, Record, Reply, SharedArea, Timestamp, VolumeId, VolumeSpace, read_meta,
 };
 
 use crate::cache::{Cache, Section};
@@ -35,6 +35,7 @@ pub struct Volume {
     pub(crate) cache: Section,
     pub(crate) numbers: InodeNumbers,
     pub(crate) next_number: VolumeId,
+    pub(crate) space: VolumeSpace,
     pub(crate) applied: Index,
     pub(crate) committed: Index,
     digested: Index,
@@ -60,6 +61,7 @@ impl Volume {
             cache: cache.section(),
             numbers: InodeNumbers::default(),
             next_number: VolumeId::ROOT.next(),
+            space: VolumeSpace::default(),
             applied: Index(0),
             committed: Index(0),
             digested: Index(0),
@@ -152,10 +154,17 @@ impl Volume {
         match key {
             MetaKey::EpochStart(epoch) => self.numbers.enter(epoch),
             MetaKey::NextInode => self.numbers.restore(read_meta(value)),
+            MetaKey::Usage => self.space.used = read_meta(value),
+            MetaKey::Quota => self.space.quota = read_meta(value),
             MetaKey::NextVolume => self.next_number = read_meta(value),
             MetaKey::Orphan(inode) => _ = self.orphans.insert(inode),
             _ => {}
         }
+    }
+
+    /// The volume's usage and quota, as of the last record that was applied.
+    pub const fn space(&self) -> VolumeSpace {
+        self.space
     }
 
     /// The records up to and including `index` can no longer be lost.
@@ -264,11 +273,17 @@ impl Volume {
 
     /// An edit that removes those of `inodes` that are orphans. Nobody may have them open.
     pub fn plan_reclaim(&self, area: &impl SharedArea, inodes: &[InodeId]) -> Result<Edit, Miss> {
-        let mut edit = Edit::default();
+        let (mut edit, mut used) = (Edit::default(), self.space.used);
         for &inode in inodes.iter().filter(|inode| self.orphans.contains(inode)) {
-            let size = self.inode(area, inode)?.map_or(0, |orphan| orphan.size);
+            let orphan = self.inode(area, inode)?;
+            let (size, stored) = orphan.map_or((0, 0), |orphan| (orphan.size, orphan.stored));
+            used.bytes = used.bytes.saturating_sub(stored);
+            used.files = used.files.saturating_sub(1);
             edit.changes.push(Change::RemoveInode { inode, size });
             edit.changes.push(Change::RemoveMeta(MetaKey::Orphan(inode)));
+        }
+        if used != self.space.used {
+            edit.changes.push(Change::put_meta(MetaKey::Usage, &used));
         }
         Ok(edit)
     }

@@ -7,7 +7,9 @@
 //! still reaches a closed directory gets `EIO`. It can neither create a file that would be lost,
 //! nor conclude that a volume's files are gone.
 
-use emberfs_types::{AdminOp, Change, Errno, InodeId, MetaKey, Reply, SharedArea, VolumeId};
+use emberfs_types::{
+    AdminOp, Change, Errno, InodeId, MetaKey, Quota, Reply, SharedArea, VolumeId, VolumeSpace,
+};
 
 use crate::transaction::{File, Outcome, Transaction, require};
 
@@ -41,6 +43,17 @@ impl<A: SharedArea> Transaction<'_, A> {
             AdminOp::Inherit { uid, gid, mode } => {
                 let top = self.change(dir);
                 (top.uid, top.gid, top.mode) = (uid, gid, mode & 0o7777);
+            }
+            AdminOp::SetQuota { bytes, files } => {
+                let space = self.volume.space;
+                let limit = |new: Option<u64>, old| new.or(old).filter(|&limit| limit > 0);
+                let bytes = limit(bytes, space.quota.bytes);
+                let quota = Quota { bytes, files: limit(files, space.quota.files) };
+                if quota != space.quota {
+                    self.push(Change::put_meta(MetaKey::Quota, &quota));
+                }
+                self.commit_dependency = self.volume.applied;
+                return Ok(Reply::Space(VolumeSpace { quota, ..space }));
             }
             AdminOp::Close(_) | AdminOp::Reopen(_) => {}
         }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Cookie, Entry, Epoch, Errno, FileId, Handle, Inode, InodeId, Kind, Name, Position, ProcessId,
-    Timestamp, VolumeId,
+    Timestamp, VolumeId, VolumeSpace,
 };
 
 /// One call by a local process.
@@ -156,6 +156,9 @@ pub enum AdminOp {
     /// Sets the owner and mode of a new volume's top directory, and gives [`Reply::Found`]. The
     /// kernel would let only root do that, but any user may run a cluster.
     Inherit { uid: u32, gid: u32, mode: u16 },
+    /// Changes the limits that are given, where 0 removes a limit. Gives [`Reply::Space`], so with
+    /// neither limit it only reports the usage.
+    SetQuota { bytes: Option<u64>, files: Option<u64> },
 }
 
 impl Op {
@@ -311,6 +314,8 @@ pub enum Reply {
     Conflict(Option<Lock>),
     /// The first of the allocated volume ids. No volume has ever had any of them.
     Numbered(VolumeId),
+    /// A volume's usage and its quota.
+    Space(VolumeSpace),
 }
 
 /// The outcome of a call.

@@ -208,4 +208,8 @@ pub enum MetaKey {
     Locks(InodeId),
     /// In the root volume, the next number to give to a volume.
     NextVolume,
+    /// The volume's [`Usage`](crate::Usage).
+    Usage,
+    /// The volume's [`Quota`](crate::Quota).
+    Quota,
 }

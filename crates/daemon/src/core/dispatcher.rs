@@ -8,13 +8,14 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use emberfs_fuse::{Handles, Request, Space};
-use emberfs_types::{Call, CallId, Event, LockMode, Op};
+use emberfs_types::{Call, CallId, Event, LockMode, Op, ShardId};
 use rustix::event::{Timespec, epoll};
 
 use super::Common;
 use super::coordinator::Notice;
 use super::mount::{self, token};
 use super::shard::Input;
+use super::shard::Shard;
 use crate::Error;
 
 const STORE_EVENTS: u64 = token::OTHER;
@@ -55,9 +56,13 @@ impl Dispatcher {
                 None => break,
                 Some(Request::Call(id, call)) => self.post_call(id, call),
                 Some(Request::Interrupt(id)) => mailboxes.broadcast(|| Input::Interrupt(id)),
-                Some(Request::StatFs(id)) => {
+                Some(Request::StatFs(id, volume)) => {
                     let emberfs_rocks::Space { total, available, .. } = store.space();
-                    mount.session().answer_statfs(id, Space { total, available });
+                    let (disk, common) = (Space { total, available }, self.common.clone());
+                    mailboxes.tell(ShardId::of(volume), move |shard: &mut Shard| {
+                        let space = shard.engine().space(volume);
+                        common.mount.session().answer_statfs(id, disk, space);
+                    });
                 }
             }
         }

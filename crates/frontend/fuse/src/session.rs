@@ -10,6 +10,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Errno, FileId, Handle, Instant, Name, Op, Role,
+    VolumeId, VolumeSpace,
 };
 use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
@@ -36,7 +37,7 @@ pub enum Request {
     /// A signal has reached the process that waits for this call, which still needs its answer.
     Interrupt(CallId),
     /// To be answered with [`Session::answer_statfs`].
-    StatFs(CallId),
+    StatFs(CallId, VolumeId),
 }
 
 /// What a request says beyond its [`Call`].
@@ -292,17 +293,19 @@ impl Session {
         !self.unanswered.is_empty()
     }
 
-    /// Answers a [`Request::StatFs`].
-    pub fn answer_statfs(&mut self, id: CallId, space: Space) {
+    /// Answers a [`Request::StatFs`] with the volume's quota if it has one, and else with the disk.
+    pub fn answer_statfs(&mut self, id: CallId, disk: Space, volume: VolumeSpace) {
         const BLOCK: u32 = 4096;
-        let (blocks, free) = (space.total / u64::from(BLOCK), space.available / u64::from(BLOCK));
+        let in_blocks = |bytes: u64| bytes / u64::from(BLOCK);
+        let blocks = in_blocks(volume.quota.bytes.unwrap_or(disk.total));
+        let free = in_blocks(volume.bytes_left().unwrap_or(disk.available));
         let figures = abi::StatFsOut {
             blocks,
             blocks_free: free,
-            blocks_available: free,
-            // There is no table of inodes to run out of, but some programs check.
-            files: blocks,
-            files_free: free,
+            blocks_available: free.min(in_blocks(disk.available)),
+            // Without a quota there is no limit on inodes, but some programs check for one.
+            files: volume.quota.files.unwrap_or(in_blocks(disk.total)),
+            files_free: volume.files_left().unwrap_or(in_blocks(disk.available)),
             block_size: BLOCK,
             fragment_size: BLOCK,
             name_max: Name::MAX as u32,
@@ -344,7 +347,7 @@ fn admit(
         opcode::STATFS => {
             let tracked = Tracked::plain(unique, tid, file);
             unanswered.insert(id, Unanswered { tracked, awaits: Awaits::Space });
-            return Ok(Some(Request::StatFs(id)));
+            return Ok(Some(Request::StatFs(id, file.volume)));
         }
         opcode => decode(opcode, file, Arguments(args.0), handles)?,
     };

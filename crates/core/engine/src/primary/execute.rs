@@ -207,13 +207,16 @@ impl Primary {
             now: env.shared.wall,
             space_low: request.op.mutates() && !leased && env.replicator.space_low(self.volume),
         };
-        let Plan { answer, edit, mut commit_dependency, touches } =
+        let Plan { answer, edit, mut commit_dependency, touches, exceeds_quota } =
             self.fs.plan(env.area, &context, request.inode, &request.op)?;
         if let (Op::Lookup(name), Ok(Reply::Found(_, file))) = (&request.op, &answer)
             && self.is_abandoned(name, file, &env.shared.config)
         {
             let is_gone = self.break_lock_file(job, name, env)?;
             return if is_gone { self.plan(job, env) } else { Ok(None) };
+        }
+        if exceeds_quota && !request.acknowledged {
+            return Ok(self.refuse_over_quota(job, now));
         }
         let access = match (&edit, leased) {
             (None, _) => Access::Read,
@@ -299,6 +302,7 @@ impl Primary {
     pub(super) fn may_lease_writes<J: Journal, S>(&self, job: &Job, env: &Env<'_, J, S>) -> bool {
         job.node != env.shared.config.node
             && !env.replicator.space_low(self.volume)
+            && !self.is_near_quota()
             && env.replicator.pressure(self.volume) <= 0.0
     }
 
@@ -387,13 +391,12 @@ impl Primary {
                 commit_dependency = index;
             }
         }
-        if !reply.pause.is_zero() {
-            env.shared.counters.paced += 1;
-            if request.dedup == Dedup::Leased {
-                // A leased write cannot be throttled, so the writer loses its lease.
-                self.leases.clear(now, request.inode, session, Access::Change);
-                self.send_recalls(env.shared);
-            }
+        let is_paced = !reply.pause.is_zero();
+        env.shared.counters.paced += u64::from(is_paced);
+        if request.dedup == Dedup::Leased && (is_paced || self.is_near_quota()) {
+            // A leased write can be neither throttled nor refused, so the writer loses its lease.
+            self.leases.clear(now, request.inode, session, Access::Change);
+            self.send_recalls(env.shared);
         }
         let response = Response::In(session, ToSession::CallReply(reply));
         if let Some(needs) = awaited {

@@ -22,6 +22,7 @@ mod locks;
 mod orphans;
 mod pacing;
 mod parked;
+mod quota;
 mod replay;
 mod sessions;
 
@@ -210,7 +211,7 @@ impl Primary {
     }
 
     pub fn allows_logging(&self) -> bool {
-        self.is_staying() && self.permit_revocation.is_none()
+        self.is_staying() && self.permit_revocation.is_none() && !self.is_near_quota()
     }
 
     pub fn hand_over<J: Journal, S: SharedArea>(

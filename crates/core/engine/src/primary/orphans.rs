@@ -42,6 +42,11 @@ impl Reaper {
         Self { ask_at, ..Self::default() }
     }
 
+    /// False just after a takeover, while restarting nodes get time to report their open files.
+    pub fn has_started(&self, now: Instant) -> bool {
+        self.ask_at <= now + IDLE
+    }
+
     /// Restarts the round, because the set of sessions has changed.
     pub fn start_over(&mut self) {
         self.unheard.clear();

@@ -192,8 +192,8 @@ impl Primary {
                     let history = history.map(|from| {
                         self.history.iter().copied().filter(|&(epoch, _)| epoch >= from).collect()
                     });
-                    let stuck = self.commits.stuck_for(now);
-                    let renewed = ToSession::Renewed { sent, term, stuck, history };
+                    let (stuck, space) = (self.commits.stuck_for(now), self.space());
+                    let renewed = ToSession::Renewed { sent, term, stuck, history, space };
                     self.respond(node, Response::In(id, renewed), env.shared);
                 }
             }

@@ -22,7 +22,9 @@ mod unanswered;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use emberfs_types::{Answer, Call, CallId, Epoch, InodeId, Instant, NodeId, Role, VolumeId};
+use emberfs_types::{
+    Answer, Call, CallId, Epoch, InodeId, Instant, NodeId, Role, VolumeId, VolumeSpace,
+};
 
 use crate::message::{Body, Dedup, InSession, Request, RequestId, SLOTS};
 use crate::stalls::Stall;
@@ -103,6 +105,9 @@ pub(crate) struct Route {
     /// The epoch whose logged writes are accepted, and until when.
     accepts_logged: Option<(Epoch, Instant)>,
 
+    /// The usage and the quota, as of the last renewal.
+    space: VolumeSpace,
+
     queued: VecDeque<Pending>,
     sent: BTreeMap<RequestId, Sent>,
     next_request_id: RequestId,
@@ -129,6 +134,7 @@ impl Route {
             renewal: Renewal::new(now),
             liveness: Liveness::new(now),
             accepts_logged: None,
+            space: VolumeSpace::default(),
             queued: VecDeque::new(),
             sent: BTreeMap::new(),
             next_request_id: first_request_id,
@@ -145,6 +151,10 @@ impl Route {
     /// The epoch under which processes may log writes, if this node is ready to take them.
     pub fn permit(&self) -> Option<Epoch> {
         (self.is_ready() && self.is_leading()).then_some(self.epoch)
+    }
+
+    pub const fn space(&self) -> VolumeSpace {
+        self.space
     }
 
     pub fn status(&self) -> VolumeUse {

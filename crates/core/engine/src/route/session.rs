@@ -302,7 +302,8 @@ impl Route {
         shared: &mut Shared,
     ) {
         match response {
-            ToSession::Renewed { sent, term, stuck, history } => {
+            ToSession::Renewed { sent, term, stuck, history, space } => {
+                self.space = space;
                 self.liveness.renewed(sent, term, stuck, shared.now);
                 self.callbacks.extend_until(self.liveness.valid_until());
                 self.prolong_lock_waits(sent + RENEW_BUSY);

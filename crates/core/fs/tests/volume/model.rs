@@ -32,7 +32,9 @@ pub fn seen(answer: Answer) -> Result<Seen, Errno> {
         Reply::Data(data) => Seen::Data(data),
         Reply::Written { end } => Seen::Written(end),
         Reply::Listing { entries, .. } => Seen::Names(entries),
-        Reply::Conflict(_) | Reply::Numbered(_) => unreachable!("no such call is made"),
+        Reply::Conflict(_) | Reply::Numbered(_) | Reply::Space(_) => {
+            unreachable!("no such call is made")
+        }
     })
 }
 

@@ -124,8 +124,8 @@ fn daemon(mut session: Session, shared: &Shared) {
             Ok(Some(Request::Interrupt(id))) if waiting.remove(&id) => {
                 (id, session.answer(id, Err(Errno::EINTR)))
             }
-            Ok(Some(Request::StatFs(id))) => {
-                session.answer_statfs(id, SPACE);
+            Ok(Some(Request::StatFs(id, _))) => {
+                session.answer_statfs(id, SPACE, emberfs_types::VolumeSpace::default());
                 continue;
             }
             Ok(_) => {
