@@ -21,7 +21,7 @@ fn callbacks(rig: &mut Rig) -> (Open, Open) {
 
 #[test]
 fn a_change_is_answered_once_the_kernel_knows_of_it_whatever_is_lost() {
-    for lost in ["Return", "Outdated", "Refreshed"] {
+    for lost in ["Return", "Invalidation", "Invalidated"] {
         let mut rig = Rig::new();
         let (writer, _) = callbacks(&mut rig);
         rig.lose(move |_, _, message| message.contains(lost));
@@ -102,7 +102,7 @@ fn nobody_waits_for_a_kernel_that_has_closed_the_file() {
     let (writer, holder) = callbacks(&mut rig);
     let call = rig.begin(writer, write("new"));
     rig.run(A_WHILE);
-    rig.lose(|_, _, message| message.contains("Unwatch"));
+    rig.lose(|_, _, message| message.contains("DropCallbacks"));
     rig.call(holder, Op::Release).unwrap();
     rig.run(A_WHILE);
     rig.heal();
@@ -113,7 +113,7 @@ fn nobody_waits_for_a_kernel_that_has_closed_the_file() {
 fn a_write_that_rests_on_what_the_kernel_has_missed_is_refused() {
     let mut rig = Rig::new();
     let (writer, holder) = callbacks(&mut rig);
-    rig.lose(|_, _, message| message.contains("Outdated"));
+    rig.lose(|_, _, message| message.contains("Invalidation"));
     rig.begin(writer, write("new"));
     rig.run(A_WHILE);
     assert_eq!(rig.call_as(Role::MayAppend, holder, write("old")), Err(Errno::EAGAIN));

@@ -16,7 +16,7 @@ fn lookup(name: &str) -> Op {
 
 /// Makes a call whose messages are lost for so long.
 fn delayed(rig: &mut Rig, open: Open, op: Op, millis: u64) -> Answer {
-    rig.lose(|_, _, message| message.contains("Ask"));
+    rig.lose(|_, _, message| message.contains("CallRequest"));
     let call = rig.begin_mounted(open, op);
     rig.run(Duration::from_millis(millis));
     rig.heal();
@@ -98,7 +98,7 @@ fn a_directorys_queue_drains_behind_the_first_timeout_although_the_primary_is_he
     let mut rig = Rig::new();
     let open = rig.create(D);
     let dir = |pid| Open { pid, file: FileId::ROOT, ..open };
-    rig.lose(|_, _, message| message.contains("Ask"));
+    rig.lose(|_, _, message| message.contains("CallRequest"));
     let began = rig.now();
     for pid in 100..120 {
         assert_eq!(rig.call_as(Role::Plain, dir(pid), create("new")), Err(Errno::EIO));
@@ -137,7 +137,7 @@ fn a_path_has_five_seconds_however_many_of_its_steps_are_held_up() {
         assert_eq!(delayed(&mut rig, dir, lookup(name), 1600), Err(Errno::ENOENT));
         rig.call_as(Role::Plain, dir, Op::GetAttr).unwrap();
     }
-    rig.lose(|_, _, message| message.contains("Ask"));
+    rig.lose(|_, _, message| message.contains("CallRequest"));
     assert_eq!(rig.call_as(Role::Plain, dir, create("c")), Err(Errno::EIO));
     assert_in_time(&rig, began);
 }
@@ -155,7 +155,7 @@ fn a_path_has_five_seconds_however_often_its_node_is_cut_off() {
         assert_eq!(rig.finish(step), Err(Errno::ENOENT));
         rig.call_as(Role::Plain, dir, Op::GetAttr).unwrap();
     }
-    rig.lose(|_, _, message| message.contains("Ask"));
+    rig.lose(|_, _, message| message.contains("CallRequest"));
     assert_eq!(rig.call_as(Role::Plain, dir, create("c")), Err(Errno::EIO));
     assert_in_time(&rig, began);
 }
@@ -204,7 +204,7 @@ fn an_unlock_that_may_wait_has_the_deadline_of_any_change() {
     rig.call(open, crate::locks::lock(1)).unwrap();
     let Op::Lock { mut lock, .. } = crate::locks::lock(1) else { unreachable!() };
     lock.mode = emberfs_types::LockMode::Unlocked;
-    rig.lose(|_, _, message| message.contains("Ask"));
+    rig.lose(|_, _, message| message.contains("CallRequest"));
     let unlock = rig.begin(open, Op::Lock { lock, wait: true });
     rig.run(Duration::from_secs(5));
     assert!(rig.answer(unlock).is_some());

@@ -108,7 +108,7 @@ fn a_lock_whose_grant_overtakes_the_answer_to_an_earlier_unlock_is_freed_by_the_
     let waiting = rig.begin(open, wait_for_lock(7));
     rig.run(SETTLE);
 
-    rig.lose(|_, to, message| to == D && message.contains("Answered"));
+    rig.lose(|_, to, message| to == D && message.contains("CallReply"));
     let closing = rig.begin(open, unlock(7));
     rig.run(Duration::from_millis(10));
     rig.heal();

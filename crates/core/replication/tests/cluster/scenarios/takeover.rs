@@ -189,7 +189,7 @@ fn a_late_message_from_the_last_takeover_is_no_agreement_to_another() {
     world.run(ms(5000));
 
     for (from, to, message) in sent.into_iter().filter(|(_, to, _)| *to == replica) {
-        if format!("{message:?}").contains("Seeking") {
+        if format!("{message:?}").contains("PreVote") {
             world.act(to, |core, now| core.handle_message(now, from, message));
         }
     }
@@ -251,7 +251,7 @@ fn a_claim_that_cannot_win_holds_nobody_up() {
 fn late_copies_of_a_claim_that_was_withdrawn_hold_nobody_up() {
     let mut world = after_a_claim_that_cannot_win();
     let claims = world.tap.take().unwrap();
-    let is_claim = |message: &_| format!("{message:?}").contains("Claim");
+    let is_claim = |message: &_| format!("{message:?}").contains("RequestVote");
     let (.., claim) = claims.into_iter().find(|(_, to, it)| *to == C && is_claim(it)).unwrap();
     world.is_map_down = true;
     for _ in 0..10 {
