@@ -179,6 +179,10 @@ impl Peer {
         }
         self.noted = self.noted.max(ack.noted);
         self.is_streaming |= ack.round == self.round;
+        if ack.round > self.round {
+            // A newcomer that was dropped and asked again remembers the rounds of its first time.
+            self.round = ack.round + 1;
+        }
         (self.condition, self.held) = (Some(ack.condition), ack.held);
         self.committed = self.committed.max(ack.committed);
         if ack.flushed > self.flushed {
@@ -284,5 +288,30 @@ impl Peer {
             }),
         };
         cx.send(self.node, stream.volume, Topic::Append(append));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use emberfs_types::JournalCopy;
+
+    use super::*;
+    use crate::message::Fill;
+
+    #[test]
+    fn records_flow_to_a_newcomer_that_remembers_a_later_round() {
+        let now = Instant(0);
+        let log = Log::recover(VolumeId::ROOT, JournalCopy::default(), Position::default(), now);
+        let (mut peer, mut round) = (Peer::new(NodeId(2), Index(0), now), 3);
+        for _ in 0..2 {
+            // A replica answers a probe with the greatest round that it has seen.
+            round = peer.round.max(round);
+            let (epoch, flushed, held, committed, noted) = Default::default();
+            let (trusted, condition, fill) = (true, Condition::Sound, Fill::default());
+            let ack =
+                Ack { epoch, round, flushed, held, committed, noted, trusted, condition, fill };
+            peer.handle_ack(now, &log, &ack);
+        }
+        assert!(peer.is_streaming);
     }
 }
