@@ -27,6 +27,10 @@ The mark has to disappear atomically with the damage. Opening a journal used to 
 which erased the trace of damage at once, so a second restart forgot it. Now a damaged journal is
 copied to a new file with the marks corrected, and renamed.
 
+The mark also says how far the shared area had got. RocksDB opens an older state without complaint
+if the end of its manifest is lost, and an idle volume has no record in the journal to show the gap.
+A flag for "has had a checkpoint" came first, and missed that.
+
 The price is a case that nobody can decide. A copy that never had the volume looks like one that lost
 it. If another disk is lost before that copy has caught up, the volume waits for the operator though
 nothing is missing. 3 of the 300 random runs of the replication tests meet this.

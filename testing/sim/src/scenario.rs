@@ -240,7 +240,7 @@ impl Scenario {
         // Nothing can tell a lost volume from a new one if the map forgets it too.
         let may_damage = !is_calm && !troubles.contains(&Trouble::MapRestore);
         let scenario =
-            if may_damage && rng.random_bool(0.3) { scenario.with_damage() } else { scenario };
+            if may_damage && rng.random_bool(0.4) { scenario.with_damage() } else { scenario };
         match rng.random_range(0..20) {
             0 | 1 if !is_calm => scenario.with_sick_disks(),
             2 if !is_calm => Self::sick_disks(seed),

@@ -30,7 +30,7 @@ pub struct Loss {
 
 /// Corrects what the journal says by what the node has found on its disks.
 pub(crate) fn recover(mut integrity: Integrity, log: &Log, stored: StoredCopy) -> Integrity {
-    let has_lost_store = integrity.has_checkpoint && stored.digested.index == Index(0);
+    let has_lost_store = stored.digested.index < integrity.checkpoint;
     let has_old_store = log.has_detached() && integrity.damaged_through.is_none();
     integrity.is_complete &= !has_lost_store && !has_old_store;
     integrity
@@ -46,8 +46,20 @@ impl VolumeCopy {
     /// This copy has all that it has ever acknowledged, or all of it that was committed.
     pub fn mark_complete(&mut self) {
         self.log.drop_detached();
-        let has_checkpoint = self.area.durable > Index(0);
-        self.set_integrity(Integrity { is_complete: true, has_checkpoint, ..Integrity::default() });
+        let durable = self.area.durable.min(self.area.digested);
+        let checkpoint =
+            if self.integrity.is_complete { self.integrity.checkpoint } else { durable };
+        self.set_integrity(Integrity { is_complete: true, checkpoint, ..Integrity::default() });
+    }
+
+    /// Notes a checkpoint before the journal releases its records. If later records stay in the
+    /// journal, a shared area that goes back shows as a gap before them, which saves a write here.
+    pub fn note_checkpoint(&mut self, checkpoint: Index) {
+        let is_needed = self.integrity.checkpoint == Index(0) || checkpoint >= self.log.written();
+        if is_needed && self.integrity.is_complete && checkpoint > self.integrity.checkpoint {
+            self.integrity.checkpoint = checkpoint;
+            self.log.keep_unawaited(self.metadata());
+        }
     }
 
     /// The last position that this copy may ever have acknowledged, if it can tell.

@@ -71,6 +71,8 @@ pub(crate) struct Log {
     /// Metadata that has not been written to the journal yet, and how many metadata entries have
     /// been written and flushed.
     unwritten_metadata: Option<Box<CopyMetadata>>,
+    /// Whether that metadata counts among those entries, so that its flush is waited for.
+    is_metadata_awaited: bool,
     metadata_entries: u64,
     metadata_flushed: u64,
 }
@@ -112,6 +114,7 @@ impl Log {
             truncations: 0,
             truncations_flushed: 0,
             unwritten_metadata: None,
+            is_metadata_awaited: false,
             metadata_entries: 0,
             metadata_flushed: 0,
         };
@@ -306,11 +309,17 @@ impl Log {
 
     /// Queues metadata for the journal, ahead of any record that has not been written.
     pub fn keep(&mut self, metadata: CopyMetadata) {
+        self.keep_unawaited(metadata);
+        self.is_metadata_awaited = true;
+    }
+
+    /// As [`Self::keep`], for a change that no acknowledgement or vote depends on.
+    pub fn keep_unawaited(&mut self, metadata: CopyMetadata) {
         self.unwritten_metadata = Some(Box::new(metadata));
     }
 
     pub fn is_metadata_flushed(&self) -> bool {
-        self.unwritten_metadata.is_none() && self.metadata_flushed == self.metadata_entries
+        !self.is_metadata_awaited && self.metadata_flushed == self.metadata_entries
     }
 
     /// Drops digested records up to `through` from memory, up to a total weight of `limit`.
@@ -352,8 +361,8 @@ impl Log {
             JournalEntry::Truncate(_) => self.owed_truncation = None,
             JournalEntry::Seal(epoch) => self.sealed_written = *epoch,
             JournalEntry::CopyMetadata(_) => {
-                (self.unwritten_metadata, self.metadata_entries) =
-                    (None, self.metadata_entries + 1);
+                self.unwritten_metadata = None;
+                self.metadata_entries += u64::from(std::mem::take(&mut self.is_metadata_awaited));
             }
         }
         let written = Written {

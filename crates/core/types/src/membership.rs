@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, NodeId, Placement, Position};
+use crate::{Epoch, Index, NodeId, Placement, Position};
 
 /// Orders a volume's memberships. Only a primary issues one, so versions are unique.
 #[derive(
@@ -94,8 +94,8 @@ pub struct Integrity {
     /// The copy has caught up with the volume, and has since lost no more than `damaged_through`
     /// says.
     pub is_complete: bool,
-    /// The shared area has made some of the copy durable, so an empty one means that data was lost.
-    pub has_checkpoint: bool,
+    /// The shared area has durably digested at least this far, so one that has less has lost data.
+    pub checkpoint: Index,
     /// Records in the journal were damaged, and the log ended at this position before that.
     pub damaged_through: Option<Position>,
     /// The first few damaged records that ended an epoch. Only these show what the next one followed.

@@ -18,7 +18,7 @@
 //! the other member of the majority, which has flushed the records. The primary may never learn of
 //! the batch, so a membership change treats everything that the primary has flushed as committed.
 
-use emberfs_types::{Index, Integrity};
+use emberfs_types::Index;
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
@@ -29,9 +29,7 @@ impl VolumeCopy {
         // A checkpoint may be reported before the snapshot that it covers.
         let durable = self.area.durable.min(self.area.digested);
         self.committed = self.committed.max(durable);
-        if durable > Index(0) && self.integrity.is_complete {
-            self.set_integrity(Integrity { has_checkpoint: true, ..self.integrity });
-        }
+        self.note_checkpoint(durable);
         self.log.release(cx, durable);
     }
 

@@ -153,11 +153,16 @@ impl VolumeCopy {
         // from the map.
         self.members.kept = entry.mended(&self.members.kept).unwrap_or(entry);
         self.members.is_kept_news = true;
-        self.log.keep(CopyMetadata {
+        self.log.keep(self.metadata());
+    }
+
+    /// What the journal should hold about this copy.
+    pub fn metadata(&self) -> CopyMetadata {
+        CopyMetadata {
             placement: self.members.kept.clone(),
             membership: self.members.current.clone(),
             unclean_elections: self.members.unclean_elections.clone(),
             integrity: self.integrity,
-        });
+        }
     }
 }

@@ -220,3 +220,50 @@ fn a_volume_whose_copies_have_lost_data_waits_for_the_operator() {
         expect_primary(&mut world, &FOUNDERS, ms(1000));
     }
 }
+
+/// RocksDB opens an older state without complaint if the end of its manifest is lost.
+#[test]
+fn shared_areas_that_have_gone_back_are_noticed_even_if_the_volume_was_idle() {
+    for is_idle in [false, true] {
+        let mut world = running();
+        world.run(ms(5000));
+        let stores = FOUNDERS.map(|node| world.image(node).store);
+        world.run(ms(5000));
+        world.write_interval = world.write_interval.filter(|_| !is_idle);
+        world.run(ms(5000));
+        world.each(World::crash);
+        for (node, store) in FOUNDERS.into_iter().zip(stores) {
+            let mut disk = world.image(node);
+            disk.store = store;
+            // Other volumes' records have long since overwritten the released ones.
+            disk.journal.durable.get_mut(&V).unwrap().records.retain(|_| !is_idle);
+            world.replace_disk(node, disk);
+        }
+        world.each(World::start);
+        world.run(ms(10_000));
+        assert!(matches!(status(&world, A).waiting_for, Some(WaitingFor::Loss(_))));
+    }
+}
+
+#[test]
+fn records_that_are_damaged_on_both_sides_of_a_change_of_epoch_are_repaired() {
+    let mut world = World::unstarted(1, Setup::default());
+    world.backdate(Epoch(2));
+    world.has_lost_a_disk = true;
+    let stream = [record(1, 1, 8), record(1, 2, 8), record(2, 3, 8)];
+    lay_down(&mut world, A, stream[..2].to_vec());
+    lay_down(&mut world, B, [stream[0].clone(), stream[2].clone()]);
+    lay_down(&mut world, C, stream[..2].to_vec());
+    for (node, epoch_end) in [(A, None), (B, Some(stream[1].position))] {
+        let copy = world.node(node).disk.journal.durable.get_mut(&V).unwrap();
+        let integrity = &mut copy.metadata.as_mut().unwrap().integrity;
+        integrity.damaged_through = Some(stream[2].position);
+        integrity.damaged_epoch_ends[0] = epoch_end;
+    }
+    for record in &stream {
+        world.oracles.get_mut(&V).unwrap().record_committed(print(record));
+    }
+    world.each(World::start);
+    expect_primary(&mut world, &[A, B], LEASE_TERM + ms(500));
+    expect_identical_copies(&mut world);
+}
