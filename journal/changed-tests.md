@@ -268,3 +268,11 @@ Nobody has checked these changes yet.
 | `a_frozen_daemon_answers_nothing…`, `a_fail_stop_program_is_killed…` | The `stat` that must fail beside a frozen daemon is of a name that the process has never looked up. | A cached name is now answered while the lease stands, by design. `library/cache` checks that nothing is answered once another node could have changed it. |
 | `the_library_starts_no_thread_and_maps_little` | Two mounts may take 3.5 MiB of address space, where they could take 2 MiB. | Each mount now also maps 512 KiB of counters and a 324 KiB cache. |
 | `every_planted_bug_is_caught` | It has four more bugs. | They break the cache's rules. |
+
+
+# Extended attributes are supported
+
+| test | change | why |
+| --- | --- | --- |
+| `what_is_not_offered_is_refused_plainly` | It sets `security.a` in place of `user.a`. | `user.` attributes now work. |
+| `the_extended_attributes_that_ls_asks_for…` | It compares the result of `llistxattr` with the kernel's, and no longer only the error. | The call now succeeds. |

@@ -192,8 +192,13 @@ fn the_extended_attributes_that_ls_asks_for_are_refused_as_the_kernel_refuses_th
                 let expected = raw(rustix::fs::getxattr(&path, name, &mut [0; 9]));
                 assert_eq!(alike(served(dir, get)), alike(expected));
             }
-            let list = || failure(unsafe { libc::llistxattr(text, none.cast(), 0) });
-            assert_eq!(served(dir, list), raw(rustix::fs::llistxattr(&path, &mut [0; 9])));
+            let list =
+                || nix::errno::Errno::result(unsafe { libc::llistxattr(text, none.cast(), 0) });
+            let expected = rustix::fs::llistxattr(&path, &mut [0; 9]);
+            assert_eq!(
+                served(dir, list).map(isize::cast_unsigned).map_err(|errno| errno as i32),
+                expected.map_err(rustix::io::Errno::raw_os_error)
+            );
         }
     });
 }

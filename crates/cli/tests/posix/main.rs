@@ -11,6 +11,7 @@ mod reference;
 mod runner;
 mod sharing;
 mod suites;
+mod xattrs;
 
 macro_rules! scenarios {
     ($way:ident) => {
@@ -40,6 +41,10 @@ macro_rules! scenarios {
             suites::fsx_passes_on_the_primary
             suites::pjdfstest_passes_on_another_node
             suites::pjdfstest_passes_on_the_primary
+            xattrs::a_write_is_one_request_although_there_are_extended_attributes
+            xattrs::cp_and_rsync_keep_extended_attributes_and_holes
+            xattrs::extended_attributes_are_the_same_on_every_machine
+            xattrs::holes_are_found_on_every_machine
         }
     };
     ($way:ident: $($module:ident::$scenario:ident)*) => {$(

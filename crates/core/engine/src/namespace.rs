@@ -199,7 +199,8 @@ fn steps(placement: &Placement) -> impl Iterator<Item = (FileId, Name, FileId)> 
 fn shown(ancestor: &Ancestor, above: Option<FileId>) -> Inode {
     let &Ancestor { dir, mode, uid, gid, time } = ancestor;
     let parent = above.filter(|above| above.volume == dir.volume).map_or(dir.inode, |it| it.inode);
-    Inode { uid, gid, parent, ..Inode::empty(Kind::Directory, mode, time) }
+    // Only the directory's primary knows whether it has extended attributes.
+    Inode { uid, gid, parent, has_xattrs: true, ..Inode::empty(Kind::Directory, mode, time) }
 }
 
 fn contradicts(change: &SetAttr, shown: &Inode) -> bool {

@@ -3,7 +3,7 @@
 //! A caller without [`Caller::groups`] has already been checked by the kernel, and passes every
 //! test here. Among the other callers, user 0 has every capability and nobody else has any.
 
-use emberfs_types::{Caller, Errno, Inode, Kind, SetAttr, SetTime};
+use emberfs_types::{Caller, Errno, Inode, Kind, SetAttr, SetTime, Xattrs};
 
 use crate::transaction::require;
 
@@ -92,6 +92,25 @@ pub(crate) fn permit_setting(caller: &Caller, inode: &Inode, set: &SetAttr) -> R
         (Some(SetTime::Now), Some(SetTime::Now)) if !owns => permit(caller, inode, WRITE),
         _ => require(owns, Errno::EPERM),
     }
+}
+
+/// The rules for reading or writing an extended attribute.
+pub(crate) fn permit_xattr(
+    caller: &Caller,
+    inode: &Inode,
+    name: &[u8],
+    wanted: u8,
+) -> Result<(), Errno> {
+    require(Xattrs::is_supported(name), Errno::EOPNOTSUPP)?;
+    require(!matches!(name, b"user." | b"trusted."), Errno::EINVAL)?;
+    let refusal = if wanted == WRITE { Errno::EPERM } else { Errno::ENODATA };
+    if !Xattrs::is_user(name) {
+        return require(is_exempt(caller), refusal);
+    }
+    require(matches!(inode.kind, Kind::File | Kind::Directory), refusal)?;
+    let is_sticky = inode.kind == Kind::Directory && inode.mode & STICKY != 0;
+    require(wanted != WRITE || !is_sticky || acts_as_owner(caller, inode), Errno::EPERM)?;
+    permit(caller, inode, wanted)
 }
 
 /// Whether changing a file's contents costs it its set-id bits. Only the kernel is believed when it

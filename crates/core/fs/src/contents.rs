@@ -36,7 +36,7 @@ impl<A: SharedArea> Transaction<'_, A> {
         self.bytes(file, offset, len).map(Reply::Data)
     }
 
-    fn bytes(&self, file: &File, offset: u64, asked: u32) -> Outcome<Bytes> {
+    pub fn bytes(&self, file: &File, offset: u64, asked: u32) -> Outcome<Bytes> {
         let range = &(offset..offset.saturating_add(asked.into()).min(file.inode.size));
         if range.is_empty() {
             return Ok(Bytes::new());
@@ -122,7 +122,7 @@ impl<A: SharedArea> Transaction<'_, A> {
     }
 
     /// Makes a hole of a range that lies within the file as it was.
-    fn punch(&mut self, file: &File, Range { start, end }: Range<u64>) {
+    pub fn punch(&mut self, file: &File, Range { start, end }: Range<u64>) {
         if start < end {
             let inode = self.change(file);
             inode.stored = inode.stored.min(file.inode.size - (end - start));

@@ -67,6 +67,13 @@ impl Extents {
         within.map(|(&start, extent)| (start, extent.data.clone()))
     }
 
+    /// The first extent that ends after `offset`, and whether it is data.
+    pub fn first_ending_after(&self, offset: u64) -> Option<(Range<u64>, bool)> {
+        let around = self.0.range(..=offset).next_back().filter(|(_, extent)| extent.end > offset);
+        let (&start, extent) = around.or_else(|| self.0.range(offset..).next())?;
+        Some((start..extent.end, extent.data.is_some()))
+    }
+
     /// Whether every byte of `range` is here.
     pub fn cover(&self, range: &Range<u64>) -> bool {
         self.fragments(range).map(|(fragment, _)| fragment.len() as u64).sum::<u64>()

@@ -29,10 +29,12 @@ mod fetches;
 mod inode_numbers;
 mod listing;
 mod names;
+mod seek;
 mod tail;
 mod transaction;
 mod volume;
 mod volume_admin;
+mod xattrs;
 
 use emberfs_types::{Answer, Caller, Edit, Index, InodeId, ProcessId, SessionId, Timestamp};
 use smallvec::SmallVec;

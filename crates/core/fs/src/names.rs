@@ -72,6 +72,7 @@ impl<A: SharedArea> Transaction<'_, A> {
             ctime: now,
             parent: InodeId::default(),
             writer: self.context.session,
+            has_xattrs: false,
         }
     }
 

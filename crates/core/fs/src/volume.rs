@@ -18,7 +18,7 @@ use crate::fetches::{Fetches, Miss};
 use crate::inode_numbers::InodeNumbers;
 use crate::tail::Tail;
 use crate::transaction::{Outcome, Transaction};
-use crate::{Author, Context, Plan};
+use crate::{Author, Context, Plan, xattrs};
 
 /// About what a change costs the tail, beyond the bytes of a write.
 const CHANGE_BYTES: usize = 256;
@@ -280,6 +280,11 @@ impl Volume {
             used.bytes = used.bytes.saturating_sub(stored);
             used.files = used.files.saturating_sub(1);
             edit.changes.push(Change::RemoveInode { inode, size });
+            if orphan.is_some_and(|orphan| orphan.has_xattrs) {
+                let stored = self.inode(area, inode.xattrs())?.map_or(0, |xattrs| xattrs.stored);
+                used.bytes = used.bytes.saturating_sub(stored);
+                edit.changes.push(xattrs::removal(inode));
+            }
             edit.changes.push(Change::RemoveMeta(MetaKey::Orphan(inode)));
         }
         if used != self.space.used {
@@ -308,6 +313,10 @@ fn execute(txn: &mut Transaction<'_, impl SharedArea>, inode: InodeId, op: &Op) 
         Op::Rename { name, to_dir, to_name, mode } => {
             txn.rename(file, name, *to_dir, to_name, *mode)
         }
+        Op::Seek { offset, hole } => txn.seek(file, *offset, *hole),
+        Op::GetXattr(name) => txn.get_xattr(file, name),
+        Op::ListXattrs => txn.list_xattrs(file),
+        Op::SetXattr(set) => txn.set_xattr(file, set),
         Op::Admin(keeping) => txn.keep(file, *keeping),
         Op::Release | Op::Sync | Op::Lock { .. } | Op::TestLock(_) => Err(Errno::ENOSYS.into()),
     }

@@ -170,6 +170,7 @@ mod tests {
             ctime: time,
             parent: InodeId::ROOT,
             writer: SessionId(0),
+            has_xattrs: false,
         };
         let row = Versioned { version: Index(1), inode };
         let entry = Entry { inode: InodeId(3), kind: Kind::File };

@@ -20,6 +20,9 @@ use crate::{Medium, NonBlockingRead, Rows, View};
 /// How many rows are preloaded through one view, which keeps old memtables while it lives.
 const PRELOAD_STEP: usize = 4096;
 
+/// How many extents one [`Query::NextData`] passes over.
+const NEXT_DATA_EXTENTS: usize = 1 << 16;
+
 /// Reads the shared area, while it is being digested into.
 #[derive(Clone)]
 pub struct Reader<M>(M, Arc<LostRows>);
@@ -141,6 +144,7 @@ impl<V: View> Of<V> {
             Query::Bytes { inode, offset, len } => {
                 Reading::Bytes(self.bytes(inode, offset, len as usize)?)
             }
+            Query::NextData { inode, offset } => Reading::NextData(self.next_data(inode, offset)?),
             Query::Meta => Reading::Meta(self.notes()?),
         })
     }
@@ -212,6 +216,21 @@ impl<V: View> Of<V> {
             }
         }
         Ok(())
+    }
+
+    fn next_data(&self, inode: InodeId, offset: u64) -> Result<Option<Range<u64>>, Damage> {
+        let keys = Extent::keys(self.1, inode, &(offset..u64::MAX));
+        let (mut rows, mut data) = (self.0.scan(key::borrow(&keys)), None::<Range<u64>>);
+        for _ in 0..NEXT_DATA_EXTENTS {
+            let Some((key, value)) = rows.next()? else { break };
+            let (span, _) = Extent::parse(key, value)?;
+            match &mut data {
+                None => data = Some(span),
+                Some(data) if data.end == span.start => data.end = span.end,
+                Some(_) => break,
+            }
+        }
+        Ok(data)
     }
 
     fn notes(&self) -> Result<Vec<(MetaKey, Bytes)>, Damage> {

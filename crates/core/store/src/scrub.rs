@@ -181,8 +181,7 @@ fn invert(a: u64) -> u64 {
 mod tests {
     use bytes::Bytes;
     use emberfs_types::{
-        Change, Edit, Entry, Epoch, Index, Inode, MetaKey, Name, Record, SessionId, StoreJob,
-        Timestamp,
+        Change, Edit, Entry, Epoch, Index, Inode, MetaKey, Name, Record, StoreJob, Timestamp,
     };
 
     use super::*;
@@ -191,11 +190,7 @@ mod tests {
     const VOLUME: VolumeId = VolumeId::ROOT;
 
     fn put(id: u64, kind: Kind, mode: u16) -> Change {
-        let (atime, mtime, ctime) = <(Timestamp, Timestamp, Timestamp)>::default();
-        let (uid, gid, links, device, size, stored) = Default::default();
-        let (parent, writer) = (InodeId::ROOT, SessionId(0));
-        #[rustfmt::skip]
-        let inode = Inode { kind, mode, uid, gid, links, device, size, stored, atime, mtime, ctime, parent, writer };
+        let inode = Inode { links: 0, ..Inode::empty(kind, mode, Timestamp::default()) };
         Change::PutInode(InodeId(id), inode)
     }
 

@@ -139,6 +139,14 @@ pub enum Op {
     TestLock(Lock),
     /// An operator's step in making or removing a volume. It is committed before it is answered.
     Admin(AdminOp),
+    /// Finds the next hole, or the next data, at or after `offset`. Gives [`Reply::Offset`].
+    Seek { offset: u64, hole: bool },
+    /// Reads the extended attribute of this name. Gives [`Reply::Data`].
+    GetXattr(Bytes),
+    /// Gives [`Reply::Data`]: the names of the extended attributes, each followed by a NUL.
+    ListXattrs,
+    /// Sets or removes an extended attribute.
+    SetXattr(SetXattr),
 }
 
 /// The arguments of [`Op::Admin`].
@@ -174,6 +182,9 @@ impl Op {
                 | Self::List { .. }
                 | Self::Sync
                 | Self::TestLock(_)
+                | Self::Seek { .. }
+                | Self::GetXattr(_)
+                | Self::ListXattrs
         )
     }
 
@@ -221,6 +232,28 @@ pub struct SetAttr {
     pub drop_setid: bool,
     /// The call is `ftruncate`, whose right to write was checked when the file was opened.
     pub opened: bool,
+}
+
+/// The arguments of [`Op::SetXattr`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetXattr {
+    /// The attribute's name, with its namespace.
+    pub name: Bytes,
+    /// Its new value, or `None` to remove it.
+    pub value: Option<Bytes>,
+    /// What must be true of it beforehand.
+    pub condition: XattrCondition,
+}
+
+/// Whether an extended attribute must exist before it is set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum XattrCondition {
+    /// It does not matter.
+    Any,
+    /// `XATTR_CREATE`: if it exists, the call fails with `EEXIST`.
+    Absent,
+    /// `XATTR_REPLACE`: if it does not, the call fails with `ENODATA`.
+    Present,
 }
 
 /// A time to set.
@@ -316,6 +349,8 @@ pub enum Reply {
     Numbered(VolumeId),
     /// A volume's usage and its quota.
     Space(VolumeSpace),
+    /// An offset in a file.
+    Offset(u64),
 }
 
 /// The outcome of a call.

@@ -125,6 +125,12 @@ impl InodeId {
     pub const ROOT: Self = Self(1);
     /// How many bits of a [`FileId::number`] name the inode.
     pub const BITS: u32 = 44;
+
+    /// The inode that holds this one's [`Xattrs`](crate::Xattrs). No file has such a number.
+    #[must_use]
+    pub const fn xattrs(self) -> Self {
+        Self(self.0 | 1 << Self::BITS)
+    }
 }
 
 /// A record's identity. Two logs that hold the same position agree on everything up to it, and of

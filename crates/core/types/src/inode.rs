@@ -66,6 +66,8 @@ pub struct Inode {
     /// The session that last changed the file. A write made under a lease is good only while this
     /// still names the holder, which is how it can be replayed safely after a takeover.
     pub writer: SessionId,
+    /// Whether the file may have [`Xattrs`](crate::Xattrs).
+    pub has_xattrs: bool,
 }
 
 impl Inode {
@@ -91,6 +93,7 @@ impl Inode {
             ctime: time,
             parent: InodeId::ROOT,
             writer: SessionId(0),
+            has_xattrs: false,
         }
     }
 

@@ -17,6 +17,7 @@ mod quota;
 mod record;
 mod storage;
 mod time;
+mod xattrs;
 
 pub use call::*;
 pub use eio::EioCause;
@@ -29,3 +30,4 @@ pub use quota::{Quota, Usage, VolumeSpace};
 pub use record::*;
 pub use storage::*;
 pub use time::*;
+pub use xattrs::*;

@@ -197,6 +197,8 @@ pub enum Query {
     List { dir: InodeId, after: Cookie, limit: usize },
     /// At most `len` bytes from `offset` on. Holes are zeros, and one at the end is left out.
     Bytes { inode: InodeId, offset: u64, len: u32 },
+    /// The first stored bytes that end after `offset`, up to the next hole or some way toward it.
+    NextData { inode: InodeId, offset: u64 },
     /// All the metadata entries, in key order.
     Meta,
 }
@@ -210,6 +212,7 @@ pub enum Reading {
     Entry(Option<Entry>),
     List(Vec<(Name, Entry)>),
     Bytes(Bytes),
+    NextData(Option<std::ops::Range<u64>>),
     Meta(Vec<(MetaKey, Bytes)>),
 }
 

@@ -38,6 +38,10 @@ pub mod opcode {
     pub const STATFS: u32 = 17;
     pub const RELEASE: u32 = 18;
     pub const FSYNC: u32 = 20;
+    pub const SETXATTR: u32 = 21;
+    pub const GETXATTR: u32 = 22;
+    pub const LISTXATTR: u32 = 23;
+    pub const REMOVEXATTR: u32 = 24;
     pub const FLUSH: u32 = 25;
     pub const INIT: u32 = 26;
     pub const OPENDIR: u32 = 27;
@@ -52,6 +56,7 @@ pub mod opcode {
     pub const BATCH_FORGET: u32 = 42;
     pub const FALLOCATE: u32 = 43;
     pub const RENAME2: u32 = 45;
+    pub const LSEEK: u32 = 46;
     pub const TMPFILE: u32 = 51;
 }
 
@@ -147,6 +152,9 @@ layouts! {
     }
     WriteOut { size: u32, padding: u32 }
     FallocateIn { fh: u64, offset: u64, len: u64, mode: i32, padding: u32 }
+    LseekIn { fh: u64, offset: u64, whence: i32, padding: u32 }
+    // Of setting, getting and listing alike. A length is answered as a `WriteOut`.
+    XattrIn { size: u32, flags: i32 }
 
     FileLock { start: u64, end: u64, kind: i32, pid: u32 }
     LockIn { fh: u64, owner: u64, lock: FileLock, flags: u32, padding: u32 }

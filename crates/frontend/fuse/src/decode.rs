@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use emberfs_types::{
     Create, Errno, FileId, Handle, InodeId, Kind, Lock, LockMode, LockOwner, Name, Op, RenameMode,
-    SetAttr, SetTime, Timestamp, Write,
+    SetAttr, SetTime, SetXattr, Timestamp, Write, XattrCondition, Xattrs,
 };
 use zerocopy::FromBytes;
 
@@ -135,6 +135,12 @@ pub fn decode(
             Decoded::Single(Op::Sync, Some(args.handle()?), Shape::Empty)
         }
 
+        opcode::LSEEK => {
+            let abi::LseekIn { fh, offset, whence, .. } = args.take()?;
+            through(fh, Op::Seek { offset, hole: whence == libc::SEEK_HOLE }, Shape::Offset)
+        }
+        opcode::SETXATTR..=opcode::REMOVEXATTR => xattr(opcode, args)?,
+
         opcode::GETLK => {
             let request: abi::LockIn = args.take()?;
             through(request.fh, Op::TestLock(lock(&request)?), Shape::Conflict)
@@ -232,6 +238,30 @@ fn allocate(request: &abi::FallocateIn) -> Result<Op, Errno> {
     };
     let grow = request.mode & libc::FALLOC_FL_KEEP_SIZE == 0;
     Ok(Op::Allocate { offset: request.offset, len: request.len, zero, grow, drop_setid: true })
+}
+
+fn xattr(opcode: u32, mut args: Arguments) -> Result<Decoded, Errno> {
+    let is_removal = opcode == opcode::REMOVEXATTR;
+    let abi::XattrIn { size, flags } =
+        if is_removal { abi::XattrIn::default() } else { args.take()? };
+    if opcode == opcode::LISTXATTR {
+        return Ok(Decoded::Single(Op::ListXattrs, None, Shape::Xattr { room: size }));
+    }
+    // The kernel asks about capabilities and ACLs by itself. Those answers never wait for a primary.
+    let name = Some(args.string()?).filter(|name| Xattrs::is_supported(name));
+    let name = Bytes::copy_from_slice(name.ok_or(Errno::EOPNOTSUPP)?);
+    if opcode == opcode::GETXATTR {
+        return Ok(Decoded::Single(Op::GetXattr(name), None, Shape::Xattr { room: size }));
+    }
+    let condition = match flags {
+        0 if !is_removal => XattrCondition::Any,
+        0 | libc::XATTR_REPLACE => XattrCondition::Present,
+        libc::XATTR_CREATE => XattrCondition::Absent,
+        _ => return Err(Errno::EINVAL),
+    };
+    let value = args.0.get(..size as usize).ok_or(Errno::EINVAL)?;
+    let value = (!is_removal).then(|| Bytes::copy_from_slice(value));
+    Ok(Decoded::Single(Op::SetXattr(SetXattr { name, value, condition }), None, Shape::Empty))
 }
 
 fn lock(request: &abi::LockIn) -> Result<Lock, Errno> {

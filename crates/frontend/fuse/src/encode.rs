@@ -1,7 +1,7 @@
 //! From replies to the bytes that the kernel expects. Every timeout for a file is zero (R10).
 
+use emberfs_types::{Answer, Errno, Name, Reply, VolumeId};
 use emberfs_types::{Cookie, Entry, FileId, Handle, Inode, InodeId, Kind, Lock, LockMode};
-use emberfs_types::{Name, Reply, VolumeId};
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::abi;
@@ -17,8 +17,29 @@ pub enum Shape {
     OpenDirectory(Handle),
     Data,
     Written(u32),
-    Listing { dir: FileId, after: Cookie, room: u32 },
+    Listing {
+        dir: FileId,
+        after: Cookie,
+        room: u32,
+    },
     Conflict,
+    Offset,
+    /// A value or a list of names, or only its length if there is no room at all.
+    Xattr {
+        room: u32,
+    },
+}
+
+impl Shape {
+    /// Fails if the reply is longer than the caller has room for.
+    pub fn fit(self, reply: Reply) -> Answer {
+        match (self, &reply) {
+            (Self::Xattr { room: room @ 1.. }, Reply::Data(data)) if data.len() > room as usize => {
+                Err(Errno::ERANGE)
+            }
+            _ => Ok(reply),
+        }
+    }
 }
 
 /// The body of a reply. Data is sent from where it lies; anything else is laid out in `out`.
@@ -26,7 +47,11 @@ pub fn encode<'a>(shape: Shape, reply: &'a Reply, out: &'a mut Vec<u8>) -> &'a [
     out.clear();
     match (shape, reply) {
         (Shape::Empty, _) => {}
-        (Shape::Data, Reply::Data(data)) => return data,
+        (Shape::Xattr { room: 0 }, Reply::Data(data)) => {
+            put(out, &abi::WriteOut { size: data.len() as u32, padding: 0 });
+        }
+        (Shape::Data | Shape::Xattr { .. }, Reply::Data(data)) => return data,
+        (Shape::Offset, Reply::Offset(offset)) => put(out, offset),
         (Shape::Entry, Reply::Found(file, inode)) => put(out, &entry(*file, inode)),
         (Shape::Attributes, Reply::Found(file, inode)) => {
             put(out, &abi::AttrOut { attr: attributes(*file, inode), ..Default::default() });

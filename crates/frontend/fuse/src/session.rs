@@ -274,6 +274,7 @@ impl Session {
             },
             Awaits::Space => panic!("request {id} is a statfs, not a call"),
         };
+        let answer = answer.and_then(|reply| shape.fit(reply));
         if let Err(errno) = answer {
             self.fail_stop.before_error(tid, errno);
         }

@@ -1,5 +1,5 @@
-//! Extended attributes, which emberfs does not have. `ls -l` asks every file for its ACL and its
-//! security label, and through the kernel each refusal would cost a walk of the whole path.
+//! The questions about extended attributes whose answers follow from a file's inode. `ls -l` asks
+//! them of every file, and through the kernel each would cost a walk of the whole path.
 
 use std::ffi::{c_char, c_void};
 
@@ -21,6 +21,13 @@ unsafe fn refuse(path: Text, follow: bool, errno: i32) -> Served<usize> {
     }
 }
 
+unsafe fn list(path: Text, follow: bool) -> Served<usize> {
+    match calls::stat(unsafe { here(path) }?, follow)? {
+        Ok(found) => (!found.inode.has_xattrs).then_some(Ok(0)),
+        Err(errno) => Some(Err(errno)),
+    }
+}
+
 unsafe fn refuse_named(path: Text, name: Text, follow: bool) -> Served<usize> {
     let errno = match unsafe { string(name) }? {
         b"system.posix_acl_access" | b"system.posix_acl_default" => libc::ENODATA,
@@ -35,7 +42,7 @@ hook!(getxattr(path: Text, name: Text, value: *mut c_void, len: usize) -> isize,
     needs [(AT_FDCWD, path)], |next| count(|| refuse_named(path, name, true), next));
 hook!(lgetxattr(path: Text, name: Text, value: *mut c_void, len: usize) -> isize,
     needs [(AT_FDCWD, path)], |next| count(|| refuse_named(path, name, false), next));
-hook!(listxattr(path: Text, list: *mut c_char, len: usize) -> isize,
-    needs [(AT_FDCWD, path)], |next| count(|| refuse(path, true, EOPNOTSUPP), next));
-hook!(llistxattr(path: Text, list: *mut c_char, len: usize) -> isize,
-    needs [(AT_FDCWD, path)], |next| count(|| refuse(path, false, EOPNOTSUPP), next));
+hook!(listxattr(path: Text, names: *mut c_char, len: usize) -> isize,
+    needs [(AT_FDCWD, path)], |next| count(|| list(path, true), next));
+hook!(llistxattr(path: Text, names: *mut c_char, len: usize) -> isize,
+    needs [(AT_FDCWD, path)], |next| count(|| list(path, false), next));

@@ -258,6 +258,7 @@ fn attributes(size: u64) -> Inode {
         ctime: time,
         parent: InodeId::ROOT,
         writer: SessionId(1),
+        has_xattrs: false,
     }
 }
 

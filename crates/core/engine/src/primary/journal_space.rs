@@ -12,7 +12,7 @@
 //! records that open and close sessions also use the reserve, and go first, because a node can do
 //! nothing without a session.
 
-use emberfs_types::{Instant, Journal, NodeId, Op, SessionId, SharedArea};
+use emberfs_types::{Instant, Journal, NodeId, Op, SessionId, SharedArea, Xattrs};
 
 use super::{Env, Job, Primary};
 use crate::Shared;
@@ -45,7 +45,11 @@ impl Primary {
 
     /// Whether a change may have room now. If not, it has a place in the queue.
     pub(super) fn ask_for_room<J: Journal, S>(&self, job: &Job, env: &mut Env<'_, J, S>) -> bool {
-        let len = if let Op::Write(write) = &job.request.op { write.data.len() } else { 0 };
+        let len = match &job.request.op {
+            Op::Write(write) => write.data.len(),
+            Op::SetXattr(_) => Xattrs::ENCODED_MAX,
+            _ => 0,
+        };
         let is_given = if job.request.acknowledged {
             self.has_reserve(len, env)
         } else {

@@ -80,7 +80,8 @@ impl Primary {
         // Orphans whose inodes must be read from disk stay on the list, and are all fetched at
         // once.
         due.retain(|&inode| {
-            self.fs.inode(env.area, inode).map_err(|miss| self.handle_miss(miss, env)).is_ok()
+            let planned = self.fs.plan_reclaim(env.area, &[inode]);
+            planned.map_err(|miss| self.handle_miss(miss, env)).is_ok()
         });
         match self.fs.plan_reclaim(env.area, &due) {
             Ok(_) if due.is_empty() => {}

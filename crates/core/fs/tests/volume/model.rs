@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use emberfs_types::{Answer, Entry, Errno, InodeId, Kind, Name, Op, RenameMode, Reply};
+use emberfs_types::{
+    Answer, Entry, Errno, InodeId, Kind, Name, Op, RenameMode, Reply, SetXattr, XattrCondition,
+};
 
 use crate::fixture::ROOT;
 
@@ -16,6 +18,7 @@ pub enum Seen {
     File { id: InodeId, kind: Kind, mode: u16, links: usize, size: usize },
     Data(Bytes),
     Written(u64),
+    Offset(u64),
     Names(Vec<(Name, Entry)>),
 }
 
@@ -31,6 +34,7 @@ pub fn seen(answer: Answer) -> Result<Seen, Errno> {
         },
         Reply::Data(data) => Seen::Data(data),
         Reply::Written { end } => Seen::Written(end),
+        Reply::Offset(offset) => Seen::Offset(offset),
         Reply::Listing { entries, .. } => Seen::Names(entries),
         Reply::Conflict(_) | Reply::Numbered(_) | Reply::Space(_) => {
             unreachable!("no such call is made")
@@ -43,6 +47,46 @@ pub struct Node {
     pub kind: Kind,
     mode: u16,
     pub data: Vec<u8>,
+    /// Which bytes are not holes. It may be shorter than the data.
+    is_written: Vec<bool>,
+    xattrs: BTreeMap<Bytes, Bytes>,
+}
+
+impl Node {
+    fn new(kind: Kind, mode: u16, data: Vec<u8>) -> Self {
+        Self { kind, mode, data, is_written: Vec::new(), xattrs: BTreeMap::new() }
+    }
+
+    fn mark(&mut self, start: usize, end: usize, is_written: bool) {
+        self.is_written.resize(self.is_written.len().max(end), false);
+        self.is_written[start..end].fill(is_written);
+    }
+
+    fn seek(&self, offset: usize, hole: bool) -> Result<Seen, Errno> {
+        fail_if(offset >= self.data.len(), Errno::ENXIO)?;
+        let is_hole = |at: &usize| self.is_written.get(*at) != Some(&true);
+        let found = (offset..=self.data.len()).find(|at| is_hole(at) == hole);
+        found.map(|at| Seen::Offset(at as u64)).ok_or(Errno::ENXIO)
+    }
+
+    fn xattr_call(&mut self, op: &Op) -> Result<Seen, Errno> {
+        match op {
+            Op::GetXattr(name) => {
+                self.xattrs.get(name).cloned().map(Seen::Data).ok_or(Errno::ENODATA)
+            }
+            Op::SetXattr(SetXattr { name, value, condition }) => {
+                let exists = self.xattrs.contains_key(name);
+                fail_if(exists && *condition == XattrCondition::Absent, Errno::EEXIST)?;
+                fail_if(!exists && *condition == XattrCondition::Present, Errno::ENODATA)?;
+                self.xattrs.remove(name);
+                self.xattrs.extend(value.clone().map(|value| (name.clone(), value)));
+                Ok(Seen::Done)
+            }
+            _ => Ok(Seen::Data(
+                self.xattrs.keys().flat_map(|it| [it, &b"\0"[..]].concat()).collect(),
+            )),
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -57,7 +101,7 @@ fn fail_if(condition: bool, errno: Errno) -> Result<(), Errno> {
 
 impl Model {
     pub fn new() -> Self {
-        let root = Node { kind: Kind::Directory, mode: 0o755, data: Vec::new() };
+        let root = Node::new(Kind::Directory, 0o755, Vec::new());
         Self { nodes: [(ROOT, root)].into(), names: BTreeMap::new() }
     }
 
@@ -87,7 +131,7 @@ impl Model {
     }
 
     fn stat(&self, id: InodeId) -> Seen {
-        let Node { kind, mode, ref data } = self.nodes[&id];
+        let Node { kind, mode, ref data, .. } = self.nodes[&id];
         let children = self.children(id);
         let links = match self.parent(id) {
             Some(_) if self.is_dir(id) => {
@@ -116,6 +160,10 @@ impl Model {
         fail_if(as_dir && !self.is_dir(id), Errno::ENOTDIR)?;
         fail_if(!as_dir && self.is_dir(id), Errno::EISDIR)?;
         fail_if(!self.children(id).is_empty(), Errno::ENOTEMPTY)
+    }
+
+    fn node(&mut self, id: InodeId) -> &mut Node {
+        self.nodes.get_mut(&id).unwrap()
     }
 
     fn data(&mut self, id: InodeId) -> Result<&mut Vec<u8>, Errno> {
@@ -152,12 +200,14 @@ impl Model {
                 if start < end {
                     data.resize(data.len().max(end), 0);
                     data[start..end].copy_from_slice(&write.data);
+                    self.node(id).mark(start, end, true);
                 }
                 Ok(Seen::Written(end as u64))
             }
             Op::SetAttr(set) => {
                 if let Some(size) = set.size {
                     self.data(id)?.resize(size as usize, 0);
+                    self.node(id).is_written.truncate(size as usize);
                 }
                 if let Some(mode) = set.mode {
                     fail_if(self.nodes[&id].kind == Kind::Symlink, Errno::EOPNOTSUPP)?;
@@ -173,14 +223,14 @@ impl Model {
                 }
                 if zero {
                     data.iter_mut().skip(offset as usize).take(len as usize).for_each(|b| *b = 0);
+                    self.node(id).mark(offset as usize, (offset + len) as usize, false);
                 }
                 Ok(Seen::Done)
             }
             Op::Create(create) => {
                 self.vacant(id, &create.name)?;
                 let mode = if create.kind == Kind::Symlink { 0o777 } else { create.mode };
-                self.nodes
-                    .insert(new, Node { kind: create.kind, mode, data: create.target.to_vec() });
+                self.nodes.insert(new, Node::new(create.kind, mode, create.target.to_vec()));
                 self.names.insert((id, create.name.clone()), new);
                 Ok(self.stat(new))
             }
@@ -201,6 +251,11 @@ impl Model {
                 self.rename((id, name.clone()), (*to_dir, to_name.clone()), *mode)?;
                 Ok(Seen::Done)
             }
+            &Op::Seek { offset, hole } => {
+                self.data(id)?;
+                self.node(id).seek(offset as usize, hole)
+            }
+            Op::GetXattr(_) | Op::ListXattrs | Op::SetXattr(_) => self.node(id).xattr_call(op),
             _ => unreachable!("the model is not asked this"),
         }
     }

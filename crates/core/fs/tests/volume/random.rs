@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use emberfs_fs::Miss;
-use emberfs_types::{Change, Cookie, Index, InodeId, Kind, MetaKey, Op, RenameMode, Reply};
+use emberfs_types::{
+    Change, Cookie, Index, InodeId, Kind, MetaKey, Op, RenameMode, Reply, SetXattr, Usage,
+    XattrCondition,
+};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -22,15 +25,26 @@ struct Run {
     numbers: BTreeSet<InodeId>,
     /// How far writes reach: a few bytes, for many overlaps, or enough to span the store's blocks.
     reach: u64,
+    /// Whether calls are also about extended attributes and holes.
+    has_xattrs: bool,
 }
 
 impl Run {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, has_xattrs: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let primary = Primary::with_cache(*[0, 2000, 1 << 20].choose(&mut rng).unwrap());
         let reach = *[16, 16, 200, 200, 40_000].choose(&mut rng).unwrap();
         let history = vec![Model::new(); 2];
-        Self { seed, rng, primary, history, committed: 0, numbers: [ROOT].into(), reach }
+        Self {
+            seed,
+            rng,
+            primary,
+            history,
+            committed: 0,
+            numbers: [ROOT].into(),
+            reach,
+            has_xattrs,
+        }
     }
 
     fn model(&self) -> &Model {
@@ -51,6 +65,19 @@ impl Run {
         let rng = &mut self.rng;
         let [a, b] = [(); 2].map(|()| *["a", "b", "c", "d", "e"].choose(rng).unwrap());
         let (offset, len) = (rng.random_range(0..self.reach), rng.random_range(0..self.reach / 2));
+        if self.has_xattrs && rng.random_ratio(1, 3) {
+            let (name, owner) =
+                (format!("trusted.{a}").into(), if rng.random() { file } else { dir });
+            let value = rng.random_ratio(2, 3).then(|| vec![rng.random(); len as usize].into());
+            let conditions = [XattrCondition::Any, XattrCondition::Absent, XattrCondition::Present];
+            let condition = *conditions.choose(rng).unwrap();
+            return match rng.random_range(0..8) {
+                0..3 => (owner, Op::SetXattr(SetXattr { name, value, condition })),
+                3 => (owner, Op::GetXattr(name)),
+                4 => (owner, Op::ListXattrs),
+                _ => (file, Op::Seek { offset, hole: rng.random() }),
+            };
+        }
         match rng.random_range(0..24) {
             0 | 1 => (dir, create(a, Kind::File, 0o644)),
             2 => (dir, create(a, Kind::Directory, 0o755)),
@@ -224,8 +251,17 @@ impl Run {
 
 #[test]
 fn random_calls_agree_with_the_model_whatever_is_digested_or_lost() {
+    compare_with_the_model(false);
+}
+
+#[test]
+fn extended_attributes_and_holes_agree_with_the_model_too() {
+    compare_with_the_model(true);
+}
+
+fn compare_with_the_model(has_xattrs: bool) {
     for seed in 0..400 {
-        let mut run = Run::new(seed);
+        let mut run = Run::new(seed, has_xattrs);
         for _ in 0..840 {
             run.step();
         }
@@ -235,6 +271,14 @@ fn random_calls_agree_with_the_model_whatever_is_digested_or_lost() {
             assert_eq!(run.primary.volume.last_change(id), Index(0), "seed {seed}: the tail leaks");
             let stored = run.primary.area.reader.inode(VOLUME, id).unwrap().is_some();
             assert!(id == ROOT || stored == run.model().nodes.contains_key(&id), "seed {seed}");
+            let stored = |id| run.primary.area.reader.inode(VOLUME, id).unwrap();
+            let has_xattrs = stored(id).is_some_and(|inode| inode.has_xattrs);
+            assert_eq!(stored(id.xattrs()).is_some(), has_xattrs, "seed {seed}");
         }
+        let stored = |id| run.primary.area.reader.inode(VOLUME, id).unwrap();
+        let inodes = run.numbers.iter().flat_map(|&id| [stored(id), stored(id.xattrs())]);
+        let bytes = inodes.flatten().map(|inode| inode.stored).sum();
+        let files = run.model().nodes.len() as u64 - 1;
+        assert_eq!(run.primary.volume.space().used, Usage { bytes, files }, "seed {seed}");
     }
 }

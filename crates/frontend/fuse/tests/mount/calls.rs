@@ -210,7 +210,8 @@ fn what_is_not_offered_is_refused_plainly() {
 
     let machine = Machine::new();
     let file = File::create(machine.path("file")).unwrap();
-    assert_eq!(rustix::fs::fsetxattr(&file, "user.a", b"", XattrFlags::empty()), Err(Os::NOTSUP));
+    let labelled = rustix::fs::fsetxattr(&file, "security.a", b"", XattrFlags::empty());
+    assert!(matches!(labelled, Err(Os::NOTSUP | Os::PERM)), "{labelled:?}");
     let collapse = rustix::fs::fallocate(&file, FallocateFlags::COLLAPSE_RANGE, 0, 4096);
     assert_eq!(collapse, Err(Os::NOTSUP));
     let unnamed = File::options().write(true).custom_flags(libc::O_TMPFILE).open(machine.path(""));

@@ -77,7 +77,12 @@ impl Files {
             }
             Op::TestLock(_) => Reply::Conflict(None),
             Op::Release | Op::Sync | Op::Lock { .. } | Op::Allocate { .. } => Reply::Done,
-            Op::Link { .. } | Op::Admin(_) => return Err(Errno::EPERM),
+            Op::Link { .. }
+            | Op::Admin(_)
+            | Op::Seek { .. }
+            | Op::GetXattr(_)
+            | Op::ListXattrs
+            | Op::SetXattr(_) => return Err(Errno::EPERM),
         })
     }
 
