@@ -23,6 +23,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [The client library](client-library.md)
 - [Opening a file without the kernel](blanks.md), replaced by [lazy descriptors](lazy-descriptors.md)
 - [The cache in the process](process-cache.md)
+- [Extended attributes and holes](extended-attributes.md)
 - [Real mail software](mail.md)
 - [What bounds a Maildir delivery, and Dovecot's](deliveries.md)
 - [The three commits of a Dovecot delivery](dovecot-commits.md)
@@ -55,6 +56,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Placement, repair, and a node that does not notice the fleet](placement.md)
 - [Seeing a running cluster](operating.md)
 - [Every `EIO` has a cause](eio-causes.md)
+- [Backups: our own format, and not restic's](backups.md)
 - [What a local user could do, and what the kernel lets us refuse](local-users.md)
 
 ## How we know

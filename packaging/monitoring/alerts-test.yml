@@ -36,3 +36,19 @@ tests:
             exp_annotations:
               summary: "Volume /v has been short of a copy for half an hour."
               action: "Run `emberfs status` on its primary. Runbook: A dead server."
+  - name: a backup is overdue only if no copy knows of a recent one
+    interval: 1m
+    input_series:
+      - series: emberfs_volume_backup_overdue{instance="a", volume="1", path="/v"}
+        values: 1x40
+      - series: emberfs_volume_backup_overdue{instance="b", volume="1", path="/v"}
+        values: 0x20 1x20
+    alert_rule_test:
+      - {alertname: EmberfsBackupOverdue, eval_time: 25m}
+      - alertname: EmberfsBackupOverdue
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: warning, volume: "1", path: /v}
+            exp_annotations:
+              summary: "Volume /v has missed three backups in a row."
+              action: "Run `emberfs status` on its primary. Runbook: A backup is overdue or damaged."

@@ -67,6 +67,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has hung, is very slow, or has given back damaged data."
           action: "Damage is repaired from a peer. Check the disk, and drain the node if it is failing."
+      - alert: EmberfsBackupOverdue
+        expr: min by (volume, path) (emberfs_volume_backup_overdue) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Volume {{ $labels.path }} has missed three backups in a row."
+          action: "Run `emberfs status` on its primary. Runbook: A backup is overdue or damaged."
       - alert: EmberfsJournalFull
         expr: emberfs_journal_fill_ratio > 0.8
         for: 5m

@@ -6,6 +6,7 @@
 //! The public items are those that `emberfs-lab` needs to set up its development cluster.
 
 mod accept_loss;
+mod backup;
 mod cluster;
 pub mod cluster_spec;
 mod doctor;
@@ -74,6 +75,8 @@ enum Command {
     /// Creates, lists, moves and removes volumes
     #[command(subcommand)]
     Volume(volume::Command),
+    /// Backs volumes up to S3 or a directory, and restores a mailbox or a whole cluster
+    Backup(backup::Arguments),
     /// Runs a program with the client library, which makes its calls on a mount much faster
     Exec(exec::Arguments),
     /// Measures speed on any file system, and what faults cost
@@ -143,6 +146,7 @@ fn run(command: Command) -> Result<ExitCode> {
         }
         Command::Doctor(arguments) => return Ok(doctor::run(arguments)),
         Command::Fsck(arguments) => return Ok(fsck::run(&arguments)),
+        Command::Backup(arguments) => backup::run(arguments)?,
         Command::Top(arguments) => top::run(&arguments)?,
         Command::Completions { shell } => manual::print_completions(shell),
         Command::Manual { dir } => manual::write_pages(Arguments::command(), &dir)?,

@@ -170,6 +170,7 @@ impl Report {
             self.node.failed_fsyncs,
             p99.unwrap_or_default(),
         );
+        let _ = writeln!(text, "backup   {}", self.backups());
         if engine.fenced_processes > 0 {
             let _ = writeln!(
                 text,
@@ -178,6 +179,23 @@ impl Report {
             );
         }
         text
+    }
+
+    fn backups(&self) -> String {
+        let backup = &self.node.backup;
+        let schedule = backup.interval_seconds.map_or_else(
+            || "not scheduled".into(),
+            |interval| format!("every {}", show::uptime(Duration::from_secs(interval))),
+        );
+        let stalest = backup.volumes.iter().max_by_key(|it| it.age_seconds.unwrap_or(u64::MAX));
+        match stalest.map(|it| (self.node.path_of(it.volume), it.age_seconds)) {
+            None => schedule,
+            Some((path, None)) => format!("{schedule}; {path} has none"),
+            Some((path, Some(age))) => {
+                let age = show::uptime(Duration::from_secs(age));
+                format!("{schedule}; the stalest, of {path}, is {age} old")
+            }
+        }
     }
 
     /// How the busiest programs that use the client library are served.
@@ -218,16 +236,19 @@ impl Report {
             let first = self.problems.iter().position(|p| p.volumes.contains(&copy.volume));
             first.unwrap_or(usize::MAX)
         });
-        let mut text =
-            String::from("\nrole       epoch  committed  undigested  others                path\n");
+        let mut text = String::from(
+            "\nrole       epoch  committed  undigested  backup age  others                path\n",
+        );
         for copy in copies.iter().take(ROWS_MAX) {
             let VolumeStatus { role, epoch, committed, .. } = copy;
             let (role, path) = (format!("{role:?}").to_lowercase(), self.node.path_of(copy.volume));
             let undigested = copy.last.index.0.saturating_sub(copy.digested.0);
             let others = others(copy);
+            let age = self.node.backup.of(copy.volume).and_then(|it| it.age_seconds);
+            let age = age.map_or_else(|| "-".into(), |age| show::uptime(Duration::from_secs(age)));
             let _ = writeln!(
                 text,
-                "{role:<9}  {epoch:<5}  {committed:<9}  {undigested:<10}  {others:<20}  {path}"
+                "{role:<9}  {epoch:<5}  {committed:<9}  {undigested:<10}  {age:<10}  {others:<20}  {path}"
             );
         }
         if copies.len() > ROWS_MAX {

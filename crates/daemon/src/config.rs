@@ -15,6 +15,8 @@ use emberfs_types::NodeId;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
+use crate::backup;
+
 const MB: usize = 1 << 20;
 /// Room for several of the largest records, and for those that are copied forward.
 const JOURNAL_MB_MIN: usize = 16;
@@ -91,6 +93,8 @@ pub struct Config {
     /// This node's credentials.
     #[serde(default)]
     pub tls: TlsFiles,
+    /// Where and how often the volumes are backed up. Without it, only `emberfs backup run` does so.
+    pub backup: Option<backup::Settings>,
     /// Where the map is kept.
     pub map: Location,
     /// The `host:port` of peers that this node must reach by another address than the map gives.
@@ -245,6 +249,7 @@ impl Config {
             faults: false,
             plaintext: false,
             tls: TlsFiles::default(),
+            backup: None,
             map,
             peers: BTreeMap::new(),
         }
@@ -331,6 +336,9 @@ impl Config {
         for path in required.into_iter().chain(optional.into_iter().chain(map).flatten()) {
             *path = resolve(base, path);
         }
+        if let Some(backup) = &mut self.backup {
+            backup.anchor(|path| resolve(base, path));
+        }
     }
 
     fn check(&self) -> Result<(), ConfigError> {
@@ -371,6 +379,7 @@ impl Config {
             let fix = "list the members' URLs, as in [\"http://etcd1:2379\"]";
             return Err(ConfigError::field("map.etcd.endpoints", "is empty", fix));
         }
+        self.backup.iter().try_for_each(|backup| backup.check(&self.mount))?;
         self.check_dirs()
     }
 

@@ -55,6 +55,14 @@ impl Status {
                 found.entry(problem).or_default().push(copy.volume);
             }
         }
+        for backup in self.backup.volumes.iter().filter(|backup| backup.overdue) {
+            let cause = backup.error.as_ref().map(|error| format!(" Last error: {error}."));
+            let what = format!(
+                "The backup is overdue. Try `emberfs backup run`.{}",
+                cause.unwrap_or_default()
+            );
+            found.entry((Health::Degraded, what)).or_default().push(backup.volume);
+        }
         for volume in self.unreachable() {
             let what = "The primary does not answer. Ask a node that has a copy: see `emberfs volume list`.";
             found.entry((Health::Unavailable, what.into())).or_default().push(volume);

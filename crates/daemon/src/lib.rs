@@ -17,6 +17,7 @@
 
 pub mod activity;
 pub mod admin;
+pub mod backup;
 mod config;
 mod core;
 mod daemon;

@@ -13,6 +13,7 @@ use prometheus_client::registry::Registry;
 
 use crate::activity::Histogram;
 use crate::admin::{PeerStatus, Status};
+use crate::backup::VolumeBackup;
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4";
 
@@ -68,6 +69,12 @@ const COPY: &[Family<VolumeStatus>] = &[
 ];
 
 #[rustfmt::skip]
+const BACKUP: &[Family<VolumeBackup>] = &[
+    ("volume_backup_age_seconds", "The age of the volume's last good backup. It is infinite if there is none.", |it| it.age_seconds.map_or(f64::INFINITY, |age| age as f64)),
+    ("volume_backup_overdue", "Whether the volume has had no good backup for three intervals of the schedule.", |it| it.overdue.into()),
+];
+
+#[rustfmt::skip]
 const REPLICA: &[Family<ReplicaStatus>] = &[
     ("replica_in_sync", "Whether a replica could take over at once, as its primary sees it.", |it| (it.trusted && !it.degraded).into()),
     ("replica_lag_records", "Records that a replica has not flushed.", |it| it.lag_records as f64),
@@ -104,7 +111,7 @@ impl Collector for Status {
         let causes = self.eio.iter().map(|(it, count)| (vec![("cause", it.label().into())], count));
         encode(&mut page, EIO, &causes.collect::<Vec<_>>())?;
 
-        let (mut copies, mut replicas) = (Vec::new(), Vec::new());
+        let (mut copies, mut replicas, mut backups) = (Vec::new(), Vec::new(), Vec::new());
         for copy in &self.engine.replication.volumes {
             let path = self.path_of(copy.volume).to_owned();
             let labels = vec![("volume", copy.volume.to_string()), ("path", path)];
@@ -112,10 +119,12 @@ impl Collector for Status {
                 let name = vec![("replica", replica.node.to_string())];
                 replicas.push(([labels.clone(), name].concat(), replica));
             }
+            backups.extend(self.backup.of(copy.volume).map(|it| (labels.clone(), it)));
             copies.push((labels, copy));
         }
         encode(&mut page, COPY, &copies)?;
         encode(&mut page, REPLICA, &replicas)?;
+        encode(&mut page, BACKUP, &backups)?;
         let peers = self.peers.iter().map(|it| (vec![("peer", it.node.to_string())], it));
         encode(&mut page, PEER, &peers.collect::<Vec<_>>())
     }

@@ -17,6 +17,7 @@ mod cluster;
 mod etcd;
 mod launcher;
 mod port;
+mod s3;
 mod slot;
 
 use std::fs::File;
@@ -32,6 +33,7 @@ pub use cluster::{Builder, Cluster, Direction, Located, SavedDisk};
 pub use etcd::EtcdCluster;
 pub use port::Port;
 pub use rustix::process::Signal;
+pub use s3::S3Server;
 
 /// How long to wait for what should take seconds. It judges liveness, never speed.
 pub const HANG_TIMEOUT: Duration = Duration::from_mins(1);

@@ -14,29 +14,43 @@ type Job<'a> = Box<dyn FnOnce() -> Result<String> + Send + 'a>;
 
 /// Jobs that may run side by side, each with the path that it is about.
 #[derive(Default)]
-pub struct Batch<'a>(Vec<(PathBuf, Job<'a>)>);
+pub struct Batch<'a> {
+    jobs: Vec<(PathBuf, Job<'a>)>,
+    quiet: bool,
+}
 
 impl<'a> Batch<'a> {
+    /// A quiet batch prints nothing.
+    pub fn new(quiet: bool) -> Self {
+        Self { jobs: Vec::new(), quiet }
+    }
+
     /// Finishes the jobs if there are enough, or if work on `path` must come after one of them.
     pub fn make_way_for(&mut self, path: &Path) -> Result<()> {
         let is_related =
             |(other, _): &(PathBuf, _)| path.starts_with(other) || other.starts_with(path);
-        if self.0.len() == BATCH || self.0.iter().any(is_related) { self.finish() } else { Ok(()) }
+        if self.jobs.len() == BATCH || self.jobs.iter().any(is_related) {
+            self.finish()
+        } else {
+            Ok(())
+        }
     }
 
     /// Adds a job, which returns a line to print.
     pub fn add(&mut self, path: PathBuf, job: impl FnOnce() -> Result<String> + Send + 'a) {
-        self.0.push((path, Box::new(job)));
+        self.jobs.push((path, Box::new(job)));
     }
 
     /// Runs all the jobs, and returns the first failure.
     pub fn finish(&mut self) -> Result<()> {
         thread::scope(|scope| {
-            let running: Vec<_> = self.0.drain(..).map(|(_, job)| scope.spawn(job)).collect();
+            let running: Vec<_> = self.jobs.drain(..).map(|(_, job)| scope.spawn(job)).collect();
             let mut outcome = Ok(());
             for job in running {
-                outcome =
-                    outcome.and(job.join().expect("it does not panic").map(|line| print(&line)));
+                match job.join().expect("it does not panic") {
+                    Ok(_) if self.quiet => {}
+                    done => outcome = outcome.and(done.map(|line| print(&line))),
+                }
             }
             outcome
         })

@@ -41,6 +41,8 @@ pub struct Create {
     /// Passes over paths that are volumes already, as after an interruption
     #[arg(long)]
     resume: bool,
+    #[arg(skip)]
+    quiet: bool,
 }
 
 /// What choosing a number and copies needs to know of the volumes that exist.
@@ -85,11 +87,15 @@ impl Census {
 }
 
 impl Create {
+    pub fn spread(paths: Vec<PathBuf>, quiet: bool) -> Self {
+        Self { paths, primary: None, replicas: Vec::new(), spread: true, resume: true, quiet }
+    }
+
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.paths[0])?;
         let (fleet, mut census) = (self.candidates(&cluster)?, Census::default());
         cluster.map.list()?.iter().for_each(|placement| census.count(placement));
-        let mut batch = Batch::default();
+        let mut batch = Batch::new(self.quiet);
         let begun = self.paths.iter().enumerate().try_for_each(|(done, path)| {
             let path = cluster.path(&cluster.inside(path)?);
             batch.make_way_for(&path)?;

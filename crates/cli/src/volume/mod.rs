@@ -82,6 +82,11 @@ fn table(rows: &[Location]) -> String {
     text
 }
 
+/// Makes each of these empty directories a volume, unless it is one, and spreads them over the nodes.
+pub fn create_missing(paths: &[PathBuf], quiet: bool) -> Result<()> {
+    create::Create::spread(paths.to_vec(), quiet).run()
+}
+
 pub fn locate(Locate { path, json }: &Locate) -> Result<()> {
     let placement = admin::locate(path)?;
     let shown = Location::from(&placement);

@@ -10,6 +10,7 @@
 //! - A [`Sweep`] walks everything a step at a time, to scrub it. A [`Step`] can also find what to
 //!   move out of a segment.
 //! - A [`Scrub`] sums up a copy, to compare it with another.
+//! - A [`VolumeSnapshot`] reads a whole copy, to back it up.
 //!
 //! A [`Worker`] runs them one job after another; a node gives them threads of their own.
 
@@ -28,6 +29,7 @@ mod memory;
 mod patch;
 mod reader;
 mod scrub;
+mod snapshot;
 mod stage;
 mod sweep;
 mod worker;
@@ -42,6 +44,7 @@ pub use memory::MemoryMedium;
 pub use patch::read_patch;
 pub use reader::Reader;
 pub use scrub::{Difference, Scrub};
+pub use snapshot::{DataRange, VolumeSnapshot};
 pub use sweep::{Move, Step, Sweep};
 pub use worker::Worker;
 pub use writer::{FORMAT, OpenError, Writer};

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::activity::{Busiest, Histogram};
-use crate::mounts;
+use crate::{backup, mounts};
 pub use emberfs_rocks::{Difference, Scrub, ScrubResult};
 pub(crate) use server::{Progress, Server};
 
@@ -77,6 +77,10 @@ pub enum Request {
     },
     /// Gives [`Response::Findings`].
     Findings(u64),
+    /// Passes a message to the backup service of a node, which may be this one. It may be lost.
+    Backup(NodeId, Box<backup::Message>),
+    /// Gives [`Response::BackupReport`].
+    BackupReport(u64),
     /// Takes a step in making or removing a volume. Gives [`Response::Kept`].
     Keep(FileId, AdminOp),
     /// Is refused if this node can be heard, here or by any that shares a volume with it.
@@ -126,6 +130,8 @@ pub enum Response {
     Activity(Busiest),
     /// The latest that each copy has said of a scrub.
     Findings(BTreeMap<NodeId, ScrubResult>),
+    /// The latest news of a backup order, unless there has been none for some seconds.
+    BackupReport(Option<Box<backup::Report>>),
 }
 
 /// A response, or the reason why the node will not give one.
@@ -174,6 +180,8 @@ pub struct Status {
     pub placements: Vec<Placement>,
     /// What its shared area has done.
     pub store: emberfs_rocks::Counters,
+    /// When the volumes that it holds were last backed up.
+    pub backup: backup::Status,
     /// Which processes use the client library.
     pub library: emberfs_shm_server::Status,
     /// What the engine says of its volumes and sessions.

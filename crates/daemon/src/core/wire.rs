@@ -29,6 +29,8 @@ pub enum Control {
     TakeScrub(ScrubRequest, NodeId),
     /// What a copy has found in the scrub with this id.
     Found(u64, ScrubResult),
+    /// For the backup service.
+    Backup(Box<crate::backup::Message>),
 }
 
 #[cfg(test)]

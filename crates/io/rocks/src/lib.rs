@@ -20,6 +20,7 @@ mod rebuild;
 mod scrubs;
 mod segments;
 mod service;
+mod snapshots;
 mod space;
 mod spare_tables;
 mod summary;
@@ -37,6 +38,7 @@ pub use emberfs_store::{Difference, Scrub};
 pub use rebuild::{is_rebuild_requested, request_rebuild};
 pub use scrubs::{ScrubRequest, ScrubResult};
 pub use service::{Counters, Service};
+pub use snapshots::Snapshots;
 pub use space::Space;
 
 /// Reads the shared area. It keeps the store open for as long as it lives.

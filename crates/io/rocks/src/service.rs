@@ -243,6 +243,11 @@ impl Service {
         self.shared.wants_reopening.load(Relaxed)
     }
 
+    /// A handle through which other threads can take snapshots.
+    pub fn snapshots(&self) -> crate::Snapshots {
+        crate::Snapshots::new(Arc::clone(&self.shared))
+    }
+
     /// Figures for the operator.
     pub fn counters(&self) -> Counters {
         *lock(&self.shared.counters)

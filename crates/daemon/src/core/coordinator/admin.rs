@@ -91,6 +91,13 @@ impl Coordinator {
                 Ok(Response::Done)
             }
             Request::Findings(id) => Ok(Response::Findings(self.scrubs.findings(id))),
+            Request::Backup(to, message) => {
+                self.send(to, Control::Backup(message));
+                Ok(Response::Done)
+            }
+            Request::BackupReport(id) => {
+                Ok(Response::BackupReport(self.backups.report(id).map(Box::new)))
+            }
             Request::Fault(fault) if self.about.config.faults => {
                 self.inject(fault);
                 // The asker counts on the fault being in force once it has the answer.
@@ -133,6 +140,7 @@ impl Coordinator {
             eio: crate::eio_log::counts(),
             space: self.common.store.space(),
             store: self.common.store.counters(),
+            backup: self.backups.status(engine.replication.volumes.iter().map(|it| it.volume)),
             journal_fill,
             fsyncs,
             failed_fsyncs,

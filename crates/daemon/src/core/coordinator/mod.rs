@@ -27,6 +27,7 @@ use super::mailbox::Inbox;
 use super::shard::{Input, Shard};
 use super::wire::{Control, Wire};
 use crate::admin::{Outcome, Request};
+use crate::backup::Backups;
 use crate::moves::MoveFeed;
 use crate::process::StopSignals;
 use crate::{Config, Error};
@@ -75,6 +76,7 @@ pub struct Coordinator {
     members: Members,
     probes: Probes,
     scrubs: Scrubs,
+    backups: Backups,
     stopping: Option<Stopping>,
 }
 
@@ -100,6 +102,7 @@ impl Coordinator {
             members: Members::new(&about.config),
             probes: Probes::default(),
             scrubs: Scrubs::default(),
+            backups: Backups::start(&about.config, common.store.snapshots())?,
             stopping: None,
             about,
         };
@@ -194,6 +197,7 @@ impl Coordinator {
             Control::Heard(node) => self.probes.handle_sighting(from, node, now()),
             Control::BeginScrub(order) => self.position_scrub(order, from),
             Control::TakeScrub(order, asker) => self.scrubs.note_taken(order.id, asker),
+            Control::Backup(message) => self.backups.receive(*message),
             Control::Found(id, finding) => self.scrubs.note_finding(id, from, finding),
         }
     }

@@ -1,0 +1,145 @@
+//! `emberfs backup list`, `verify` and `prune`.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fmt::Write;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use emberfs_backup::{BackupId, Pruned, Repository, Retention, Verified};
+use serde_json::{Value, json};
+
+use super::{Location, summary_json, time, with_progress};
+use crate::{print, show};
+
+const UNKNOWN_VOLUME: &str = "(unknown volume)";
+
+#[derive(Args)]
+pub struct Selection {
+    /// Only the volume that holds this path, and those below. It starts at the top of the file system
+    #[arg(default_value = "/")]
+    path: OsString,
+}
+
+#[derive(Args)]
+pub struct Prune {
+    #[command(flatten)]
+    selection: Selection,
+    /// Keeps each volume's N newest backups [default, if no rule is given: the node's rules]
+    #[arg(long, value_name = "N")]
+    keep_last: Option<usize>,
+    /// Keeps the newest backup of each of N days
+    #[arg(long, value_name = "N")]
+    keep_daily: Option<usize>,
+    /// Keeps the newest backup of each of N months
+    #[arg(long, value_name = "N")]
+    keep_monthly: Option<usize>,
+    /// Says what would be removed
+    #[arg(long)]
+    dry_run: bool,
+}
+
+pub fn list(repository: &Repository, selection: &Selection, json: bool) -> Result<()> {
+    let listed = repository.list(selection.path.as_encoded_bytes())?;
+    let backups = listed.iter().flatten();
+    if json {
+        print(&backups.map(summary_json).collect::<Value>().to_string());
+    } else {
+        let mut text = String::from(
+            "time                      files      size        uploaded    cluster       volume\n",
+        );
+        for backup in backups {
+            let (size, uploaded) = (show::size(backup.bytes), show::size(backup.uploaded_bytes));
+            let (time, files, origin) = (time(backup.id), backup.files, &backup.origin);
+            let (cluster, path) = (&origin.cluster, &origin.path);
+            _ = writeln!(
+                text,
+                "{time}  {files:<9}  {size:<10}  {uploaded:<10}  {cluster:<12}  {path}"
+            );
+        }
+        print(&text);
+    }
+    let errors = listed.iter().filter_map(|backup| backup.as_ref().err());
+    let unreadable = errors.inspect(|error| eprintln!("emberfs: {error}")).count();
+    ensure!(unreadable == 0, "{unreadable} of the backups cannot be read");
+    Ok(())
+}
+
+pub fn verify(repository: &Repository, selection: &Selection, json: bool) -> Result<()> {
+    let path = selection.path.as_encoded_bytes();
+    let verified = with_progress("read", |progress| repository.verify(path, progress))?;
+    let bad: Vec<_> = verified.iter().filter(|it| !it.bad_objects.is_empty()).collect();
+    if json {
+        let row = |Verified { id, path, bad_objects }: &Verified| {
+            json!({
+                "id": id.to_string(), "time": time(*id), "path": path,
+                "good": bad_objects.is_empty(), "bad_objects": bad_objects,
+            })
+        };
+        print(&verified.iter().map(row).collect::<Value>().to_string());
+    } else {
+        for object in bad.iter().flat_map(|it| &it.bad_objects).collect::<BTreeSet<_>>() {
+            print(&format!("Missing or damaged: {object}"));
+        }
+        for Verified { id, path, .. } in &bad {
+            let path = path.as_deref().unwrap_or(UNKNOWN_VOLUME);
+            print(&format!("The backup of {path} as of {} is damaged.", time(*id)));
+        }
+        print(&format!("{} of {} backups are good.", verified.len() - bad.len(), verified.len()));
+    }
+    ensure!(
+        bad.is_empty(),
+        "some backups are damaged, though files that lie in other objects can still be restored. \
+         Give `emberfs backup run --full` for their volumes"
+    );
+    Ok(())
+}
+
+impl Prune {
+    pub fn run(&self, repository: &Repository, location: &Location, json: bool) -> Result<()> {
+        let retention = match [self.keep_last, self.keep_daily, self.keep_monthly] {
+            // A guess at the site's rules could remove backups that those keep.
+            [None, None, None] => location.settings(None).map_or_else(
+                |_| {
+                    eprintln!("Note: no rule is given or configured, so every backup is kept. See --keep-last.");
+                    Retention { last: usize::MAX, daily: 0, monthly: 0 }
+                },
+                |settings| settings.keep,
+            ),
+            rules => {
+                let [last, daily, monthly] = rules.map(Option::unwrap_or_default);
+                Retention { last, daily, monthly }
+            }
+        };
+        let path = self.selection.path.as_encoded_bytes();
+        let volumes = repository.prune(path, retention, self.dry_run)?;
+        if json {
+            print(&volumes.iter().map(|it| self.json(it)).collect::<Value>().to_string());
+        }
+        for pruned in &volumes {
+            let path = pruned.path.as_deref().unwrap_or(UNKNOWN_VOLUME);
+            if !json {
+                let verb = if self.dry_run { "would remove" } else { "removed" };
+                let (removed, kept) = (pruned.removed.len(), pruned.kept.len());
+                let freed = show::size(pruned.freed_bytes);
+                print(&format!("{path}: {verb} {removed} backups and {freed}, keeping {kept}."));
+            }
+            for &id in &pruned.kept_for_damage {
+                eprintln!(
+                    "Warning: the backup of {path} as of {} is kept because the later ones are \
+                     damaged. See `emberfs backup verify`.",
+                    time(id)
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn json(&self, pruned: &Pruned) -> Value {
+        let ids = |ids: &[BackupId]| ids.iter().map(ToString::to_string).collect::<Vec<_>>();
+        json!({
+            "path": pruned.path, "kept": ids(&pruned.kept), "removed": ids(&pruned.removed),
+            "freed_bytes": pruned.freed_bytes, "dry_run": self.dry_run,
+        })
+    }
+}

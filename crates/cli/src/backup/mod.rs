@@ -1,0 +1,178 @@
+//! `emberfs backup`. Only `run` needs a cluster: the other commands need the repository and its key.
+
+mod inspect;
+mod restore;
+mod run;
+
+use std::io::{self, IsTerminal};
+use std::path::{self, Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use chrono::SecondsFormat;
+use clap::{Args, Subcommand};
+use emberfs_backup::{Access, BackupId, Progress, Repository, Secret, Summary};
+use emberfs_daemon::backup::Settings;
+use emberfs_daemon::{Config, mounts};
+use serde_json::{Value, json};
+
+use crate::{PACKAGED_CONFIG, print, show, status};
+
+const REDRAW: Duration = Duration::from_millis(250);
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    location: Location,
+    /// Prints JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Args)]
+struct Location {
+    /// A directory, or `s3://BUCKET/PREFIX` with the usual `AWS_*` variables [default: the node's]
+    #[arg(long, global = true)]
+    repo: Option<String>,
+    /// The file that holds the repository's key [default: the node's]
+    #[arg(long, global = true, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    /// The configuration that gives the defaults [default: that of this server's node]
+    #[arg(long, global = true, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Creates a repository, and a key if the key file does not exist
+    Init,
+    /// Backs up now the volumes that hold these paths, and waits until that is done
+    ///
+    /// Each backup holds everything that was written before the command began. A replica takes it
+    /// if one is in sync, and another copy takes over if that node fails.
+    Run(run::Options),
+    /// Lists the backups
+    List(inspect::Selection),
+    /// Reads all that the backups need, and fails if any of it is missing or damaged
+    Verify(inspect::Selection),
+    /// Removes the backups that have expired, and the data that only they needed
+    ///
+    /// A backup is kept if any rule keeps it. A volume's last good backup is always kept, and so is
+    /// what a running backup needs.
+    Prune(inspect::Prune),
+    /// Restores a file or a directory, such as one mailbox, or `/` for all volumes
+    ///
+    /// DIR receives what PATH held. If DIR is PATH itself in an emberfs mount, the volumes below it
+    /// are created again. Until the restore is complete, DIR holds EMBERFS-RESTORE-INCOMPLETE.
+    Restore(restore::Restore),
+}
+
+pub fn run(Arguments { command, location, json }: Arguments) -> Result<()> {
+    let open = || anyhow::Ok(Repository::open(&location.access(None)?)?);
+    match command {
+        Command::Init => init(&location, json),
+        Command::Run(run) => run.run(&location, json),
+        Command::List(selection) => inspect::list(&open()?, &selection, json),
+        Command::Verify(selection) => inspect::verify(&open()?, &selection, json),
+        Command::Prune(prune) => prune.run(&open()?, &location, json),
+        Command::Restore(restore) => restore.run(&open()?, json),
+    }
+}
+
+fn init(location: &Location, json: bool) -> Result<()> {
+    let (url, key_file) = location.resolve(None)?;
+    let is_new_key = !key_file.exists();
+    let secret = if is_new_key { Secret::generate() } else { Secret::read(&key_file)? };
+    let access = Access::from_env(url, secret);
+    Repository::init(&access, || if is_new_key { access.secret.write(&key_file) } else { Ok(()) })?;
+    let (repo, key_file) = (access.url, path::absolute(key_file)?.display().to_string());
+    print(&if json {
+        json!({ "repo": repo, "key_file": key_file, "new_key": is_new_key }).to_string()
+    } else {
+        format!(
+            "Created the repository {repo}. Nothing can be restored without {key_file}, so keep a \
+             copy of it away from the cluster.\nFor a backup every hour, put that file on every \
+             node, add this to their configuration, and restart them:\n\n\
+             [backup]\nrepo = {repo:?}\nkey_file = {key_file:?}"
+        )
+    });
+    Ok(())
+}
+
+impl Location {
+    /// The repository and its key. `near` is a path in the mount of the node that gives the defaults.
+    fn access(&self, near: Option<&Path>) -> Result<Access> {
+        let (url, key_file) = self.resolve(near)?;
+        Ok(Access::from_env(url, Secret::read(&key_file)?))
+    }
+
+    fn resolve(&self, near: Option<&Path>) -> Result<(String, PathBuf)> {
+        let settings = || self.settings(near).context("give --repo and --key-file");
+        let mut url = self.repo.clone().map_or_else(|| settings().map(|it| it.repo), Ok)?;
+        let key_file =
+            self.key_file.clone().map_or_else(|| settings().map(|it| it.key_file), Ok)?;
+        if !url.contains("://") {
+            let dir: PathBuf = path::absolute(&url)?.components().collect();
+            let is_inside = matches!(mounts::containing(&dir), Ok(Some(_)));
+            ensure!(!is_inside, "{url} is in an emberfs mount, and would be lost with the cluster");
+            url = dir.to_string_lossy().into();
+        }
+        Ok((url, key_file))
+    }
+
+    fn settings(&self, near: Option<&Path>) -> Result<Settings> {
+        let file = match &self.config {
+            Some(file) => file.clone(),
+            None if near.is_none() && Path::new(PACKAGED_CONFIG).exists() => PACKAGED_CONFIG.into(),
+            None => status::ask(&status::or_only_mount(near)?)?.config,
+        };
+        Config::load(&file)?.backup.with_context(|| format!("{} has no [backup]", file.display()))
+    }
+}
+
+/// A backup's time, in a form that `--at` takes.
+fn time(id: BackupId) -> String {
+    id.time().to_rfc3339_opts(SecondsFormat::Millis, true)
+}
+
+fn summary_json(backup: &Summary) -> Value {
+    json!({
+        "id": backup.id.to_string(),
+        "time": time(backup.id),
+        "path": backup.origin.path,
+        "volume": backup.origin.volume,
+        "cluster": backup.origin.cluster,
+        "node": backup.origin.node,
+        "position": backup.position,
+        "full": backup.is_full,
+        "files": backup.files,
+        "bytes": backup.bytes,
+        "uploaded_bytes": backup.uploaded_bytes,
+    })
+}
+
+/// Replaces the last line on the terminal, if there is one.
+fn show_progress(line: &str) {
+    if io::stderr().is_terminal() {
+        eprint!("\x1b[2K{line}\r");
+    }
+}
+
+/// Shows how far `work` has come until it ends.
+fn with_progress<T>(verb: &str, work: impl FnOnce(&Progress) -> T) -> T {
+    let progress = &Progress::default();
+    thread::scope(|scope| {
+        let (_running, ended) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            while ended.recv_timeout(REDRAW) == Err(RecvTimeoutError::Timeout) {
+                show_progress(&format!("{verb} {}", show::size(progress.bytes())));
+            }
+            show_progress("");
+        });
+        work(progress)
+    })
+}

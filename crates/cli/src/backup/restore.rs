@@ -1,0 +1,157 @@
+//! `emberfs backup restore`.
+
+use std::path::{Component, Path, PathBuf};
+
+use anyhow::{Context, Result};
+use chrono::{DateTime, Local, NaiveDateTime, TimeDelta, Utc};
+use clap::Args;
+use emberfs_backup::{BackupId, Error, Repository, RestoreOptions, RestorePlan};
+use emberfs_daemon::mounts;
+use serde_json::{Value, json};
+
+use super::{summary_json, time, with_progress};
+use crate::{print, show, volume};
+
+#[derive(Args)]
+pub struct Restore {
+    /// What to restore. It starts at the top of the file system, and not at a mount point
+    path: PathBuf,
+    /// Uses the newest backups that are no later: 2027-01-31T14:00:00Z, "2027-01-31 14:00" in local
+    /// time, seconds since 1970, "2h ago", or a backup's id [default: the newest]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<DateTime<Utc>>,
+    /// The directory that receives it
+    #[arg(long, value_name = "DIR")]
+    into: PathBuf,
+    /// Replaces files that exist. Other files in DIR stay
+    #[arg(long)]
+    overwrite: bool,
+    /// Goes on if a volume below PATH has no backup, and leaves its directory empty
+    #[arg(long)]
+    allow_missing_volumes: bool,
+    /// Says which backups would be read
+    #[arg(long)]
+    dry_run: bool,
+}
+
+impl Restore {
+    pub fn run(&self, repository: &Repository, json: bool) -> Result<()> {
+        let plan = repository.plan_restore(self.path.as_os_str().as_encoded_bytes(), self.at)?;
+        for backup in plan.removed() {
+            eprintln!(
+                "Note: {} is left out, since the volume had been removed. For its last backup, \
+                 give --at {}",
+                backup.origin.path,
+                time(backup.id)
+            );
+        }
+        for backup in plan.backups().iter().filter(|_| !json) {
+            let (path, cluster, time) =
+                (&backup.origin.path, &backup.origin.cluster, time(backup.id));
+            print(&format!("Using the backup of {path} in {cluster} as of {time}."));
+        }
+        let (files, bytes) = if self.dry_run { (0, 0) } else { self.restore(&plan, json)? };
+        let downloaded = repository.downloaded_bytes();
+        if json {
+            let backups: Value = plan.backups().iter().map(summary_json).collect();
+            let report = json!({
+                "backups": backups, "files": files, "bytes": bytes,
+                "downloaded_bytes": downloaded, "dry_run": self.dry_run,
+            });
+            print(&report.to_string());
+        } else if !self.dry_run {
+            let (size, downloaded) = (show::size(bytes), show::size(downloaded));
+            let into = self.into.display();
+            print(&format!(
+                "Restored {files} files, {size}, into {into}. Downloaded {downloaded}."
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns how many files and bytes were restored.
+    fn restore(&self, plan: &RestorePlan<'_>, json: bool) -> Result<(u64, u64)> {
+        let create_volumes = |tops: &[PathBuf]| {
+            volume::create_missing(tops, json).map_err(|error| Error::Refused(format!("{error:#}")))
+        };
+        let options = RestoreOptions {
+            overwrite: self.overwrite,
+            allow_missing_volumes: self.allow_missing_volumes,
+            create_volumes: self.is_in_place().then_some(&create_volumes),
+        };
+        let (missing, counts) = with_progress("restored", |progress| {
+            (plan.restore(&self.into, options, progress), (progress.files(), progress.bytes()))
+        });
+        for path in missing.with_context(|| format!("{} was NOT restored", self.path.display()))? {
+            eprintln!("Warning: the volume {} has no backup, and is empty.", path.display());
+        }
+        if !rustix::process::geteuid().is_root() {
+            eprintln!("Note: the files belong to you. Only root can restore their owners.");
+        }
+        Ok(counts)
+    }
+
+    /// Whether the target is the same path in an emberfs mount.
+    fn is_in_place(&self) -> bool {
+        fn names(path: &Path) -> impl Iterator<Item = Component<'_>> {
+            path.components().filter(|name| matches!(name, Component::Normal(_)))
+        }
+        let mount = mounts::containing(&self.into).ok().flatten();
+        mount.is_some_and(|(_, inside)| names(&inside).eq(names(&self.path)))
+    }
+}
+
+fn parse_time(text: &str) -> Result<DateTime<Utc>, &'static str> {
+    let absolute = || text.parse::<DateTime<Utc>>().ok();
+    let id = || text.parse().ok().map(BackupId::time);
+    let local = || {
+        let text = text.replacen('T', " ", 1);
+        let padded = [text.clone(), format!("{text}:00"), format!("{text} 00:00:00")];
+        let parse = |text: &String| NaiveDateTime::parse_from_str(text, "%F %T%.f").ok();
+        Some(padded.iter().find_map(parse)?.and_local_timezone(Local).earliest()?.to_utc())
+    };
+    let since_1970 = || {
+        let seconds = text.strip_prefix('@').unwrap_or(text);
+        let format = if seconds.contains('.') { "%s%.f" } else { "%s" };
+        NaiveDateTime::parse_from_str(seconds, format).ok().map(|time| time.and_utc())
+    };
+    let ago = || {
+        let span = text.strip_suffix(" ago")?;
+        let units = [('s', 1), ('m', 60), ('h', 3600), ('d', 86_400)];
+        let (count, unit) =
+            units.iter().find_map(|&(name, unit)| Some((span.strip_suffix(name)?, unit)))?;
+        Utc::now()
+            .checked_sub_signed(TimeDelta::seconds(i64::from(count.parse::<u32>().ok()?) * unit))
+    };
+    let time = absolute().or_else(id).or_else(local).or_else(since_1970).or_else(ago);
+    time.ok_or("write a time such as 2027-01-31T14:00:00Z, \"2027-01-31 14:00\" or \"2h ago\"")
+}
+
+#[cfg(test)]
+mod tests {
+    use chrono::TimeZone;
+
+    use super::*;
+
+    #[test]
+    fn a_time_may_be_written_in_each_documented_form() {
+        let utc = Utc.with_ymd_and_hms(2027, 1, 31, 14, 0, 0).unwrap();
+        let local = |hour| Local.with_ymd_and_hms(2027, 1, 31, hour, 0, 0).unwrap().to_utc();
+        let cases = [
+            ("2027-01-31T14:00:00Z", utc),
+            ("2027-01-31T15:00:00.000+01:00", utc),
+            ("20270131T140000.000Z-00000000000000ff", utc),
+            ("1801404000", utc),
+            ("@1801404000.5", utc + TimeDelta::milliseconds(500)),
+            ("2027-01-31 14:00", local(14)),
+            ("2027-01-31T14:00:00", local(14)),
+            ("2027-01-31", local(0)),
+        ];
+        for (text, expected) in cases {
+            assert_eq!(parse_time(text), Ok(expected), "{text}");
+        }
+        let before = Utc::now();
+        assert_eq!((parse_time("2h ago").unwrap() - before + TimeDelta::hours(2)).num_minutes(), 0);
+        assert!(parse_time("yesterday").is_err() && parse_time("2027-13-01").is_err());
+    }
+}

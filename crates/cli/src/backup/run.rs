@@ -1,0 +1,194 @@
+//! `emberfs backup run`: orders backups from the nodes, and follows them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use emberfs_backup::{Repository, Summary};
+use emberfs_daemon::admin::{self, Request, Response};
+use emberfs_daemon::backup::{Message, Order, Report, Stage};
+use serde_json::{Value, json};
+
+use super::{Location, show_progress, summary_json, time};
+use crate::cluster::Cluster;
+use crate::{print, show, status};
+
+const POLL: Duration = Duration::from_millis(50);
+/// How long an order may go without a first report.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Together these outlast a takeover.
+const ATTEMPTS: u32 = 10;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+const ORDERS_MAX: usize = 32;
+
+#[derive(Args)]
+pub struct Options {
+    /// Any path inside each volume, in a mount
+    #[arg(value_name = "PATH", required = true)]
+    paths: Vec<PathBuf>,
+    /// Also backs up the volumes below these paths
+    #[arg(long, short)]
+    recursive: bool,
+    /// Uploads everything, as is needed after `verify` has found damage
+    #[arg(long)]
+    full: bool,
+    /// Says which volumes would be backed up
+    #[arg(long)]
+    dry_run: bool,
+}
+
+/// The backup of one volume.
+struct Task {
+    /// The volume's top directory in the cluster, and a path that leads into it on this machine.
+    volume: String,
+    path: PathBuf,
+    order: Order,
+    /// When the order was given, or is to be.
+    given: Instant,
+    is_given: bool,
+    bytes: u64,
+}
+
+impl Options {
+    pub fn run(&self, location: &Location, json: bool) -> Result<()> {
+        let is_explicit =
+            location.repo.is_some() || location.key_file.is_some() || location.config.is_some();
+        // Otherwise each node uses its own settings and credentials, and no secret is sent.
+        let access = is_explicit.then(|| location.access(Some(&self.paths[0]))).transpose()?;
+        access.as_ref().map(Repository::open).transpose()?;
+        let mut waiting = VecDeque::new();
+        for (volume, path) in self.volumes()? {
+            let order = Order {
+                id: 0,
+                volume: admin::locate(&path)?.volume,
+                report_to: status::ask(&path)?.node,
+                attempt: 0,
+                access: access.clone(),
+                full: self.full,
+                scheduled: false,
+            };
+            let given = Instant::now();
+            waiting.push_back(Task { volume, path, order, given, is_given: false, bytes: 0 });
+        }
+        if self.dry_run {
+            let paths = waiting.iter().map(|task| &task.volume);
+            print(&if json {
+                paths.map(|path| json!({ "path": path })).collect::<Value>().to_string()
+            } else {
+                paths.map(|path| format!("Would back up {path}.")).collect::<Vec<_>>().join("\n")
+            });
+            return Ok(());
+        }
+        follow(waiting, json)
+    }
+
+    /// The volumes to back up, each with a path that leads into it.
+    fn volumes(&self) -> Result<BTreeMap<String, PathBuf>> {
+        let mut volumes = BTreeMap::new();
+        for path in &self.paths {
+            volumes.insert(admin::locate(path)?.path, path.clone());
+        }
+        if self.recursive {
+            let cluster = Cluster::behind(&self.paths[0])?;
+            let tops: Vec<_> =
+                self.paths.iter().map(|it| cluster.inside(it)).collect::<Result<_>>()?;
+            for placement in cluster.volumes()? {
+                if tops.iter().any(|top| Path::new(&placement.path).starts_with(top)) {
+                    volumes.insert(placement.path.clone(), cluster.path(&placement.path));
+                }
+            }
+        }
+        Ok(volumes)
+    }
+}
+
+fn follow(mut waiting: VecDeque<Task>, json: bool) -> Result<()> {
+    let (total, mut running, mut done, mut failures) = (waiting.len(), Vec::new(), Vec::new(), 0);
+    while !(waiting.is_empty() && running.is_empty()) {
+        running.extend(waiting.drain(..waiting.len().min(ORDERS_MAX - running.len())));
+        running.retain_mut(|task| {
+            let Some(outcome) = task.advance().transpose() else { return true };
+            show_progress("");
+            match outcome {
+                Ok(backup) => {
+                    if !json {
+                        print(&describe(&backup));
+                    }
+                    done.push(backup);
+                }
+                Err(error) => {
+                    eprintln!("emberfs: cannot back up {}: {error:#}", task.volume);
+                    failures += 1;
+                }
+            }
+            false
+        });
+        let bytes = running.iter().map(|it| it.bytes).chain(done.iter().map(|it| it.bytes)).sum();
+        show_progress(&format!("{} of {total} volumes, {}", done.len(), show::size(bytes)));
+        thread::sleep(POLL);
+    }
+    show_progress("");
+    if json {
+        print(&done.iter().map(summary_json).collect::<Value>().to_string());
+    }
+    ensure!(failures == 0, "{failures} of {total} volumes were not backed up");
+    Ok(())
+}
+
+fn describe(backup: &Summary) -> String {
+    format!(
+        "Backed up {} as of {} from node {}: {} files, {}, of which {} was uploaded.",
+        backup.origin.path,
+        time(backup.id),
+        backup.origin.node,
+        backup.files,
+        show::size(backup.bytes),
+        show::size(backup.uploaded_bytes),
+    )
+}
+
+impl Task {
+    /// Gives the order, or looks how it is getting on. Returns the backup once it exists.
+    fn advance(&mut self) -> Result<Option<Summary>> {
+        if !self.is_given {
+            if Instant::now() >= self.given {
+                self.give()?;
+            }
+            return Ok(None);
+        }
+        let asked = admin::ask(&self.path, &Request::BackupReport(self.order.id));
+        let asked = asked.context("the backup may still finish: see `emberfs backup list`")?;
+        let Response::BackupReport(report) = asked else {
+            bail!("the node's answer is not understood; is it another version of emberfs?");
+        };
+        let setback = match report.map(|report| *report) {
+            None if self.given.elapsed() < ORDER_TIMEOUT => return Ok(None),
+            None => "no node answers. See `emberfs status`".into(),
+            Some(Report { node, stage }) => match stage {
+                Stage::Running(bytes) => {
+                    self.bytes = bytes;
+                    return Ok(None);
+                }
+                Stage::Done(backup) => return Ok(Some(backup)),
+                Stage::Failed(error) => bail!("node {node}: {error}"),
+                Stage::TryAgain(error) => format!("node {node}: {error}"),
+                Stage::NotDue => bail!("node {node} took it for a scheduled backup"),
+            },
+        };
+        self.order.attempt += 1;
+        ensure!(self.order.attempt < ATTEMPTS, setback);
+        (self.given, self.is_given) = (Instant::now() + RETRY_AFTER, false);
+        Ok(None)
+    }
+
+    fn give(&mut self) -> Result<()> {
+        self.order.id = rand::random();
+        let (primary, message) = (admin::locate(&self.path)?.primary, self.order.clone());
+        admin::ask(&self.path, &Request::Backup(primary, Message::Request(message).into()))?;
+        (self.given, self.is_given) = (Instant::now(), true);
+        Ok(())
+    }
+}

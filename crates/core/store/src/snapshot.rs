@@ -1,0 +1,104 @@
+//! Reads one volume from a snapshot, in order of inode and a page at a time. Backups use this.
+
+use std::ops::Range;
+
+use emberfs_types::{Block, Damage, Entry, Index, Inode, InodeId, Name, Position, VolumeId};
+
+use crate::extent::Extent;
+use crate::key::{self, Versioned};
+use crate::lost::Checked;
+use crate::{Rows, View};
+
+/// The most rows that one call returns.
+const PAGE_ROWS: usize = 1024;
+
+/// A volume as it was at one position. A read fails wherever damage may have cost a row or a byte.
+pub struct VolumeSnapshot<V> {
+    view: Checked<V>,
+    volume: VolumeId,
+    position: Position,
+}
+
+/// A range of a file that holds data. [`VolumeSnapshot::read`] gives its bytes.
+pub struct DataRange {
+    /// The offsets in the file.
+    pub span: Range<u64>,
+    inode: InodeId,
+    /// The extent's row, narrowed to `span`.
+    row: Vec<u8>,
+}
+
+impl<V: View> VolumeSnapshot<V> {
+    /// Opens a volume in a view that never changes, unless the copy is incomplete.
+    pub fn open(view: V, volume: VolumeId) -> Result<Option<Self>, Damage> {
+        let (view, copy) = Checked::of_snapshot(view, volume)?;
+        Ok(copy.is_readable().then_some(Self { view, volume, position: copy.digested }))
+    }
+
+    /// The last record that the snapshot includes.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The next inodes from `first` on, each with the index of the last record that changed it or
+    /// anything that it holds.
+    pub fn inodes(&self, first: InodeId) -> Result<Vec<(InodeId, Index, Inode)>, Damage> {
+        let keys = key::inode(self.volume, first)..key::inode(self.volume, InodeId(u64::MAX));
+        self.page(key::borrow(&keys), |key, value| {
+            let Versioned { version, inode } = key::decode(value)?;
+            Ok(Some((key::inode_of(key)?, version, inode)))
+        })
+    }
+
+    /// The next entries of a directory, in order of cookie and then of name.
+    pub fn entries(
+        &self,
+        dir: InodeId,
+        after: Option<&Name>,
+    ) -> Result<Vec<(Name, Entry)>, Damage> {
+        let keys = key::listing(self.volume, dir, after);
+        self.page(key::borrow(&keys), |key, value| {
+            Ok(Some((key::name_of(key)?, key::decode(value)?)))
+        })
+    }
+
+    /// The first parts of `range` that are not holes, in order.
+    pub fn data(&self, inode: InodeId, range: &Range<u64>) -> Result<Vec<DataRange>, Damage> {
+        let keys = Extent::keys(self.volume, inode, range);
+        self.page(key::borrow(&keys), |key, value| {
+            let (whole, extent) = Extent::parse(key, value)?;
+            let span = whole.start.max(range.start)..whole.end.min(range.end);
+            Ok((!span.is_empty()).then(|| {
+                let narrowed = extent.narrow(span.start - whole.start, span.end - span.start);
+                DataRange { span, inode, row: key::encode(&narrowed) }
+            }))
+        })
+    }
+
+    /// Appends the bytes of a range to `into`, if their checksum holds.
+    pub fn read(&self, range: &DataRange, into: &mut Vec<u8>) -> Result<(), Damage> {
+        let extent: Extent<'_> = key::decode(&range.row)?;
+        let start = into.len();
+        into.resize(start + (range.span.end - range.span.start) as usize, 0);
+        let damaged = extent.copy_to(&self.view, &mut into[start..]);
+        let Some((first, last)) = damaged.first().zip(damaged.last()) else { return Ok(()) };
+        let [start, end] = [first.start, last.end].map(|at| range.span.start + at as u64);
+        Err(Damage::Block(self.volume, Block { inode: range.inode, start, end }))
+    }
+
+    /// Parses rows until the page is full, or `parse` returns `None`.
+    fn page<T>(
+        &self,
+        keys: Range<&[u8]>,
+        parse: impl Fn(&[u8], &[u8]) -> Result<Option<T>, Damage>,
+    ) -> Result<Vec<T>, Damage> {
+        let (mut rows, mut page) = (self.view.scan(keys), Vec::new());
+        while page.len() < PAGE_ROWS
+            && let Some((key, value)) = rows.next()?
+            && let Some(row) = parse(key, value)?
+        {
+            page.push(row);
+        }
+        Ok(page)
+    }
+}

@@ -1,0 +1,120 @@
+//! Handles the service's messages, and runs this node's backups one at a time. It never waits for
+//! the repository, so that it goes on reporting while a backup does.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use emberfs_backup::Progress;
+use emberfs_replication::RoleName;
+use emberfs_types::{NodeId, Position};
+
+use super::{Context, Message, Order, Stage, job};
+
+const QUEUE_MAX: usize = 64;
+const REPORT_EVERY: Duration = Duration::from_millis(500);
+const POLL: Duration = Duration::from_millis(20);
+
+struct Running {
+    order: Order,
+    progress: Arc<Progress>,
+    thread: JoinHandle<Stage>,
+}
+
+pub fn run(context: &Arc<Context>, messages: &Receiver<Message>) {
+    let mut dispatcher = Dispatcher { context, queue: VecDeque::new(), running: None };
+    let mut reported = Instant::now();
+    loop {
+        let wait = if dispatcher.running.is_some() { POLL } else { Duration::MAX };
+        match messages.recv_timeout(wait) {
+            Ok(message) => dispatcher.handle(message),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+        dispatcher.advance();
+        if reported.elapsed() >= REPORT_EVERY {
+            dispatcher.report_progress();
+            reported = Instant::now();
+        }
+    }
+}
+
+struct Dispatcher<'a> {
+    context: &'a Arc<Context>,
+    queue: VecDeque<(Order, Position)>,
+    running: Option<Running>,
+}
+
+impl Dispatcher<'_> {
+    fn handle(&mut self, message: Message) {
+        let Context { config, state, .. } = &**self.context;
+        match message {
+            Message::Request(order) => match self.choose_copy(&order) {
+                Some((node, position)) => self.context.send(node, Message::Run(order, position)),
+                None => self.refuse(&order, "it is not the volume's primary"),
+            },
+            Message::Run(order, _) if self.queue.len() == QUEUE_MAX => {
+                self.refuse(&order, "too many backups are waiting");
+            }
+            Message::Run(order, position) => {
+                // An operator is waiting, and the schedule is not.
+                let scheduled = self.queue.iter().position(|(other, _)| other.scheduled);
+                let place = scheduled.filter(|_| !order.scheduled).unwrap_or(self.queue.len());
+                self.queue.insert(place, (order, position));
+            }
+            Message::Report(order, report) => state.note_report(order, report),
+            Message::BackedUp(volume, url, id) => {
+                if config.backup.as_ref().is_none_or(|settings| settings.repo == url) {
+                    state.note_backup(volume, Some(id));
+                }
+            }
+        }
+    }
+
+    /// If this node is the primary: the node that is to take the backup, and the end of the log.
+    fn choose_copy(&self, order: &Order) -> Option<(NodeId, Position)> {
+        let status = self.context.node_status()?;
+        let copy = status.engine.replication.volumes.iter().find(|it| it.volume == order.volume)?;
+        if copy.role != RoleName::Primary || copy.lease_left.is_zero() {
+            return None;
+        }
+        let in_sync = copy.replicas.iter().filter(|it| it.trusted && !it.degraded && !it.space_low);
+        let mut nodes: Vec<_> = in_sync.map(|replica| replica.node).collect();
+        let first = order.volume.0 as usize % nodes.len().max(1);
+        nodes.rotate_left(first);
+        nodes.push(status.node);
+        Some((nodes[order.attempt as usize % nodes.len()], copy.last))
+    }
+
+    fn refuse(&self, order: &Order, reason: &str) {
+        self.context.report(order, Stage::TryAgain(reason.into()));
+    }
+
+    /// Reports the backup that has ended, and starts the next.
+    fn advance(&mut self) {
+        if let Some(ended) = self.running.take_if(|running| running.thread.is_finished()) {
+            let stage = ended.thread.join().expect("a panic has stopped the node");
+            self.context.report(&ended.order, stage);
+        }
+        while self.running.is_none()
+            && let Some((order, position)) = self.queue.pop_front()
+        {
+            let progress = Arc::<Progress>::default();
+            let job = (Arc::clone(self.context), order.clone(), Arc::clone(&progress));
+            let work = move || job::run(&job.0, &job.1, position, &job.2);
+            match thread::Builder::new().name("backup-job".into()).spawn(work) {
+                Ok(thread) => self.running = Some(Running { order, progress, thread }),
+                Err(error) => self.refuse(&order, &error.to_string()),
+            }
+        }
+    }
+
+    fn report_progress(&self) {
+        let running = self.running.iter().map(|it| (&it.order, it.progress.bytes()));
+        for (order, bytes) in running.chain(self.queue.iter().map(|(order, _)| (order, 0))) {
+            self.context.report(order, Stage::Running(bytes));
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Takes one backup from this node's copy of a volume.
+
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use emberfs_backup::{Access, BackupOptions, Error, Origin, Progress, Repository};
+use emberfs_rocks::Snapshots;
+use emberfs_types::{Placement, Position, VolumeId};
+use tracing::{info, warn};
+
+use super::settings::DEFAULT_RATE_MB;
+use super::{Context, Message, Order, Settings, Stage, state};
+use crate::mounts;
+
+/// The threads that a backup starts inherit this.
+const NICE: i32 = 19;
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(10);
+const LOW_SPACE: &str = "the backup was stopped because this node's disk is filling up, and a \
+    running backup keeps deleted files on it";
+
+/// Runs an order. The backup includes every record up to `position` that is ever committed.
+pub fn run(context: &Context, order: &Order, position: Position, progress: &Progress) -> Stage {
+    _ = rustix::process::nice(NICE);
+    let placement = context.node_status().and_then(|status| {
+        status.placements.into_iter().find(|placement| placement.volume == order.volume)
+    });
+    // A later epoch begins after all that was committed in this one, and its positions are greater.
+    let snapshot = || context.snapshots.take(order.volume).ok().flatten();
+    let has_caught_up = || snapshot().is_some_and(|it| it.position() >= position);
+    let Some(placement) = placement.filter(|_| wait_until(has_caught_up)) else {
+        return Stage::TryAgain("its copy is too far behind".into());
+    };
+    back_up(context, order, &placement, progress).unwrap_or_else(|error| {
+        warn!(path = placement.path, "the backup has failed: {error}");
+        match error {
+            Error::Source(damage) => {
+                context.snapshots.report(damage);
+                Stage::TryAgain(error.to_string())
+            }
+            _ => Stage::Failed(error.to_string()),
+        }
+    })
+}
+
+fn back_up(
+    context: &Context,
+    order: &Order,
+    placement: &Placement,
+    progress: &Progress,
+) -> Result<Stage, Error> {
+    let (settings, path) = (context.config.backup.as_ref(), &placement.path);
+    let access = access(order, settings)?;
+    let mut repository = Repository::open(&access)?;
+    let announce = |id| {
+        for &node in &placement.copies {
+            context.send(node, Message::BackedUp(order.volume, access.url.clone(), id));
+        }
+    };
+    let schedule = settings.filter(|_| order.scheduled);
+    // A new primary may not have heard of the last backup.
+    if let Some(interval) = schedule.and_then(Settings::interval)
+        && let Some(latest) = repository.latest(path)?.filter(|&id| state::age(id) < interval / 2)
+    {
+        announce(latest);
+        return Ok(Stage::NotDue);
+    }
+
+    repository.cancel_when(disk_is_filling(context.snapshots.clone()));
+    let origin = Origin {
+        cluster: context.config.cluster.clone(),
+        node: context.config.node,
+        volume: order.volume,
+        path: path.clone(),
+        ancestors: placement.way.clone(),
+    };
+    let options = BackupOptions {
+        full: order.full,
+        same_history_only: order.scheduled,
+        bytes_per_second: u64::from(settings.map_or(DEFAULT_RATE_MB, |it| it.rate_mb)) << 20,
+    };
+    let snapshot = || {
+        let snapshot = context.snapshots.take(order.volume)?;
+        let is_committed = |position| wait_until(|| is_committed(context, order.volume, position));
+        let lost = || Error::Refused("this node has lost its copy of the volume".into());
+        snapshot.filter(|snapshot| is_committed(snapshot.position())).ok_or_else(lost)
+    };
+    let summary = repository.back_up(&origin, snapshot, options, progress)?;
+    info!(path, backup = %summary.id, uploaded_bytes = summary.uploaded_bytes, "backed up");
+    announce(summary.id);
+    if let Some(Err(error)) = schedule.map(|it| repository.prune_volume(path, it.keep)) {
+        warn!(path, "old backups cannot be pruned: {error}");
+    }
+    Ok(Stage::Done(summary))
+}
+
+fn access(order: &Order, settings: Option<&Settings>) -> Result<Access, Error> {
+    let access = order.access.clone().map(Ok).or_else(|| settings.map(Settings::access));
+    let access = access.ok_or_else(|| {
+        Error::Refused("it has no [backup] in its configuration. Give --repo and --key-file".into())
+    })??;
+    // A daemon that waits for its own mount cannot even be killed.
+    if matches!(mounts::containing(Path::new(&access.url)), Ok(Some(_))) {
+        return Err(Error::Refused(format!("{} is inside an emberfs mount", access.url)));
+    }
+    Ok(access)
+}
+
+/// A snapshot keeps deleted files on the disk for as long as the repository takes. So a backup is
+/// given up once half of the space that was available at its start has gone.
+fn disk_is_filling(snapshots: Snapshots) -> impl Fn() -> Option<String> {
+    let floor = snapshots.space().available / 2;
+    move || {
+        let space = snapshots.space();
+        (space.low || space.available < floor).then(|| LOW_SPACE.into())
+    }
+}
+
+/// Records that bypass a full journal are digested just before they commit (R4).
+fn is_committed(context: &Context, volume: VolumeId, position: Position) -> bool {
+    let copies = context.node_status().map(|status| status.engine.replication.volumes);
+    copies.iter().flatten().any(|copy| copy.volume == volume && copy.committed >= position.index)
+}
+
+fn wait_until(condition: impl Fn() -> bool) -> bool {
+    let began = Instant::now();
+    while !condition() {
+        if began.elapsed() > CATCH_UP_TIMEOUT {
+            return false;
+        }
+        thread::sleep(POLL);
+    }
+    true
+}

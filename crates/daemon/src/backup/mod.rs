@@ -1,0 +1,153 @@
+//! The node's backup service: which node backs up a volume, and when.
+//!
+//! ```text
+//! `emberfs backup run`, or ── Request ──▶ primary ── Run ──▶ a replica ──▶ the repository
+//! the primary's scheduler  ◀───────────────── Report ─────────┘
+//! ```
+//!
+//! The primary names the end of its log, and the replica takes its snapshot once it has digested
+//! that far. So a backup holds all that was written before it was asked for. Any message may be
+//! lost: whoever hears no report for some seconds asks again.
+//!
+//! The coordinator only passes messages on. The service has threads of its own, which reach the node
+//! through the admin socket like any other client, so no object store can delay a call.
+
+mod dispatcher;
+mod job;
+mod scheduler;
+mod settings;
+mod state;
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, SyncSender};
+use std::{io, thread};
+
+use emberfs_backup::{Access, BackupId, Summary};
+use emberfs_rocks::Snapshots;
+use emberfs_types::{NodeId, Position, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Config;
+use crate::admin::{self, Request, Response};
+pub use settings::Settings;
+use state::State;
+pub use state::{Status, VolumeBackup};
+
+/// Further messages are dropped.
+const INBOX_MAX: usize = 1024;
+
+/// A request to back up one volume.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    /// Chosen at random, to ask for reports by.
+    pub id: u64,
+    /// The volume.
+    pub volume: VolumeId,
+    /// The node that is sent the reports.
+    pub report_to: NodeId,
+    /// How many attempts have failed. Each goes to the next replica.
+    pub attempt: u32,
+    /// The repository, if it is not the one that the nodes are configured with.
+    pub access: Option<Access>,
+    /// Whether to upload everything.
+    pub full: bool,
+    /// Whether the schedule asks for it, and not an operator.
+    pub scheduled: bool,
+}
+
+/// What the backup services of two nodes say to each other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// To the volume's primary.
+    Request(Order),
+    /// To the node that is to take the backup, with the position that it must include.
+    Run(Order, Position),
+    /// To [`Order::report_to`], twice a second.
+    Report(u64, Report),
+    /// To every copy of a volume, with the repository's URL.
+    BackedUp(VolumeId, String, BackupId),
+}
+
+/// How an order is getting on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The node that says so.
+    pub node: NodeId,
+    /// What it says.
+    pub stage: Stage,
+}
+
+/// The stages of an order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// It is waiting or running, and has dealt with so many bytes.
+    Running(u64),
+    /// The backup exists.
+    Done(Summary),
+    /// It was scheduled, but a recent backup exists.
+    NotDue,
+    /// It has failed for a reason that another attempt, on another node, may not meet.
+    TryAgain(String),
+    /// It has failed.
+    Failed(String),
+}
+
+/// What the service's threads share.
+struct Context {
+    config: Config,
+    snapshots: Snapshots,
+    state: State,
+}
+
+impl Context {
+    fn send(&self, to: NodeId, message: Message) {
+        _ = admin::ask_at(&self.config.runtime_dir(), &Request::Backup(to, message.into()));
+    }
+
+    fn report(&self, order: &Order, stage: Stage) {
+        let report = Report { node: self.config.node, stage };
+        self.send(order.report_to, Message::Report(order.id, report));
+    }
+
+    fn node_status(&self) -> Option<Box<admin::Status>> {
+        match admin::ask_at(&self.config.runtime_dir(), &Request::Status) {
+            Ok(Response::Status(status)) => Some(status),
+            _ => None,
+        }
+    }
+}
+
+/// The coordinator's end of the service. Its threads last as long as the daemon.
+pub(crate) struct Backups {
+    inbox: SyncSender<Message>,
+    context: Arc<Context>,
+}
+
+impl Backups {
+    pub fn start(config: &Config, snapshots: Snapshots) -> io::Result<Self> {
+        let state = State::new(config.backup.as_ref());
+        let context = Arc::new(Context { config: config.clone(), snapshots, state });
+        let (inbox, messages) = mpsc::sync_channel(INBOX_MAX);
+        let shared = Arc::clone(&context);
+        let dispatch = move || dispatcher::run(&shared, &messages);
+        thread::Builder::new().name("backup".into()).spawn(dispatch)?;
+        if let Some(settings) = config.backup.clone() {
+            let shared = Arc::clone(&context);
+            let schedule = move || scheduler::run(&shared, &settings);
+            thread::Builder::new().name("backup-schedule".into()).spawn(schedule)?;
+        }
+        Ok(Self { inbox, context })
+    }
+
+    pub fn receive(&self, message: Message) {
+        _ = self.inbox.try_send(message);
+    }
+
+    pub fn report(&self, order: u64) -> Option<Report> {
+        self.context.state.report(order)
+    }
+
+    pub fn status(&self, held: impl Iterator<Item = VolumeId>) -> Status {
+        self.context.state.status(held)
+    }
+}

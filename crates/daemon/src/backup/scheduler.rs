@@ -1,0 +1,135 @@
+//! Learns from the repository when this node's volumes were last backed up, and orders the backups
+//! that are due of those that it leads. It keeps nothing that a new primary could not find out again.
+
+use std::collections::BTreeMap;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use emberfs_backup::Repository;
+use emberfs_replication::RoleName;
+use emberfs_types::VolumeId;
+
+use super::{Context, Message, Order, Settings, Stage};
+use crate::admin;
+
+const TICK: Duration = Duration::from_secs(1);
+/// Nodes tell each other of their backups, so the listing only makes up for lost messages.
+const LIST_EVERY: Duration = Duration::from_mins(15);
+const RETRY_AFTER: Duration = Duration::from_mins(1);
+/// How long an order may go without a first report.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
+const ORDERS_MAX: usize = 4;
+
+/// What the scheduler remembers of a volume.
+struct Schedule {
+    list_at: Instant,
+    /// The order under way, and when it was given.
+    order: Option<(u64, Instant)>,
+    failures: u32,
+    not_before: Instant,
+}
+
+pub fn run(context: &Context, settings: &Settings) {
+    let mut scheduler = Scheduler { context, settings, volumes: BTreeMap::new() };
+    loop {
+        thread::sleep(TICK);
+        if let Some(status) = context.node_status() {
+            scheduler.track(&status);
+            scheduler.list(&status);
+            settings.interval().inspect(|&interval| scheduler.order(&status, interval));
+        }
+    }
+}
+
+struct Scheduler<'a> {
+    context: &'a Context,
+    settings: &'a Settings,
+    volumes: BTreeMap<VolumeId, Schedule>,
+}
+
+impl Scheduler<'_> {
+    fn track(&mut self, status: &admin::Status) {
+        let (now, mut before) = (Instant::now(), std::mem::take(&mut self.volumes));
+        for copy in &status.engine.replication.volumes {
+            let schedule = before.remove(&copy.volume).unwrap_or_else(|| {
+                self.context.state.note_backup(copy.volume, None);
+                Schedule { list_at: now, order: None, failures: 0, not_before: now }
+            });
+            self.volumes.insert(copy.volume, schedule);
+        }
+        self.context.state.retain(|volume| self.volumes.contains_key(&volume));
+    }
+
+    fn list(&mut self, status: &admin::Status) {
+        let now = Instant::now();
+        let mut repository = None;
+        for placement in &status.placements {
+            let volume = placement.volume;
+            let Some(schedule) = self.volumes.get_mut(&volume).filter(|it| it.list_at <= now)
+            else {
+                continue;
+            };
+            let open = || Repository::open(&self.settings.access()?);
+            let latest = match repository.get_or_insert_with(open) {
+                Ok(repository) => repository.latest(&placement.path).map_err(|it| it.to_string()),
+                Err(error) => Err(error.to_string()),
+            };
+            schedule.list_at = now + if latest.is_ok() { LIST_EVERY } else { RETRY_AFTER };
+            match latest {
+                Ok(latest) => self.context.state.note_backup(volume, latest),
+                Err(error) => self.context.state.note_error(volume, error),
+            }
+        }
+    }
+
+    fn order(&mut self, status: &admin::Status, interval: Duration) {
+        let (context, now) = (self.context, Instant::now());
+        for (&volume, schedule) in &mut self.volumes {
+            schedule.follow(context, volume, interval.min(RETRY_AFTER));
+        }
+        let age = |volume| context.state.age(volume).unwrap_or(Duration::MAX);
+        let copies = status.engine.replication.volumes.iter();
+        let led = copies.filter(|copy| copy.role == RoleName::Primary).map(|copy| copy.volume);
+        let is_idle = |it: &Schedule| it.order.is_none() && it.not_before <= now;
+        let mut due: Vec<_> =
+            led.filter(|&it| age(it) >= interval && is_idle(&self.volumes[&it])).collect();
+        due.sort_by_cached_key(|&volume| std::cmp::Reverse(age(volume)));
+        let under_way = self.volumes.values().filter(|it| it.order.is_some()).count();
+        for volume in due.into_iter().take(ORDERS_MAX.saturating_sub(under_way)) {
+            let schedule = self.volumes.get_mut(&volume).expect("every copy is tracked");
+            let order = Order {
+                id: rand::random(),
+                volume,
+                report_to: status.node,
+                attempt: schedule.failures,
+                access: None,
+                full: false,
+                scheduled: true,
+            };
+            schedule.order = Some((order.id, Instant::now()));
+            context.send(status.node, Message::Request(order));
+        }
+    }
+}
+
+impl Schedule {
+    /// Looks whether the order under way has ended, and how.
+    fn follow(&mut self, context: &Context, volume: VolumeId, retry_after: Duration) {
+        let Some((order, given)) = self.order else { return };
+        let error = match context.state.report(order).map(|it| (it.node, it.stage)) {
+            Some((_, Stage::Running(_))) => return,
+            None if given.elapsed() < ORDER_TIMEOUT => return,
+            None => Some("the node that was taking it does not answer".into()),
+            Some((_, Stage::Done(_) | Stage::NotDue)) => None,
+            Some((node, Stage::TryAgain(error) | Stage::Failed(error))) => {
+                Some(format!("node {node}: {error}"))
+            }
+        };
+        self.order = None;
+        self.failures = if error.is_some() { self.failures.wrapping_add(1) } else { 0 };
+        if let Some(error) = error {
+            context.state.note_error(volume, error);
+            self.not_before = Instant::now() + retry_after;
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! What a node knows of backups. It is only a cache of the repository, and starts empty.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use chrono::{DateTime, Utc};
+use emberfs_backup::BackupId;
+use emberfs_types::VolumeId;
+use serde::{Deserialize, Serialize};
+
+use super::{Report, Settings, Stage};
+
+/// An order that is alive is reported twice a second.
+const SILENCE: Duration = Duration::from_secs(5);
+/// How long the last report of an order is kept, and how many reports at most.
+const REPORT_KEPT: Duration = Duration::from_mins(10);
+const REPORTS_MAX: usize = 1024;
+/// A backup is overdue after so many intervals, but a node that has just started has a minute.
+const OVERDUE_INTERVALS: u32 = 3;
+const OVERDUE_MIN: Duration = Duration::from_mins(1);
+
+/// When the volumes that a node holds were last backed up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The time between scheduled backups, if there is a schedule.
+    pub interval_seconds: Option<u64>,
+    /// Without a configured repository, the node knows only of backups since it started.
+    pub volumes: Vec<VolumeBackup>,
+}
+
+impl Status {
+    /// What is known of one volume.
+    pub fn of(&self, volume: VolumeId) -> Option<&VolumeBackup> {
+        self.volumes.iter().find(|backup| backup.volume == volume)
+    }
+}
+
+/// The last good backup of one volume.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeBackup {
+    /// The volume.
+    pub volume: VolumeId,
+    /// When the backup was taken, if there is one.
+    pub time: Option<DateTime<Utc>>,
+    /// How long ago that was.
+    pub age_seconds: Option<u64>,
+    /// Whether the schedule should have made a newer one long ago.
+    pub overdue: bool,
+    /// Why this node's last attempt to list or schedule one failed, if it did.
+    pub error: Option<String>,
+}
+
+/// No lock here is held across a system call, so the coordinator may take them.
+pub struct State {
+    interval: Option<Duration>,
+    volumes: Mutex<BTreeMap<VolumeId, Volume>>,
+    reports: Mutex<BTreeMap<u64, (Report, Instant)>>,
+}
+
+struct Volume {
+    known_since: Instant,
+    latest: Option<BackupId>,
+    error: Option<String>,
+}
+
+impl Volume {
+    fn new() -> Self {
+        Self { known_since: Instant::now(), latest: None, error: None }
+    }
+}
+
+impl State {
+    pub fn new(settings: Option<&Settings>) -> Self {
+        let (volumes, reports) = Default::default();
+        Self { interval: settings.and_then(Settings::interval), volumes, reports }
+    }
+
+    /// Notes a volume, and a backup of it if there is one.
+    pub fn note_backup(&self, volume: VolumeId, backup: Option<BackupId>) {
+        self.update(volume, |known| {
+            if backup > known.latest {
+                (known.latest, known.error) = (backup, None);
+            }
+        });
+    }
+
+    pub fn note_error(&self, volume: VolumeId, error: String) {
+        self.update(volume, |known| known.error = Some(error));
+    }
+
+    /// Forgets the volumes that the node no longer holds.
+    pub fn retain(&self, is_held: impl Fn(VolumeId) -> bool) {
+        lock(&self.volumes).retain(|&volume, _| is_held(volume));
+    }
+
+    /// How long ago the volume's last good backup was taken.
+    pub fn age(&self, volume: VolumeId) -> Option<Duration> {
+        lock(&self.volumes).get(&volume)?.latest.map(age)
+    }
+
+    pub fn status(&self, held: impl Iterator<Item = VolumeId>) -> Status {
+        let (volumes, unknown) = (lock(&self.volumes), Volume::new());
+        let volumes = held.map(|volume| {
+            let Volume { known_since, latest, error } = volumes.get(&volume).unwrap_or(&unknown);
+            let waited = latest.map_or_else(|| known_since.elapsed(), age);
+            let limit = self.interval.map(|it| (it * OVERDUE_INTERVALS).max(OVERDUE_MIN));
+            VolumeBackup {
+                volume,
+                time: latest.map(BackupId::time),
+                age_seconds: latest.map(|id| age(id).as_secs()),
+                overdue: limit.is_some_and(|limit| waited > limit),
+                error: error.clone(),
+            }
+        });
+        Status {
+            interval_seconds: self.interval.map(|it| it.as_secs()),
+            volumes: volumes.collect(),
+        }
+    }
+
+    pub fn note_report(&self, order: u64, report: Report) {
+        let mut reports = lock(&self.reports);
+        reports.retain(|_, (_, heard)| heard.elapsed() < REPORT_KEPT);
+        if reports.len() >= REPORTS_MAX {
+            let oldest = reports.values().map(|&(_, heard)| heard).min();
+            reports.retain(|_, (_, heard)| Some(*heard) != oldest);
+        }
+        reports.insert(order, (report, Instant::now()));
+    }
+
+    /// An order's last report, unless it is running and has fallen silent.
+    pub fn report(&self, order: u64) -> Option<Report> {
+        let (report, heard) = lock(&self.reports).get(&order)?.clone();
+        let is_running = matches!(report.stage, Stage::Running(_));
+        (!is_running || heard.elapsed() < SILENCE).then_some(report)
+    }
+
+    fn update(&self, volume: VolumeId, change: impl FnOnce(&mut Volume)) {
+        change(lock(&self.volumes).entry(volume).or_insert_with(Volume::new));
+    }
+}
+
+pub fn age(backup: BackupId) -> Duration {
+    (Utc::now() - backup.time()).to_std().unwrap_or_default()
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic has stopped the node")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_is_overdue_after_three_intervals() {
+        let settings: Settings = toml::from_str("repo = '/r'\nkey_file = '/k'").unwrap();
+        for (minutes_ago, overdue) in [(170, false), (190, true)] {
+            let time = Utc::now() - Duration::from_mins(minutes_ago);
+            let id = format!("{}-0", time.format("%Y%m%dT%H%M%S%.3fZ")).parse().unwrap();
+            let state = State::new(Some(&settings));
+            state.note_backup(VolumeId::ROOT, Some(id));
+            let status = state.status([VolumeId::ROOT].into_iter());
+            assert_eq!(status.volumes[0].overdue, overdue);
+            assert_eq!(status.volumes[0].age_seconds.unwrap() / 60, minutes_ago);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! A running backup's lock, which tells `prune` what the backup needs. It excludes nobody.
+//!
+//! The lock names the backup and its parent. `prune` keeps the objects of both, until the backup has
+//! written nothing for so long that it seems dead, and then deletes the lock first. A backup counts
+//! only if its lock is still there after its manifest has been written. So a wrong guess, or a wrong
+//! clock, can make a backup fail, but cannot leave one that lacks objects.
+
+use chrono::{DateTime, TimeDelta, Utc};
+
+use crate::manifest::BackupId;
+use crate::repository::VolumeStore;
+use crate::{Error, Result};
+
+const ABANDONED_AFTER: TimeDelta = TimeDelta::hours(6);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Lock {
+    pub backup: BackupId,
+    pub parent: Option<BackupId>,
+}
+
+impl Lock {
+    /// Starts a backup whose parent is the volume's newest.
+    pub fn take(volume: &VolumeStore<'_>, now: impl Fn() -> DateTime<Utc>) -> Result<Self> {
+        let mut parent = volume.backups()?.pop();
+        loop {
+            let lock = Self { backup: BackupId::new(now(), parent), parent };
+            volume.storage().put(&lock.name(volume), Vec::new())?;
+            // A `prune` that has not seen the lock keeps the newest backup, and may delete any other.
+            parent = volume.backups()?.pop();
+            if parent == lock.parent {
+                return Ok(lock);
+            }
+            lock.release(volume)?;
+        }
+    }
+
+    /// The volume's locks, each with whether its backup seems dead.
+    pub fn list(volume: &VolumeStore<'_>, now: DateTime<Utc>) -> Result<Vec<(Self, bool)>> {
+        let is_old = |time: DateTime<Utc>| now - time > ABANDONED_AFTER;
+        let mut locks = Vec::new();
+        for listed in volume.storage().list(&format!("locks{}", volume.prefix))? {
+            let Some(lock) = Self::parse(&listed.name) else { continue };
+            let is_dead = is_old(listed.modified) && {
+                let objects = volume.storage().list(&format!("data{}", volume.prefix))?;
+                let own = lock.backup.to_string();
+                objects.iter().filter(|it| it.name.contains(&own)).all(|it| is_old(it.modified))
+            };
+            locks.push((lock, is_dead));
+        }
+        Ok(locks)
+    }
+
+    /// Fails if `prune` has taken the backup for dead.
+    pub fn check(self, volume: &VolumeStore<'_>) -> Result<()> {
+        match volume.storage().get(&self.name(volume)) {
+            Err(Error::Missing(_)) => Err(Error::Refused(
+                "the backup was stalled for so long that `prune` has deleted its data".into(),
+            )),
+            other => other.map(drop),
+        }
+    }
+
+    pub fn release(self, volume: &VolumeStore<'_>) -> Result<()> {
+        volume.storage().delete(&self.name(volume))
+    }
+
+    fn name(self, volume: &VolumeStore<'_>) -> String {
+        let parent = self.parent.map_or_else(|| "none".into(), |parent| parent.to_string());
+        format!("locks{}/{}_{parent}", volume.prefix, self.backup)
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let (backup, parent) = name.rsplit('/').next()?.split_once('_')?;
+        Some(Self { backup: backup.parse().ok()?, parent: parent.parse().ok() })
+    }
+}

@@ -1,0 +1,137 @@
+//! Lists every row of a new backup, in order, from a snapshot and the parent's index.
+//!
+//! What an unchanged inode holds is taken from the parent's index without reading the snapshot. In a
+//! file that has changed, each of the parent's extents is kept if the file still has the same bytes
+//! there. So nothing rests on the parent having come from this copy, or even from this cluster.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use emberfs_store::{DataRange, View, VolumeSnapshot};
+use emberfs_types::{InodeId, Kind};
+
+use super::upload::Uploader;
+use crate::index::{Attributes, Cursor, Extent, Key, Part, Value};
+use crate::manifest::{Object, ObjectId};
+use crate::{Result, crypto};
+
+/// Small extents are joined up to this size. Larger ones would compress a little better, but an
+/// overwrite of one byte uploads its whole extent again.
+const JOINED_MAX: u64 = 16 << 10;
+
+pub struct Scan<'a, 'u, 'scope, V> {
+    pub snapshot: &'a VolumeSnapshot<V>,
+    pub parent: Cursor<'a>,
+    /// The parent's packs that the new backup may go on using.
+    pub reusable: &'a BTreeMap<ObjectId, Object>,
+    pub uploader: &'u mut Uploader<'scope, 'a, V>,
+}
+
+impl<V: View + Sync> Scan<'_, '_, '_, V> {
+    pub fn run(mut self) -> Result<()> {
+        let mut first = InodeId(0);
+        loop {
+            let inodes = self.snapshot.inodes(first)?;
+            let Some((last, ..)) = inodes.last() else { return Ok(()) };
+            first = last.next();
+            // An inode without links is only waiting to be closed.
+            for (id, version, inode) in inodes.iter().filter(|(.., inode)| inode.links > 0) {
+                self.inode(*id, &Attributes::new(inode, *version))?;
+            }
+            self.uploader.throttle(0)?;
+        }
+    }
+
+    fn inode(&mut self, id: InodeId, attributes: &Attributes) -> Result<()> {
+        let (key, value) = (Key::attributes(id), Value::Attributes(*attributes));
+        while self.parent.next_if(|old| *old < key)?.is_some() {}
+        let is_unchanged = self.parent.next_if(|old| *old == key)?.is_some_and(|it| it.1 == value);
+        self.uploader.put(key, value)?;
+        if !attributes.is(Kind::Directory) {
+            return self.file(id, attributes.size, is_unchanged);
+        }
+        if is_unchanged {
+            while let Some((key, value)) = self.parent.next_if(|key| key.inode == id)? {
+                self.uploader.put(key, value)?;
+            }
+            return Ok(());
+        }
+        self.directory(id)
+    }
+
+    fn directory(&mut self, dir: InodeId) -> Result<()> {
+        let mut after = None;
+        loop {
+            let entries = self.snapshot.entries(dir, after.as_ref())?;
+            let Some((last, _)) = entries.last() else { return Ok(()) };
+            after = Some(last.clone());
+            for (name, entry) in entries {
+                let (inode, is_directory) = (entry.inode, entry.kind == Kind::Directory);
+                self.uploader.put(Key::entry(dir, name), Value::Entry { inode, is_directory })?;
+            }
+        }
+    }
+
+    fn file(&mut self, id: InodeId, size: u64, is_unchanged: bool) -> Result<()> {
+        // While this holds, what lies between the extents that are kept is known to be holes.
+        let mut keeps_all = is_unchanged;
+        let mut done = 0;
+        while let Some((key, value)) = self.parent.next_if(|key| key.inode == id)? {
+            let (&Part::Extent(offset), Value::Extent(extent)) = (&key.part, value) else {
+                continue;
+            };
+            if !self.reusable.contains_key(&extent.pack)
+                || !(is_unchanged || self.still_has(id, offset, &extent)?)
+            {
+                keeps_all = false;
+                continue;
+            }
+            if !keeps_all {
+                self.upload(id, done..offset)?;
+            }
+            self.uploader.put(key, value)?;
+            done = offset + u64::from(extent.len);
+        }
+        if keeps_all { Ok(()) } else { self.upload(id, done..size) }
+    }
+
+    /// Whether the file has exactly the extent's bytes at `offset`, with no hole among them.
+    fn still_has(&mut self, id: InodeId, offset: u64, extent: &Extent) -> Result<bool> {
+        let mut bytes = Vec::with_capacity(extent.len as usize);
+        let snapshot = self.snapshot;
+        for_each_range(snapshot, id, offset..offset + u64::from(extent.len), |range| {
+            Ok(snapshot.read(&range, &mut bytes)?)
+        })?;
+        self.uploader.throttle(bytes.len() as u64)?;
+        Ok(bytes.len() == extent.len as usize && crypto::hash(&bytes) == extent.hash)
+    }
+
+    fn upload(&mut self, id: InodeId, span: Range<u64>) -> Result<()> {
+        let mut joined: Vec<DataRange> = Vec::new();
+        for_each_range(self.snapshot, id, span, |range| {
+            if let Some((first, last)) = joined.first().zip(joined.last())
+                && (last.span.end < range.span.start
+                    || range.span.end - first.span.start > JOINED_MAX)
+            {
+                self.uploader.put_data(id, std::mem::take(&mut joined))?;
+            }
+            joined.push(range);
+            Ok(())
+        })?;
+        self.uploader.put_data(id, joined)
+    }
+}
+
+fn for_each_range<V: View>(
+    snapshot: &VolumeSnapshot<V>,
+    inode: InodeId,
+    mut span: Range<u64>,
+    mut each: impl FnMut(DataRange) -> Result<()>,
+) -> Result<()> {
+    while !span.is_empty() {
+        let ranges = snapshot.data(inode, &span)?;
+        span.start = ranges.last().map_or(span.end, |last| last.span.end);
+        ranges.into_iter().try_for_each(&mut each)?;
+    }
+    Ok(())
+}

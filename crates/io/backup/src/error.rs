@@ -1,0 +1,59 @@
+//! What can go wrong. Each message says what happened and, where something can be done, what.
+
+use std::io;
+use std::path::PathBuf;
+
+use emberfs_types::Damage;
+
+/// The result of an operation on a repository.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Why an operation on a repository failed.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages explain the variants")]
+pub enum Error {
+    #[error(
+        "cannot use the repository {repository}: {cause}. Check that it can be reached, and for \
+         S3 check the AWS_* variables"
+    )]
+    Storage { repository: String, cause: String },
+    #[error(
+        "{0} is not a backup repository. Create it with `emberfs backup init`. A directory must \
+         be mounted at the same path on every node"
+    )]
+    NotARepository(String),
+    #[error("{0} is a backup repository already")]
+    AlreadyARepository(String),
+    #[error("the key does not open {0}. Give the key file that the repository was created with")]
+    WrongKey(String),
+    #[error("the repository has format {0}, which this version of emberfs cannot read. Upgrade it")]
+    Format(u32),
+    #[error(
+        "the object {0} is missing from the repository. `emberfs backup verify` says which \
+         backups are still good"
+    )]
+    Missing(String),
+    #[error(
+        "the object {0} in the repository is damaged. `emberfs backup verify` says which backups \
+         are still good"
+    )]
+    Damaged(String),
+    #[error("this node's copy cannot be backed up until it has been repaired ({0})")]
+    Source(#[from] Damage),
+    #[error("{}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
+    /// The request cannot be carried out as it stands. The text says why.
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl Error {
+    /// Whether an object is missing or damaged, as opposed to the repository being out of reach.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Missing(_) | Self::Damaged(_))
+    }
+
+    pub(crate) fn file<E: Into<io::Error>>(path: impl Into<PathBuf>) -> impl FnOnce(E) -> Self {
+        |error| Self::File(path.into(), error.into())
+    }
+}

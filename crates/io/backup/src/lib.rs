@@ -1,0 +1,41 @@
+//! Backups of volumes in object storage, and restores from them.
+//!
+//! A backup is one volume at one committed position. It is made of immutable objects:
+//!
+//! ```text
+//! config                       the format, and what is needed to check a key
+//! manifests/VOLUME/BACKUP      names every object that the backup needs; written last
+//! data/VOLUME/BACKUP_N         a pack of file contents, or a sorted table of the index
+//! locks/VOLUME/BACKUP_PARENT   a backup that is running
+//! ```
+//!
+//! The index is a log-structured merge tree of attributes, directory entries and extents. A backup
+//! compares the volume with the index of the previous backup, its *parent*, and uploads only the
+//! rows and the bytes that differ. Nothing is remembered outside the repository, so any node can
+//! take a volume's next backup. Every block is compressed and encrypted by itself, so a restore
+//! reads only the blocks that it needs.
+//!
+//! Every call here blocks. This crate knows nothing of nodes, and never runs on their engine threads.
+
+#![forbid(unsafe_code)]
+
+mod backup;
+mod crypto;
+mod error;
+mod index;
+mod manifest;
+mod parallel;
+mod prune;
+mod repository;
+mod restore;
+mod storage;
+mod verify;
+
+pub use backup::{BackupOptions, Progress};
+pub use crypto::Secret;
+pub use error::{Error, Result};
+pub use manifest::{BackupId, Origin, Summary};
+pub use prune::{Pruned, Retention};
+pub use repository::{Access, Repository};
+pub use restore::{RestoreOptions, RestorePlan};
+pub use verify::Verified;

@@ -1,0 +1,110 @@
+//! A manifest describes one backup. The backup exists once its manifest does.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+use chrono::{DateTime, NaiveDateTime, Utc};
+use emberfs_types::{Ancestor, NodeId, Position, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::Hash;
+use crate::index::Run;
+
+const TIME_FORMAT: &str = "%Y%m%dT%H%M%S%.3fZ";
+
+/// Names a backup. Later backups of a volume have greater ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BackupId {
+    unix_millis: i64,
+    random: u64,
+}
+
+impl BackupId {
+    /// An id that is greater than the parent's, even if this node's clock is behind.
+    pub(crate) fn new(now: DateTime<Utc>, parent: Option<Self>) -> Self {
+        let earliest = parent.map_or(i64::MIN, |parent| parent.unix_millis + 1);
+        Self { unix_millis: now.timestamp_millis().max(earliest), random: rand::random() }
+    }
+
+    /// When the backup's snapshot was taken.
+    pub fn time(self) -> DateTime<Utc> {
+        DateTime::from_timestamp_millis(self.unix_millis).unwrap_or_default()
+    }
+}
+
+impl fmt::Display for BackupId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{:016x}", self.time().format(TIME_FORMAT), self.random)
+    }
+}
+
+impl FromStr for BackupId {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let (time, random) = text.split_once('-').ok_or(())?;
+        let time = NaiveDateTime::parse_from_str(time, TIME_FORMAT).map_err(drop)?;
+        let random = u64::from_str_radix(random, 16).map_err(drop)?;
+        Ok(Self { unix_millis: time.and_utc().timestamp_millis(), random })
+    }
+}
+
+/// Names a pack or a table, by the backup that wrote it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId {
+    pub backup: BackupId,
+    pub number: u32,
+}
+
+/// What a manifest records of an object that its backup needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Object {
+    pub size: u64,
+    pub hash: Hash,
+    /// How many of its bytes the backup refers to.
+    pub live: u64,
+}
+
+/// Which volume a backup is of, and who took it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The cluster's name.
+    pub cluster: String,
+    /// The node whose copy was read.
+    pub node: NodeId,
+    /// The volume's number in that cluster.
+    pub volume: VolumeId,
+    /// The volume's top directory. The repository knows a volume by this alone.
+    pub path: String,
+    /// The directories above it, from `/` down, so that it can be restored without their volumes.
+    pub ancestors: Vec<Ancestor>,
+}
+
+/// What an operator wants to know of a backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The backup.
+    pub id: BackupId,
+    /// Its volume.
+    pub origin: Origin,
+    /// The last record that it includes.
+    pub position: Position,
+    /// Whether it was taken without a parent.
+    pub is_full: bool,
+    /// How many inodes it holds.
+    pub files: u64,
+    /// How much data those hold, before compression and without holes.
+    pub bytes: u64,
+    /// The size of the packs and tables that it added to the repository.
+    pub uploaded_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub summary: Summary,
+    /// The sorted runs of the index, oldest first.
+    pub runs: Vec<Run>,
+    /// Every pack and table that the backup needs, whichever backup wrote it.
+    pub objects: BTreeMap<ObjectId, Object>,
+}

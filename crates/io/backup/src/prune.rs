@@ -1,0 +1,199 @@
+//! Removes the backups that the retention policy does not keep, and then the objects that nothing needs.
+//!
+//! Any number of prunes and backups may run at once, on any machines. Manifests are deleted before
+//! objects, so a prune that is interrupted leaves only garbage, which the next one finds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use chrono::{DateTime, Datelike, Utc};
+use serde::{Deserialize, Serialize};
+
+use crate::backup::Lock;
+use crate::manifest::{BackupId, ObjectId};
+use crate::repository::VolumeStore;
+use crate::verify::Checker;
+use crate::{Error, Progress, Repository, Result, parallel};
+
+/// Which of a volume's backups to keep. A backup is kept if any rule keeps it, and the newest always
+/// is. Days and months are in UTC, and those without a backup are not counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Retention {
+    /// So many of the newest backups.
+    pub last: usize,
+    /// The newest backup of each of so many days.
+    pub daily: usize,
+    /// The newest backup of each of so many months.
+    pub monthly: usize,
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self { last: 24, daily: 30, monthly: 0 }
+    }
+}
+
+impl Retention {
+    fn keeps(&self, oldest_first: &[BackupId]) -> BTreeSet<BackupId> {
+        let newest_per = |period: fn(DateTime<Utc>) -> (i32, u32), count| {
+            let periods = oldest_first.chunk_by(move |a, b| period(a.time()) == period(b.time()));
+            periods.rev().take(count).filter_map(<[_]>::last)
+        };
+        let last = oldest_first.iter().rev().take(self.last.max(1));
+        let daily = newest_per(|time| (time.year(), time.ordinal()), self.daily);
+        let monthly = newest_per(|time| (time.year(), time.month()), self.monthly);
+        last.chain(daily).chain(monthly).copied().collect()
+    }
+}
+
+/// What a prune did to one volume's backups, or would do.
+#[derive(Clone, Debug, Default)]
+pub struct Pruned {
+    /// The volume, unless no manifest of it can be read.
+    pub path: Option<String>,
+    /// The backups that remain.
+    pub kept: Vec<BackupId>,
+    /// The backups that were removed.
+    pub removed: Vec<BackupId>,
+    /// Those among `kept` that have expired, but whose successors are damaged.
+    pub kept_for_damage: Vec<BackupId>,
+    /// The size of the objects that were deleted.
+    pub freed_bytes: u64,
+}
+
+impl Repository {
+    /// Prunes the backups of the volume that holds `path`, and of the volumes below it.
+    pub fn prune(&self, path: &[u8], retention: Retention, dry_run: bool) -> Result<Vec<Pruned>> {
+        let volumes = self.volumes_around(path)?.into_iter().map(|(volume, _)| volume.prefix);
+        // A volume whose first backup died has a lock and objects, but no manifest.
+        let prefixes: BTreeSet<_> =
+            volumes.chain(self.volumes_with("locks", path)?.into_keys()).collect();
+        let prune_one =
+            |prefix| prune(&VolumeStore { repository: self, prefix }, retention, dry_run);
+        prefixes.into_iter().map(prune_one).collect()
+    }
+
+    /// Prunes the backups of the volume whose top directory is `path`, and of no other.
+    pub fn prune_volume(&self, path: &str, retention: Retention) -> Result<Pruned> {
+        prune(&self.volume(path.as_bytes()), retention, false)
+    }
+}
+
+/// What exists of a volume. Each object belongs to one of these backups or locks, or is garbage.
+struct Inventory {
+    backups: Vec<BackupId>,
+    objects: BTreeMap<ObjectId, u64>,
+    locks: Vec<Lock>,
+}
+
+impl Inventory {
+    /// The order matters. A backup writes its lock, its objects and its manifest, and then deletes
+    /// its lock. So if one of its objects is listed, its lock or its manifest is listed after that.
+    fn take(volume: &VolumeStore<'_>, dry_run: bool) -> Result<Self> {
+        let mut backups = volume.backups()?;
+        loop {
+            let (objects, mut locks) = (volume.objects()?, Vec::new());
+            for (lock, is_dead) in Lock::list(volume, Utc::now())? {
+                if !is_dead {
+                    locks.push(lock);
+                } else if !dry_run {
+                    lock.release(volume)?;
+                }
+            }
+            let before = std::mem::replace(&mut backups, volume.backups()?);
+            if before == backups {
+                return Ok(Self { backups, objects, locks });
+            }
+        }
+    }
+}
+
+fn prune(volume: &VolumeStore<'_>, retention: Retention, dry_run: bool) -> Result<Pruned> {
+    let Inventory { backups, objects: mut garbage, locks } = Inventory::take(volume, dry_run)?;
+    let mut kept = retention.keeps(&backups);
+    let in_use = locks.iter().flat_map(|lock| lock.parent.into_iter().chain([lock.backup]));
+    kept.extend(in_use.filter(|id| backups.contains(id)));
+    garbage.retain(|id, _| locks.iter().all(|lock| lock.backup != id.backup));
+
+    let (progress, mut pruned) = (Progress::default(), Pruned::default());
+    let mut checker = Checker::new(volume, &progress);
+    for &id in backups.iter().rev() {
+        let manifest = match volume.manifest(id) {
+            Ok(manifest) => manifest,
+            // Nothing can be restored from it, and no backup can use it as a parent.
+            Err(Error::Damaged(_)) => {
+                if kept.contains(&id) { &mut pruned.kept } else { &mut pruned.removed }.push(id);
+                garbage.retain(|object, _| !kept.contains(&id) || object.backup > id);
+                continue;
+            }
+            // Another prune is at work, and only it knows what is left.
+            Err(Error::Missing(_)) => return Ok(Pruned { kept: backups, ..Pruned::default() }),
+            Err(error) => return Err(error),
+        };
+        pruned.path = Some(manifest.summary.origin.path);
+        if !kept.contains(&id) {
+            let is_shared = |object: &ObjectId| manifest.objects.contains_key(object);
+            if has_good_successor(volume, kept.range(id..), is_shared, &mut checker)? {
+                pruned.removed.push(id);
+                continue;
+            }
+            kept.insert(id);
+            pruned.kept_for_damage.push(id);
+        }
+        pruned.kept.push(id);
+        garbage.retain(|object, _| !manifest.objects.contains_key(object));
+    }
+
+    pruned.freed_bytes = garbage.values().sum();
+    if !dry_run {
+        let storage = volume.storage();
+        parallel::map(&pruned.removed, |&id| storage.delete(&volume.manifest_name(id)))?;
+        parallel::map(garbage.keys(), |&id| storage.delete(&volume.object_name(id)))?;
+    }
+    Ok(pruned)
+}
+
+/// Whether one of `successors` is good if the expired backup is. Only then may that be removed.
+/// The objects that they share need not be read, so a prune reads about what has been uploaded.
+fn has_good_successor<'a>(
+    volume: &VolumeStore<'_>,
+    successors: impl Iterator<Item = &'a BackupId>,
+    is_shared: impl Fn(&ObjectId) -> bool,
+    checker: &mut Checker<'_>,
+) -> Result<bool> {
+    for &successor in successors {
+        let mut objects = match volume.manifest(successor) {
+            Ok(manifest) => manifest.objects,
+            Err(error) if error.is_damage() => continue,
+            Err(error) => return Err(error),
+        };
+        objects.retain(|id, _| !is_shared(id));
+        if checker.bad_among(objects)?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_rule_keeps_the_newest_backup_of_its_periods() {
+        let times = ["1130T10", "1231T09", "1231T23", "0101T00", "0101T12", "0105T01", "0105T02"];
+        let year = |time: &str| if time.starts_with('1') { 2026 } else { 2027 };
+        let ids = times.map(|it| format!("{}{it}0000.000Z-0", year(it)).parse().unwrap());
+        let cases: [([usize; 3], &[usize]); 5] = [
+            ([0, 0, 0], &[6]),
+            ([3, 0, 0], &[4, 5, 6]),
+            ([0, 3, 0], &[2, 4, 6]),
+            ([0, 0, 9], &[0, 2, 6]),
+            ([2, 2, 2], &[2, 4, 5, 6]),
+        ];
+        for ([last, daily, monthly], expected) in cases {
+            let kept = Retention { last, daily, monthly }.keeps(&ids);
+            assert_eq!(kept, expected.iter().map(|&at| ids[at]).collect());
+        }
+    }
+}

@@ -1,0 +1,273 @@
+//! Creating and opening a repository, and finding the backups in it.
+
+use std::collections::BTreeMap;
+use std::{env, fmt, fs};
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::{self, Cipher, MasterKey, Secret};
+use crate::manifest::{BackupId, Manifest, Object, ObjectId, Summary};
+use crate::storage::Storage;
+use crate::{Error, Result, parallel};
+
+/// The version of everything that is stored. It changes with any type that is.
+const FORMAT: u32 = 1;
+const CONFIG: &str = "config";
+/// The last component of a volume's prefix. The others are hexadecimal, so it cannot be one of them.
+const VOLUME_MARKER: &str = "/volume";
+
+/// All that is needed to open a repository.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    /// A directory, or `s3://bucket/prefix`.
+    pub url: String,
+    /// The key.
+    pub secret: Secret,
+    /// The `AWS_*` variables.
+    pub variables: BTreeMap<String, String>,
+}
+
+impl Access {
+    /// Takes the `AWS_*` variables from this process's environment.
+    pub fn from_env(url: String, secret: Secret) -> Self {
+        let variables = env::vars_os()
+            .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
+            .filter(|(name, _)| name.starts_with("AWS_"));
+        Self { url, secret, variables: variables.collect() }
+    }
+}
+
+impl fmt::Debug for Access {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Access").field("url", &self.url).finish_non_exhaustive()
+    }
+}
+
+/// The only object that is not encrypted.
+#[derive(Serialize, Deserialize)]
+struct Config {
+    format: u32,
+    salt: String,
+    /// Tells a wrong key from a damaged repository.
+    key_check: String,
+    /// Tells a damaged `config` from a wrong key.
+    checksum: crypto::Hash,
+}
+
+impl Config {
+    fn checksum(salt: &str, key_check: &str) -> crypto::Hash {
+        crypto::hash([salt, key_check].concat().as_bytes())
+    }
+}
+
+/// An open repository.
+pub struct Repository {
+    pub(crate) storage: Storage,
+    key: MasterKey,
+}
+
+impl Repository {
+    /// Creates a repository. `save_key` is called once the place is known to be free, and before
+    /// anything depends on the key.
+    pub fn init(access: &Access, save_key: impl FnOnce() -> Result<()>) -> Result<()> {
+        let url = &access.url;
+        if !url.contains("://") {
+            fs::create_dir_all(url).map_err(Error::file(url))?;
+        }
+        let storage = Storage::connect(url, &access.variables)?;
+        match storage.get(CONFIG) {
+            Err(Error::Missing(_)) if storage.list("manifests")?.is_empty() => {}
+            Ok(_) | Err(Error::Missing(_)) => return Err(Error::AlreadyARepository(url.clone())),
+            Err(error) => return Err(error),
+        }
+        save_key()?;
+        let salt = crypto::random_hex();
+        let key_check = MasterKey::derive(&access.secret, &salt).pseudonym(b"");
+        let checksum = Config::checksum(&salt, &key_check);
+        let config = Config { format: FORMAT, salt, key_check, checksum };
+        storage.put(CONFIG, serde_json::to_vec(&config).expect("it has only strings and numbers"))
+    }
+
+    /// Opens a repository, and checks the key.
+    pub fn open(access: &Access) -> Result<Self> {
+        let storage = Storage::connect(&access.url, &access.variables)?;
+        let config = match storage.get(CONFIG) {
+            Err(Error::Missing(_)) => return Err(Error::NotARepository(access.url.clone())),
+            config => serde_json::from_slice::<Config>(&config?).ok(),
+        };
+        let config = config
+            .filter(|config| config.checksum == Config::checksum(&config.salt, &config.key_check))
+            .ok_or_else(|| {
+                let url = &access.url;
+                Error::Refused(format!(
+                    "{url}/{CONFIG} is damaged. Put back the copy kept with the key"
+                ))
+            })?;
+        if config.format != FORMAT {
+            return Err(Error::Format(config.format));
+        }
+        let key = MasterKey::derive(&access.secret, &config.salt);
+        if key.pseudonym(b"") != config.key_check {
+            return Err(Error::WrongKey(access.url.clone()));
+        }
+        Ok(Self { storage, key })
+    }
+
+    /// Makes every operation fail, even one that waits for the store, once `cancel` gives a reason.
+    pub fn cancel_when(&mut self, cancel: impl Fn() -> Option<String> + Send + Sync + 'static) {
+        self.storage.set_cancel(Box::new(cancel));
+    }
+
+    /// How many bytes have been read from the repository since it was opened.
+    pub fn downloaded_bytes(&self) -> u64 {
+        self.storage.downloaded()
+    }
+
+    /// The newest backup of the volume whose top directory is `path`.
+    pub fn latest(&self, path: &str) -> Result<Option<BackupId>> {
+        Ok(self.volume(path.as_bytes()).backups()?.pop())
+    }
+
+    /// The backups of the volume that holds `path`, and of the volumes below it, oldest first.
+    /// A manifest that cannot be read gives an error in its place.
+    pub fn list(&self, path: &[u8]) -> Result<Vec<Result<Summary>>> {
+        let volumes = self.volumes_around(path)?;
+        let backups = volumes.iter().flat_map(|(it, ids)| ids.iter().map(move |&id| (it, id)));
+        let mut backups: Vec<_> = backups.collect();
+        backups.sort_by_key(|&(_, id)| id);
+        parallel::map(backups, |(volume, id)| match volume.manifest(id) {
+            Err(error) if !error.is_damage() => Err(error),
+            manifest => Ok(manifest.map(|manifest| manifest.summary)),
+        })
+    }
+
+    pub(crate) fn volume(&self, path: &[u8]) -> VolumeStore<'_> {
+        VolumeStore { repository: self, prefix: self.prefix(path) + VOLUME_MARKER }
+    }
+
+    /// The volumes at or below `path` that have objects of this kind, with the objects' last names.
+    pub(crate) fn volumes_with(
+        &self,
+        kind: &str,
+        path: &[u8],
+    ) -> Result<BTreeMap<String, Vec<String>>> {
+        let mut volumes = BTreeMap::<_, Vec<_>>::new();
+        for listed in self.storage.list(&format!("{kind}{}", self.prefix(path)))? {
+            if let Some((prefix, name)) = listed.name[kind.len()..].rsplit_once('/') {
+                volumes.entry(prefix.to_owned()).or_default().push(name.to_owned());
+            }
+        }
+        Ok(volumes)
+    }
+
+    /// The volumes at or below `path`, each with its backups in order.
+    pub(crate) fn volumes_below(&self, path: &[u8]) -> Result<Vec<VolumeBackups<'_>>> {
+        let volumes = self.volumes_with("manifests", path)?.into_iter().map(|(prefix, names)| {
+            let ids = names.iter().filter_map(|name| name.parse().ok()).collect();
+            (VolumeStore { repository: self, prefix }, ids)
+        });
+        Ok(volumes.collect())
+    }
+
+    /// The volumes above `path`, outermost first, each with its backups in order.
+    pub(crate) fn volumes_above(&self, path: &[u8]) -> Result<Vec<VolumeBackups<'_>>> {
+        let names: Vec<_> = components(path).collect();
+        let mut volumes = parallel::map(0..names.len(), |depth| {
+            let volume = self.volume(&names[..depth].join(&b'/'));
+            volume.backups().map(|ids| (volume, ids))
+        })?;
+        volumes.retain(|(_, ids)| !ids.is_empty());
+        Ok(volumes)
+    }
+
+    /// The volume that holds `path`, and those below it.
+    pub(crate) fn volumes_around(&self, path: &[u8]) -> Result<Vec<VolumeBackups<'_>>> {
+        let mut volumes = self.volumes_below(path)?;
+        let own = self.volume(path).prefix;
+        if volumes.iter().all(|(volume, _)| volume.prefix != own) {
+            volumes.extend(self.volumes_above(path)?.pop());
+        }
+        Ok(volumes)
+    }
+
+    /// Each name is hashed by itself, so that a listing finds the volumes below a path.
+    fn prefix(&self, path: &[u8]) -> String {
+        components(path).flat_map(|name| ["/".into(), self.key.pseudonym(name)]).collect()
+    }
+}
+
+/// The names in a path.
+pub fn components(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+    path.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b"."))
+}
+
+pub type VolumeBackups<'a> = (VolumeStore<'a>, Vec<BackupId>);
+
+/// One volume's part of a repository. Volumes share no objects.
+#[derive(Clone)]
+pub struct VolumeStore<'a> {
+    pub repository: &'a Repository,
+    pub prefix: String,
+}
+
+impl VolumeStore<'_> {
+    pub fn storage(&self) -> &Storage {
+        &self.repository.storage
+    }
+
+    /// The volume's backups, oldest first.
+    pub fn backups(&self) -> Result<Vec<BackupId>> {
+        let listed = self.storage().list(&format!("manifests{}", self.prefix))?;
+        Ok(listed.iter().filter_map(|it| it.name.rsplit('/').next()?.parse().ok()).collect())
+    }
+
+    pub fn manifest_name(&self, id: BackupId) -> String {
+        format!("manifests{}/{id}", self.prefix)
+    }
+
+    pub fn manifest(&self, id: BackupId) -> Result<Manifest> {
+        let cipher = self.repository.key.cipher(self.manifest_name(id));
+        cipher.open_value(0, &self.storage().get(&cipher.object)?)
+    }
+
+    pub fn put_manifest(&self, manifest: &Manifest) -> Result<()> {
+        let cipher = self.repository.key.cipher(self.manifest_name(manifest.summary.id));
+        let mut object = Vec::new();
+        cipher.append_value(&mut object, manifest);
+        self.storage().put(&cipher.object, object)
+    }
+
+    pub fn object_name(&self, id: ObjectId) -> String {
+        format!("data{}/{}_{}", self.prefix, id.backup, id.number)
+    }
+
+    pub fn cipher(&self, id: ObjectId) -> Cipher {
+        self.repository.key.cipher(self.object_name(id))
+    }
+
+    pub fn put_object(&self, id: ObjectId, bytes: Vec<u8>) -> Result<Object> {
+        let (size, hash) = (bytes.len() as u64, crypto::hash(&bytes));
+        self.storage().put(&self.object_name(id), bytes)?;
+        Ok(Object { size, hash, live: size })
+    }
+
+    /// The packs and tables that exist, with their sizes.
+    pub fn objects(&self) -> Result<BTreeMap<ObjectId, u64>> {
+        let listed = self.storage().list(&format!("data{}", self.prefix))?;
+        let objects = listed.iter().filter_map(|listed| {
+            let (backup, number) = listed.name.rsplit('/').next()?.split_once('_')?;
+            Some((
+                ObjectId { backup: backup.parse().ok()?, number: number.parse().ok()? },
+                listed.size,
+            ))
+        });
+        Ok(objects.collect())
+    }
+
+    /// Reads a whole object, and fails unless it is as a manifest records it.
+    pub fn check_object(&self, id: ObjectId, expected: &Object) -> Result<()> {
+        let name = self.object_name(id);
+        let is_sound = crypto::hash(&self.storage().get(&name)?) == expected.hash;
+        if is_sound { Ok(()) } else { Err(Error::Damaged(name)) }
+    }
+}

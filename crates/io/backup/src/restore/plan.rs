@@ -1,0 +1,124 @@
+//! Chooses the backups that a restore reads.
+//!
+//! Volumes are backed up separately, so each is restored from its own newest backup that is old
+//! enough. A path may lie inside one volume, and have others below it.
+
+use chrono::{DateTime, Utc};
+use emberfs_types::{InodeId, Name};
+
+use crate::index::{Attributes, Index, Key, Value};
+use crate::manifest::Summary;
+use crate::repository::components;
+use crate::{Error, Repository, Result, parallel};
+
+/// What a restore of one path will read.
+pub struct RestorePlan<'a> {
+    pub(super) repository: &'a Repository,
+    /// The names in the path.
+    pub(super) path: Vec<Name>,
+    /// Outer volumes come before those below them.
+    pub(super) backups: Vec<Summary>,
+    removed: Vec<Summary>,
+}
+
+impl RestorePlan<'_> {
+    /// The backups that will be read.
+    pub fn backups(&self) -> &[Summary] {
+        &self.backups
+    }
+
+    /// The backups that will not, because a later backup of the volume above shows that their
+    /// volume had been removed.
+    pub fn removed(&self) -> &[Summary] {
+        &self.removed
+    }
+}
+
+impl Repository {
+    /// Plans to restore `path` as it was at a time, or else from the newest backups.
+    pub fn plan_restore(&self, path: &[u8], at: Option<DateTime<Utc>>) -> Result<RestorePlan<'_>> {
+        let shown = path.escape_ascii();
+        let names = names(path).ok_or_else(|| {
+            Error::Refused(format!("{shown} must not contain `..`, or a name that is too long"))
+        })?;
+        let volumes = self.volumes_above(path)?.into_iter().chain(self.volumes_below(path)?);
+        let volumes: Vec<_> = volumes.collect();
+        let chosen = volumes.iter().filter_map(|(volume, ids)| {
+            Some((volume, *ids.iter().rfind(|id| at.is_none_or(|at| id.time() <= at))?))
+        });
+        let mut found = parallel::map(chosen, |(volume, id)| Ok(volume.manifest(id)?.summary))?;
+        found.sort_by_cached_key(top);
+
+        let (mut backups, mut removed) = (Vec::new(), Vec::new());
+        let is_removed =
+            parallel::map(0..found.len(), |at| self.is_removed(&found[at], &found[..at]))?;
+        for (backup, is_removed) in found.into_iter().zip(is_removed) {
+            if is_removed {
+                removed.push(backup);
+            } else {
+                // Of the volumes that enclose the path, only the innermost has any of it.
+                backups.retain(|_| !names.starts_with(&top(&backup)));
+                backups.push(backup);
+            }
+        }
+        if backups.is_empty() {
+            let oldest = volumes.iter().filter_map(|(_, ids)| ids.first()).min();
+            return Err(Error::Refused(match oldest {
+                Some(oldest) => format!("{shown} has no backup that old. The oldest is {oldest}"),
+                None => format!("the repository has no backup of {shown}"),
+            }));
+        }
+        Ok(RestorePlan { repository: self, path: names, backups, removed })
+    }
+
+    /// Whether the volume above has a later backup, with no mount point for this one.
+    fn is_removed(&self, backup: &Summary, sorted_before: &[Summary]) -> Result<bool> {
+        let path = top(backup);
+        let above = (0..path.len()).rev().find_map(|depth| {
+            let found = sorted_before.binary_search_by(|other| top(other)[..].cmp(&path[..depth]));
+            Some((depth, &sorted_before[found.ok()?]))
+        });
+        let Some((depth, above)) = above.filter(|(_, above)| above.id > backup.id) else {
+            return Ok(false);
+        };
+        let found = resolve(&self.index(above)?, &path[depth..])?;
+        Ok(!found.is_some_and(|(_, found)| found.as_ref().is_some_and(Attributes::is_mount_point)))
+    }
+
+    pub(super) fn index(&self, backup: &Summary) -> Result<Index<'_>> {
+        let volume = self.volume(backup.origin.path.as_bytes());
+        let runs = volume.manifest(backup.id)?.runs;
+        Ok(Index::for_lookups(volume, runs))
+    }
+}
+
+fn names(path: &[u8]) -> Option<Vec<Name>> {
+    components(path).map(|name| Name::new(name).ok()).collect()
+}
+
+/// The names in the path of a backup's volume.
+pub fn top(backup: &Summary) -> Vec<Name> {
+    names(backup.origin.path.as_bytes()).unwrap_or_default()
+}
+
+/// Follows a path from a volume's top directory, but no symbolic link. It ends early at a mount
+/// point. Only a top directory that was never changed has no attributes.
+pub fn resolve(index: &Index<'_>, path: &[Name]) -> Result<Option<(InodeId, Option<Attributes>)>> {
+    let mut inode = InodeId::ROOT;
+    for name in path {
+        let entry = index.get(&Key::entry(inode, name.clone()))?;
+        let Some(Value::Entry { inode: child, .. }) = entry else {
+            let mount_point = attributes(index, inode)?.filter(Attributes::is_mount_point);
+            return Ok(mount_point.map(|found| (inode, Some(found))));
+        };
+        inode = child;
+    }
+    Ok(Some((inode, attributes(index, inode)?)))
+}
+
+pub fn attributes(index: &Index<'_>, inode: InodeId) -> Result<Option<Attributes>> {
+    Ok(match index.get(&Key::attributes(inode))? {
+        Some(Value::Attributes(attributes)) => Some(attributes),
+        _ => None,
+    })
+}

@@ -1,0 +1,215 @@
+//! The directory that a restore writes into.
+//!
+//! A restore usually runs as root, in a tree that a mail user may own. So no path below the target
+//! is resolved through a symbolic link, and files are always created anew, never written through.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::path::{Path, PathBuf};
+
+use emberfs_types::{Kind, Timestamp, Xattrs};
+use rustix::fs::{
+    AtFlags, FileType, Gid, Mode, OFlags, ResolveFlags, Timespec, Timestamps, Uid, XattrFlags,
+};
+use rustix::io::Errno;
+
+use crate::index::Attributes;
+use crate::{Error, Result};
+
+const RESOLVE: ResolveFlags = ResolveFlags::BENEATH.union(ResolveFlags::NO_SYMLINKS);
+
+pub struct Target {
+    path: PathBuf,
+    dir: OwnedFd,
+    overwrite: bool,
+    /// Only root may give files away.
+    is_root: bool,
+}
+
+impl Target {
+    pub fn open(path: &Path, overwrite: bool) -> Result<Self> {
+        let dir = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
+            .map_err(Error::file(path))?;
+        Ok(Self {
+            path: path.into(),
+            dir,
+            overwrite,
+            is_root: rustix::process::geteuid().is_root(),
+        })
+    }
+
+    /// Wraps an error with the whole path of the file that it is about.
+    pub fn error<E: Into<io::Error>>(&self, path: &Path) -> impl FnOnce(E) -> Error {
+        move |error| Error::File(self.path.join(path), error.into())
+    }
+
+    /// Makes a directory that only this user may enter, unless one exists.
+    pub fn make_directory(&self, path: &Path) -> Result<()> {
+        self.create(path, |dir, name| match rustix::fs::mkdirat(dir, name, Mode::RWXU) {
+            Err(Errno::EXIST) if self.open_beneath(path, OFlags::DIRECTORY).is_ok() => Ok(()),
+            other => other,
+        })
+    }
+
+    pub fn make_file(&self, path: &Path) -> Result<File> {
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        let mode = Mode::RUSR | Mode::WUSR;
+        match rustix::fs::openat2(&self.dir, path, flags, mode, RESOLVE) {
+            Err(Errno::EXIST | Errno::NAMETOOLONG) => {
+                self.create(path, |dir, name| rustix::fs::openat(dir, name, flags, mode))
+            }
+            other => other.map_err(self.error(path)),
+        }
+        .map(File::from)
+    }
+
+    /// Makes a symbolic link to `contents`, a FIFO, a socket or a device.
+    pub fn make_special(&self, path: &Path, kept: &Attributes, contents: &[u8]) -> Result<OwnedFd> {
+        let kind = FileType::from_raw_mode(kept.mode);
+        self.create(path, |dir, name| {
+            match kind {
+                FileType::Symlink => rustix::fs::symlinkat(contents, dir, name)?,
+                _ => rustix::fs::mknodat(dir, name, kind, Mode::empty(), kept.device.into())?,
+            }
+            let made = self.open_beneath(path, OFlags::PATH | OFlags::NOFOLLOW)?;
+            let found = rustix::fs::fstat(&made)?;
+            let is_ours = FileType::from_raw_mode(found.st_mode) == kind && found.st_nlink == 1;
+            if is_ours { Ok(made) } else { Err(Errno::STALE) }
+        })
+    }
+
+    pub fn link(&self, existing: &Path, path: &Path) -> Result<()> {
+        let (from, from_name) = self.parent(existing).map_err(self.error(existing))?;
+        self.create(path, |dir, name| {
+            rustix::fs::linkat(&from, from_name, dir, name, AtFlags::empty())
+        })
+    }
+
+    pub fn remove(&self, path: &Path) -> Result<()> {
+        let (dir, name) = self.parent(path).map_err(self.error(path))?;
+        rustix::fs::unlinkat(dir, name, AtFlags::empty()).map_err(self.error(path))
+    }
+
+    /// Gives a regular file its attributes. The owner comes first, since setting it clears the
+    /// set-id bits.
+    pub fn finish_file(
+        &self,
+        file: impl AsFd,
+        kept: &Attributes,
+        xattrs: &Xattrs,
+    ) -> io::Result<()> {
+        if self.is_root {
+            rustix::fs::fchown(
+                &file,
+                Some(Uid::from_raw(kept.uid)),
+                Some(Gid::from_raw(kept.gid)),
+            )?;
+        }
+        for (name, value) in self.settable(xattrs) {
+            rustix::fs::fsetxattr(&file, name, value, XattrFlags::empty())?;
+        }
+        rustix::fs::fchmod(&file, Mode::from_raw_mode(kept.mode))?;
+        Ok(rustix::fs::futimens(&file, &times(kept))?)
+    }
+
+    /// As [`Self::finish_file`], for what cannot be opened. `file` is an `O_PATH` descriptor, and
+    /// its name in `/proc` leads to the file itself, even if that is a symbolic link.
+    pub fn finish_special(
+        &self,
+        file: &OwnedFd,
+        kept: &Attributes,
+        xattrs: &Xattrs,
+    ) -> io::Result<()> {
+        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+        if self.is_root {
+            rustix::fs::chown(&path, Some(Uid::from_raw(kept.uid)), Some(Gid::from_raw(kept.gid)))?;
+        }
+        for (name, value) in self.settable(xattrs) {
+            rustix::fs::setxattr(&path, name, value, XattrFlags::empty())?;
+        }
+        if !kept.is(Kind::Symlink) {
+            rustix::fs::chmod(&path, Mode::from_raw_mode(kept.mode))?;
+        }
+        Ok(rustix::fs::utimensat(rustix::fs::CWD, &path, &times(kept), AtFlags::empty())?)
+    }
+
+    pub fn finish_directory(&self, path: &Path, kept: &Attributes, xattrs: &Xattrs) -> Result<()> {
+        let dir = self.open_beneath(path, OFlags::DIRECTORY).map_err(self.error(path))?;
+        match self.finish_file(dir, kept, xattrs) {
+            // In emberfs a directory above a volume keeps the attributes that it had when the
+            // volume was made.
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(()),
+            other => other.map_err(self.error(path)),
+        }
+    }
+
+    /// Makes durable all that has been written to the file system, or the volume, of a directory.
+    pub fn sync(&self, path: &Path) -> Result<()> {
+        let dir = self.open_beneath(path, OFlags::DIRECTORY).map_err(self.error(path))?;
+        rustix::fs::syncfs(&dir).and_then(|()| rustix::fs::fsync(&dir)).map_err(self.error(path))
+    }
+
+    fn settable<'a>(&self, xattrs: &'a Xattrs) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
+        let is_root = self.is_root;
+        xattrs.iter().filter(move |(name, _)| is_root || name.starts_with(b"user."))
+    }
+
+    /// Creates a name through `make`. If that is allowed, it first removes a file that is in the way.
+    fn create<T>(
+        &self,
+        path: &Path,
+        make: impl Fn(&OwnedFd, &OsStr) -> rustix::io::Result<T>,
+    ) -> Result<T> {
+        let created = self.parent(path).and_then(|(dir, name)| match make(&dir, name) {
+            Err(Errno::EXIST) if self.overwrite => {
+                rustix::fs::unlinkat(&dir, name, AtFlags::empty())?;
+                make(&dir, name)
+            }
+            other => other,
+        });
+        created.map_err(self.error(path))
+    }
+
+    fn parent<'a>(&self, path: &'a Path) -> rustix::io::Result<(OwnedFd, &'a OsStr)> {
+        let (parent, name) = path.parent().zip(path.file_name()).ok_or(Errno::INVAL)?;
+        Ok((self.open_beneath(parent, OFlags::PATH | OFlags::DIRECTORY)?, name))
+    }
+
+    fn open_beneath(&self, path: &Path, flags: OFlags) -> rustix::io::Result<OwnedFd> {
+        let open = |dir: BorrowedFd<'_>, path: &Path, flags| {
+            rustix::fs::openat2(dir, path, flags | OFlags::CLOEXEC, Mode::empty(), RESOLVE)
+        };
+        match open(self.dir.as_fd(), &Path::new(".").join(path), flags) {
+            // Any user can make a path that is too long for one call, and must not spoil a restore.
+            Err(Errno::NAMETOOLONG) => {
+                let (mut names, mut dir) = (path.iter(), None::<OwnedFd>);
+                let last = names.next_back().ok_or(Errno::INVAL)?;
+                let step = |dir: &Option<OwnedFd>, name: &OsStr, flags| {
+                    open(dir.as_ref().map_or(self.dir.as_fd(), AsFd::as_fd), name.as_ref(), flags)
+                };
+                for name in names {
+                    dir = Some(step(&dir, name, OFlags::PATH | OFlags::DIRECTORY)?);
+                }
+                step(&dir, last, flags)
+            }
+            other => other,
+        }
+    }
+}
+
+/// The first thing at or below `path` that is not a directory.
+pub fn first_file(path: &Path) -> io::Result<Option<PathBuf>> {
+    if !fs::symlink_metadata(path)?.is_dir() {
+        return Ok(Some(path.into()));
+    }
+    fs::read_dir(path)?
+        .find_map(|entry| entry.and_then(|it| first_file(&it.path())).transpose())
+        .transpose()
+}
+
+fn times(kept: &Attributes) -> Timestamps {
+    let time = |time: Timestamp| Timespec { tv_sec: time.seconds, tv_nsec: time.nanos.into() };
+    Timestamps { last_access: time(kept.atime), last_modification: time(kept.mtime) }
+}

@@ -1,0 +1,206 @@
+//! Blocking access to the objects of a repository, in S3 or in a directory.
+//!
+//! No request waits for ever: each has a deadline, and can be cancelled while it waits.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use tokio::runtime::{self, Runtime};
+
+use crate::{Error, Result};
+
+/// The S3 client has shorter timeouts of its own. This one is for a directory that hangs.
+const DEADLINE: Duration = Duration::from_mins(10);
+const CANCEL_POLL: Duration = Duration::from_millis(100);
+const RETRIES: usize = 5;
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// How many ranged reads one call has in flight.
+const CONCURRENT_READS: usize = 8;
+
+/// Returns the reason to stop, once there is one.
+pub type Cancel = Box<dyn Fn() -> Option<String> + Send + Sync>;
+
+/// An entry of a listing.
+pub struct Listed {
+    pub name: String,
+    pub size: u64,
+    pub modified: DateTime<Utc>,
+}
+
+pub struct Storage {
+    url: String,
+    store: Box<dyn ObjectStore>,
+    /// Taken when the storage is dropped.
+    runtime: Option<Runtime>,
+    cancel: Cancel,
+    downloaded: AtomicU64,
+}
+
+impl Storage {
+    /// `variables` are the `AWS_*` variables, which only S3 uses.
+    pub fn connect(url: &str, variables: &BTreeMap<String, String>) -> Result<Self> {
+        let failed = |cause: String| Error::Storage { repository: url.into(), cause };
+        let store: Box<dyn ObjectStore> = match url.split_once("://") {
+            Some(("s3", rest)) => s3(rest, variables).map_err(|error| failed(error.to_string()))?,
+            Some(_) => return Err(failed("it is neither a directory nor s3://BUCKET".into())),
+            None => {
+                let dir = LocalFileSystem::new_with_prefix(url);
+                Box::new(dir.map_err(|_| Error::NotARepository(url.into()))?.with_fsync(true))
+            }
+        };
+        let mut runtime = runtime::Builder::new_multi_thread();
+        runtime.worker_threads(2).max_blocking_threads(16).thread_name("backup-io").enable_all();
+        Ok(Self {
+            url: url.into(),
+            store,
+            runtime: Some(runtime.build().map_err(|error| failed(error.to_string()))?),
+            cancel: Box::new(|| None),
+            downloaded: AtomicU64::new(0),
+        })
+    }
+
+    pub fn set_cancel(&mut self, cancel: Cancel) {
+        self.cancel = cancel;
+    }
+
+    /// Fails if the work has been cancelled.
+    pub fn check_cancelled(&self) -> Result<()> {
+        (self.cancel)().map_or(Ok(()), |reason| Err(Error::Refused(reason)))
+    }
+
+    pub fn downloaded(&self) -> u64 {
+        self.downloaded.load(Relaxed)
+    }
+
+    /// Stores an object, atomically and durably.
+    pub fn put(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        let path = name.into();
+        let put = self.wait(self.store.put(&path, bytes.into()))?;
+        put.map(drop).map_err(|error| self.failed(&error))
+    }
+
+    pub fn get(&self, name: &str) -> Result<Bytes> {
+        let read = self.wait(async { self.store.get(&name.into()).await?.bytes().await })?;
+        let bytes = read.map_err(|error| self.read_failed(name, &error))?;
+        self.downloaded.fetch_add(bytes.len() as u64, Relaxed);
+        Ok(bytes)
+    }
+
+    /// Reads parts of objects, and returns them in order.
+    pub fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
+        let reads = stream::iter(ranges).map(|(name, range)| self.get_range(name, range.clone()));
+        self.wait(reads.buffered(CONCURRENT_READS).try_collect())?
+    }
+
+    async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        let path = name.into();
+        match self.store.get_range(&path, range.clone()).await {
+            Ok(bytes) if bytes.len() as u64 == range.end - range.start => {
+                self.downloaded.fetch_add(bytes.len() as u64, Relaxed);
+                Ok(bytes)
+            }
+            Ok(_) => Err(Error::Damaged(name.into())),
+            // Stores have no common error for a range beyond the end of a truncated object.
+            Err(error) => match self.store.head(&path).await {
+                Ok(found) if found.size < range.end => Err(Error::Damaged(name.into())),
+                _ => Err(self.read_failed(name, &error)),
+            },
+        }
+    }
+
+    /// The objects below a prefix, at any depth, in order of name.
+    pub fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
+        let listing = self.store.list(Some(&prefix.into())).map_ok(|found| Listed {
+            name: found.location.to_string(),
+            size: found.size,
+            modified: found.last_modified,
+        });
+        let listed = self.wait(listing.try_collect())?;
+        let mut listed: Vec<_> = listed.map_err(|error| self.failed(&error))?;
+        listed.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        Ok(listed)
+    }
+
+    /// Deletes an object. It is no error if somebody else has.
+    pub fn delete(&self, name: &str) -> Result<()> {
+        match self.wait(self.store.delete(&name.into()))? {
+            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(self.failed(&error)),
+        }
+    }
+
+    fn wait<T>(&self, request: impl Future<Output = T>) -> Result<T> {
+        let (mut request, began) = (pin!(request), Instant::now());
+        self.runtime.as_ref().expect("the storage has not been dropped").block_on(async {
+            while began.elapsed() < DEADLINE {
+                self.check_cancelled()?;
+                if let Ok(outcome) = tokio::time::timeout(CANCEL_POLL, &mut request).await {
+                    return Ok(outcome);
+                }
+            }
+            let cause = format!("a request got no answer in {DEADLINE:?}");
+            Err(Error::Storage { repository: self.url.clone(), cause })
+        })
+    }
+
+    fn read_failed(&self, name: &str, error: &object_store::Error) -> Error {
+        match error {
+            object_store::Error::NotFound { .. } => Error::Missing(name.into()),
+            _ => self.failed(error),
+        }
+    }
+
+    fn failed(&self, error: &object_store::Error) -> Error {
+        // The client's own message leaves out the root cause, such as a refused connection.
+        let causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
+        let (mut cause, root) = (error.to_string(), causes.last().unwrap_or(error).to_string());
+        if !cause.contains(&root) {
+            cause = format!("{cause}: {root}");
+        }
+        Error::Storage { repository: self.url.clone(), cause }
+    }
+}
+
+impl Drop for Storage {
+    fn drop(&mut self) {
+        // An ordinary drop would wait for a system call on a directory that hangs.
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+fn s3(
+    location: &str,
+    variables: &BTreeMap<String, String>,
+) -> object_store::Result<Box<dyn ObjectStore>> {
+    let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+    let mut builder = AmazonS3Builder::new();
+    for (name, value) in variables {
+        if let Ok(key) = name.to_ascii_lowercase().parse::<AmazonS3ConfigKey>() {
+            builder = builder.with_config(key, value);
+        }
+    }
+    // An endpoint that says http:// is consent enough, as it is for Amazon's own tools.
+    let is_plain = |(name, value): (&String, &String)| {
+        name.starts_with("AWS_ENDPOINT") && value.starts_with("http://")
+    };
+    if variables.iter().any(is_plain) {
+        builder = builder.with_allow_http(true);
+    }
+    let retry =
+        RetryConfig { max_retries: RETRIES, retry_timeout: RETRY_TIMEOUT, ..Default::default() };
+    let store = builder.with_bucket_name(bucket).with_retry(retry).build()?;
+    Ok(Box::new(PrefixStore::new(store, Path::parse(prefix)?)))
+}

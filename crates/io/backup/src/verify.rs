@@ -1,0 +1,77 @@
+//! Reads everything that backups need, and says which of them could be restored.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::manifest::{BackupId, Object, ObjectId};
+use crate::repository::VolumeStore;
+use crate::{Progress, Repository, Result, parallel};
+
+/// What was found of one backup.
+#[derive(Clone, Debug)]
+pub struct Verified {
+    /// The backup.
+    pub id: BackupId,
+    /// Its volume, unless no manifest of that can be read.
+    pub path: Option<String>,
+    /// The objects that it needs and that are missing or damaged. A good backup has none.
+    pub bad_objects: Vec<String>,
+}
+
+impl Repository {
+    /// Verifies the backups of the volume that holds `path`, and of the volumes below it. Each
+    /// object is read once, however many backups need it.
+    pub fn verify(&self, path: &[u8], progress: &Progress) -> Result<Vec<Verified>> {
+        let mut verified = Vec::new();
+        for (volume, ids) in self.volumes_around(path)? {
+            let (mut checker, mut path) = (Checker::new(&volume, progress), None);
+            let mut found = Vec::new();
+            for id in ids {
+                let bad_objects = match volume.manifest(id) {
+                    Ok(manifest) => {
+                        path = Some(manifest.summary.origin.path);
+                        checker.bad_among(manifest.objects)?
+                    }
+                    Err(error) if error.is_damage() => vec![volume.manifest_name(id)],
+                    Err(error) => return Err(error),
+                };
+                found.push((id, bad_objects));
+            }
+            // A `prune` may have removed some meanwhile, and their objects are not missed.
+            let remaining = volume.backups()?;
+            found.retain(|(id, _)| remaining.contains(id));
+            let report = |(id, bad_objects)| Verified { id, path: path.clone(), bad_objects };
+            verified.extend(found.into_iter().map(report));
+        }
+        Ok(verified)
+    }
+}
+
+/// Reads a volume's objects, and remembers which are sound.
+pub struct Checker<'a> {
+    volume: &'a VolumeStore<'a>,
+    progress: &'a Progress,
+    is_sound: BTreeMap<ObjectId, bool>,
+}
+
+impl<'a> Checker<'a> {
+    pub fn new(volume: &'a VolumeStore<'a>, progress: &'a Progress) -> Self {
+        Self { volume, progress, is_sound: BTreeMap::new() }
+    }
+
+    /// The names of the objects that are missing or damaged.
+    pub fn bad_among(&mut self, objects: BTreeMap<ObjectId, Object>) -> Result<Vec<String>> {
+        let unread = objects.iter().filter(|(id, _)| !self.is_sound.contains_key(id));
+        let read = parallel::map(unread, |(&id, object)| {
+            self.progress.files.fetch_add(1, Relaxed);
+            self.progress.bytes.fetch_add(object.size, Relaxed);
+            match self.volume.check_object(id, object) {
+                Err(error) if !error.is_damage() => Err(error),
+                outcome => Ok((id, outcome.is_ok())),
+            }
+        })?;
+        self.is_sound.extend(read);
+        let bad = objects.into_keys().filter(|id| !self.is_sound[id]);
+        Ok(bad.map(|id| self.volume.object_name(id)).collect())
+    }
+}
