@@ -43,6 +43,8 @@ pub enum Command {
     Takeover(faults::takeover::Options),
     /// Pause a node, overwrite what it has cached, and time its return
     Rejoin(faults::rejoin::Options),
+    /// Back up to an S3 server and restore, and time what mail feels meanwhile
+    Backup(faults::backup::Options),
     /// One mailbox process of `takeover`
     #[command(hide = true)]
     TakeoverWorker(faults::worker::Options),
@@ -67,6 +69,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Tree(options) => tree::run(&options),
         Command::Takeover(options) => faults::takeover::run(&options),
         Command::Rejoin(options) => faults::rejoin::run(&options),
+        Command::Backup(options) => faults::backup::run(&options),
         Command::TakeoverWorker(options) => faults::worker::run(&options),
         Command::Worker => worker::run(),
     }

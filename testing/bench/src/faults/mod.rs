@@ -1,8 +1,10 @@
-//! `bench takeover` and `bench rejoin`: what faults cost, on a cluster that they start themselves.
+//! `bench takeover`, `rejoin` and `backup`: what faults cost, and what being ready for them does, on a
+//! cluster that they start themselves.
 //!
 //! A figure that misses its target is reported. A wrong byte, or a confirmed one that is missing,
 //! fails the run.
 
+pub mod backup;
 mod content;
 mod load;
 mod probe;
