@@ -10,7 +10,7 @@ After 1% of 750,000 mailboxes change it uploads 1.02 times the changed bytes. re
 
 restic's format has one great merit: stock restic could restore a mailbox without us. So we ran the
 workload of `emberfs bench backup` through `rustic_core` 0.13, from a directory tree to a local repository.
-That program is in TRIAL. Each mailbox is a file of 1 to 8 KB that does not compress, 256 to a directory.
+That program is in 927cfbc. Each mailbox is a file of 1 to 8 KB that does not compress, 256 to a directory.
 
 | 750,000 mailboxes | restic's format | ours |
 | --- | --- | --- |
@@ -67,6 +67,22 @@ machine, and the objects are on tmpfs. The volume has 750,000 mailboxes and 3.46
 | a Maildir of 1,000 scattered messages restored | 0.64 s, reading 1.57 times its size | 2 s |
 | everything restored, to tmpfs | 320 MB/s | |
 | mail's p99 during a full backup | 7.7 to 8.1 ms, against 1.3 to 1.4 ms without: **5.9 times** | 1.5 times |
+
+## Why mail's p99 is missed
+
+We ran the backup's threads at nice 19 and thought that enough, although [waiting.md](waiting.md) had found that no
+priority protects a thread that yields, as our polling threads do. A small program shows it: one core, a thread
+that calls `sched_yield` in a loop for a second, and a busy thread beside it.
+
+| the busy thread | the poller's stalls over 0.5 ms | time lost |
+| --- | --- | --- |
+| nice 19 | 251 | 992 ms |
+| `SCHED_IDLE` | 254 | 961 ms |
+| nice 19, and it yields every 30 µs | 2 | 1 ms |
+
+Each stall is one tick of 4 ms, and the p99 that we saw is two. So the likely fix is for a backup to yield between
+extents, as digestion does. **We have not measured that on a cluster**, and so have not made the change. The S3 server
+and the hashing of whole packs do not yield either, and in the benchmark that server shares the nodes' cores.
 
 ## What we got wrong
 
