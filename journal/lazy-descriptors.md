@@ -58,9 +58,18 @@ signals and polling for them sends a process's signal to another thread. `ppoll`
 So the wait has no limit, and is a `futex_waitv` on two words: the reply, and a robust mutex that the
 daemon holds for as long as it lives.
 
+## What we left out
+
+The prototype did not wait for appends. That would save one round trip in three for open, append, fsync,
+close, but the library would then not know its own offset, and other processes could not cache the file's
+size. On an idle machine with 8 cores that load ran at 0.95 of ext4 in a 5 s run, with a fifth of the
+processors idle and a median of 2.9 ms, which is far more than round trips explain. So we did not build it.
+
 ## What we got wrong
 
 - We assumed that all threads share their descriptors. The test harness has one that does not, and its
   calls made the library forget the other threads' files. Such a thread is now left to the kernel.
 - We assumed that `access` could be left to the kernel when real and effective users differ. Dovecot
   makes just that call in every Maildir delivery, which cost nine FUSE requests.
+- Serving `sendfile` as a read removed an `fstat` that had hidden an older fault: an append through the mount
+  was answered before the kernel knew where it had ended.

@@ -43,12 +43,13 @@ struct Liar {
 
 impl Liar {
     fn connect(scene: &Scene) -> Self {
-        let greeted = || {
+        let connected = || {
             let socket = UnixStream::connect(&scene.socket).unwrap();
             rustix::net::recv(&socket, &mut [0], rustix::net::RecvFlags::PEEK).unwrap();
             Handshake::receive(socket.as_fd()).map(|handshake| (socket, handshake))
         };
-        let (socket, (Handshake { channel, .. }, log, _)) = wait_for("a channel", greeted).unwrap();
+        let (socket, (Handshake { channel, .. }, log, _)) =
+            wait_for("a channel", connected).unwrap();
         let (sender, cookie) =
             (Sender::map(log.as_fd()).unwrap(), ExecCookie::new(channel).unwrap());
         let liar = Self { socket, channel, sender, log: log.into(), cookie };

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::{Descriptors, check_with, raw_contents};
+use crate::{Descriptors, LAZY, builder, check_alone_with, check_with, raw_contents};
 
 const ALL: Descriptors = &["lazy", "real", "mixed"];
 
@@ -103,4 +103,21 @@ os.chdir("cur")
 os.system("basename $(pwd -P)")
 END"#;
     check("sh", script, "20\nb'parent\\nnew\\nagain\\n' 0\nTrue False\ncur\n");
+}
+
+#[test]
+fn status_shows_how_each_program_was_served_after_it_has_exited() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let (mount, file) = (cluster.mount(1), cluster.mount(1).join("file"));
+        cluster.emberfs(&[&"exec", &"touch", &file]).unwrap();
+        cluster.emberfs(&[&"exec", &"--real-descriptors", &"cat", &file]).unwrap();
+        let status = cluster.emberfs(&[&"status", &mount]).unwrap();
+        let row = |program| -> Vec<_> {
+            let row = status.lines().find(|line| line.ends_with(program)).expect(&status);
+            row.split_whitespace().collect()
+        };
+        assert!(status.contains("in process  ring    FUSE    upgrades  program"), "{status}");
+        assert_ne!(row(" touch")[2], "0.0%", "{status}");
+        assert_eq!(row(" cat")[4], "1", "{status}");
+    });
 }

@@ -69,6 +69,17 @@ fn a_client_in_idle_hears_of_mail_in_an_mdbox_whoever_delivered_it() {
     check_idle(Format::Mdbox, [Way::Mount, Way::Library, Way::Mount]);
 }
 
+/// Dovecot inherits the setting, so these tests are run again in a process that has it.
+#[test]
+fn dovecot_also_works_with_real_and_with_mixed_descriptors() {
+    for descriptors in ["real", "mixed"] {
+        let mut tests = std::process::Command::new(std::env::current_exe().unwrap());
+        tests.arg("a_client_in_idle_hears").env("EMBERFS_DESCRIPTORS", descriptors);
+        let printed = String::from_utf8(tests.output().unwrap().stdout).unwrap();
+        assert!(printed.contains("test result: ok. 2 passed"), "{descriptors}: {printed}");
+    }
+}
+
 #[test]
 fn what_postfix_has_delivered_with_dirsync_outlives_its_node() {
     const EACH: usize = 20;

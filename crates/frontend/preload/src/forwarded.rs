@@ -57,7 +57,7 @@ forward!(path::<0>;
     mkostemps64 mkdtemp mktemp ftok glob glob64 ftw ftw64 nftw nftw64 setmntent catopen swapon
     swapoff acct utmpname utmpxname updwtmp updwtmpx);
 forward!(path::<1>; inotify_add_watch __xmknod);
-forward!(path_at; mknodat mkfifoat name_to_handle_at futimesat scandirat scandirat64);
+forward!(path_at; mknodat mkfifoat name_to_handle_at open_tree fspick futimesat scandirat scandirat64);
 // `dlopen` goes by its caller's address, which the trampoline keeps.
 forward!(working_directory;
     getwd fts_open fts64_open dlopen dlmopen tempnam bindtextdomain);
