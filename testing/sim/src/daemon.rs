@@ -337,7 +337,6 @@ impl World {
         let deadline = if inputs.is_empty() { deadline.max(now + WAKING) } else { now + WAKING };
         effects.push_back(Effect::Flush);
         effects.push_back(Effect::Publish(machine.kernel.notices_of(engine)));
-        engine.use_idle_time();
         let undone = effects.len();
         self.turn_by(node, deadline);
         undone

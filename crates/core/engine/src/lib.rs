@@ -60,9 +60,6 @@ const TICK: Duration = Duration::from_millis(10);
 /// A gap between turns that means this node was not running, rather than its peers not answering.
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// How many digested changes are freed in one idle moment: a microsecond or two.
-const TIDY_IDLE: usize = 4;
-
 /// What a node is, and how much it may keep.
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -205,8 +202,6 @@ pub struct Engine<J, S, L> {
     promotions: BTreeMap<VolumeId, Promotion>,
     /// The volumes for which a fetch has ended since the last turn.
     fetched: BTreeSet<VolumeId>,
-    /// The volumes whose primaries may have digested changes to free.
-    untidy: BTreeSet<VolumeId>,
     replicator: Replicator<J>,
     area: S,
     cache: Cache,
@@ -256,7 +251,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             primaries: BTreeMap::new(),
             promotions: BTreeMap::new(),
             fetched: BTreeSet::new(),
-            untidy: BTreeSet::new(),
             replicator: Replicator::new(replication, journal, records, stored, started, now),
             area,
             cache: Cache::new(config.cache_bytes / 2),
@@ -483,16 +477,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         }
     }
 
-    /// Does a very little of what would otherwise be done in some call's time. A shell that polls
-    /// calls this whenever it has found nothing.
-    pub fn use_idle_time(&mut self) {
-        if let Some(volume) = self.untidy.first()
-            && !self.primaries.get_mut(volume).is_some_and(|primary| primary.tidy(TIDY_IDLE))
-        {
-            self.untidy.pop_first();
-        }
-    }
-
     /// The next thing for the shell to do.
     pub fn poll(&mut self) -> Option<Output> {
         self.shared.outputs.pop_front()
@@ -570,7 +554,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 }
             }
             Notice::Digested { volume, index } => {
-                self.untidy.insert(volume);
                 self.with_primary(volume, |primary, env| {
                     primary.handle_digested(index, env.shared);
                 });

@@ -271,11 +271,6 @@ impl Primary {
         shared.wake_soon();
     }
 
-    /// Frees about this many digested changes, and returns whether more are left.
-    pub fn tidy(&mut self, changes: usize) -> bool {
-        self.fs.tidy(changes)
-    }
-
     /// Starts to fetch what a plan lacked, or reports the damage that it met.
     fn handle_miss<J: Journal, S>(&mut self, miss: Miss, env: &mut Env<'_, J, S>) {
         match miss {
@@ -322,7 +317,7 @@ impl Primary {
             self.handover = HandoverState::Staying;
         }
         self.retry(env);
-        if self.tidy(TIDY_TICK) || !self.parked.is_empty() || !self.is_staying() {
+        if self.fs.tidy(TIDY_TICK) || !self.parked.is_empty() || !self.is_staying() {
             env.shared.wake_soon();
         }
         env.shared.wake_at(self.housekeeping_at);

@@ -186,8 +186,6 @@ impl Shard {
             self.activity.set_time(now);
             self.hand_in(poller)?;
             self.carry_out(poller)?;
-        } else {
-            self.engine.use_idle_time();
         }
         Ok(is_due)
     }
