@@ -276,3 +276,14 @@ Nobody has checked these changes yet.
 | --- | --- | --- |
 | `what_is_not_offered_is_refused_plainly` | It sets `security.a` in place of `user.a`. | `user.` attributes now work. |
 | `the_extended_attributes_that_ls_asks_for…` | It compares the result of `llistxattr` with the kernel's, and no longer only the error. | The call now succeeds. |
+
+## Shards
+
+Nobody has checked these changes yet.
+
+| test | change | why |
+| --- | --- | --- |
+| The simulator | Each node runs one engine for each shard that has a volume. A turn's answers and messages are carried out in the engine's order, and the flush comes last. So every seed gives another history than before. | The daemon does the same. The seeds, scenarios and checks are unchanged. |
+| `losing_unflushed_pages_spares_all_that_was_reported_flushed` | It puts back the note of how far the journal was flushed, after the last batch has been written. | The flusher thread now confirms a batch by itself, so the test can no longer keep it from being confirmed by not asking. The assertions are the same. |
+| The other tests in `journal/tests/file.rs` | They run four ways: direct writes with and without polling, `msync`, and tmpfs. | Polling used to be switched for every other record. It is now fixed when the journal is opened. |
+| `a_failed_flush_is_never_confirmed_or_followed_by_another` | It uses two handles on a real journal, and counts the writes. | The flusher that it tested alone is now part of the shared journal. |

@@ -6,7 +6,7 @@ use std::path::{self, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgAction, Args};
-use emberfs_daemon::Config;
+use emberfs_daemon::{Config, FlushMethod};
 use emberfs_map::{EtcdSettings, Location};
 use emberfs_types::{Member, MemberState, NodeId};
 
@@ -87,6 +87,12 @@ pub struct Tuning {
     /// The size of a node's caches, in MiB
     #[arg(long, value_name = "MB")]
     cache_mb: Option<usize>,
+    /// The most threads that serve a node's volumes [default: a third of its cores, up to 9]
+    #[arg(long, value_name = "N")]
+    engine_threads: Option<usize>,
+    /// How a journal on a disk is made durable: by direct writes, or mapped and with msync
+    #[arg(long, value_name = "METHOD", value_parser = ["direct", "msync"])]
+    journal_flush: Option<String>,
     /// How long a node may be silent before its copies are rebuilt elsewhere
     #[arg(long, value_name = "SECONDS")]
     repair_after: Option<u64>,
@@ -112,6 +118,12 @@ impl Tuning {
     pub fn apply(&self, config: &mut Config) {
         config.journal_mb = self.journal_mb.unwrap_or(config.journal_mb);
         config.cache_mb = self.cache_mb.unwrap_or(config.cache_mb);
+        config.engine_threads = self.engine_threads.or(config.engine_threads);
+        config.journal_flush = match self.journal_flush.as_deref() {
+            Some("msync") => FlushMethod::Msync,
+            Some(_) => FlushMethod::Direct,
+            None => config.journal_flush,
+        };
         config.repair_after_s = self.repair_after.unwrap_or(config.repair_after_s);
         config.dirsync = self.dirsync.unwrap_or(config.dirsync);
         config.shared_mappings = self.shared_mappings.unwrap_or(config.shared_mappings);

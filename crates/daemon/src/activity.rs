@@ -53,6 +53,13 @@ impl Histogram {
         self.counts.iter().sum()
     }
 
+    /// The waits of two histograms together.
+    #[must_use]
+    pub fn plus(&self, other: &Self) -> Self {
+        let counts = self.counts.iter().zip(&other.counts).map(|(one, two)| one + two).collect();
+        Self { counts, sum: self.sum + other.sum }
+    }
+
     /// The waits that have been added since `earlier`.
     #[must_use]
     pub fn since(&self, earlier: &Self) -> Self {
@@ -110,8 +117,31 @@ struct Waiting {
     is_lock: bool,
 }
 
-#[derive(Default)]
-struct Window {
+impl Busiest {
+    /// Ranks what the shards have seen. A process may have used several, but a file is in one.
+    pub(crate) fn of(windows: Vec<Window>) -> Self {
+        let (mut processes, mut files) = (FxHashMap::<u32, Usage>::default(), Vec::new());
+        for window in windows {
+            for (pid, usage) in window.processes {
+                let total = processes.entry(pid).or_insert(Usage { pid, ..Usage::default() });
+                total.calls += usage.calls;
+                total.fsyncs += usage.fsyncs;
+                total.written += usage.written;
+                total.waited += usage.waited;
+                total.waited_for_locks += usage.waited_for_locks;
+            }
+            files.extend(window.files);
+        }
+        Self {
+            processes: greatest(processes.into_values().collect(), |usage| usage.calls),
+            files: greatest(files, |(_, usage)| usage.waited),
+        }
+    }
+}
+
+/// What one shard has seen in one second.
+#[derive(Clone, Default)]
+pub(crate) struct Window {
     processes: FxHashMap<u32, Usage>,
     files: FxHashMap<FileId, Usage>,
 }
@@ -172,14 +202,9 @@ impl Activity {
     }
 
     /// Reports, and keeps watch for a while.
-    pub fn look(&mut self) -> Busiest {
+    pub fn look(&mut self) -> Window {
         self.callbacks_until = self.now + WATCH;
-        let processes = self.last.processes.values().copied();
-        let files = self.last.files.iter().map(|(&file, &usage)| (file, usage));
-        Busiest {
-            processes: greatest(processes.collect(), |usage| usage.calls),
-            files: greatest(files.collect(), |(_, usage)| usage.waited),
-        }
+        self.last.clone()
     }
 }
 
@@ -249,7 +274,7 @@ mod tests {
             call(activity, 7, 1, Op::Sync, 500);
             (0..10_000).for_each(|n| call(activity, n, n.into(), Op::Sync, 1));
             activity.set_time(from + WINDOW);
-            (activity.last.files.len(), activity.look())
+            (activity.last.files.len(), Busiest::of(vec![activity.look()]))
         };
         assert_eq!(second(&mut activity, START), (0, Busiest::default()));
         let (rows, Busiest { processes, files }) = second(&mut activity, START + WINDOW);

@@ -10,8 +10,9 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use emberfs_fuse::FailStop;
+use emberfs_journal::FlushMethod;
 use emberfs_map::Location;
-use emberfs_types::NodeId;
+use emberfs_types::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
@@ -72,7 +73,12 @@ pub struct Config {
     /// in a name stands for any bytes. Every node must have the same list.
     #[serde(default)]
     pub lock_files: Vec<String>,
-    /// When the core thread polls instead of sleeping.
+    /// The most threads that run the shards. See [`Self::engine_threads`] for the default.
+    pub engine_threads: Option<usize>,
+    /// How a journal on a disk is made durable.
+    #[serde(default)]
+    pub journal_flush: FlushMethod,
+    /// When an engine thread polls instead of sleeping.
     #[serde(default)]
     pub polling: Polling,
     /// How the log is written.
@@ -102,14 +108,14 @@ pub struct Config {
     pub peers: BTreeMap<NodeId, String>,
 }
 
-/// When the core thread polls instead of sleeping.
+/// When an engine thread polls instead of sleeping.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Polling {
     /// While there is traffic and the machine has cores to spare.
     #[default]
     Auto,
-    /// Even when idle: the node has a core to itself.
+    /// Even when idle, and the journal's flusher polls too: the node has two cores to itself.
     Always,
     /// Never.
     Never,
@@ -242,6 +248,8 @@ impl Config {
             shared_mappings: false,
             fail_stop: Vec::new(),
             lock_files: Vec::new(),
+            engine_threads: None,
+            journal_flush: FlushMethod::Direct,
             polling: Polling::Auto,
             log_format: LogFormat::Text,
             restart: true,
@@ -294,6 +302,13 @@ impl Config {
             let hash = SipHasher13::new().hash(self.data_dir.as_os_str().as_bytes());
             format!("/dev/shm/emberfs-{hash:016x}").into()
         })
+    }
+
+    /// The most threads that run the shards. By default a burst may take a third of the cores, and
+    /// the rest are left for the mail processes and for digestion.
+    pub fn engine_threads(&self) -> usize {
+        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+        self.engine_threads.unwrap_or_else(|| (cores() / 3).clamp(1, ShardId::COUNT))
     }
 
     /// The directory that holds the journal.
@@ -366,6 +381,10 @@ impl Config {
         if let Some(name) = self.lock_files.iter().find(|it| is_too_wide(it) || it.contains('/')) {
             let fix = "give a name with no `/` and at most one `*`, that only lock files can match";
             return Err(ConfigError::field("lock_files", format!("has {name:?}"), fix));
+        }
+        if let Some(count) = self.engine_threads.filter(|it| !(1..=ShardId::COUNT).contains(it)) {
+            let fix = format!("give a number from 1 to {}, or leave it out", ShardId::COUNT);
+            return Err(ConfigError::field("engine_threads", format!("is {count}"), fix));
         }
         for (peer, address) in &self.peers {
             let parts = address.rsplit_once(':');
@@ -450,6 +469,7 @@ mod tests {
             ("node = 1", "", "`node`", "missing"),
             ("node = 1", "node = 1\njournal = 9", "`journal`", "`journal_mb`"),
             ("node = 1", "node = 1\njournal_mb = 1", "`journal_mb`", "from 16"),
+            ("node = 1", "node = 1\nengine_threads = 0", "`engine_threads`", "from 1"),
             ("node = 1", "node = 1\npolling = \"yes\"", "polling", "`auto`"),
             ("node = 1", "node = 1\nlog_dir = \"mnt/log\"", "`log_dir`", "outside `mount`"),
             ("node = 1", "node = 1\nlock_files = [\"*\"]", "`lock_files`", "only lock files"),

@@ -8,13 +8,13 @@ use std::os::fd::AsFd;
 use std::path::Path;
 use std::{env, fs, io, panic};
 
-use emberfs_engine::{Engine, Recovered};
+use emberfs_engine::{Engine, NodeState, Recovered};
 use emberfs_fuse::{DeviceError, Session};
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
 use emberfs_net::{Credentials, Tls};
 use emberfs_shm::now;
-use emberfs_types::Incarnation;
 use emberfs_types::planted::{self, Bug};
+use emberfs_types::{Incarnation, ShardId};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use signal_hook::low_level::exit;
 use tracing::{error, info, warn};
@@ -22,7 +22,7 @@ use tracing::{error, info, warn};
 use crate::core::{Core, Mailboxes, Parts};
 use crate::moves::Moves;
 use crate::process::{StopSignals, start_logging};
-use crate::{Config, ConfigError, Error, dirs, http};
+use crate::{Config, ConfigError, Error, Polling, dirs, http};
 
 /// Holds the supervisor's pid, in the environment of a daemon. Its standard input is `/dev/fuse`.
 pub const SUPERVISOR_VARIABLE: &str = "EMBERFS_SUPERVISOR";
@@ -92,10 +92,14 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     let signals = StopSignals::catch()?;
     plant_bug();
     let tls = load_tls(config)?;
-    let (mailboxes, inboxes) = Mailboxes::new()?;
+    let (mailboxes, inboxes) = Mailboxes::new(config.engine_threads())?;
 
-    let options =
-        emberfs_journal::Options { size: config.journal_bytes() as u64, faults: config.faults };
+    let options = emberfs_journal::Options {
+        size: config.journal_bytes() as u64,
+        method: config.journal_flush,
+        polls: config.polling == Polling::Always,
+        faults: config.faults,
+    };
     let (journal, recovery) = FileJournal::open(&config.journal_dir(), options)
         .map_err(|error| Error::Log("journal", error))?;
     if journal.is_volatile() {
@@ -137,19 +141,39 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     let settings = emberfs_engine::Config {
         node: config.node,
         incarnation: Incarnation(RandomState::new().hash_one(started)),
+        shard: ShardId::FIRST,
         dirsync: config.dirsync,
         lock_files: Vec::leak(config.lock_files.iter().map(|it| &*it.clone().leak()).collect()),
         cache_bytes: engine_cache,
         log_bytes: config.journal_bytes(),
     };
-    let recovered = Recovered { journal: recovery.copies, stored, started };
-    let engine = Engine::new(settings, journal, area, recovery_table, recovered, now());
+    let mut recovered = Recovered { journal: recovery.copies, stored, started };
+    let node_state = NodeState::new(engine_cache, &recovery_table);
+    // The engines count their timers from one moment, so that those of an idle node share wake-ups.
+    let opened = now();
+    let start_engine = |shard| {
+        let settings = emberfs_engine::Config { shard, ..settings };
+        let (journal, recovery_table, own) =
+            (journal.share()?, recovery_table.share(), recovered.split_off(shard));
+        Ok(Engine::new(settings, &node_state, journal, area.clone(), recovery_table, own, opened))
+    };
+    let engines = ShardId::all().map(start_engine).collect::<io::Result<_>>()?;
     let session = Session::resume(io::stdin().as_fd().try_clone_to_owned()?)?
         .with_fail_stop(config.fail_stop());
     let (moves, move_feed) = Moves::start(config, map.scope())?;
     http::start(config, moves)?;
-    let parts =
-        Parts { engine, session, store, map, move_feed, tls, mailboxes, inboxes, signals, started };
+    let parts = Parts {
+        engines,
+        session,
+        store,
+        map,
+        move_feed,
+        tls,
+        mailboxes,
+        inboxes,
+        signals,
+        started,
+    };
     let core = Core::new(config, fs::canonicalize(path)?, parts)?;
     info!(listen = %config.listen, took = ?(now() - started), "running");
     Ok(core)

@@ -4,13 +4,13 @@
 //! supervisor ── holds /dev/fuse; starts the daemon, and fails calls while it stays down
 //!   ├─ invalidator ── makes the kernel forget, and ends the mount when the supervisor is gone
 //!   └─ daemon
-//!        engine thread ── the engine, the mount, the peers, the journal: the whole commit path
+//!        engine threads ── the shards, the mount, the peers, the journal: the whole commit path
 //!        coordinator ── the map, operators' requests, moves and repairs
 //!        other threads ── whatever waits: flushes, the shared area, DNS, sockets, logging;
 //!                         and completion threads, which wake callers when many are answered
 //! ```
 //!
-//! The engine thread never waits for another thread, and no decision is made here that the simulator
+//! An engine thread never waits for a disk or a peer, and no decision is made here that the simulator
 //! would need to see.
 
 #![forbid(unsafe_code)]
@@ -37,6 +37,7 @@ use std::path::Path;
 
 pub use config::{Config, ConfigError, LogFormat, Polling, TlsFiles};
 pub use daemon::load_tls;
+pub use emberfs_journal::FlushMethod;
 pub use error::Error;
 
 /// Runs a node until SIGINT or SIGTERM.

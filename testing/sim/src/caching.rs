@@ -10,7 +10,7 @@ use emberfs_cache::{
     Batch, Cache, Generations, Identity, Loggers, OwnWrites, Sequence, StatAhead, Validator,
 };
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Errno, FileId, Handle, NodeId, Op, ProcessId, Reply,
+    Answer, Arrival, Call, CallId, Errno, FileId, Handle, NodeId, Op, ProcessId, Reply, ShardId,
 };
 use rand::Rng;
 
@@ -101,9 +101,14 @@ impl NodeCaching {
 
 impl World {
     /// Readies a new daemon, which first closes the channels of the last one.
-    pub fn start_caching(&mut self, node: NodeId, engine: &mut Engine) -> NodeCaching {
+    pub fn start_caching(
+        &mut self,
+        node: NodeId,
+        shard: ShardId,
+        engine: &mut Engine,
+    ) -> NodeCaching {
         for process in self.processes.values_mut().filter(|it| it.node() == node) {
-            process.cache = None;
+            process.caches.remove(&shard);
         }
         let generations = Generations::private(&self.rng.random());
         engine.allow_caching(generations.clone());
@@ -111,9 +116,13 @@ impl World {
         NodeCaching { generations, loggers, logging, calls }
     }
 
-    pub fn store_entries(&mut self, Entries { process, generations, encoded, may_log }: Entries) {
+    pub fn store_entries(
+        &mut self,
+        shard: ShardId,
+        Entries { process, generations, encoded, may_log }: Entries,
+    ) {
         let Some(process) = self.processes.get_mut(&process.pid) else { return };
-        let cache = process.cache.get_or_insert_with(|| ProcessCache {
+        let cache = process.caches.entry(shard).or_insert_with(|| ProcessCache {
             cache: Cache::boxed(),
             generations,
             own_writes: OwnWrites::default(),
@@ -127,14 +136,15 @@ impl World {
     /// Whether the node has allowed logged writes through a call's descriptor. That matters only
     /// where there are caches.
     pub fn may_log(&self, call: &Call) -> bool {
-        let cache = self.processes[&call.caller.process.pid].cache.as_ref();
+        let cache =
+            self.processes[&call.caller.process.pid].caches.get(&ShardId::of(call.file.volume));
         !self.setup.has_caches
             || cache.zip(call.handle).is_some_and(|(cache, handle)| cache.logging.contains(&handle))
     }
 
     pub fn cached_answer(&self, node: NodeId, call: &Call) -> Option<Answer> {
         let ProcessCache { cache, generations, own_writes, .. } =
-            self.processes[&call.caller.process.pid].cache.as_ref()?;
+            self.processes[&call.caller.process.pid].caches.get(&ShardId::of(call.file.volume))?;
         let now = self.machine(node).clock.read(self.now());
         let validator = Validator { counters: generations.counters(), own_writes, now };
         let found = |file| Some(Reply::Found(file, cache.attributes(validator, file)?));

@@ -1,15 +1,18 @@
-//! The shell around an engine, as the node has it: gather inputs, read the clock, hand them in, turn,
+//! The shell around the engines, as the node has it: gather inputs, read the clock, hand them in, turn,
 //! carry out. A daemon can be killed or frozen between deciding and carrying out, or half way through.
+//!
+//! Each shard takes its turns at its own times, as if it had its own thread. The shards share the
+//! journal, the shared area and the recovery table.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use emberfs_engine::{Admission, Admitted, Config, Message, Output, Recovered};
+use emberfs_engine::{Admission, Admitted, Config, Message, NodeState, Output, Recovered, Status};
 use emberfs_journal::{Flush, Log, OpenError, SimMedium};
 use emberfs_store::{MemoryMedium, Worker};
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Event as News, Fetch, Incarnation, NodeId, Op, Role, StoreEvent,
-    StoreJob, Timestamp, VolumeId,
+    Answer, Arrival, Call, CallId, Event as News, Fetch, Incarnation, NodeId, Op, Role, ShardId,
+    StoreEvent, StoreJob, Timestamp, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -18,7 +21,7 @@ use crate::Path;
 use crate::caching::{Entries, NodeCaching};
 use crate::event_queue::Time;
 use crate::kernel::{Notices, Request};
-use crate::machine::{Area, Machine, SharedRecoveryTable};
+use crate::machine::{Area, Machine, SharedJournal, SharedRecoveryTable};
 use crate::world::{Event, World};
 
 /// The mean time from an input to the turn that takes it. Whatever comes meanwhile shares the turn.
@@ -35,7 +38,7 @@ const JOB: Duration = Duration::from_millis(2);
 /// Now and then a read takes so long that records are digested and retired meanwhile.
 const SLOW_READ: Duration = Duration::from_millis(60);
 
-pub type Engine = emberfs_engine::Engine<Log<SimMedium>, Area, SharedRecoveryTable>;
+pub type Engine = emberfs_engine::Engine<SharedJournal, Area, SharedRecoveryTable>;
 
 /// One run of one node's daemon.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,12 +48,24 @@ pub struct Life {
 }
 
 /// What a daemon is given, other than by its kernel.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Input {
-    Message(NodeId, Box<Message>),
+    Message(NodeId, ShardId, Box<Message>),
     News(News),
     Move(VolumeId, NodeId),
     GiveUp(NodeId),
+}
+
+impl Input {
+    /// The one shard that is to have it, or `None` if all are.
+    fn shard(&self) -> Option<ShardId> {
+        match self {
+            &Self::Message(_, shard, _) => Some(shard),
+            &Self::Move(volume, _) => Some(ShardId::of(volume)),
+            Self::News(News::Store(event)) => event.shard(),
+            Self::News(News::Flushed(_) | News::Map(_)) | Self::GiveUp(_) => None,
+        }
+    }
 }
 
 /// Something that a turn has decided, and that has yet to be done.
@@ -63,19 +78,34 @@ enum Effect {
 
 pub struct Daemon {
     pub life: Life,
-    pub engine: Engine,
+    pub journal: SharedJournal,
     pub paused_until: Time,
+    /// Only those that own a volume.
+    shards: BTreeMap<ShardId, Shard>,
     worker: Worker,
-    caching: Option<NodeCaching>,
-    admission: Admission,
-    inputs: Vec<Input>,
-    effects: VecDeque<Effect>,
-    /// When the earliest turn on the agenda is.
-    turn_at: Time,
+    /// What the last turn has yet to do. A turn that is cut short stops the whole daemon.
+    effects: VecDeque<(ShardId, Effect)>,
     is_flushing: bool,
     /// The first is being worked on.
     jobs: VecDeque<StoreJob>,
     digested_bytes: usize,
+}
+
+struct Shard {
+    engine: Engine,
+    caching: Option<NodeCaching>,
+    admission: Admission,
+    inputs: Vec<Input>,
+    /// When its earliest turn on the agenda is.
+    turn_at: Time,
+}
+
+impl Daemon {
+    /// The status of all its shards together.
+    pub fn status(&self) -> Status {
+        let reports = self.shards.values().map(|shard| shard.engine.status());
+        reports.reduce(Status::merged).expect("the root volume has a shard")
+    }
 }
 
 /// Half of all daemons watch the files that are opened through them. Their kernels remember nothing,
@@ -108,6 +138,11 @@ impl World {
         self.machine(node).daemon.as_ref().map(|daemon| daemon.life)
     }
 
+    /// The shards that own a volume.
+    pub fn shards(&self) -> BTreeSet<ShardId> {
+        (0..self.setup.plan.volumes).map(|volume| ShardId::of(VolumeId(volume))).collect()
+    }
+
     fn daemon(&mut self, life: Life) -> Option<&mut Daemon> {
         self.machine_mut(life.node).daemon.as_mut().filter(|daemon| daemon.life == life)
     }
@@ -138,6 +173,7 @@ impl World {
         let config = Config {
             node,
             incarnation: life.incarnation,
+            shard: ShardId::FIRST,
             dirsync: setup.dirsync,
             lock_files: &[],
             cache_bytes: setup.cache_bytes,
@@ -146,27 +182,41 @@ impl World {
         let started = machine.clock.read(now);
         let metadata_entries = recovery.copies.values().filter_map(|copy| copy.metadata.as_ref());
         let held = metadata_entries.map(|metadata| metadata.placement.clone()).collect();
-        let recovered = Recovered { journal: recovery.copies, stored: worker.stored(), started };
-        let recovery_table = machine.recovery_table.clone();
-        let rng = SmallRng::seed_from_u64(seed).into();
-        let area = Area { reader: worker.reader(), resident: setup.resident, rng };
-        let mut engine = Engine::new(config, log, area, recovery_table, recovered, started);
-        for process in engine.processes() {
-            if !self.processes.contains_key(&process.pid) {
-                engine.handle_exit(process);
+        let mut recovered =
+            Recovered { journal: recovery.copies, stored: worker.stored(), started };
+        let (journal, recovery_table) = (SharedJournal::new(log), machine.recovery_table.clone());
+        let node_state = NodeState::new(setup.cache_bytes, &recovery_table);
+        let mut shards = BTreeMap::new();
+        for shard in self.shards() {
+            let rng = SmallRng::seed_from_u64(seed ^ shard.index() as u64).into();
+            let area = Area { reader: worker.reader(), resident: setup.resident, rng };
+            let (config, own) = (Config { shard, ..config }, recovered.split_off(shard));
+            let mut engine = Engine::new(
+                config,
+                &node_state,
+                journal.clone(),
+                area,
+                recovery_table.clone(),
+                own,
+                started,
+            );
+            for process in engine.processes() {
+                if !self.processes.contains_key(&process.pid) {
+                    engine.handle_exit(process);
+                }
             }
+            let caching = setup.has_caches.then(|| self.start_caching(node, shard, &mut engine));
+            let admission = Admission::with_share(setup.fragment_bytes);
+            let (inputs, turn_at) = (Vec::new(), Time::MAX);
+            shards.insert(shard, Shard { engine, caching, admission, inputs, turn_at });
         }
-        let caching = setup.has_caches.then(|| self.start_caching(node, &mut engine));
         self.machine_mut(node).daemon = Some(Daemon {
-            caching,
             life,
-            engine,
+            journal,
             paused_until: Time::ZERO,
+            shards,
             worker,
-            admission: Admission::with_share(setup.fragment_bytes),
-            inputs: Vec::new(),
             effects: VecDeque::new(),
-            turn_at: Time::MAX,
             is_flushing: false,
             jobs: VecDeque::new(),
             digested_bytes: 0,
@@ -181,9 +231,9 @@ impl World {
 
     /// Ends a daemon at once. What it has written stays in the machine's page cache.
     pub fn kill_daemon(&mut self, node: NodeId) {
-        let Some(mut daemon) = self.machine_mut(node).daemon.take() else { return };
-        self.machine_mut(node).disks.journal = daemon.engine.journal_mut().medium().clone();
-        let counters = daemon.engine.status().counters;
+        let Some(daemon) = self.machine_mut(node).daemon.take() else { return };
+        self.machine_mut(node).disks.journal = daemon.journal.log().medium().clone();
+        let counters = daemon.status().counters;
         for (path, count) in [
             (Path::Fences, counters.fences),
             (Path::Timeouts, counters.timeouts),
@@ -201,26 +251,37 @@ impl World {
         }
     }
 
-    pub fn give(&mut self, life: Life, input: Input) {
-        if let Some(daemon) = self.daemon(life) {
-            daemon.inputs.push(input);
-            self.wake(life.node);
+    pub fn give(&mut self, life: Life, input: &Input) {
+        let Some(daemon) = self.daemon(life) else { return };
+        let concerned = daemon.shards.keys().filter(|&&id| input.shard().is_none_or(|it| it == id));
+        for id in concerned.copied().collect::<Vec<_>>() {
+            self.shard(life, id).expect("it has just been listed").inputs.push(input.clone());
+            self.wake_shard(life.node, id);
         }
     }
 
-    /// Has the node's daemon take a turn soon.
-    pub fn wake(&mut self, node: NodeId) {
-        let at = self.now() + self.about(WAKING);
-        self.turn_by(node, at);
+    fn shard(&mut self, life: Life, id: ShardId) -> Option<&mut Shard> {
+        self.daemon(life)?.shards.get_mut(&id)
     }
 
-    fn turn_by(&mut self, node: NodeId, at: Time) {
-        if let Some(daemon) = &mut self.machine_mut(node).daemon
-            && at < daemon.turn_at
+    /// Has every shard of the node's daemon take a turn soon.
+    pub fn wake(&mut self, node: NodeId) {
+        for shard in self.shards() {
+            self.wake_shard(node, shard);
+        }
+    }
+
+    pub fn wake_shard(&mut self, node: NodeId, shard: ShardId) {
+        let at = self.now() + self.about(WAKING);
+        self.turn_by(node, shard, at);
+    }
+
+    fn turn_by(&mut self, node: NodeId, id: ShardId, at: Time) {
+        if let Some(life) = self.life(node)
+            && let Some(shard) = self.shard(life, id).filter(|shard| at < shard.turn_at)
         {
-            daemon.turn_at = at;
-            let life = daemon.life;
-            self.queue.at(at, Event::Turn(life));
+            shard.turn_at = at;
+            self.queue.at(at, Event::Turn(life, id));
         }
     }
 
@@ -233,14 +294,14 @@ impl World {
         }
     }
 
-    pub fn turn(&mut self, life: Life) {
+    pub fn turn(&mut self, life: Life, id: ShardId) {
         let now = self.now();
-        let Some(daemon) = self.daemon(life).filter(|daemon| daemon.turn_at == now) else { return };
-        daemon.turn_at = Time::MAX;
-        if now < daemon.paused_until {
+        let Some(shard) = self.shard(life, id).filter(|shard| shard.turn_at == now) else { return };
+        shard.turn_at = Time::MAX;
+        if self.daemon(life).is_some_and(|daemon| now < daemon.paused_until) {
             return;
         }
-        let undone = self.decide(life);
+        let undone = self.decide(life, id);
         if let Some(done) = self.trigger(life.node, undone) {
             self.carry_out(life, done);
             self.strike(life.node);
@@ -255,23 +316,25 @@ impl World {
         let Machine { armed, daemon, kernel, .. } = self.machine(node);
         let wants_fsync = (*armed)?.wants_fsync;
         let is_prey = |effect: &Effect| matches!(effect, Effect::Answer(id, ..) if !wants_fsync || kernel.is_fsync(*id));
-        daemon.as_ref()?.effects.iter().find(|effect| is_prey(effect))?;
+        daemon.as_ref()?.effects.iter().find(|(_, effect)| is_prey(effect))?;
         Some(if wants_fsync { effects } else { self.rng.random_range(0..=effects) })
     }
 
-    /// Runs the engine on all that is waiting for it. Returns how many deeds there are to do.
-    fn decide(&mut self, life: Life) -> usize {
+    /// Runs a shard's engine on all that is waiting for it. Returns how many deeds there are to do.
+    fn decide(&mut self, life: Life, shard: ShardId) -> usize {
         let (node, now) = (life.node, self.now());
         let machine = &mut self.machines[node.0 as usize - 1];
-        let Daemon { engine, admission, caching, inputs, effects, .. } =
-            machine.daemon.as_mut().expect("it is running");
+        let Daemon { shards, effects, .. } = machine.daemon.as_mut().expect("it is running");
+        let Shard { engine, admission, caching, inputs, .. } =
+            shards.get_mut(&shard).expect("it has a turn");
         let wall = Timestamp { seconds: now.as_secs().cast_signed(), nanos: now.subsec_nanos() };
         let clock = machine.clock.read(now);
         engine.set_time(clock, wall);
 
         // The processes' logs come first, so that any request about a file finds them drained (R9).
         let is_logged = |request: &Request| matches!(request, Request::Call(_, call) if matches!(call.arrival, Arrival::Logged(_)));
-        let (mut first, mut last): (Vec<_>, Vec<_>) = machine.kernel.take().partition(is_logged);
+        let (mut first, mut last): (Vec<_>, Vec<_>) =
+            machine.kernel.take(shard).partition(is_logged);
         if self.rng.random() {
             first.append(&mut last);
         }
@@ -302,7 +365,7 @@ impl World {
         for input in inputs.drain(..taken) {
             trace!(self, "node {node} gets {input:?}");
             match input {
-                Input::Message(from, message) => engine.handle_message(from, *message),
+                Input::Message(from, _, message) => engine.handle_message(from, *message),
                 Input::News(news) => engine.handle_event(news),
                 Input::GiveUp(node) => engine.give_up_on(node),
                 Input::Move(volume, to) => {
@@ -323,33 +386,39 @@ impl World {
                 Output::Answer(id, answer) => {
                     let entries =
                         caching.as_mut().and_then(|it| it.handle_answer(id, &answer, engine));
-                    effects.push_back(Effect::Answer(id, answer, entries));
+                    effects.push_back((shard, Effect::Answer(id, answer, entries)));
                 }
                 Output::Invalidation(invalidation) => {
                     engine.handle_invalidated(&invalidation);
                     deadline = engine.turn();
                 }
                 Output::LockPassed => {}
-                output => effects.push_back(Effect::Output(output)),
+                Output::Forward(..) => unreachable!("no process here looks up a junction"),
+                output => effects.push_back((shard, Effect::Output(output))),
             }
         }
         let deadline = machine.clock.when(deadline.min(admission.deadline().max(clock + FRAGMENT)));
         let deadline = if inputs.is_empty() { deadline.max(now + WAKING) } else { now + WAKING };
-        effects.push_back(Effect::Flush);
-        effects.push_back(Effect::Publish(machine.kernel.notices_of(engine)));
+        effects.push_back((shard, Effect::Flush));
+        effects.push_back((shard, Effect::Publish(machine.kernel.notices_of(engine))));
         let undone = effects.len();
-        self.turn_by(node, deadline);
+        self.turn_by(node, shard, deadline);
         undone
     }
 
     fn carry_out(&mut self, life: Life, most: usize) {
         for _ in 0..most {
-            let Some(effect) = self.daemon(life).and_then(|it| it.effects.pop_front()) else {
+            let Some((shard, effect)) = self.daemon(life).and_then(|it| it.effects.pop_front())
+            else {
                 return;
             };
             match effect {
-                Effect::Publish(notices) => self.machine_mut(life.node).kernel.notices = notices,
-                Effect::Output(Output::Send(to, message)) => self.send(life.node, to, &message),
+                Effect::Publish(notices) => {
+                    self.machine_mut(life.node).kernel.notices.insert(shard, notices);
+                }
+                Effect::Output(Output::Send(to, message)) => {
+                    self.send(life.node, to, shard, &message);
+                }
                 Effect::Output(Output::Store(job)) => self.submit_job(life, job),
                 Effect::Output(Output::Map(request)) => self.ask_map(life, request),
                 Effect::Output(Output::Remember(entry)) => self.map.remember(life.node, *entry),
@@ -357,7 +426,7 @@ impl World {
                 Effect::Flush => self.begin_flush(life),
                 Effect::Answer(id, answer, entries) => {
                     if let Some(entries) = entries {
-                        self.store_entries(entries);
+                        self.store_entries(shard, entries);
                     }
                     self.answer(life.node, id, answer);
                 }
@@ -368,7 +437,7 @@ impl World {
 
     fn begin_flush(&mut self, life: Life) {
         let Some(daemon) = self.daemon(life).filter(|daemon| !daemon.is_flushing) else { return };
-        let Some(flush) = daemon.engine.journal_mut().begin_flush() else { return };
+        let Some(flush) = daemon.journal.log().begin_flush() else { return };
         daemon.is_flushing = true;
         let extra = self.machine(life.node).slow_journal.extra(self.now());
         let delay = self.about(self.setup.flush) + extra;
@@ -377,9 +446,9 @@ impl World {
 
     pub fn end_flush(&mut self, life: Life, flush: &Flush) {
         let Some(daemon) = self.daemon(life) else { return };
-        daemon.engine.journal_mut().complete(flush).expect("the disk works");
+        daemon.journal.log().complete(flush).expect("the disk works");
         daemon.is_flushing = false;
-        self.give(life, Input::News(News::Flushed(flush.mark)));
+        self.give(life, &Input::News(News::Flushed(flush.mark)));
     }
 
     fn submit_job(&mut self, life: Life, job: StoreJob) {

@@ -111,7 +111,7 @@ impl World {
                     self.nodes().filter(may_take).choose(&mut self.rng).unwrap_or(replica);
                 if let Some(life) = self.life(placement.primary) {
                     self.last_victim = [placement.primary, successor][self.rng.random_range(0..2)];
-                    self.give(life, Input::Move(placement.volume, successor));
+                    self.give(life, &Input::Move(placement.volume, successor));
                 }
             }
             Trouble::Exit => {
@@ -167,7 +167,7 @@ impl World {
         };
         let is_importing = |node: &NodeId| {
             let daemons = self.machine(*node).daemon.iter().filter(|_| *node != victim);
-            let mut copies = daemons.flat_map(|it| it.engine.status().replication.volumes);
+            let mut copies = daemons.flat_map(|it| it.status().replication.volumes);
             copies.any(|copy| {
                 copy.incomplete || copy.importing_from.is_some() || copy.damaged_files > 0
             })
@@ -191,7 +191,7 @@ impl World {
         if let Some(life) = self.life(node) {
             let inode = InodeId(self.rng.random_range(2..24));
             let damage = Damage::Block(volume, Block { inode, start: 0, end: 4096 });
-            self.give(life, Input::News(News::Store(StoreEvent::Damaged(damage))));
+            self.give(life, &Input::News(News::Store(StoreEvent::Damaged(damage))));
         }
         let next = self.now() + self.about(Duration::from_millis(50));
         if next < until {
@@ -261,7 +261,7 @@ impl World {
         let seed = self.rng.random();
         let machine = self.machine_mut(node);
         if let Some(daemon) = &mut machine.daemon {
-            let journal = daemon.engine.journal_mut().medium().crashed(seed);
+            let journal = daemon.journal.log().medium().crashed(seed);
             let store = machine.disks.store.fork();
             store.crash();
             machine.backups.push(Disks { journal, store });
@@ -321,7 +321,7 @@ impl World {
         let Ok(store) = Worker::open(machine.disks.store.fork()) else { return false };
         let held = || self.map.truth().filter(|it| it.copies.contains(&node));
         if let Some(daemon) = &machine.daemon {
-            let copies = daemon.engine.status().replication.volumes;
+            let copies = daemon.status().replication.volumes;
             let is_whole = |volume| {
                 (copies.iter()).any(|it| it.volume == volume && it.trusted && !it.incomplete)
             };

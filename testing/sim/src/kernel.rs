@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Epoch, Errno, FileId, Instant, NodeId, Op, ProcessId, VolumeId,
+    Answer, Arrival, Call, CallId, Epoch, Errno, FileId, Instant, NodeId, Op, ProcessId, ShardId,
+    VolumeId,
 };
 
 use crate::daemon::Engine;
@@ -44,7 +45,7 @@ impl fmt::Display for Request {
     }
 }
 
-/// What the daemon last published to its processes.
+/// What a shard last published to its processes.
 #[derive(Default)]
 pub struct Notices {
     pub permits: BTreeMap<VolumeId, (Epoch, Instant)>,
@@ -66,38 +67,40 @@ impl Unanswered {
 
 #[derive(Default)]
 pub struct Kernel {
-    pub notices: Notices,
+    pub notices: BTreeMap<ShardId, Notices>,
     /// The processes that log.
     pub loggers: BTreeSet<ProcessId>,
     /// Until when no daemon was running, or it was frozen.
     pub stopped_until: Time,
     /// When a logged write was last made.
     logged_at: Time,
-    requests: Vec<Request>,
+    requests: [Vec<Request>; ShardId::COUNT],
     unanswered: BTreeMap<CallId, Unanswered>,
 }
 
 impl Kernel {
-    pub fn take(&mut self) -> impl Iterator<Item = Request> + use<> {
-        for request in &self.requests {
+    pub fn take(&mut self, shard: ShardId) -> impl Iterator<Item = Request> + use<> {
+        let requests = std::mem::take(&mut self.requests[shard.index()]);
+        for request in &requests {
             if let Request::Call(id, _) = request {
                 self.unanswered.get_mut(id).expect("it has not been read yet").is_taken = true;
             }
         }
-        std::mem::take(&mut self.requests).into_iter()
+        requests.into_iter()
     }
 
     /// Puts every unanswered call to a new daemon. Returns how many the last had taken.
     pub fn resend(&mut self) -> u64 {
         let mut repeats = 0;
-        self.requests.clear();
+        self.requests = Default::default();
         for (&id, Unanswered { call, is_taken, is_interrupted, .. }) in &mut self.unanswered {
             if *is_taken && call.arrival == Arrival::Waiting {
                 call.arrival = Arrival::Repeated;
                 repeats += 1;
             }
-            self.requests.push(Request::Call(id, Box::new(call.clone())));
-            self.requests.extend(is_interrupted.then_some(Request::Interrupt(id)));
+            let requests = &mut self.requests[ShardId::of(call.file.volume).index()];
+            requests.push(Request::Call(id, Box::new(call.clone())));
+            requests.extend(is_interrupted.then_some(Request::Interrupt(id)));
         }
         repeats
     }
@@ -115,7 +118,9 @@ impl Kernel {
 
     pub fn exit(&mut self, process: ProcessId) {
         self.loggers.remove(&process);
-        self.requests.push(Request::Exit(process));
+        for requests in &mut self.requests {
+            requests.push(Request::Exit(process));
+        }
     }
 
     pub fn is_fsync(&self, id: CallId) -> bool {
@@ -138,13 +143,14 @@ impl World {
     pub fn call(&mut self, node: NodeId, call: Call) -> CallId {
         let (id, since) = (CallId(self.next_serial().into()), self.now());
         let machine = self.machine_mut(node);
-        machine.kernel.requests.push(Request::Call(id, Box::new(call.clone())));
+        let shard = ShardId::of(call.file.volume);
+        machine.kernel.requests[shard.index()].push(Request::Call(id, Box::new(call.clone())));
         let unanswered = Unanswered { call, since, is_taken: false, is_interrupted: false };
         machine.kernel.unanswered.insert(id, unanswered);
         if machine.daemon.is_none() {
             self.queue.after(OUTAGE, Event::Outage(node));
         }
-        self.wake(node);
+        self.wake_shard(node, shard);
         id
     }
 
@@ -152,9 +158,10 @@ impl World {
         let kernel = &mut self.machine_mut(node).kernel;
         if let Some(unanswered) = kernel.unanswered.get_mut(&id) {
             unanswered.is_interrupted = true;
-            kernel.requests.push(Request::Interrupt(id));
+            let shard = ShardId::of(unanswered.call.file.volume);
+            kernel.requests[shard.index()].push(Request::Interrupt(id));
             self.coverage[Path::Interrupts] += 1;
-            self.wake(node);
+            self.wake_shard(node, shard);
         }
     }
 

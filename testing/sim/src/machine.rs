@@ -1,13 +1,16 @@
 //! The state of a machine that outlives its daemon: the clock, the disks and the recovery table.
 
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use emberfs_journal::{MemoryRecoveryTable, SimMedium};
+use emberfs_journal::{Log, MemoryRecoveryTable, SimMedium};
 use emberfs_store::{MemoryMedium, Reader};
-use emberfs_types::{Damage, Instant, Query, Reading, RecoveryTable, SharedArea, VolumeId};
+use emberfs_types::{
+    Damage, Index, Instant, Journal, JournalEntry, JournalFull, JournalMark, Query, Reading,
+    RecoveryTable, SharedArea, VolumeId,
+};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -29,7 +32,7 @@ pub struct Machine {
     pub clock: Clock,
     pub kernel: Kernel,
     pub recovery_table: SharedRecoveryTable,
-    /// While a daemon runs, its engine has the journal, and this has it as it was at the start.
+    /// While a daemon runs, it has the journal, and this has it as it was at the start.
     pub disks: Disks,
     /// What a backup would bring back.
     pub backups: Vec<Disks>,
@@ -130,6 +133,42 @@ pub struct Slowness {
 impl Slowness {
     pub fn extra(self, now: Time) -> Duration {
         self.by.min(self.until.saturating_sub(now))
+    }
+}
+
+/// The journal that a daemon's shards share.
+#[derive(Clone)]
+pub struct SharedJournal(Rc<RefCell<Log<SimMedium>>>);
+
+impl SharedJournal {
+    pub fn new(log: Log<SimMedium>) -> Self {
+        Self(Rc::new(RefCell::new(log)))
+    }
+
+    pub fn log(&self) -> RefMut<'_, Log<SimMedium>> {
+        self.0.borrow_mut()
+    }
+}
+
+impl Journal for SharedJournal {
+    fn append(
+        &mut self,
+        volume: VolumeId,
+        entry: &JournalEntry,
+    ) -> Result<JournalMark, JournalFull> {
+        self.log().append(volume, entry)
+    }
+
+    fn release(&mut self, volume: VolumeId, index: Index) {
+        self.log().release(volume, index);
+    }
+
+    fn fill(&self) -> f64 {
+        self.log().fill()
+    }
+
+    fn room(&self) -> usize {
+        self.log().room()
     }
 }
 

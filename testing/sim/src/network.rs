@@ -1,11 +1,11 @@
 //! Carries messages, in their real encoding. Each pair of nodes has a lane for heartbeats and one for
-//! the rest, in each direction. A lane keeps order unless there is noise.
+//! the rest, in each direction. A lane keeps each shard's messages in order unless there is noise.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use emberfs_engine::Message;
-use emberfs_types::NodeId;
+use emberfs_types::{NodeId, ShardId};
 use rand::Rng;
 
 use crate::Path;
@@ -22,7 +22,7 @@ pub struct Network {
 
 #[derive(Default)]
 struct Lane {
-    last_arrival: Time,
+    last_arrivals: [Time; ShardId::COUNT],
     drops_until: Time,
     holds_until: Time,
 }
@@ -44,14 +44,15 @@ impl Network {
 }
 
 impl World {
-    pub fn send(&mut self, from: NodeId, to: NodeId, message: &Message) {
+    pub fn send(&mut self, from: NodeId, to: NodeId, shard: ShardId, message: &Message) {
         let (now, latency) = (self.now(), self.about(self.setup.latency));
         let lane = self.network.lanes.entry((from, to, message.is_heartbeat())).or_default();
         if now < lane.drops_until {
             return;
         }
-        lane.last_arrival = lane.last_arrival.max(now.max(lane.holds_until) + latency);
-        let mut arrival = lane.last_arrival;
+        let last = &mut lane.last_arrivals[shard.index()];
+        *last = (*last).max(now.max(lane.holds_until) + latency);
+        let mut arrival = *last;
         let message = postcard::to_stdvec(message).expect("a message can be encoded");
         let Noise { until, chance, latest } = self.network.noise;
         if now < until {
@@ -61,20 +62,21 @@ impl World {
             if is_lost {
                 return;
             } else if is_repeated {
-                self.queue.at(belated, Event::Arrival { from, to, message: message.clone() });
+                self.queue
+                    .at(belated, Event::Arrival { from, to, shard, message: message.clone() });
             } else if is_late {
                 arrival = belated;
             }
         }
-        self.queue.at(arrival, Event::Arrival { from, to, message });
+        self.queue.at(arrival, Event::Arrival { from, to, shard, message });
     }
 
     /// A message goes to whichever daemon is running when it arrives.
-    pub fn receive(&mut self, from: NodeId, to: NodeId, message: &[u8]) {
+    pub fn receive(&mut self, from: NodeId, to: NodeId, shard: ShardId, message: &[u8]) {
         if let Some(life) = self.life(to) {
             self.coverage[Path::Messages] += 1;
             let message = postcard::from_bytes(message).expect("a message can be decoded");
-            self.give(life, Input::Message(from, Box::new(message)));
+            self.give(life, &Input::Message(from, shard, Box::new(message)));
         }
     }
 }

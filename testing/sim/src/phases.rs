@@ -104,7 +104,7 @@ impl World {
             // The operator goes on saying it, since a daemon that restarts forgets.
             for life in world.nodes().filter_map(|node| world.life(node)).collect::<Vec<_>>() {
                 if let Some(gone) = gone {
-                    world.give(life, Input::GiveUp(gone));
+                    world.give(life, &Input::GiveUp(gone));
                 }
             }
             world.confirm_map();
@@ -163,7 +163,7 @@ impl World {
     fn copies(&self, volume: VolumeId) -> Vec<VolumeStatus> {
         let holders = &self.map.placements[volume.0 as usize].copies;
         let daemons = holders.iter().filter_map(|&node| self.machine(node).daemon.as_ref());
-        let copies = daemons.flat_map(|daemon| daemon.engine.status().replication.volumes);
+        let copies = daemons.flat_map(|daemon| daemon.status().replication.volumes);
         copies.filter(|copy| copy.volume == volume).collect()
     }
 
@@ -200,7 +200,7 @@ impl World {
     fn describe(&self) -> String {
         let mut state = String::new();
         for daemon in self.machines.iter().filter_map(|machine| machine.daemon.as_ref()) {
-            let status = daemon.engine.status();
+            let status = daemon.status();
             let (node, fill) = (status.node, status.replication.journal_fill);
             _ = writeln!(state, "node {node}: journal {fill:.2} full, {:?}", status.routes);
             status.replication.volumes.iter().for_each(|it| _ = writeln!(state, "    {it:?}"));

@@ -10,7 +10,8 @@ use emberfs_history::{
 };
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Cookie, Create, Errno, FileId, Handle, Kind, Lock,
-    LockMode, LockOwner, Name, NodeId, Op, ProcessId, RenameMode, Reply, SetAttr, VolumeId, Write,
+    LockMode, LockOwner, Name, NodeId, Op, ProcessId, RenameMode, Reply, SetAttr, ShardId,
+    VolumeId, Write,
 };
 use rand::Rng;
 
@@ -41,7 +42,7 @@ pub struct Process {
     pub who: history::Process,
     pub duty: Duty,
     /// Empty until the present daemon has answered one of its calls.
-    pub cache: Option<ProcessCache>,
+    pub caches: BTreeMap<ShardId, ProcessCache>,
     descriptors: BTreeMap<File, (FileId, Handle)>,
     /// What it is resting before, or doing.
     step: Option<Step>,
@@ -99,7 +100,7 @@ impl World {
             client: client(writer),
             who: history::Process { writer, node: node.0, boot: self.machine(node).boot, logs },
             duty,
-            cache: None,
+            caches: BTreeMap::new(),
             descriptors: BTreeMap::new(),
             step: None,
             began: None,
@@ -165,7 +166,8 @@ impl World {
         if let Some(arrival) = self.permit_for(node, &call) {
             call.arrival = arrival;
             self.coverage[Path::LoggedWrites] += 1;
-            if let Some(cache) = &self.processes[&writer].cache {
+            if let Some(cache) = self.processes[&writer].caches.get(&ShardId::of(call.file.volume))
+            {
                 cache.note_logged_write(call.file);
             }
             self.call(node, call);
@@ -200,11 +202,12 @@ impl World {
 
     fn permit_for(&self, node: NodeId, call: &Call) -> Option<Arrival> {
         let (machine, process) = (self.machine(node), call.caller.process);
-        let &(epoch, until) = machine.kernel.notices.permits.get(&call.file.volume)?;
+        let notices = machine.kernel.notices.get(&ShardId::of(call.file.volume))?;
+        let &(epoch, until) = notices.permits.get(&call.file.volume)?;
         (matches!(call.op, Op::Write(_))
             && machine.kernel.loggers.contains(&process)
             && self.may_log(call)
-            && !machine.kernel.notices.fenced.contains(&process)
+            && !notices.fenced.contains(&process)
             && machine.clock.read(self.now()) < until)
             .then_some(Arrival::Logged(epoch))
     }

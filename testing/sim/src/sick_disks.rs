@@ -68,7 +68,7 @@ impl World {
         let level = own().filter(|it| it.during.contains(&now)).filter_map(|it| it.space).max();
         if let Some(life) = self.life(node).filter(|_| own().next().is_some()) {
             let event = StoreEvent::Space(level.unwrap_or_default());
-            self.give(life, Input::News(News::Store(event)));
+            self.give(life, &Input::News(News::Store(event)));
         }
     }
 

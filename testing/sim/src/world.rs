@@ -7,7 +7,7 @@ use std::time::Duration;
 use emberfs_history::{Fault, FaultKind, File, History};
 use emberfs_journal::Flush;
 use emberfs_store::{Address, MemoryMedium};
-use emberfs_types::{CallId, Fetch, FileId, MapRequest, NodeId, VolumeId};
+use emberfs_types::{CallId, Fetch, FileId, MapRequest, NodeId, ShardId, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -24,7 +24,7 @@ use crate::{Coverage, Disk, Failure, InjectedFault, Setup};
 pub enum Event {
     Start(NodeId),
     Resume(Life),
-    Turn(Life),
+    Turn(Life, ShardId),
     Input(Life, Input),
     FlushEnds(Life, Flush),
     JobEnds(Life),
@@ -33,6 +33,7 @@ pub enum Event {
     Arrival {
         from: NodeId,
         to: NodeId,
+        shard: ShardId,
         message: Vec<u8>,
     },
     MapAsked(Life, MapRequest),
@@ -163,13 +164,13 @@ impl World {
         match event {
             Event::Start(node) => self.start_daemon(node),
             Event::Resume(life) => self.resume(life),
-            Event::Turn(life) => self.turn(life),
-            Event::Input(life, input) => self.give(life, input),
+            Event::Turn(life, shard) => self.turn(life, shard),
+            Event::Input(life, input) => self.give(life, &input),
             Event::FlushEnds(life, flush) => self.end_flush(life, &flush),
             Event::FetchReads(life, fetch) => self.read_for(life, fetch),
             Event::JobEnds(life) => self.end_job(life),
             Event::Scrub(life) => self.scrub(life),
-            Event::Arrival { from, to, message } => self.receive(from, to, &message),
+            Event::Arrival { from, to, shard, message } => self.receive(from, to, shard, &message),
             Event::MapAsked(life, request) => self.answer_map(life, request),
             Event::MapWatched(life) => self.watch_map(life),
             Event::MapConfirmed => self.confirm_map(),

@@ -16,6 +16,7 @@ mod lazy;
 mod paths;
 mod privileges;
 mod programs;
+mod shards;
 mod upgraded;
 
 use std::fs::{self, File};

@@ -9,6 +9,7 @@ mod local_users;
 mod moves;
 mod quota;
 mod restart;
+mod shards;
 mod sick_disks;
 
 use std::fs;

@@ -7,13 +7,13 @@
 use std::time::{Duration, Instant as Clock};
 
 use bytes::Bytes;
-use emberfs_engine::{Config, Engine, Message, Output, Recovered};
+use emberfs_engine::{Config, Engine, Message, NodeState, Output, Recovered};
 use emberfs_journal::MemoryRecoveryTable;
 use emberfs_store::{MemoryMedium, Reader, Worker};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Create, Epoch, Event, FileId, Handle, Incarnation,
     Instant, JournalMark, Kind, MapEvent, MapRequest, MembershipVersion, Name, NodeId, NullJournal,
-    Op, Placement, RenameMode, Reply, Timestamp, VolumeId, Write,
+    Op, Placement, RenameMode, Reply, ShardId, Timestamp, VolumeId, Write,
 };
 
 const MAILBOXES: usize = 256;
@@ -32,12 +32,27 @@ impl Node {
     fn new(node: NodeId, map: &Placement, now: Instant) -> Self {
         let incarnation = Incarnation(node.0.into());
         let (cache_bytes, log_bytes) = (256 << 20, 256 << 20);
-        let config =
-            Config { node, incarnation, dirsync: false, lock_files: &[], cache_bytes, log_bytes };
+        let config = Config {
+            node,
+            incarnation,
+            shard: ShardId::FIRST,
+            dirsync: false,
+            lock_files: &[],
+            cache_bytes,
+            log_bytes,
+        };
         let worker = Worker::open(MemoryMedium::new()).expect("an empty store opens");
         let (flushed, recovery_table) = (JournalMark(0), MemoryRecoveryTable::new(1024));
         let (journal, recovered) = (NullJournal(flushed), Recovered::default());
-        let engine = Engine::new(config, journal, worker.reader(), recovery_table, recovered, now);
+        let engine = Engine::new(
+            config,
+            &NodeState::new(cache_bytes, &recovery_table),
+            journal,
+            worker.reader(),
+            recovery_table,
+            recovered,
+            now,
+        );
         let events = vec![Event::Map(MapEvent::Seen(map.clone()))];
         Self { engine, worker, events, inbox: Vec::new(), flushed }
     }

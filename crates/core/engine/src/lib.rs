@@ -1,5 +1,6 @@
 //! The pure core of a node. Calls, messages, events and the time go in; answers, messages and jobs
-//! come out. The daemon and the simulator run this same code.
+//! come out. The daemon and the simulator run this same code. A node has one engine for each
+//! [shard](ShardId), and each engine serves only its own volumes.
 //!
 //! A node plays two parts for a volume. Its `route` carries the calls of local processes to
 //! whoever is primary, and its `primary`, if it has that role, executes everyone's. They talk
@@ -19,6 +20,7 @@ mod cacheable;
 mod fetching;
 mod message;
 mod namespace;
+mod node_state;
 mod primary;
 mod queries;
 mod route;
@@ -35,13 +37,14 @@ use emberfs_replication::{self as replication, Notice, Replicator};
 use emberfs_types::{
     Answer, Call, CallId, Damage, Epoch, Event, FileId, Incarnation, Instant, Invalidation,
     Journal, JournalCopy, MapEvent, MapRequest, NodeId, Placement, ProcessId, RecoveryTable, Role,
-    SharedArea, StoreEvent, StoreJob, StoredCopy, Timestamp, VolumeId,
+    ShardId, SharedArea, StoreEvent, StoreJob, StoredCopy, Timestamp, VolumeId,
 };
 use rustc_hash::FxHashMap;
 
 pub use admission::{Admission, Admitted, Fragment};
 pub use emberfs_replication::Refusal;
 pub use message::Message;
+pub use node_state::NodeState;
 pub use status::{Counters, Status, VolumeUse};
 pub use writers::end_mount;
 
@@ -67,6 +70,8 @@ pub struct Config {
     pub node: NodeId,
     /// This run of the node's daemon.
     pub incarnation: Incarnation,
+    /// Which of the node's volumes the engine serves.
+    pub shard: ShardId,
     /// Whether a change of names is committed before it returns.
     pub dirsync: bool,
     /// The names of files that are locks. One `*` in a name stands for any bytes.
@@ -88,11 +93,26 @@ pub struct Recovered {
     pub started: Instant,
 }
 
+impl Recovered {
+    /// Takes out what belongs to one shard.
+    #[must_use]
+    pub fn split_off(&mut self, shard: ShardId) -> Self {
+        Self {
+            journal: self.journal.extract_if(.., |&id, _| ShardId::of(id) == shard).collect(),
+            stored: self.stored.extract_if(.., |&id, _| ShardId::of(id) == shard).collect(),
+            started: self.started,
+        }
+    }
+}
+
 /// Something for the shell to do. Outputs are to be taken in the order given.
 #[derive(Debug)]
 pub enum Output {
     /// Answer a call.
     Answer(CallId, Answer),
+    /// This engine will not answer a call, because it has turned out to concern a volume of
+    /// another shard. Nothing has been done, and that shard's engine can be given the call.
+    Forward(CallId, Box<Call>, Role),
     /// Tell the kernel that a file has changed, before giving any later answer. Calls on other
     /// machines wait until the shell reports back with [`Engine::handle_invalidated`].
     Invalidation(Invalidation),
@@ -188,7 +208,7 @@ impl Shared {
     }
 }
 
-/// One node.
+/// One shard of one node.
 pub struct Engine<J, S, L> {
     shared: Shared,
     namespace: Namespace,
@@ -208,9 +228,10 @@ pub struct Engine<J, S, L> {
 }
 
 impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
-    /// Starts a node. It leads nothing and trusts nothing until it has heard from the map (R13).
+    /// Starts an engine. It leads nothing and trusts nothing until it has heard from the map (R13).
     pub fn new(
         config: Config,
+        node_state: &NodeState,
         journal: J,
         area: S,
         recovery_table: L,
@@ -220,7 +241,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         let Config { node, incarnation, log_bytes, .. } = config;
         let Recovered { journal: records, stored, started } = recovered;
         let replication = replication::Config { node, incarnation, log_bytes };
-        let writers = Writers::recover(recovery_table);
+        let writers = Writers::recover(recovery_table, config.shard, node_state.free_slots.clone());
         let mut routes: BTreeMap<_, _> =
             writers.volumes().map(|volume| (volume, Route::new(volume, now, 1))).collect();
         for route in routes.values_mut() {
@@ -235,7 +256,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 shape: 0,
                 logged: FxHashMap::default(),
                 generations: None,
-                stalls: Stalls::default(),
+                stalls: node_state.stalls.clone(),
                 shortages: BTreeMap::new(),
                 mail_until: now,
                 wake: now,
@@ -251,9 +272,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             primaries: BTreeMap::new(),
             promotions: BTreeMap::new(),
             fetched: BTreeSet::new(),
-            replicator: Replicator::new(replication, journal, records, stored, started, now),
+            replicator: Replicator::new(replication, journal, records, stored, started, now)
+                .sharing(node_state.totals.clone()),
             area,
-            cache: Cache::new(config.cache_bytes / 2),
+            cache: node_state.cache.clone(),
         }
     }
 
@@ -268,14 +290,16 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             );
             self.routes.values_mut().for_each(|route| route.handle_pause(now));
             self.primaries.values_mut().for_each(|primary| primary.handle_pause(now));
-            (self.shared.wake, self.shared.stalls) = (now, Stalls::default());
+            self.shared.stalls.clear();
+            self.shared.wake = now;
         }
         self.shared.now = now;
         self.shared.wall = wall;
         self.shared.batch += 1;
     }
 
-    /// Takes a call by a local process. It gets exactly one answer, often at once.
+    /// Takes a call by a local process. It gets exactly one answer, often at once, or is
+    /// [forwarded](Output::Forward).
     pub fn handle_call(&mut self, id: CallId, call: Call) {
         self.handle_kernel_call(id, call, Role::None);
     }
@@ -291,6 +315,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             return self.shared.answer(id, answer);
         }
         let volume = call.file.volume;
+        if ShardId::of(volume) != self.shared.config.shard {
+            return self.shared.outputs.push_back(Output::Forward(id, call.into(), role));
+        }
         let route = self.routes.entry(volume).or_insert_with(|| {
             let mut route = Route::new(volume, self.shared.now, self.first_request_id);
             if let Some(row) = self.namespace.row(volume) {
@@ -345,7 +372,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.deliver_loopback();
     }
 
-    /// Takes a message from a peer.
+    /// Takes a message from the same shard of a peer.
     pub fn handle_message(&mut self, from: NodeId, message: Message) {
         match message.0 {
             message::Kind::Replication(message) => {
@@ -356,11 +383,14 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.settle();
     }
 
-    /// Takes news of the disks or of the map.
+    /// Takes news of the disks or of the map. Every engine must have all news of the map.
     pub fn handle_event(&mut self, event: Event) {
         match &event {
             Event::Map(MapEvent::Seen(seen) | MapEvent::Read(seen) | MapEvent::Swapped(seen)) => {
                 self.learn(seen);
+                if ShardId::of(seen.volume) != self.shared.config.shard {
+                    return;
+                }
             }
             Event::Store(StoreEvent::Fetched(fetch, found)) => {
                 self.handle_fetched(fetch, (**found).clone());

@@ -12,6 +12,9 @@
 //! period would be taken for one system call.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use emberfs_types::{
@@ -69,8 +72,16 @@ enum Queue {
     Renames(VolumeId),
 }
 
-#[derive(Default)]
+/// A node's recent stalls. Clones share them, since a path can lead from one shard to another.
+#[derive(Clone, Default)]
 pub(crate) struct Stalls {
+    /// Spares calls the lock while all is well.
+    has_any: Arc<AtomicBool>,
+    table: Arc<Mutex<Table>>,
+}
+
+#[derive(Default)]
+struct Table {
     /// Those of the last [`WAKE`], by when they ended and also by when they began.
     recent: FxHashMap<Scope, VecDeque<Stall>>,
     /// The queues whose first call has timed out, and until when the rest fail.
@@ -90,22 +101,34 @@ impl Stall {
 }
 
 impl Stalls {
+    fn change<T>(&self, change: impl FnOnce(&mut Table) -> T) -> T {
+        let mut table = self.table.lock().expect("a panic ends the daemon");
+        let result = change(&mut table);
+        self.has_any.store(!table.recent.is_empty() || !table.draining.is_empty(), Relaxed);
+        result
+    }
+
+    fn if_any<T>(&self, change: impl FnOnce(&mut Table) -> T) -> Option<T> {
+        self.has_any.load(Relaxed).then(|| self.change(change))
+    }
+
     /// The earliest stall that a call may have been behind.
     pub fn behind(&self, call: &Call, role: Role, now: Instant) -> Option<Stall> {
-        if self.recent.is_empty() {
-            return None;
-        }
-        let earliest = |scope| self.recent.get(&scope)?.iter().find(|it| it.is_recent(now));
-        scopes(call, role).filter_map(earliest).min_by_key(|stall| stall.began).copied()
+        self.if_any(|table| {
+            let earliest = |scope| table.recent.get(&scope)?.iter().find(|it| it.is_recent(now));
+            scopes(call, role).filter_map(earliest).min_by_key(|stall| stall.began).copied()
+        })?
     }
 
     /// Whether a call may have queued behind one that has just timed out, and would time out too.
     pub fn is_doomed(&self, call: &Call, role: Role, now: Instant) -> bool {
-        !self.draining.is_empty()
-            && queues(call, role).any(|it| self.draining.get(&it).is_some_and(|&until| now < until))
+        let is_doomed = |table: &mut Table| {
+            queues(call, role).any(|it| table.draining.get(&it).is_some_and(|&until| now < until))
+        };
+        self.if_any(is_doomed).unwrap_or(false)
     }
 
-    pub fn note_answer(&mut self, call: &Call, role: Role, wait: Wait, now: Instant) {
+    pub fn note_answer(&self, call: &Call, role: Role, wait: Wait, now: Instant) {
         let waited = now - wait.arrived;
         if waited < LATE {
             return;
@@ -116,22 +139,30 @@ impl Stalls {
             .map(|earlier| Stall { ended: now, is_outage: true, ..earlier })
             .filter(|joined| joined.is_recent(now));
         let stall = joined.unwrap_or(Stall { began: wait.arrived, ended: now, is_outage });
-        for scope in scopes(call, role) {
-            let recent = self.recent.entry(scope).or_default();
-            while recent.pop_back_if(|it| it.began >= stall.began).is_some() {}
-            recent.push_back(stall);
-        }
-        // A primary refuses a parked call a little before its deadline.
-        if wait.has_failed && wait.deadline - now < LATE {
-            self.draining.extend(queues(call, role).map(|queue| (queue, now + DRAIN)));
-        }
+        self.change(|table| {
+            for scope in scopes(call, role) {
+                let recent = table.recent.entry(scope).or_default();
+                while recent.pop_back_if(|it| it.began >= stall.began).is_some() {}
+                recent.push_back(stall);
+            }
+            // A primary refuses a parked call a little before its deadline.
+            if wait.has_failed && wait.deadline - now < LATE {
+                table.draining.extend(queues(call, role).map(|queue| (queue, now + DRAIN)));
+            }
+        });
     }
 
-    pub fn forget_old(&mut self, now: Instant) {
-        self.draining.retain(|_, until| now < *until);
-        self.recent.retain(|_, recent| {
-            while recent.pop_front_if(|stall| !stall.is_recent(now)).is_some() {}
-            !recent.is_empty()
+    pub fn clear(&self) {
+        self.if_any(std::mem::take);
+    }
+
+    pub fn forget_old(&self, now: Instant) {
+        self.if_any(|table| {
+            table.draining.retain(|_, until| now < *until);
+            table.recent.retain(|_, recent| {
+                while recent.pop_front_if(|stall| !stall.is_recent(now)).is_some() {}
+                !recent.is_empty()
+            });
         });
     }
 }

@@ -39,7 +39,7 @@ pub struct VolumeUse {
 }
 
 /// Totals since the daemon started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, derive_more::Add)]
 pub struct Counters {
     /// Calls by local processes.
     pub calls: u64,
@@ -65,4 +65,19 @@ pub struct Counters {
     pub inheritances: u64,
     /// Sessions ended here.
     pub sessions_ended: u64,
+}
+
+impl Status {
+    /// Joins the reports of two of a node's shards. A process that is fenced in both counts twice.
+    #[must_use]
+    pub fn merged(mut self, other: Self) -> Self {
+        self.replication = self.replication.merged(other.replication);
+        self.routes.extend(other.routes);
+        self.routes.sort_by_key(|route| route.volume);
+        self.space.extend(other.space);
+        self.space.sort_by_key(|&(volume, _)| volume);
+        self.fenced_processes += other.fenced_processes;
+        self.counters = self.counters + other.counters;
+        self
+    }
 }

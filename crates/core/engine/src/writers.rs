@@ -8,17 +8,35 @@
 //! that it replaces is cleared.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Arrival, Call, EioCause, Epoch, FileId, Handle, Index, InodeId, LockOwner, Name, Op, Position,
-    ProcessId, RECOVERY_ENTRY_MAX, RecoveryTable, VolumeId,
+    ProcessId, RECOVERY_ENTRY_MAX, RecoveryTable, ShardId, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
 /// An empty slot of the recovery table, set aside for one fact.
 #[derive(Debug)]
 pub(crate) struct Slot(u32);
+
+/// The empty slots of the recovery table, which a node's shards share. A slot is used only by the shard
+/// that has taken it from here.
+#[derive(Clone)]
+pub(crate) struct FreeSlots(Arc<Mutex<Vec<u32>>>);
+
+impl FreeSlots {
+    pub fn of(recovery_table: &impl RecoveryTable) -> Self {
+        let empty =
+            (0..recovery_table.slots()).rev().filter(|&slot| recovery_table.get(slot).is_none());
+        Self(Arc::new(Mutex::new(empty.collect())))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Vec<u32>> {
+        self.0.lock().expect("a panic ends the daemon")
+    }
+}
 
 /// A change that a process believes in, and that is not known to be committed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -56,7 +74,7 @@ enum Scope {
     /// Anyone's fsync of a file that lost a write.
     File(FileId),
     /// All use of a handle that lost its lock, also by those who inherited it.
-    Handle(Handle),
+    Handle(Handle, VolumeId),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -77,6 +95,17 @@ enum RecoveryEntry {
     Leased(Unconfirmed),
     Lock(VolumeId, Locker),
     Fence(Scope, Fence),
+}
+
+impl RecoveryEntry {
+    const fn volume(&self) -> VolumeId {
+        match *self {
+            Self::Open(_, file) | Self::Fence(Scope::File(file), _) => file.volume,
+            Self::Appended(change, _) | Self::Leased(change) => change.volume,
+            Self::Lock(volume, _)
+            | Self::Fence(Scope::Process(_, volume) | Scope::Handle(_, volume), _) => volume,
+        }
+    }
 }
 
 /// Takes out of a recovery table what ends with a mount. Returns whether any process that `is_alive` may have
@@ -111,7 +140,7 @@ pub fn end_mount(
 /// The recovery table, and its contents arranged for use.
 pub(crate) struct Writers<L> {
     recovery_table: L,
-    free: Vec<u32>,
+    free: FreeSlots,
     newest: Handle,
     handles: BTreeMap<Handle, (FileId, Option<Slot>)>,
     open: BTreeMap<FileId, u32>,
@@ -128,12 +157,13 @@ pub(crate) struct Writers<L> {
 }
 
 impl<L: RecoveryTable> Writers<L> {
-    /// Reads what the previous incarnation left. Its sessions died with it, so whoever relied on
+    /// Reads what the previous incarnation left about a shard's volumes.
+    /// Its sessions died with it, so whoever relied on
     /// one for a lock or a leased write is fenced.
-    pub fn recover(recovery_table: L) -> Self {
+    pub fn recover(recovery_table: L, shard: ShardId, free: FreeSlots) -> Self {
         let mut this = Self {
             recovery_table,
-            free: Vec::new(),
+            free,
             newest: Handle::default(),
             handles: BTreeMap::new(),
             open: BTreeMap::new(),
@@ -146,12 +176,12 @@ impl<L: RecoveryTable> Writers<L> {
         };
         let (mut writes, mut locks, mut fences) = (Vec::new(), Vec::new(), Vec::new());
         for slot in (0..this.recovery_table.slots()).rev() {
-            let Some(entry) = this.recovery_table.get(slot) else {
-                this.free.push(slot);
-                continue;
-            };
+            let Some(entry) = this.recovery_table.get(slot) else { continue };
             let slot = Slot(slot);
-            match postcard::from_bytes(&entry).expect("the recovery table holds only facts") {
+            let recovery_entry: RecoveryEntry =
+                postcard::from_bytes(&entry).expect("the recovery table holds only facts");
+            match recovery_entry {
+                _ if ShardId::of(recovery_entry.volume()) != shard => {}
                 RecoveryEntry::Open(handle, file) => this.track_open(handle, file, Some(slot)),
                 RecoveryEntry::Appended(change, position) => {
                     let appended = this.appended.entry(change.volume).or_default();
@@ -182,14 +212,14 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Sets a slot aside, unless so few are left that they are kept for fences.
     pub fn reserve(&mut self) -> Option<Slot> {
-        let plenty = self.free.len() > self.recovery_table.slots() as usize / 4;
-        plenty.then(|| self.free.pop().map(Slot)).flatten()
+        let mut free = self.free.lock();
+        (free.len() > self.recovery_table.slots() as usize / 4).then(|| free.pop().map(Slot))?
     }
 
     pub fn free(&mut self, slot: impl IntoIterator<Item = Slot>) {
         for Slot(slot) in slot {
             self.recovery_table.clear(slot);
-            self.free.push(slot);
+            self.free.lock().push(slot);
         }
     }
 
@@ -242,7 +272,7 @@ impl<L: RecoveryTable> Writers<L> {
     pub fn closed(&mut self, handle: Handle) {
         let Some((file, slot)) = self.handles.remove(&handle) else { return };
         self.free(slot);
-        self.lift(Scope::Handle(handle));
+        self.lift(Scope::Handle(handle, file.volume));
         let count = self.open.get_mut(&file).expect("every handle is counted");
         *count -= 1;
         if *count == 0 {
@@ -401,7 +431,7 @@ impl<L: RecoveryTable> Writers<L> {
             self.fence(Scope::Process(process, volume), false);
         }
         if let Some(handle) = locker.handle.filter(|handle| self.handles.contains_key(handle)) {
-            self.fence(Scope::Handle(handle), true);
+            self.fence(Scope::Handle(handle, volume), true);
         }
         self.free(Some(slot));
     }
@@ -418,7 +448,7 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     fn set_fence(&mut self, scope: Scope, fence: Fence) {
-        let slot = self.free.pop().map(Slot);
+        let slot = self.free.lock().pop().map(Slot);
         if let Some(slot) = &slot {
             self.put(slot, &RecoveryEntry::Fence(scope, fence));
         }
@@ -445,7 +475,9 @@ impl<L: RecoveryTable> Writers<L> {
             Some((fence, _)) => _ = self.closed_fenced.insert((fence.upto, file)),
             None => {}
         }
-        if self.closed_fenced.len() > self.recovery_table.slots() as usize / 4
+        // While the recovery table is nearly full, each shard may keep only its share of that quarter.
+        let (kept, quarter) = (self.closed_fenced.len(), self.recovery_table.slots() as usize / 4);
+        if (kept > quarter || (kept > quarter / ShardId::COUNT && self.free.lock().len() < quarter))
             && let Some((_, oldest)) = self.closed_fenced.pop_first()
         {
             self.lift(Scope::File(oldest));
@@ -476,7 +508,7 @@ impl<L: RecoveryTable> Writers<L> {
         };
         let stopped = stops(process)
             || (call.op == Op::Sync && stops(file))
-            || call.handle.is_some_and(|handle| stops(Scope::Handle(handle)));
+            || call.handle.is_some_and(|handle| stops(Scope::Handle(handle, call.file.volume)));
         if !stopped {
             return Ok(());
         }
@@ -505,9 +537,9 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Whether a fence may stop a process from reading a file through one of its descriptors.
     pub fn may_refuse_reads(&self, process: ProcessId, file: FileId) -> bool {
-        let is_on_file = |(scope, _): (&Scope, _)| matches!(scope, Scope::Handle(it) if self.handles.get(it).is_none_or(|it| it.0 == file));
+        let is_on_file = |(scope, _): (&Scope, _)| matches!(scope, Scope::Handle(it, _) if self.handles.get(it).is_none_or(|it| it.0 == file));
         self.fences.contains_key(&Scope::Process(process, file.volume))
-            || self.fences.range(Scope::Handle(Handle(0))..).any(is_on_file)
+            || self.fences.range(Scope::Handle(Handle(0), VolumeId::ROOT)..).any(is_on_file)
     }
 
     fn fenced(&self) -> BTreeSet<ProcessId> {

@@ -7,9 +7,10 @@
 //! number. Each volume has a section. When a section is dropped its items become unreachable, and
 //! are evicted in due course.
 
-use std::cell::{Cell, RefCell, RefMut};
 use std::hash::{BuildHasher, Hash};
-use std::rc::Rc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use emberfs_types::{Entry, Inode, InodeId, Name};
 use quick_cache::{Equivalent, Weighter, unsync};
@@ -18,16 +19,16 @@ use rustc_hash::FxBuildHasher;
 /// What an item costs beyond its key and value: links, a table slot, and room for both to grow.
 const OVERHEAD: usize = 64;
 
-/// A table stops the core while it grows or rehashes, so none is larger than this.
-const SHARD_BYTES: usize = 128 << 10;
+/// Each stripe has its own lock, and stops its users while it grows or rehashes, so none is larger than this.
+const STRIPE_BYTES: usize = 128 << 10;
 
-/// A cache of bounded size, which allocates only as it fills.
-#[derive(Debug)]
-pub struct Cache(Rc<Tables>);
+/// A cache of bounded size, which allocates only as it fills. Clones share it.
+#[derive(Clone, Debug)]
+pub struct Cache(Arc<Tables>);
 
 #[derive(Debug)]
 struct Tables {
-    sections: Cell<u64>,
+    sections: AtomicU64,
     inodes: Table<(u64, InodeId), Option<Inode>>,
     entries: Table<Named<Box<[u8]>>, Option<Entry>>,
 }
@@ -47,19 +48,18 @@ impl Cache {
     /// An empty cache that may grow to this size.
     pub fn new(bytes: usize) -> Self {
         let (inodes, entries) = (Table::new(bytes / 2), Table::new(bytes / 2));
-        Self(Rc::new(Tables { sections: Cell::new(0), inodes, entries }))
+        Self(Arc::new(Tables { sections: AtomicU64::new(0), inodes, entries }))
     }
 
     pub(crate) fn section(&self) -> Section {
-        self.0.sections.update(|count| count + 1);
-        Section { tables: Rc::clone(&self.0), id: self.0.sections.get() }
+        Section { tables: Arc::clone(&self.0), id: self.0.sections.fetch_add(1, Relaxed) + 1 }
     }
 }
 
 /// The part of the cache that is one volume's, for one epoch.
 #[derive(Debug)]
 pub(crate) struct Section {
-    tables: Rc<Tables>,
+    tables: Arc<Tables>,
     id: u64,
 }
 
@@ -83,37 +83,37 @@ impl Section {
     }
 }
 
-type Shard<K, V> = unsync::Cache<K, V, Size, FxBuildHasher>;
+type Stripe<K, V> = unsync::Cache<K, V, Size, FxBuildHasher>;
 
 #[derive(Debug)]
-struct Table<K, V>(Box<[RefCell<Shard<K, V>>]>);
+struct Table<K, V>(Box<[Mutex<Stripe<K, V>>]>);
 
 impl<K: Eq + Hash, V: Copy> Table<K, V>
 where
     Size: Weighter<K, V>,
 {
     fn new(bytes: usize) -> Self {
-        let count = bytes.div_ceil(SHARD_BYTES).max(1);
+        let count = bytes.div_ceil(STRIPE_BYTES).max(1);
         let (each, lifecycle) = ((bytes / count) as u64, unsync::DefaultLifecycle::default);
         Self(
             (0..count)
-                .map(|_| Shard::with(each, Size, FxBuildHasher, lifecycle()).into())
+                .map(|_| Stripe::with(each, Size, FxBuildHasher, lifecycle()).into())
                 .collect(),
         )
     }
 
-    /// Chosen by bits of the hash that the shard itself does not use.
-    fn shard(&self, key: &impl Hash) -> RefMut<'_, Shard<K, V>> {
+    /// Chosen by bits of the hash that the stripe itself does not use.
+    fn stripe(&self, key: &impl Hash) -> MutexGuard<'_, Stripe<K, V>> {
         let middle = (FxBuildHasher.hash_one(key) >> 24) as u32;
-        self.0[(middle as usize * self.0.len()) >> 32].borrow_mut()
+        self.0[(middle as usize * self.0.len()) >> 32].lock().expect("a panic ends the daemon")
     }
 
     fn get(&self, key: &(impl Hash + Equivalent<K>)) -> Option<V> {
-        self.shard(key).get(key).copied()
+        self.stripe(key).get(key).copied()
     }
 
     fn put(&self, key: K, value: V) {
-        self.shard(&key).insert(key, value);
+        self.stripe(&key).insert(key, value);
     }
 }
 

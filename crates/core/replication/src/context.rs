@@ -1,7 +1,7 @@
-//! The state that all copies on one node share: the time, the journal, the peers and the output
-//! queue.
+//! What all the copies in one shard share: the time, the journal, the links and the way out.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use emberfs_types::{
@@ -14,7 +14,7 @@ use crate::disk_health::{DiskMonitor, StoreLoad};
 use crate::election::heartbeat::Link;
 use crate::log::Written;
 use crate::message::{Body, Fill, Health, Message, Topic};
-use crate::{Config, Notice, Output};
+use crate::{Config, NodeTotals, Notice, Output};
 
 /// A gap this long between turns means that this node was paused, so its view of its peers is
 /// stale.
@@ -44,13 +44,11 @@ pub(crate) struct Context<J: ?Sized> {
     pub unflushed: VecDeque<Unflushed>,
     pub checkpoints: Checkpoints,
     pub fetches: Jobs,
-    /// The weight of digested records that are kept in memory for other copies.
+    pub totals: Arc<NodeTotals>,
+    /// This shard's part of [`NodeTotals::history`].
     pub history: u64,
     /// The exports that the shared area is running.
     pub exports: BTreeMap<ExportId, VolumeId>,
-    /// The rate limiter for snapshots into joining copies: the time at which the chunks received so
-    /// far have been paid for.
-    pub intake_until: Instant,
     pub given_up: BTreeSet<NodeId>,
     pub disk: DiskMonitor,
     serial: u64,
@@ -75,9 +73,9 @@ impl<J> Context<J> {
             unflushed: VecDeque::new(),
             checkpoints: Checkpoints::default(),
             fetches: Jobs::default(),
+            totals: Arc::default(),
             history: 0,
             exports: BTreeMap::new(),
-            intake_until: now,
             given_up: BTreeSet::new(),
             disk: DiskMonitor::default(),
             serial: 0,
@@ -146,7 +144,7 @@ impl<J: Journal + ?Sized> Context<J> {
 
     /// Gives the disk monitor its periodic sample.
     pub fn sample_disk(&mut self) {
-        let load = match self.checkpoints.longest_wait(self.now) {
+        let load = match self.checkpoints.longest_wait(self.now, &self.totals) {
             None => StoreLoad::Idle,
             Some(wait) if wait >= LONG_JOB && self.journal.fill() >= FILL_EASY => {
                 StoreLoad::Backlogged

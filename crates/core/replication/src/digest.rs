@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use emberfs_types::{Index, Instant, Position, Staged, StoreJob, StoredCopy};
 
-use crate::Notice;
 use crate::commit::backpressure::FILL_EASY;
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
+use crate::{NodeTotals, Notice};
 
 /// Records are digested when they weigh this much, or the oldest has waited this long.
 const DIGEST_WEIGHT: u64 = 4 << 20;
@@ -97,7 +97,7 @@ impl VolumeCopy {
 
     pub fn handle_digested(&mut self, cx: &mut Cx<'_>, index: Index) {
         cx.checkpoints.jobs.end(cx.now);
-        cx.checkpoints.releasable += self.log.weight(self.area.digested, index);
+        cx.totals.note_digest(cx.now, self.log.weight(self.area.digested, index));
         self.area.digested = index;
         if self.serving().is_some() {
             cx.notify(Notice::Digested { volume: self.volume, index });
@@ -110,33 +110,37 @@ impl VolumeCopy {
         self.log.forget(through.min(done), limit);
         let history = self.log.weight(Index(0), done);
         cx.history = cx.history - self.area.history + history;
+        cx.totals.replace_history(self.area.history, history);
         self.area.history = history;
     }
 }
 
-/// The node's checkpoints, each of which covers all its volumes.
+/// A shard's part in the node's checkpoints. One shard asks for each, and it covers the volumes of all.
 #[derive(Default)]
 pub(crate) struct Checkpoints {
-    /// The weight digested since the last checkpoint was asked for.
-    releasable: u64,
-    /// When the checkpoint that is running began, and the weight that it covers.
-    running: Option<(Instant, u64)>,
+    /// Whether the running checkpoint is this shard's.
+    is_running: bool,
+    /// [`NodeTotals::checkpointed`] when a checkpoint last ended.
+    checkpointed: u64,
     /// Digests and checkpoints.
     pub jobs: Jobs,
 }
 
 impl Checkpoints {
-    /// Returns the weight that has become durable.
-    pub fn handle_checkpointed(&mut self, now: Instant) -> u64 {
-        let Some((_, weight)) = self.running.take() else { return 0 };
-        self.jobs.end(now);
-        weight
+    /// Returns the weight that has become durable, in all shards.
+    pub fn handle_checkpointed(&mut self, now: Instant, totals: &NodeTotals) -> u64 {
+        if std::mem::take(&mut self.is_running) {
+            totals.end_checkpoint();
+            self.jobs.end(now);
+        }
+        let before = std::mem::replace(&mut self.checkpointed, totals.checkpointed());
+        self.checkpointed - before
     }
 
     /// How long the running checkpoint or the next digest has been awaited, if there is either.
-    pub fn longest_wait(&self, now: Instant) -> Option<Duration> {
-        let checkpoint = self.running.map_or(Duration::ZERO, |(began, _)| now - began);
-        (self.jobs.count > 0).then(|| checkpoint.max(self.jobs.silence(now)))
+    pub fn longest_wait(&self, now: Instant, totals: &NodeTotals) -> Option<Duration> {
+        let checkpoint = totals.checkpoint_began().map(|began| now - began);
+        checkpoint.max((self.jobs.count > 0).then(|| self.jobs.silence(now)))
     }
 }
 
@@ -168,19 +172,18 @@ impl Jobs {
 
 /// Starts a checkpoint if one is due. Returns when the next will be.
 pub(crate) fn checkpoint(cx: &mut Cx<'_>) -> Instant {
-    let state = &mut cx.checkpoints;
-    if state.running.is_some() || state.releasable == 0 {
-        return Instant::NEVER;
-    }
+    let Some((releasable, last_digest)) = cx.totals.releasable() else { return Instant::NEVER };
     // Once writers are being slowed, any room at all is worth having.
-    let is_due = state.releasable >= cx.config.log_bytes as u64 / 4
+    let is_due = releasable >= cx.config.log_bytes as u64 / 4
         || cx.journal.fill() >= FILL_EASY
-        || cx.now >= state.jobs.progressed + IDLE;
+        || cx.now >= last_digest + IDLE;
     if !is_due {
-        return state.jobs.progressed + IDLE;
+        return last_digest + IDLE;
     }
-    state.running = Some((cx.now, std::mem::take(&mut state.releasable)));
-    state.jobs.begin(cx.now);
-    cx.store(StoreJob::Checkpoint);
+    if cx.totals.begin_checkpoint(cx.now) {
+        cx.checkpoints.is_running = true;
+        cx.checkpoints.jobs.begin(cx.now);
+        cx.store(StoreJob::Checkpoint);
+    }
     Instant::NEVER
 }

@@ -44,6 +44,7 @@ mod repair;
 mod replicator;
 mod resync;
 mod status;
+mod totals;
 mod transitions;
 
 use emberfs_types::{
@@ -55,6 +56,7 @@ pub use integrity::Loss;
 pub use message::Message;
 pub use replicator::Replicator;
 pub use status::{ReplicaStatus, RoleName, Status, VolumeStatus, WaitingFor};
+pub use totals::NodeTotals;
 
 /// The identity and limits of this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,11 +2,12 @@
 //! only those copies.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use emberfs_types::{
     Damage, Event, Fetch, Index, InodeId, Instant, Journal, JournalCopy, MapEvent, MapRequest,
-    NodeId, Placement, Position, RECORD_MAX, StoreEvent, StoreJob, StoredCopy, VolumeId,
+    NodeId, Placement, Position, RECORD_MAX, ShardId, StoreEvent, StoreJob, StoredCopy, VolumeId,
 };
 
 use crate::commit::backpressure::FILL_STOP;
@@ -16,12 +17,12 @@ use crate::copy::{Role, VolumeCopy};
 use crate::digest::checkpoint;
 use crate::election::heartbeat::{HEARTBEAT_INTERVAL, Link};
 use crate::message::{Body, Heartbeat, Promises, Topic};
-use crate::{Config, Message, Output, Refusal, Status};
+use crate::{Config, Message, NodeTotals, Output, Refusal, Status};
 
 /// The most ranges in one hint of what is being read.
 const HINTS_MAX: usize = 16 << 10;
 
-/// One node's part in replicating its volumes.
+/// A node's part in replicating the volumes of one shard.
 pub struct Replicator<J> {
     copies: Copies,
     /// What the disks held at start-up, for volumes whose map entries have not been seen yet.
@@ -75,6 +76,13 @@ impl<J: Journal> Replicator<J> {
             deadline: Instant::NEVER,
             cx: Context::new(config, journal, now),
         }
+    }
+
+    /// Makes this replicator one of several on its node. Call it before anything else.
+    #[must_use]
+    pub fn sharing(mut self, totals: Arc<NodeTotals>) -> Self {
+        self.cx.totals = totals;
+        self
     }
 
     /// Takes a message from another node.
@@ -185,7 +193,7 @@ impl<J: Journal> Replicator<J> {
                 }
             }
             StoreEvent::Checkpointed(positions) => {
-                let weight = cx.checkpoints.handle_checkpointed(cx.now);
+                let weight = cx.checkpoints.handle_checkpointed(cx.now, &cx.totals);
                 cx.disk.handle_checkpoint(cx.now, weight, cx.config.log_bytes);
                 for (volume, position) in positions {
                     if let Some(copy) = copies.mark_dirty(volume) {
@@ -321,15 +329,17 @@ impl<J: Journal> Replicator<J> {
         }
     }
 
-    /// Enforces the memory budget for digested records. It trims the longest history first, so that
-    /// one dead replica does not cost every other volume the few records that it keeps for a slow
-    /// one.
+    /// Takes from the longest history, so that one dead replica does not cost every other volume
+    /// the little that it keeps for a slow one. A shard that has no more than its even share leaves
+    /// the trimming to the others.
     fn bound_history(&mut self) {
         let budget = self.cx.config.log_bytes as u64;
-        while self.cx.history > budget {
+        let share = budget / ShardId::COUNT as u64;
+        while self.cx.history > share
+            && let Some(excess @ 1..) = self.cx.totals.history().checked_sub(budget)
+        {
             let longest = self.copies.all.values_mut().max_by_key(|copy| copy.area.history);
             let longest = longest.expect("history belongs to a copy");
-            let excess = self.cx.history - budget;
             longest.forget_history(&mut self.cx, Index(u64::MAX), excess);
         }
     }
@@ -539,7 +549,7 @@ impl<J: Journal> Replicator<J> {
         Status {
             now,
             journal_fill: self.cx.journal.fill(),
-            history_bytes: self.cx.history,
+            history_bytes: self.cx.totals.history(),
             stalled: self.cx.is_stalled(),
             space_low: self.cx.disk.is_space_low(),
             slow: self.cx.disk.is_slow(now),

@@ -30,6 +30,20 @@ pub struct Status {
     pub volumes: Vec<VolumeStatus>,
 }
 
+impl Status {
+    /// Joins the reports of two of a node's shards.
+    #[must_use]
+    pub fn merged(mut self, other: Self) -> Self {
+        self.now = self.now.max(other.now);
+        self.stalled |= other.stalled;
+        self.slow |= other.slow;
+        self.space_low |= other.space_low;
+        self.volumes.extend(other.volumes);
+        self.volumes.sort_by_key(|copy| copy.volume);
+        self
+    }
+}
+
 /// What a copy is doing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

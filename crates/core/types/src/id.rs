@@ -79,23 +79,23 @@ impl VolumeId {
 }
 
 /// One of the parts into which every node divides the volumes, so that it can use several cores.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ShardId(u8);
 
 impl ShardId {
     /// How many shards there are. The number is the same on every node, however many threads run
     /// them, so peers and processes work out a volume's shard without asking.
-    pub const COUNT: usize = 1;
-    /// The shard of the root volume.
+    pub const COUNT: usize = 9;
+    /// The shard of the root volume, and of no other. Every path starts there, so no burst in
+    /// another volume may hold it up.
     pub const FIRST: Self = Self(0);
 
     /// The shard that owns a volume. Fibonacci hashing spreads consecutive volumes evenly, and also
     /// every n-th volume, which is what one node of a fleet tends to lead.
     pub const fn of(volume: VolumeId) -> Self {
         let fraction = volume.0.wrapping_mul(0x9e37_79b9) as u64;
-        Self(((fraction * Self::COUNT as u64) >> 32) as u8)
+        let among_others = (fraction * (Self::COUNT as u64 - 1)) >> 32;
+        if volume.0 == VolumeId::ROOT.0 { Self::FIRST } else { Self(1 + among_others as u8) }
     }
 
     /// The shard with this number, if there is one.
@@ -106,6 +106,23 @@ impl ShardId {
     /// Every shard, in order.
     pub fn all() -> impl Iterator<Item = Self> {
         (0..Self::COUNT as u8).map(Self)
+    }
+
+    /// What ends the names of the shard's own files in the runtime directory.
+    pub const fn suffix(self) -> &'static str {
+        const ALL: [&str; ShardId::COUNT] = ["", ".1", ".2", ".3", ".4", ".5", ".6", ".7", ".8"];
+        ALL[self.index()]
+    }
+
+    /// The shard that has issued an id. Each issues those with its own remainder, so none clash.
+    pub const fn of_number(number: u64) -> Self {
+        Self((number % Self::COUNT as u64) as u8)
+    }
+
+    /// The least number above `after` that is this shard's: see [`Self::of_number`].
+    pub const fn number_after(self, after: u64) -> u64 {
+        let (count, first) = (Self::COUNT as u64, after + 1);
+        first + (self.0 as u64 + count - first % count) % count
     }
 
     /// The shard's number, which is less than [`Self::COUNT`].

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Cookie, CopyMetadata, Entry, Epoch, Index, Inode, InodeId, MapEvent, MetaKey, Name, Position,
-    Record, VolumeId,
+    Record, ShardId, VolumeId,
 };
 
 /// How far a journal has been written. Grows with every entry, within one incarnation.
@@ -34,9 +34,10 @@ pub enum JournalEntry {
 #[error("the journal is full")]
 pub struct JournalFull;
 
-/// The node's persistent update log. The daemon flushes whatever has been appended, and reports
-/// that with [`Event::Flushed`]. After a crash, a prefix of the entries remains, which includes all
-/// flushed ones.
+/// The node's persistent update log. The shell flushes whatever has been appended, and reports it
+/// with [`Event::Flushed`]. After a crash, a prefix of the entries remains, with all flushed ones.
+///
+/// All of a node's shards append to the one journal, so its room can shrink at any moment.
 pub trait Journal {
     /// Appends an entry. Space is reserved for entries other than records, and for records that
     /// [free space](Record::makes_room).
@@ -238,6 +239,13 @@ pub struct Fetch {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ExportId(pub u64);
 
+impl ExportId {
+    /// The id of one of a shard's exports.
+    pub const fn new(shard: ShardId, serial: u64) -> Self {
+        Self(serial * ShardId::COUNT as u64 + shard.index() as u64)
+    }
+}
+
 /// What a copy that is behind asks of an export.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Wanted {
@@ -342,6 +350,25 @@ pub enum SpaceLevel {
     Low,
     /// What is left is needed for the records in the journal, and for deleting.
     Full,
+}
+
+impl StoreEvent {
+    /// The one shard that is to have the event, or `None` if all are.
+    pub fn shard(&self) -> Option<ShardId> {
+        match *self {
+            Self::Exported(id, _) | Self::ExportFailed(id) => Some(ShardId::of_number(id.0)),
+            Self::Digested(volume, _)
+            | Self::Imported(volume, _)
+            | Self::ImportFailed(volume, _)
+            | Self::Unstaged(volume, _)
+            | Self::Erased(volume, _)
+            | Self::Inspected(volume, _)
+            | Self::PatchRead(volume, ..)
+            | Self::Fetched(Fetch { volume, .. }, _) => Some(ShardId::of(volume)),
+            Self::Damaged(damage) => damage.volume().map(ShardId::of),
+            Self::Checkpointed(_) | Self::Space(_) => None,
+        }
+    }
 }
 
 /// An event from the disks or from the map, which the daemon passes to the core.

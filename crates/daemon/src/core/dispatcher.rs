@@ -7,7 +7,8 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
-use emberfs_fuse::{Handles, Request, Space};
+use emberfs_fuse::{Handles, PendingReply, Request, Space};
+use emberfs_shm_server::Server;
 use emberfs_types::{Call, CallId, Event, LockMode, Op, ShardId};
 use rustix::event::{Timespec, epoll};
 
@@ -74,8 +75,11 @@ impl Dispatcher {
         while let Some((id, call)) = session.poll_invalidator() {
             self.post_call(id, call);
         }
+        session.take_replies().for_each(PendingReply::deliver);
         mount::report_invalidations(&mut session, &self.common.mailboxes);
-        self.common.mailboxes.broadcast(|| Input::Turn);
+        for shard in ShardId::all().filter(|&shard| session.page_cache().is_due(shard)) {
+            self.common.mailboxes.shard(shard).post(Input::TendMount);
+        }
     }
 
     fn post_exits(&self) {
@@ -91,14 +95,17 @@ impl Dispatcher {
         {
             self.post_exits();
         }
-        self.common.mailboxes.owner_of(call.file.volume).post(Input::MountCall(id, call));
+        self.common.mailboxes.shard(Server::shard_for(&call)).post(Input::MountCall(id, call));
     }
 
     fn take_store_events(&self) {
         let Common { mailboxes, store, .. } = &*self.common;
         mailboxes.store_events().reset();
         while let Some(event) = store.try_recv() {
-            mailboxes.broadcast(|| Input::Event(Event::Store(event.clone())));
+            match event.shard() {
+                Some(shard) => mailboxes.shard(shard).post(Input::Event(Event::Store(event))),
+                None => mailboxes.broadcast(|| Input::Event(Event::Store(event.clone()))),
+            }
         }
         while let Some((id, finding)) = store.try_recv_scrub_result() {
             mailboxes.coordinator().post(Notice::ScrubResult(id, finding));

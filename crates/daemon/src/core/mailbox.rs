@@ -15,6 +15,7 @@ use rustix::event::{EventfdFlags, eventfd};
 
 use super::coordinator::Notice;
 use super::shard::{Input, Shard};
+use super::worker::Order;
 
 /// A descriptor that is readable from when it is woken until it is reset.
 #[derive(Clone)]
@@ -118,6 +119,7 @@ impl<T> AsFd for Inbox<T> {
 /// The way to every part of the core.
 pub struct Mailboxes {
     shards: Vec<Mailbox<Input>>,
+    workers: Vec<Mailbox<Order>>,
     coordinator: Mailbox<Notice>,
     /// Tells the dispatcher that the store has events.
     store_events: Waker,
@@ -125,18 +127,21 @@ pub struct Mailboxes {
 
 /// The other ends of the [`Mailboxes`].
 pub struct Inboxes {
-    pub(super) shards: [Inbox<Input>; ShardId::COUNT],
+    pub(super) shards: Vec<Inbox<Input>>,
+    pub(super) workers: Vec<Inbox<Order>>,
     pub(super) coordinator: Inbox<Notice>,
 }
 
 impl Mailboxes {
-    pub fn new() -> io::Result<(Self, Inboxes)> {
-        let pairs = ShardId::all().map(|_| channel());
-        let (shards, inboxes): (Vec<_>, Vec<_>) = pairs.collect::<io::Result<_>>()?;
-        let inboxes = inboxes.try_into().unwrap_or_else(|_| unreachable!("each shard has one"));
+    pub fn new(engine_threads: usize) -> io::Result<(Self, Inboxes)> {
+        let (shards, shard_inboxes) =
+            ShardId::all().map(|_| channel()).collect::<Result<_, _>>()?;
+        let (workers, worker_inboxes) =
+            (0..engine_threads).map(|_| channel()).collect::<Result<_, _>>()?;
         let (coordinator, inbox) = channel()?;
-        let mailboxes = Self { shards, coordinator, store_events: Waker::new()? };
-        Ok((mailboxes, Inboxes { shards: inboxes, coordinator: inbox }))
+        let inboxes =
+            Inboxes { shards: shard_inboxes, workers: worker_inboxes, coordinator: inbox };
+        Ok((Self { shards, workers, coordinator, store_events: Waker::new()? }, inboxes))
     }
 
     /// What the map service calls when it has an event.
@@ -157,6 +162,14 @@ impl Mailboxes {
 
     pub(super) const fn coordinator(&self) -> &Mailbox<Notice> {
         &self.coordinator
+    }
+
+    pub(super) fn worker(&self, number: usize) -> &Mailbox<Order> {
+        &self.workers[number]
+    }
+
+    pub(super) fn stop_workers(&self) {
+        self.workers.iter().for_each(|worker| worker.post(Order::Stop));
     }
 
     pub(super) fn shard(&self, shard: ShardId) -> &Mailbox<Input> {

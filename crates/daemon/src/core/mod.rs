@@ -4,14 +4,15 @@
 //!  /dev/fuse, exits, store events ─▶ dispatcher ─┐
 //!  admin socket, map, signals ─▶ coordinator ────┤ mailboxes
 //!                                                ▼
-//!                       process logs, peers ─▶ shard: an engine, with its links and its library server
+//!                       process logs, peers ─▶ shards: each an engine, with its links and library server
 //! ```
 //!
 //! A [`shard`] holds all state that belongs to volumes, and the whole path of a commit. What a node
 //! has only once is in the [`dispatcher`] if calls wait for it, and otherwise in the
-//! [`coordinator`]. An engine thread ([`worker`]) runs the dispatcher and the shards, and never
-//! blocks except to wait for input. The coordinator has a thread of its own, and may block.
+//! [`coordinator`]. The engine threads ([`worker`]) run the dispatcher and the shards, and never
+//! block except to wait for input. As many of them run as the load needs ([`balance`]). The coordinator has a thread of its own, and may block.
 
+mod balance;
 mod completion;
 mod coordinator;
 mod dispatcher;
@@ -22,32 +23,37 @@ mod shard;
 mod wire;
 mod worker;
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::thread;
+use std::thread::{self, JoinHandle};
 
 use emberfs_fuse::Session;
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
 use emberfs_net::Tls;
-use emberfs_types::Instant;
+use emberfs_shm_server::ChannelQuota;
+use emberfs_types::planted::{Bug, is_planted, plant};
+use emberfs_types::{Instant, ShardId};
 use tracing::{Span, info};
 
 use crate::moves::MoveFeed;
 use crate::process::StopSignals;
-use crate::{Config, Error};
+use crate::{Config, Error, Polling};
+use balance::Balancer;
 use completion::Completions;
 use coordinator::{About, Coordinator};
 use dispatcher::Dispatcher;
 pub use mailbox::{Inboxes, Mailboxes};
 use mount::Mount;
 use shard::Shard;
-use worker::Worker;
+use worker::{Order, Worker};
 
 type Engine = emberfs_engine::Engine<FileJournal, emberfs_rocks::Reader, MappedRecoveryTable>;
 
 /// What the core is made from.
 pub struct Parts {
-    pub engine: Engine,
+    /// One for each shard, in order.
+    pub engines: Vec<Engine>,
     pub session: Session,
     pub store: emberfs_rocks::Service,
     pub map: emberfs_map::Service,
@@ -70,7 +76,8 @@ struct Common {
 /// A daemon that is ready to serve.
 pub struct Core {
     common: Arc<Common>,
-    worker: Worker,
+    polling: Polling,
+    workers: Vec<Worker>,
     coordinator: Coordinator,
 }
 
@@ -80,32 +87,61 @@ impl Core {
         let mount = Mount::new(session, &config.runtime_dir())?;
         let completions = Completions::start(polling::completion_threads(config.polling))?;
         let common = Arc::new(Common { mailboxes, mount, store, completions });
-        let [inbox] = inboxes.shards;
-        let shard = Shard::new(config, &common, inbox, parts.engine, parts.tls)?;
-        let worker = Worker::new(config.polling, Dispatcher::new(&common)?, vec![shard]);
+        // Most processes have a channel to the first shard, and one to some other.
+        let quotas = [ChannelQuota::default(), ChannelQuota::default()];
+        for ((id, engine), inbox) in ShardId::all().zip(parts.engines).zip(inboxes.shards) {
+            let shard = Shard::new(
+                id,
+                config,
+                &common,
+                inbox,
+                engine,
+                parts.tls.clone(),
+                quotas[usize::from(id != ShardId::FIRST)].clone(),
+            )?;
+            common.mailboxes.worker(0).post(Order::Adopt(shard.into()));
+        }
+        let mut dispatcher = Some(Dispatcher::new(&common)?);
+        let workers = Balancer::for_threads(config.engine_threads()).zip(inboxes.workers);
+        let workers = workers
+            .map(|(balancer, inbox)| Worker::new(&common, inbox, balancer, dispatcher.take()))
+            .collect();
         let about = About { config: config.clone(), file, started };
         let (map, move_feed, inbox) = (parts.map, parts.move_feed, inboxes.coordinator);
         let coordinator = Coordinator::new(about, &common, inbox, map, move_feed, parts.signals)?;
-        Ok(Self { common, worker, coordinator })
+        Ok(Self { common, polling: config.polling, workers, coordinator })
     }
 
-    /// Serves until a signal says to stop, or until the node cannot go on.
+    /// Serves until a signal says to stop, or until the node cannot go on. The calling thread is the
+    /// first engine thread.
     pub fn run(self) -> Result<(), Error> {
-        let Self { common, mut worker, coordinator } = self;
-        let span = Span::current();
-        let coordinate = move || span.in_scope(|| coordinator.run());
-        let coordinator = thread::Builder::new().name("coordinator".into()).spawn(coordinate)?;
-        if let Err(error) = worker.run() {
-            // Dropping would wait for threads that may be stuck on the very disk that has failed.
-            std::mem::forget(worker);
+        let Self { common, polling, mut workers, coordinator } = self;
+        let mut threads = vec![spawn("coordinator", || coordinator.run())?];
+        for worker in workers.split_off(1) {
+            let first = common.mailboxes.worker(0).clone();
+            let run = move || worker.run(polling).unwrap_or_else(|it| first.post(Order::Fail(it)));
+            threads.push(spawn("engine", run)?);
+        }
+        if let Err(error) = workers.remove(0).run(polling) {
+            std::mem::forget(common);
             return Err(error);
         }
-        coordinator.join().expect("a panic ends the daemon");
-        drop(worker);
+        for thread in threads {
+            thread.join().expect("a panic ends the daemon");
+        }
         let store = Arc::into_inner(common).expect("every part has been dropped").store;
         let reopens = store.wants_reopening();
         store.shutdown();
         info!("stopped");
         if reopens { Err(Error::StoreHasRoom) } else { Ok(()) }
     }
+}
+
+/// Starts a thread that logs as this one does, and has the same bug planted in it, if any.
+fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    let (span, bug) = (Span::current(), Bug::ALL.into_iter().find(|&bug| is_planted(bug)));
+    thread::Builder::new().name(name.into()).spawn(move || {
+        plant(bug);
+        span.in_scope(run);
+    })
 }

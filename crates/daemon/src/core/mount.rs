@@ -44,16 +44,18 @@ impl Mount {
             Ok(invalidator) => watch(&epoll, invalidator, token::INVALIDATOR)?,
             Err(error) => warn!("pages may go stale until the supervisor is restarted: {error}"),
         }
+        // From now on replies are held for whoever takes them.
+        session.take_replies().for_each(drop);
         let (session, processes) = (Mutex::new(session), Mutex::new(processes));
         Ok(Self { epoll, session, processes, handles: Handles::default() })
     }
 
     pub fn session(&self) -> MutexGuard<'_, Session> {
-        self.session.lock().expect("a panic ends the daemon")
+        emberfs_spin::lock(&self.session)
     }
 
     pub fn processes(&self) -> MutexGuard<'_, Processes> {
-        self.processes.lock().expect("a panic ends the daemon")
+        emberfs_spin::lock(&self.processes)
     }
 
     pub fn handles(&self) -> Handles {
@@ -79,7 +81,7 @@ pub fn report_invalidations(session: &mut Session, mailboxes: &Mailboxes) {
         mailboxes.owner_of(invalidation.file.volume).post(Input::Refreshed(invalidation));
     }
     while let Some(id) = session.page_cache().pop_raised() {
-        mailboxes.shard(ShardId::FIRST).post(Input::Raised(id));
+        mailboxes.shard(ShardId::of_number(id.0)).post(Input::Raised(id));
     }
 }
 

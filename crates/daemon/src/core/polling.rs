@@ -41,7 +41,7 @@ const CORES_FOR_CORE: usize = 6;
 const CORES_FOR_HELPERS: usize = 16;
 const COMPLETION_THREADS: usize = 3;
 
-/// Whether the journal's flusher, and other threads that help the core, may poll as well.
+/// Whether the threads that help the engine threads may poll as well.
 pub fn helpers_may_poll(polling: Polling) -> bool {
     polling == Polling::Always || (polling == Polling::Auto && cores() >= CORES_FOR_HELPERS)
 }
@@ -69,7 +69,6 @@ fn cores() -> usize {
 
 pub struct Poller {
     mode: Polling,
-    pub helpers_too: bool,
     is_polling: bool,
     policy: Policy,
     /// The scheduler's account of this thread, if the kernel keeps one.
@@ -82,7 +81,6 @@ impl Poller {
         let is_cramped = mode == Polling::Auto && cores() < CORES_FOR_CORE;
         Self {
             mode: if is_cramped { Polling::Never } else { mode },
-            helpers_too: helpers_may_poll(mode),
             is_polling: false,
             policy: Policy::default(),
             schedstat: File::open("/proc/thread-self/schedstat").ok(),

@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 pub enum Wire {
+    /// For the shard whose link it comes by.
     Engine(Message),
+    /// For the shard with this number. All shards' heartbeats take the first shard's link.
+    Heartbeat(u8, Message),
     Control(Control),
 }
 

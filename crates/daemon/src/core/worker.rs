@@ -1,15 +1,23 @@
-//! An engine thread: waits for input, by polling or by sleeping, and gives turns to the dispatcher
-//! and to the shards that have some.
+//! An engine thread: waits for input, by polling or by sleeping, and gives turns to the shards that
+//! have some. The first thread also runs the dispatcher.
+//!
+//! A shard belongs to one thread at a time, so nothing inside it needs a lock. It changes threads
+//! between two turns, when the [`Balancer`] says so.
 
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use emberfs_shm::now;
 use emberfs_types::{Instant, ShardId};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
+use rustix::time::{ClockId, clock_gettime};
 
+use super::Common;
+use super::balance::{self, Balancer, Move};
 use super::dispatcher::Dispatcher;
+use super::mailbox::Inbox;
 use super::polling::Poller;
 use super::shard::Shard;
 use crate::{Error, Polling};
@@ -17,53 +25,156 @@ use crate::{Error, Polling};
 /// The kernel's timeouts stand still while the machine is suspended, and our deadlines do not.
 const SLEEP_MAX: Duration = Duration::from_secs(1);
 
+/// What other threads post to an engine thread.
+pub enum Order {
+    /// Run this shard from now on.
+    Adopt(Box<Shard>),
+    /// Another thread cannot go on, so the daemon must end. Only the first thread gets this.
+    Fail(Error),
+    Stop,
+}
+
 pub struct Worker {
-    poller: Poller,
-    dispatcher: Dispatcher,
-    shards: Vec<Shard>,
+    common: Arc<Common>,
+    inbox: Inbox<Order>,
+    balancer: Balancer,
+    dispatcher: Option<Dispatcher>,
+    /// Each shard, with how long its turns have taken in this period.
+    shards: Vec<(Box<Shard>, Duration)>,
+    /// The same for the dispatcher.
+    dispatching: Duration,
+    period_began: Instant,
+    /// How much the thread had used by then.
+    cpu_time: Duration,
 }
 
 impl Worker {
-    /// Must be called on the thread that will run the worker.
-    pub fn new(polling: Polling, dispatcher: Dispatcher, shards: Vec<Shard>) -> Self {
-        Self { poller: Poller::new(polling), dispatcher, shards }
+    pub(super) fn new(
+        common: &Arc<Common>,
+        inbox: Inbox<Order>,
+        balancer: Balancer,
+        dispatcher: Option<Dispatcher>,
+    ) -> Self {
+        let (shards, dispatching, period_began) = (Vec::new(), Duration::ZERO, now());
+        let common = common.clone();
+        Self {
+            common,
+            inbox,
+            balancer,
+            dispatcher,
+            shards,
+            dispatching,
+            period_began,
+            cpu_time: Duration::ZERO,
+        }
     }
 
-    /// Serves until the shards have been told to stop, or until one cannot go on.
-    pub fn run(&mut self) -> Result<(), Error> {
-        while !self.shards.iter().all(Shard::has_stopped) {
-            let now = now();
-            let [dispatcher_is_ready, ready @ ..] = self.wait(now)?;
-            if dispatcher_is_ready {
-                self.dispatcher.dispatch()?;
+    /// Serves until it is told to stop, or until the daemon cannot go on.
+    pub fn run(mut self, polling: Polling) -> Result<(), Error> {
+        let outcome = self.serve(&mut Poller::new(polling));
+        if outcome.is_err() {
+            // Dropping would wait for threads that may be stuck on the very disk that has failed.
+            std::mem::forget(self);
+        }
+        outcome
+    }
+
+    fn serve(&mut self, poller: &mut Poller) -> Result<(), Error> {
+        loop {
+            for order in self.inbox.take() {
+                match order {
+                    Order::Adopt(shard) => self.shards.push((shard, Duration::ZERO)),
+                    Order::Fail(error) => return Err(error),
+                    Order::Stop => return Ok(()),
+                }
             }
-            let mut was_busy = dispatcher_is_ready;
-            for (shard, is_ready) in self.shards.iter_mut().zip(ready) {
-                was_busy |= shard.run(is_ready, &mut self.poller)?;
+            let ready = self.wait(poller)?;
+            let (mut clock, mut was_busy) = (now(), false);
+            if let Some(dispatcher) = self.dispatcher.as_mut().filter(|_| ready[self.shards.len()])
+            {
+                dispatcher.dispatch()?;
+                self.dispatching += lap(&mut clock);
+                was_busy = true;
+            }
+            for ((shard, spent), is_ready) in self.shards.iter_mut().zip(ready) {
+                if shard.run(is_ready, clock, poller)? {
+                    *spent += lap(&mut clock);
+                    was_busy = true;
+                }
             }
             if !was_busy {
-                self.poller.idle(now);
+                poller.idle(clock);
+            }
+            if clock - self.period_began >= balance::PERIOD {
+                self.end_period(clock);
             }
         }
-        Ok(())
     }
 
-    /// Returns whose descriptors are readable: the dispatcher's, and then each shard's.
-    fn wait(&mut self, now: Instant) -> Result<[bool; 1 + ShardId::COUNT], Error> {
-        let may_sleep = !self.poller.polls(now);
-        let wake_at = |shard: &mut Shard| if may_sleep { shard.prepare_to_sleep() } else { now };
-        let deadline = self.shards.iter_mut().map(wake_at).fold(now + SLEEP_MAX, Instant::min);
-        let timeout = (deadline - now).try_into().expect("a second is a valid timeout");
+    /// Returns whose descriptors are readable: each shard's, and then the dispatcher's.
+    fn wait(&mut self, poller: &mut Poller) -> Result<[bool; ShardId::COUNT + 1], Error> {
+        let now = now();
+        let is_wanted = !self.shards.is_empty() || self.dispatcher.is_some();
+        let may_sleep = !(is_wanted && poller.polls(now)) && self.inbox.may_sleep();
+        // A thread other than the first must wake in time to give idle shards back.
+        let is_borrowing = self.dispatcher.is_none() && is_wanted;
+        let mut deadline = now + if is_borrowing { balance::PERIOD } else { SLEEP_MAX };
+        for (shard, _) in self.shards.iter_mut().filter(|_| may_sleep) {
+            deadline = deadline.min(shard.prepare_to_sleep());
+        }
+        let timeout = if may_sleep { deadline - now } else { Duration::ZERO };
 
-        let sources = [self.dispatcher.as_fd()].into_iter();
-        let sources = sources.chain(self.shards.iter().map(Shard::as_fd));
+        let shards = self.shards.iter().map(|(shard, _)| shard.as_fd());
+        let sources = shards.chain(self.dispatcher.as_ref().map(Dispatcher::as_fd));
+        let sources = sources.chain(may_sleep.then(|| self.inbox.as_fd()));
         let mut sources: Vec<_> =
             sources.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
-        match poll(&mut sources, Some(&timeout)) {
+        match poll(&mut sources, Some(&timeout.try_into().expect("a second is a valid timeout"))) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
         let is_ready = |at| sources.get(at).is_some_and(|it: &PollFd| !it.revents().is_empty());
+        if may_sleep {
+            self.inbox.woke();
+            if is_ready(sources.len() - 1) {
+                self.inbox.reset();
+            }
+        }
         Ok(std::array::from_fn(is_ready))
     }
+
+    fn end_period(&mut self, now: Instant) {
+        let period = now - std::mem::replace(&mut self.period_began, now);
+        // Time in which the thread was preempted is no load: another thread would fare no better.
+        let cpu_before = std::mem::replace(&mut self.cpu_time, thread_cpu_time());
+        let busy = self.shards.iter().map(|&(_, spent)| spent).sum::<Duration>() + self.dispatching;
+        let on_cpu = self.cpu_time.saturating_sub(cpu_before).div_duration_f64(busy).min(1.0);
+        let load = |spent: &mut Duration| {
+            (std::mem::take(spent).mul_f64(on_cpu).as_nanos() * 100).div_ceil(period.as_nanos())
+                as u32
+        };
+        let (mut fixed, mut loads) = (load(&mut self.dispatching), Vec::new());
+        for (shard, spent) in &mut self.shards {
+            // Every path through the mount starts in the first shard, so it stays with the dispatcher.
+            if shard.id() == ShardId::FIRST {
+                fixed += load(spent);
+            }
+            loads.push(load(spent));
+        }
+        if let Some(Move { shard, to }) = self.balancer.decide(&loads, fixed) {
+            let (shard, _) = self.shards.remove(shard);
+            tracing::debug!(shard = %shard.id(), to, ?loads, "moving a shard to another thread");
+            self.common.mailboxes.worker(to).post(Order::Adopt(shard));
+        }
+    }
+}
+
+fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("time that was used is not negative")
+}
+
+/// Advances a clock to the present, and returns by how much.
+fn lap(clock: &mut Instant) -> Duration {
+    let before = std::mem::replace(clock, now());
+    *clock - before
 }

@@ -1,4 +1,4 @@
-//! A process's channel to one node: connecting, waiting for replies, and noticing that it is dead.
+//! A process's channel to one shard of a node: connecting, waiting for replies, and noticing that it is dead.
 //!
 //! A channel is never resumed. When its daemon or its socket is gone it is closed, the call at hand
 //! goes to the kernel, and a later one gets a new channel. A write that the old daemon left in the
@@ -15,7 +15,7 @@ use emberfs_shm::{
     ControlView, Counter, ExecCookie, FileCall, Generation, Handshake, Outcome, Published, Refusal,
     Request, Sender, Waiter, Woken, now,
 };
-use emberfs_types::{Errno, Instant, VolumeId, WAIT_MAX};
+use emberfs_types::{Errno, Instant, ShardId, VolumeId, WAIT_MAX};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno as Raw, retry_on_intr};
 use rustix::net::{AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
@@ -48,31 +48,39 @@ const LAST_WORDS: &[u8] = b"emberfs: killed in place of getting EIO, as `fail_st
 /// be the very one whose signal handler is asking.
 const BUSY_MAX: Duration = Duration::from_millis(50);
 
+const CHANNELS_MAX: usize = MOUNTS_MAX * ShardId::COUNT;
+
 /// These are not wiped by `fork`, so that a child can [close](close_sockets) the sockets that it
 /// inherits.
-static SOCKETS: [AtomicU64; MOUNTS_MAX] = [const { AtomicU64::new(0) }; _];
+static SOCKETS: [AtomicU64; CHANNELS_MAX] = [const { AtomicU64::new(0) }; _];
 static SERIAL: AtomicU32 = AtomicU32::new(1);
 
 /// Says which of a process's channels serves a file.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct ChannelKey {
     pub mount: MountId,
+    pub shard: ShardId,
 }
 
 impl ChannelKey {
-    /// One channel serves all the volumes of a mount.
-    pub const fn of(mount: MountId, _volume: VolumeId) -> Self {
-        Self { mount }
+    /// The channel that serves a volume.
+    pub const fn of(mount: MountId, volume: VolumeId) -> Self {
+        Self { mount, shard: ShardId::of(volume) }
     }
 
     const fn index(self) -> usize {
-        self.mount.index
+        self.mount.index * ShardId::COUNT + self.shard.index()
     }
 }
 
 /// A process's connections.
-#[derive(Default)]
-pub struct Nodes([Node; MOUNTS_MAX]);
+pub struct Nodes([Node; CHANNELS_MAX]);
+
+impl Default for Nodes {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| Node::default()))
+    }
+}
 
 #[derive(Default)]
 struct Node {
@@ -167,20 +175,18 @@ impl Process {
         key: ChannelKey,
         call: impl FnOnce(&Connection) -> Served<T>,
     ) -> Served<T> {
-        self.with_connection(key, |connection| {
-            let served = call(connection);
-            if connection.fail_stop && matches!(served, Some(Err(Errno::EIO))) {
-                // Dovecot logs what its workers print.
-                let _ = rustix::io::write(rustix::stdio::stderr(), LAST_WORDS);
-                let _ = kill_process(self.pid, Signal::KILL);
-            }
-            connection.sender.count(if served.is_some() {
-                Counter::Served
-            } else {
-                Counter::Passed
-            });
-            served
-        })
+        self.with_connection(key, |connection| self.count(connection, call(connection)))
+    }
+
+    /// Counts the result of one of the program's calls, and applies `fail_stop` to it.
+    pub fn count<T>(&self, connection: &Connection, served: Served<T>) -> Served<T> {
+        if connection.fail_stop && matches!(served, Some(Err(Errno::EIO))) {
+            // Dovecot logs what its workers print.
+            let _ = rustix::io::write(rustix::stdio::stderr(), LAST_WORDS);
+            let _ = kill_process(self.pid, Signal::KILL);
+        }
+        connection.sender.count(if served.is_some() { Counter::Served } else { Counter::Passed });
+        served
     }
 
     #[cold]
@@ -197,7 +203,7 @@ impl Process {
             self.mounts.scan();
         }
         close_socket(&SOCKETS[key.index()]);
-        let path = self.mounts.socket(key.mount);
+        let path = self.mounts.socket(key.mount, key.shard);
         *connection = path.and_then(|path| Connection::connect(key, path.as_bytes()));
         if connection.is_none() {
             node.retry_at.store((now() + RETRY_AFTER).0, Relaxed);
@@ -393,7 +399,10 @@ pub extern "C" fn close_sockets() {
 /// The result of a call, given how to read the outcome that means success.
 pub fn conclude<T>(outcome: Outcome, success: impl FnOnce(Outcome) -> Option<T>) -> Served<T> {
     match outcome {
-        Outcome::Declined | Outcome::Unproven | Outcome::UnknownLockOwner => None,
+        Outcome::Declined
+        | Outcome::Unproven
+        | Outcome::UnknownLockOwner
+        | Outcome::Elsewhere(_) => None,
         Outcome::Failed(errno) => Some(Err(errno)),
         outcome => Some(success(outcome).ok_or(Errno::EIO)),
     }

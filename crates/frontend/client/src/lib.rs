@@ -34,6 +34,7 @@ mod open_file;
 mod paths;
 mod process;
 mod settings;
+mod shard_hints;
 mod sys;
 mod table;
 mod upgrade;

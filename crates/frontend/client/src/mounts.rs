@@ -15,6 +15,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use emberfs_shm::{Probe, SOCKET, mount_table};
+use emberfs_types::ShardId;
 use rustc_hash::FxBuildHasher;
 use rustix::fs::{Mode, OFlags, open};
 use rustix::io::Errno;
@@ -162,8 +163,9 @@ impl Mounts {
         any() || (self.is_stale() && self.scan() && any())
     }
 
-    pub fn socket(&self, id: MountId) -> Option<ShortPath<107>> {
-        self.read(id, |mount| mount.socket)
+    pub fn socket(&self, id: MountId, shard: ShardId) -> Option<ShortPath<107>> {
+        let first = self.read(id, |mount| mount.socket)?;
+        ShortPath::collect(first.as_bytes().iter().copied().chain(shard.suffix().bytes()))
     }
 
     /// Where the whole mount appears.

@@ -1,16 +1,18 @@
 //! Calls on paths. The node walks the whole path, so each takes one round trip.
 
 use std::io::IoSlice;
+use std::ops::ControlFlow;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 
 use emberfs_shm::{Attributes, Outcome, PathCall, Probe, Request, Start};
-use emberfs_types::{FileId, Kind};
+use emberfs_types::{FileId, Kind, ShardId};
 use rustix::fs::OFlags;
 
 use crate::cache::CachedPath;
 use crate::connection::{ChannelKey, Connection, Reply, Retry, conclude, done};
 use crate::open_file::look;
 use crate::process::Process;
+use crate::shard_hints::HintKey;
 use crate::table::{Lazy, Opened};
 use crate::{Served, Stat, descriptors, settings, upgrade};
 
@@ -39,6 +41,7 @@ pub struct At<'a>(pub BorrowedFd<'a>, pub &'a [u8]);
 /// A path within a mount.
 pub struct Place<'a> {
     pub process: &'static Process,
+    /// The channel of the directory at which the path starts.
     key: ChannelKey,
     start: Start,
     path: &'a [u8],
@@ -90,34 +93,57 @@ impl<'a> Place<'a> {
         &self,
         call: PathCall,
         second: &[u8],
-        finish: impl FnOnce(&Connection, Reply) -> Served<T>,
+        finish: impl FnMut(&Connection, Reply) -> Served<T>,
     ) -> Served<T> {
         self.serve_unless_cached(|_| None, (call, second), finish)
     }
 
     fn serve_unless_cached<T>(
         &self,
-        cached: impl FnOnce(&Connection) -> Served<T>,
+        cached: impl Fn(&Connection) -> Served<T>,
         (call, second): (PathCall, &[u8]),
-        finish: impl FnOnce(&Connection, Reply) -> Served<T>,
+        mut finish: impl FnMut(&Connection, Reply) -> Served<T>,
     ) -> Served<T> {
-        self.process.serve(self.key, |connection| {
-            cached(connection).or_else(|| {
-                let served = finish(connection, self.ask(connection, call, second)?)?;
-                self.start_mount.inspect(|&id| connection.cache.accept_mount(id));
-                Some(served)
-            })
-        })
+        let hint = HintKey(self.key.mount, self.start_file(), self.path);
+        // A lazy descriptor is known only to the shard that opened it.
+        let mut may_move = self.lazy.is_none();
+        let mut shard = if may_move { hint.guess() } else { self.key.shard };
+        loop {
+            let key = ChannelKey { shard, ..self.key };
+            let step = self.process.with_connection(key, |connection| {
+                let mut served = cached(connection);
+                if served.is_none()
+                    && let Some(reply) = self.ask(connection, call, second)
+                {
+                    if let (Outcome::Elsewhere(number), true) = (reply.outcome, may_move) {
+                        return ShardId::new(number.into()).map(ControlFlow::Continue);
+                    }
+                    served = finish(connection, reply);
+                    let accepted = self.start_mount.filter(|_| served.is_some());
+                    accepted.inspect(|&id| connection.cache.accept_mount(id));
+                }
+                Some(ControlFlow::Break(self.process.count(connection, served)))
+            })?;
+            match step {
+                ControlFlow::Break(served) => return served,
+                // A path that leads on to a third shard, by a symbolic link, is left to the kernel.
+                ControlFlow::Continue(owner) => (shard, may_move) = (owner, false),
+            }
+            hint.learn(shard);
+        }
     }
 
-    const fn cached_path(&self, follow: bool) -> CachedPath<'a> {
-        let start = match self.start {
+    const fn start_file(&self) -> FileId {
+        match self.start {
             Start::Mount => FileId::ROOT,
             Start::WorkingDirectory(file) | Start::Descriptor(_, file) | Start::Open(_, file) => {
                 file
             }
-        };
-        CachedPath { start, mount: self.start_mount, path: self.path, follow }
+        }
+    }
+
+    const fn cached_path(&self, follow: bool) -> CachedPath<'a> {
+        CachedPath { start: self.start_file(), mount: self.start_mount, path: self.path, follow }
     }
 
     /// Makes a call, after a probe if the node does not know the process's present credentials.
@@ -154,7 +180,11 @@ impl<'a> Place<'a> {
     }
 
     /// Has the node open a file, which `keep` must find a place for.
-    pub fn open(&self, call: PathCall, keep: impl FnOnce(Opened) -> Option<Lazy>) -> Served<Lazy> {
+    pub fn open(
+        &self,
+        call: PathCall,
+        mut keep: impl FnMut(Opened) -> Option<Lazy>,
+    ) -> Served<Lazy> {
         let creates = matches!(call, PathCall::Open { flags, .. } if flags & libc::O_CREAT != 0);
         let absent = |it: &Connection| {
             (!creates).then(|| it.cached_absence(self.cached_path(true)))?.map(Err)
@@ -271,12 +301,13 @@ pub fn remove(at: At, directory: bool) -> Served<()> {
 /// `linkat`.
 pub fn link(from: At, to: At, follow: bool) -> Served<()> {
     let (from, to) = (from.place()?, to.place()?);
-    (from.key == to.key).then(|| from.change(PathCall::Link { to: to.start, follow }, to.path))?
+    (from.key.mount == to.key.mount)
+        .then(|| from.change(PathCall::Link { to: to.start, follow }, to.path))?
 }
 
 /// `renameat`, which unless `replace` fails if the new name is taken.
 pub fn rename(from: At, to: At, replace: bool) -> Served<()> {
     let (from, to) = (from.place()?, to.place()?);
     let call = PathCall::Rename { to: to.start, replace };
-    (from.key == to.key).then(|| from.change(call, to.path))?
+    (from.key.mount == to.key.mount).then(|| from.change(call, to.path))?
 }

@@ -7,9 +7,10 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
 
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Caller, Errno, FileId, Handle, Instant, Name, Op, Role,
+    Answer, Arrival, Call, CallId, Caller, Errno, FileId, Handle, Instant, Name, Op, Role, ShardId,
     VolumeId, VolumeSpace,
 };
 use rustc_hash::FxHashMap;
@@ -28,6 +29,9 @@ const SETTLED_MAX: usize = 64;
 
 /// A longer reply is sent at once, since copying it would cost more than waking its caller.
 const PENDING_MAX: usize = 16 << 10;
+
+/// How often a deferred answer is looked at again.
+const RETRY_DEFERRED: Duration = Duration::from_millis(5);
 
 /// What the kernel wants. The top bit of a [`CallId`] from here is always clear.
 #[derive(Debug)]
@@ -235,11 +239,12 @@ impl Session {
     pub fn tick(&mut self, now: Instant, watches: &impl Watches) -> (Instant, Vec<(CallId, Call)>) {
         let files: Vec<_> =
             self.deferred.iter().map(|it| self.unanswered[&it.0].tracked.file).collect();
+        let watches = &WithRequests(watches, &self.unanswered);
         let (mut due, mut again) = (self.page_cache.tick(now, &files, watches), Vec::new());
         for (id, answer, until) in std::mem::take(&mut self.deferred) {
             let next = self.page_cache.retry(&self.unanswered[&id].tracked, answer, until, now);
             match next {
-                Next::Defer(..) => due = due.min(until),
+                Next::Defer(..) => due = due.min(until).min(now + RETRY_DEFERRED),
                 Next::Call(_) => due = now,
                 Next::Inspecting | Next::Reply(_) => {}
             }
@@ -318,6 +323,24 @@ impl Session {
 
     fn take(&mut self, id: CallId) -> Unanswered {
         self.unanswered.remove(&id).expect("a request is answered once")
+    }
+}
+
+/// A shard's watches, and the files of unanswered requests. A request that begins a watch may still
+/// be on its way to the shard, and its file must stay tracked meanwhile.
+struct WithRequests<'a, W>(&'a W, &'a Table);
+
+impl<W: Watches> Watches for WithRequests<'_, W> {
+    fn shard(&self) -> ShardId {
+        self.0.shard()
+    }
+
+    fn covers(&self, file: FileId) -> bool {
+        self.0.covers(file) || self.1.values().any(|request| request.tracked.file == file)
+    }
+
+    fn until(&self, volume: VolumeId) -> Instant {
+        self.0.until(volume)
     }
 }
 

@@ -6,7 +6,7 @@ use std::os::fd::OwnedFd;
 use bytes::Bytes;
 use emberfs_cache::StatAhead;
 use emberfs_shm::{Counter, Received, SLOTS};
-use emberfs_types::{CallId, Instant, LockOwner, ProcessId};
+use emberfs_types::{CallId, Instant, LockOwner, ProcessId, ShardId};
 use rustix::rand::{GetRandomFlags, getrandom};
 use tracing::warn;
 
@@ -26,6 +26,11 @@ impl ChannelId {
         let mut bytes = [0; 4];
         getrandom(&mut bytes, GetRandomFlags::empty())?;
         Ok(Self(u32::from_le_bytes(bytes)))
+    }
+
+    /// The next id by which a probe finds this shard.
+    pub fn next_of(self, shard: ShardId) -> Self {
+        Self(shard.number_after(self.0.into()).try_into().unwrap_or(shard.index() as u32))
     }
 }
 

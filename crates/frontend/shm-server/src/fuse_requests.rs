@@ -10,7 +10,7 @@ use emberfs_fuse::Origin;
 use emberfs_shm::{LockProbe, OpenId, Probe};
 use emberfs_types::{
     Answer, Call, CallId, Caller, Errno, FileId, Handle, Inode, InodeId, Kind, Lock, LockMode,
-    LockOwner, Op, ProcessId, Reply, Timestamp, VolumeId,
+    LockOwner, Op, ProcessId, Reply, ShardId, Timestamp, VolumeId,
 };
 use rustc_hash::FxHashMap;
 
@@ -81,6 +81,23 @@ fn is_close(lock: &Lock) -> bool {
 }
 
 impl Server {
+    /// The shard that is to have a call that came through the mount. For a probe that is the shard of
+    /// the channel or the file that it names, and otherwise that of the call's volume.
+    pub fn shard_for(call: &Call) -> ShardId {
+        let is_pseudo = call.file.volume == VolumeId::RESERVED;
+        let name = match &call.op {
+            Op::Lookup(name) if call.file == FileId::ROOT => name,
+            Op::Create(create) if is_pseudo => &create.name,
+            _ if is_pseudo => return ShardId::of_number((call.file.inode.0 as u32).into()),
+            _ => return ShardId::of(call.file.volume),
+        };
+        match Probe::from_name(name.as_bytes()) {
+            Some(Probe::Authenticate { channel }) => ShardId::of_number(channel.into()),
+            Some(Probe::Upgrade { file, .. }) => ShardId::of(file.volume),
+            _ => ShardId::FIRST,
+        }
+    }
+
     /// Must be shown every call through the mount, after the records that came before it have been
     /// handed to the engine.
     pub fn intercept(&mut self, id: CallId, call: &mut Call, origin: Origin) -> Intercepted {

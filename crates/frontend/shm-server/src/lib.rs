@@ -1,5 +1,5 @@
 //! The node's side of the client library: turns the records of process logs into calls, and their
-//! answers into outcomes. It runs on the core thread, and never blocks.
+//! answers into outcomes. Each shard has a server of its own, which never blocks.
 //!
 //! Invariants:
 //! - *A write that has returned is seen* (R2, R9). [`Server::gather`] gives every record stamped by
@@ -40,7 +40,7 @@ use std::time::Duration;
 use emberfs_cache::{Generations, Source};
 use emberfs_fuse::{FailStop, Handles};
 use emberfs_shm::{ControlPage, Outcome, Received, Request, Slot, Wakeup};
-use emberfs_types::{Answer, Call, CallId, Epoch, FileId, Instant, ProcessId, VolumeId};
+use emberfs_types::{Answer, Call, CallId, Epoch, FileId, Instant, ProcessId, ShardId, VolumeId};
 use rustc_hash::FxHashMap;
 use rustix::rand::{GetRandomFlags, getrandom};
 
@@ -55,6 +55,7 @@ use logs::Logs;
 use open_files::OpenFiles;
 pub use open_files::discard as discard_open_files;
 use permits::Permits;
+pub use shares::ChannelQuota;
 use sockets::Sockets;
 use status::Programs;
 pub use status::{Counts, ProcessStatus, Status};
@@ -84,9 +85,10 @@ enum Awaited {
     Nobody,
 }
 
-/// Serves the processes of one machine. As a descriptor, it is readable when
+/// Serves one shard's volumes to the processes of its machine. As a descriptor, it is readable when
 /// [`Server::handle_sockets`] has something to do.
 pub struct Server {
+    shard: ShardId,
     sockets: Sockets,
     logs: Logs,
     control: ControlPage,
@@ -96,6 +98,7 @@ pub struct Server {
     fail_stop: FailStop,
     permits: Permits,
     host: Host,
+    quota: ChannelQuota,
     open_files: OpenFiles,
     upgrades: Upgrades,
     directories: Arc<Directories>,
@@ -129,24 +132,28 @@ impl Server {
     /// Starts to serve the processes that use `mount`. They poll for an answer for `spin` before
     /// they sleep. The first calls fence whoever logged a write that the last daemon did not make.
     pub fn start(
+        shard: ShardId,
         runtime_dir: &Path,
         mount: &Path,
         spin: Duration,
         fail_stop: FailStop,
+        quota: ChannelQuota,
     ) -> io::Result<Self> {
         let (control, mut key) = (ControlPage::new(spin)?, [0; 16]);
         getrandom(&mut key, GetRandomFlags::empty())?;
         let mut server = Self {
-            logs: Logs::open(runtime_dir)?,
-            sockets: Sockets::listen(runtime_dir)?,
             generations: control.generations(&key),
             control,
+            shard,
+            logs: Logs::open(runtime_dir, shard)?,
+            sockets: Sockets::listen(runtime_dir, shard)?,
             spin,
             busy_poll: Duration::ZERO,
             fail_stop,
             permits: Permits::default(),
             host: Host::of(mount)?,
-            open_files: OpenFiles::recover(runtime_dir)?,
+            quota,
+            open_files: OpenFiles::recover(runtime_dir, shard)?,
             upgrades: Upgrades::default(),
             directories: Arc::default(),
             channels: FxHashMap::default(),
@@ -289,7 +296,7 @@ impl Server {
 
     /// Queues a call for the engine.
     fn submit(&mut self, awaited: Awaited, call: Call) -> CallId {
-        self.last_call = self.last_call.next();
+        self.last_call = CallId(self.shard.number_after(self.last_call.0));
         self.awaited.insert(self.last_call, awaited);
         self.calls.push_back((self.last_call, call));
         self.last_call
@@ -338,6 +345,17 @@ impl Server {
             Awaited::Path(id, slot, job) => self.advance(id, slot, job, Some((answer, source))),
             Awaited::Nobody => {}
         }
+    }
+
+    /// Tells a process to make a call on a path at another shard, since its next step is there.
+    /// Returns false, and does nothing, if the call is not a step of a path.
+    pub fn redirect(&mut self, call: CallId, to: ShardId) -> bool {
+        let is_step = matches!(self.awaited.get(&call), Some(Awaited::Path(..)));
+        if is_step && let Some(Awaited::Path(id, slot, job)) = self.awaited.remove(&call) {
+            self.reply(id, slot, &Outcome::Elsewhere(to.index() as u8), &[]);
+            self.channel(id).dentries = job.take_dentries();
+        }
+        is_step
     }
 
     /// The processes that have been answered in their sleep, and must be woken.
@@ -403,7 +421,7 @@ impl Server {
 
     fn next_channel(&mut self) -> ChannelId {
         loop {
-            self.last_channel = ChannelId(self.last_channel.0.wrapping_add(1));
+            self.last_channel = self.last_channel.next_of(self.shard);
             if !self.channels.contains_key(&self.last_channel) {
                 return self.last_channel;
             }
@@ -446,7 +464,7 @@ impl Server {
             self.sockets.forget(socket);
         }
         if let Some(tenant) = channel.tenant {
-            self.host.shares.return_channel(tenant);
+            self.quota.return_channel(tenant);
         }
         self.past.add(&channel.program, channel.counts());
         self.logs.discard(channel.log);

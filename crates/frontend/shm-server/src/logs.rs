@@ -11,7 +11,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
 
 use emberfs_shm::{LOG_BYTES, Receiver, WriteToken};
-use emberfs_types::{FileId, ProcessId};
+use emberfs_types::{FileId, ProcessId, ShardId};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::rand::{GetRandomFlags, getrandom};
 use siphasher::sip::SipHasher13;
@@ -37,8 +37,8 @@ pub struct Logs {
 }
 
 impl Logs {
-    pub fn open(runtime_dir: &Path) -> io::Result<Self> {
-        let dir = runtime_dir.join(DIR);
+    pub fn open(runtime_dir: &Path, shard: ShardId) -> io::Result<Self> {
+        let dir = runtime_dir.join([DIR, shard.suffix()].concat());
         DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
         let mut key = [0; 16];
         if let Some(kept) = fs::read(dir.join(KEY)).ok().filter(|kept| kept.len() == key.len()) {

@@ -8,19 +8,19 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use emberfs_cache::Loggers;
 use emberfs_journal::{MappedRecoveryTable, OpenError};
 use emberfs_shm::OpenId;
-use emberfs_types::{FileId, Handle, ProcessId, RECOVERY_ENTRY_MAX, RecoveryTable};
+use emberfs_types::{FileId, Handle, ProcessId, RECOVERY_ENTRY_MAX, RecoveryTable, ShardId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::channel::ChannelId;
 
 const DIRECTORY: &str = "open-files";
-/// The most lazy files. Further opens go through the mount.
+/// The most lazy files in one shard. Further opens go through the mount.
 const RECOVERY_TABLE_SLOTS: u32 = 16_384;
 /// This many of the recovery table's slots are kept for processes that have few files open.
 const RESERVED_SLOTS: usize = 8192;
@@ -32,7 +32,12 @@ const SHARERS_MAX: usize = 1 << 10;
 
 /// Removes what the daemons of an earlier mount have left.
 pub fn discard(runtime_dir: &Path) -> Result<(), OpenError> {
-    MappedRecoveryTable::discard(&runtime_dir.join(DIRECTORY))
+    ShardId::all()
+        .try_for_each(|shard| MappedRecoveryTable::discard(&directory(runtime_dir, shard)))
+}
+
+fn directory(runtime_dir: &Path, shard: ShardId) -> PathBuf {
+    runtime_dir.join([DIRECTORY, shard.suffix()].concat())
 }
 
 /// A file that a process has open.
@@ -88,9 +93,9 @@ pub struct OpenFiles {
 
 impl OpenFiles {
     /// Takes over the lazy files of the last daemon.
-    pub fn recover(runtime_dir: &Path) -> io::Result<Self> {
+    pub fn recover(runtime_dir: &Path, shard: ShardId) -> io::Result<Self> {
         let recovery_table =
-            MappedRecoveryTable::with_slots(&runtime_dir.join(DIRECTORY), RECOVERY_TABLE_SLOTS);
+            MappedRecoveryTable::with_slots(&directory(runtime_dir, shard), RECOVERY_TABLE_SLOTS);
         let recovery_table = recovery_table.map_err(io::Error::other)?;
         let (entries, by_process, by_handle, free, secret, loggers) = Default::default();
         let mut this =

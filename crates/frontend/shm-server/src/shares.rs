@@ -3,6 +3,7 @@
 //! Whoever is refused uses the mount. So a limit makes its user slower, and never makes a call fail.
 
 use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use emberfs_types::Instant;
@@ -26,35 +27,40 @@ pub enum Tenant {
     Contained,
 }
 
-#[derive(Default)]
-struct Account {
-    channels: usize,
-    /// When its share will have covered all the time that it has used.
-    paid_by: Instant,
+/// How many channels each tenant holds. Clones share the count, so that shards can share the limit.
+#[derive(Clone, Default)]
+pub struct ChannelQuota(Arc<Mutex<HashMap<Tenant, usize>>>);
+
+impl ChannelQuota {
+    fn held(&self) -> MutexGuard<'_, HashMap<Tenant, usize>> {
+        self.0.lock().expect("a panic ends the daemon")
+    }
+
+    pub(crate) fn has_room(&self, tenant: Tenant) -> bool {
+        let held = self.held();
+        let free = CHANNELS_MAX.saturating_sub(held.values().sum());
+        held.get(&tenant).copied().unwrap_or(0) < HELD_PER_FREE * free
+    }
+
+    pub(crate) fn take_channel(&self, tenant: Tenant) {
+        *self.held().entry(tenant).or_default() += 1;
+    }
+
+    pub(crate) fn return_channel(&self, tenant: Tenant) {
+        let mut held = self.held();
+        *held.get_mut(&tenant).expect("a holder is counted") -= 1;
+        held.retain(|_, count| *count > 0);
+    }
 }
 
+/// What tenants have used of one shard's time.
 #[derive(Default)]
 pub struct Shares {
-    accounts: HashMap<Tenant, Account>,
-    channels: usize,
+    /// When each one's share will have covered all the time that it has used.
+    paid_by: HashMap<Tenant, Instant>,
 }
 
 impl Shares {
-    pub fn has_room(&self, tenant: Tenant) -> bool {
-        let held = self.accounts.get(&tenant).map_or(0, |account| account.channels);
-        held < HELD_PER_FREE * (CHANNELS_MAX - self.channels)
-    }
-
-    pub fn take_channel(&mut self, tenant: Tenant) {
-        self.accounts.entry(tenant).or_default().channels += 1;
-        self.channels += 1;
-    }
-
-    pub fn return_channel(&mut self, tenant: Tenant) {
-        self.accounts.get_mut(&tenant).expect("a holder has an account").channels -= 1;
-        self.channels -= 1;
-    }
-
     /// Does costly work for a tenant, unless it has had its share of time.
     pub fn spend<T>(&mut self, tenant: Tenant, work: impl FnOnce() -> T) -> Option<T> {
         let now = emberfs_shm::now();
@@ -67,17 +73,17 @@ impl Shares {
     }
 
     fn has_time(&self, tenant: Tenant, now: Instant) -> bool {
-        self.accounts.get(&tenant).is_none_or(|account| account.paid_by < now + BURST)
+        self.paid_by.get(&tenant).is_none_or(|&paid_by| paid_by < now + BURST)
     }
 
     fn charge(&mut self, tenant: Tenant, now: Instant, used: Duration) {
-        let account = self.accounts.entry(tenant).or_default();
-        account.paid_by = account.paid_by.max(now) + used * TIME_SHARE;
+        let paid_by = self.paid_by.entry(tenant).or_default();
+        *paid_by = now.max(*paid_by) + used * TIME_SHARE;
     }
 
-    /// Forgets those who hold and owe nothing.
+    /// Forgets those who owe nothing.
     pub fn tidy(&mut self, now: Instant) {
-        self.accounts.retain(|_, account| account.channels > 0 || account.paid_by > now);
+        self.paid_by.retain(|_, paid_by| *paid_by > now);
     }
 }
 
@@ -91,13 +97,13 @@ mod tests {
 
     #[test]
     fn each_user_that_takes_all_it_can_leaves_some_for_the_next() {
-        let mut shares = Shares::default();
-        let mut hoard = |user| {
+        let shares = ChannelQuota::default();
+        let hoard = |user| {
             let tenant = Tenant::User(user);
             std::iter::from_fn(|| shares.has_room(tenant).then(|| shares.take_channel(tenant)))
                 .count()
         };
-        assert_eq!([1, 2, 3, 4, 5].map(&mut hoard), [1120, 140, 18, 2, 0]);
+        assert_eq!([1, 2, 3, 4, 5].map(hoard), [1120, 140, 18, 2, 0]);
     }
 
     #[test]

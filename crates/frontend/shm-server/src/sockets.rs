@@ -10,6 +10,7 @@ use std::path::Path;
 
 use emberfs_fuse::Processes;
 use emberfs_shm::{Handshake, SOCKET, fd_passing};
+use emberfs_types::ShardId;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
@@ -32,8 +33,8 @@ pub struct Sockets {
 }
 
 impl Sockets {
-    pub fn listen(runtime_dir: &Path) -> io::Result<Self> {
-        let path = runtime_dir.join(SOCKET);
+    pub fn listen(runtime_dir: &Path, shard: ShardId) -> io::Result<Self> {
+        let path = runtime_dir.join([SOCKET, shard.suffix()].concat());
         // The supervisor has the directory locked, so whatever is there is a dead daemon's.
         let _ = fs::remove_file(&path);
         let listener = UnixListener::bind(&path)?;
@@ -95,7 +96,7 @@ impl Server {
         }
         let siblings = self.by_process.get(&process).map_or(0, Vec::len);
         let tenant = self.host.tenant(process, peer.uid);
-        if siblings >= PER_PROCESS_MAX || !self.host.shares.has_room(tenant) {
+        if siblings >= PER_PROCESS_MAX || !self.quota.has_room(tenant) {
             return Err(io::Error::other("there are too many"));
         }
         let id = self.next_channel();
@@ -114,7 +115,7 @@ impl Server {
                 (channel.tenant, channel.authenticator) = (Some(tenant), authenticator);
                 channel.program = program_name(process.pid);
                 self.add(id, channel);
-                self.host.shares.take_channel(tenant);
+                self.quota.take_channel(tenant);
             }
             Err(error) => {
                 self.logs.discard(log);

@@ -77,6 +77,27 @@ pub struct Status {
     pub total: Counts,
 }
 
+impl Status {
+    /// Joins the reports of two of a node's shards.
+    #[must_use]
+    pub fn merged(mut self, other: Self) -> Self {
+        for process in other.processes {
+            match self.processes.binary_search_by_key(&process.pid, |known| known.pid) {
+                Ok(at) => {
+                    self.processes[at].open_files += process.open_files;
+                    self.processes[at].counts.add(process.counts);
+                }
+                Err(at) => self.processes.insert(at, process),
+            }
+        }
+        for (program, counts) in other.programs {
+            self.programs.entry(program).or_default().add(counts);
+        }
+        self.total.add(other.total);
+        self
+    }
+}
+
 impl Server {
     /// A report for the operator.
     pub fn status(&self) -> Status {

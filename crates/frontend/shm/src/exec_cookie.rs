@@ -33,9 +33,9 @@ impl ExecCookie {
         if result == 0 { Ok(Self(timer)) } else { Err(io::Error::last_os_error()) }
     }
 
-    /// Whether a process has the cookie, given its open `timers`. Only its newest few are read.
+    /// Whether a process has the cookie, given its open `timers`. Only its newest fifty are read.
     pub fn is_among(timers: BorrowedFd, channel: u32) -> bool {
-        let mut text = [0; 1024];
+        let mut text = [0; 4096];
         let len = rustix::io::pread(timers, &mut text, 0).unwrap_or(0);
         let value_in = |line: &[u8]| {
             let (_, digits) =

@@ -9,7 +9,8 @@ use rustix::net::RecvFlags;
 
 use crate::fd_passing;
 
-/// The name of the socket in a node's runtime directory.
+/// The name of the first shard's socket in a node's runtime directory. Each other shard adds its
+/// [suffix](emberfs_types::ShardId::suffix).
 pub const SOCKET: &str = "channel.sock";
 
 /// Changes with the layout or the protocol. A library of another version uses the mount.

@@ -209,6 +209,8 @@ pub enum Outcome {
     Unproven,
     /// Nothing was done, because the node lacks a [`crate::Probe::LockOwner`].
     UnknownLockOwner,
+    /// Nothing was done, because the path leads into a volume of the shard with this number.
+    Elsewhere(u8),
     /// The call failed, as it would have through the mount.
     Failed(Errno),
     /// The call succeeded.

@@ -87,8 +87,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (mut cores, mut opening) = (Vec::new(), Duration::ZERO);
     for (number, flushed) in FLUSHED.iter().enumerate() {
         let (dir, began) = (Path::new(dir).join(number.to_string()), Instant::now());
-        let (mut journal, recovery) = FileJournal::open(&dir, Options::default())?;
-        journal.set_polling(true);
+        let options = Options { polls: true, ..Options::default() };
+        let (journal, recovery) = FileJournal::open(&dir, options)?;
         opening = opening.max(began.elapsed());
         drop(recovery);
         cores.push(thread::spawn(move || core(journal, flushed)));

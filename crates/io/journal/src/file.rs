@@ -1,24 +1,23 @@
-//! The journal of a real node: a [`Log`] on a file, and the thread that flushes it.
+//! Opens the journal of a real node: a [`Log`] on a file.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::fd::BorrowedFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::Duration;
 
-use emberfs_types::{Index, Journal, JournalEntry, JournalFull, JournalMark, RECORD_MAX, VolumeId};
+use emberfs_types::RECORD_MAX;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::fs::FallocateFlags;
+use serde::{Deserialize, Serialize};
 
 use crate::aio::Aio;
-use crate::flusher::{Flusher, Manner};
 use crate::format::{self, Ring};
 use crate::mapping::Mapping;
 use crate::medium::SECTOR;
 use crate::recover::{self, Start};
-use crate::{Damaged, Flush, Log, Medium, OpenError, PAGE, Recovery};
+use crate::{Damaged, FileJournal, Flush, Log, Medium, OpenError, PAGE, Recovery};
 
 pub(crate) const JOURNAL: &str = "journal";
 /// A journal that is not yet fit to take the place of [`JOURNAL`].
@@ -26,11 +25,29 @@ const DRAFT: &str = "journal.new";
 /// The address up to which the journal is flushed, for [`lose_unflushed`] alone.
 const FLUSHED: &str = "journal.flushed";
 
+/// How long a flusher that polls waits for another batch. It spans the gaps of ordinary mail traffic.
+const SPIN: Duration = Duration::from_millis(5);
+
+/// How a journal on a disk is written and made durable. The file is the same either way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FlushMethod {
+    /// Entries are copied into an image in memory, whose pages are written with direct I/O.
+    #[default]
+    Direct,
+    /// Entries are copied into the mapped file, and `msync` is the flush point.
+    Msync,
+}
+
 /// How to run a journal.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// The size of its file, at least [`Self::SIZE_MIN`]. It may differ from one start to the next.
     pub size: u64,
+    /// How to make it durable, unless it is on tmpfs.
+    pub method: FlushMethod,
+    /// Whether the flusher has a core of its own, on which to poll for the disk and for batches.
+    pub polls: bool,
     /// Whether to keep what [`lose_unflushed`] needs.
     pub faults: bool,
 }
@@ -42,22 +59,8 @@ impl Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { size: 256 << 20, faults: false }
+        Self { size: 256 << 20, method: FlushMethod::Direct, polls: false, faults: false }
     }
-}
-
-/// A node's journal.
-///
-/// In every turn of its loop the core calls [`Self::flushed`] and [`Self::start_flush`]. Both cost
-/// next to nothing when there is nothing to do, and neither waits for the disk.
-#[derive(Debug)]
-pub struct FileJournal {
-    flusher: Flusher,
-    log: Log<Mapping>,
-    manner: Manner,
-    reported: JournalMark,
-    flushed_note: Option<Mapping>,
-    _lock: File,
 }
 
 impl FileJournal {
@@ -71,22 +74,22 @@ impl FileJournal {
         let lock = lock(File::open(dir)?)?;
         let (log, recovery) = match read_write().open(dir.join(JOURNAL)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                rewrite(dir, size, Recovery::default())?
+                rewrite(dir, size, options.method, Recovery::default())?
             }
             Err(error) => return Err(error.into()),
             Ok(file) => match file.metadata()?.len() {
                 len if len >= Options::SIZE_MIN && len % PAGE == 0 => {
-                    match Log::open(Mapping::of(file)?, rand::random()) {
+                    match Log::open(Mapping::of(file, options.method)?, rand::random()) {
                         Ok(opened) if len == size => opened,
                         Ok((_, recovery)) | Err(OpenError::Damaged(recovery)) => {
-                            rewrite(dir, size, recovery)?
+                            rewrite(dir, size, options.method, recovery)?
                         }
                         Err(error) => return Err(error),
                     }
                 }
                 _ => {
                     let lost = Recovery { damage: Some(Damaged::Whole), ..Recovery::default() };
-                    rewrite(dir, size, lost)?
+                    rewrite(dir, size, options.method, lost)?
                 }
             },
         };
@@ -101,93 +104,15 @@ impl FileJournal {
             remove_if_present(&dir.join(FLUSHED))?;
             None
         };
-        let (pages, mut aio) = (log.medium().pages(), None);
-        let flusher = Flusher::new(move |flush, Manner { polls, .. }| {
-            let mut aio = polls.then(|| aio.get_or_insert_with(Aio::new).as_mut().ok()).flatten();
-            flush.pages().try_for_each(|range| pages.flush(range, aio.as_deref_mut()))
-        })?;
-        let (manner, reported) = (Manner::default(), JournalMark(0));
-        Ok((Self { flusher, log, manner, reported, flushed_note, _lock: lock }, recovery))
-    }
-
-    /// Whether the journal is on tmpfs. There it emulates persistent memory: flushing is free, and
-    /// a reboot is a lost copy.
-    pub fn is_volatile(&self) -> bool {
-        self.log.medium().is_volatile()
-    }
-
-    /// Starts to flush what has been appended. If the disk is busy, that waits for a later call and
-    /// joins a larger batch. On tmpfs it is flushed on return.
-    pub fn start_flush(&mut self) {
-        if !self.flusher.is_idle() {
-            return;
-        }
-        let Some(flush) = self.log.begin_flush() else { return };
-        if self.is_volatile() && self.manner.delay.is_zero() {
-            self.confirm(&flush);
-        } else {
-            self.flusher.start(flush, self.manner);
-        }
-    }
-
-    /// How far the journal is durable. Once a flush has failed, always that error (R3).
-    pub fn flushed(&mut self) -> io::Result<JournalMark> {
-        if let Some(flush) = self.flusher.take_flushed()? {
-            self.confirm(&flush);
-        }
-        self.reported = self.log.flushed();
-        Ok(self.reported)
-    }
-
-    /// Call before sleeping. If true, [`Self::wake_fd`] becomes readable when there is news. If
-    /// false, there is news or work already.
-    pub fn may_sleep(&self) -> bool {
-        let has_work = self.flusher.is_idle() && self.log.has_work();
-        !has_work && self.reported == self.log.flushed() && self.flusher.arm()
-    }
-
-    /// What a sleeping core waits on. It need not be read.
-    pub fn wake_fd(&self) -> BorrowedFd<'_> {
-        self.flusher.wake_fd()
-    }
-
-    /// Makes every flush take this much longer, like a slow disk.
-    pub fn set_flush_delay(&mut self, delay: Duration) {
-        self.manner.delay = delay;
-    }
-
-    /// Says whether a core can be spared for the flusher to poll on. At first none can.
-    pub fn set_polling(&mut self, polls: bool) {
-        self.manner.polls = polls;
-    }
-
-    fn confirm(&mut self, flush: &Flush) {
-        self.log.confirm(flush);
-        if let Some(note) = &mut self.flushed_note {
-            note.write(0, &self.log.confirmed().to_le_bytes());
-        }
-    }
-}
-
-impl Journal for FileJournal {
-    fn append(
-        &mut self,
-        volume: VolumeId,
-        entry: &JournalEntry,
-    ) -> Result<JournalMark, JournalFull> {
-        self.log.append(volume, entry)
-    }
-
-    fn release(&mut self, volume: VolumeId, index: Index) {
-        self.log.release(volume, index);
-    }
-
-    fn fill(&self) -> f64 {
-        self.log.fill()
-    }
-
-    fn room(&self) -> usize {
-        self.log.room()
+        let pages = log.medium().pages();
+        let mut aio = options.polls.then(Aio::new).and_then(Result::ok);
+        let disk = move |flush: &Flush| {
+            // The directory stays locked for as long as anything can be written.
+            let _ = &lock;
+            flush.pages().try_for_each(|range| pages.flush(range, aio.as_mut()))
+        };
+        let spin = if options.polls { SPIN } else { Duration::ZERO };
+        Ok((Self::start(log, flushed_note, spin, disk)?, recovery))
     }
 }
 
@@ -216,19 +141,28 @@ pub(crate) fn remove_if_present(path: &Path) -> io::Result<()> {
 fn rewrite(
     dir: &Path,
     size: u64,
+    method: FlushMethod,
     recovery: Recovery,
 ) -> Result<(Log<Mapping>, Recovery), OpenError> {
     let draft = dir.join(DRAFT);
     let file = read_write().create(true).truncate(true).open(&draft)?;
-    let made = fill_draft(file, size, &recovery);
+    let made = fill_draft(file, size, method, &recovery);
     if made.is_ok() { fs::rename(draft, dir.join(JOURNAL)) } else { fs::remove_file(draft) }?;
     Ok((made?, recovery))
 }
 
-fn fill_draft(file: File, size: u64, recovery: &Recovery) -> Result<Log<Mapping>, OpenError> {
+fn fill_draft(
+    file: File,
+    size: u64,
+    method: FlushMethod,
+    recovery: &Recovery,
+) -> Result<Log<Mapping>, OpenError> {
     rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, size).map_err(io::Error::from)?;
-    let mut medium = Mapping::of(file)?;
+    let mut medium = Mapping::of(file, method)?;
     // Every block is written once now, so that no flush has to change the file's metadata.
+    if method == FlushMethod::Msync {
+        (0..size).step_by(PAGE as usize).for_each(|page| medium.write(page, &[0]));
+    }
     medium.flush(0..size)?;
     Log::create(medium, rand::random(), recovery)
 }
@@ -239,7 +173,7 @@ pub fn lose_unflushed(dir: &Path, seed: u64) -> Result<usize, OpenError> {
     let _lock = lock(File::open(dir)?)?;
     let note = Mapping::volatile(read_write().open(dir.join(FLUSHED))?)?;
     let file = read_write().open(dir.join(JOURNAL))?;
-    let medium = Mapping::of(read_write().open(dir.join(JOURNAL))?)?;
+    let medium = Mapping::of(read_write().open(dir.join(JOURNAL))?, FlushMethod::Direct)?;
     let Start::Anchored { salt, anchor } = recover::find_start(&medium)? else { return Ok(0) };
     let ring = Ring::new(medium, salt);
     let start = u64::from_le(format::read(&note, 0)).max(anchor.resumed.get());

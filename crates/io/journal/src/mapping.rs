@@ -1,12 +1,12 @@
 //! Files as memory.
 //!
-//! A file on tmpfs is mapped, as persistent memory would be. A file on a disk has an image in
-//! anonymous memory instead, and its flush point is a direct, synchronous write from that image.
-//! `msync` would write-protect every page that it cleans, and the core would pay for that with a
-//! fault in every append (`journal/flushing.md`).
+//! A file on tmpfs is mapped, as persistent memory would be. By default a file on a disk has an
+//! image in anonymous memory instead, and its flush point is a direct, synchronous write from that
+//! image. It can also be mapped and flushed with `msync`. That is slower, because `msync`
+//! write-protects every page that it cleans, and each append then takes a fault (`journal/flushing.md`).
 //!
-//! No reference into a mapping is ever made. Its one owner copies bytes in and out, and other
-//! threads only name its pages to the kernel.
+//! No reference into a mapping is ever made. One thread at a time copies given bytes in or out, and
+//! other threads only name their pages to the kernel.
 
 #![allow(unsafe_code)]
 
@@ -21,8 +21,8 @@ use memmap2::{Advice, MmapMut, MmapRaw};
 use rustix::fs::{self, OFlags};
 use rustix::io::Errno;
 
-use crate::Medium;
 use crate::aio::Aio;
+use crate::{FlushMethod, Medium};
 
 /// How many threads read an image in. Most of their time goes on faulting its memory in.
 const READERS: usize = 8;
@@ -35,8 +35,8 @@ const HUGE_PAGE: usize = 2 << 20;
 pub(crate) struct Pages {
     memory: MmapRaw,
     file: File,
-    /// Whether the memory is the file itself, and not an image of it.
-    volatile: bool,
+    /// `None` if flushing has nothing to do.
+    method: Option<FlushMethod>,
 }
 
 impl Pages {
@@ -48,7 +48,12 @@ impl Pages {
 
     /// Polls for the disk if it is given the means.
     pub fn flush(&self, mut pages: Range<u64>, mut aio: Option<&mut Aio>) -> io::Result<()> {
-        while !self.volatile && !pages.is_empty() {
+        if self.method == Some(FlushMethod::Msync) {
+            return self
+                .memory
+                .flush_range(pages.start as usize, (pages.end - pages.start) as usize);
+        }
+        while self.method.is_some() && !pages.is_empty() {
             let iov_len = (pages.end - pages.start) as usize;
             let from = libc::iovec { iov_base: self.pointer(pages.start, iov_len).cast(), iov_len };
             let at = pages.start.cast_signed();
@@ -82,16 +87,23 @@ impl Mapping {
         let memory = MmapRaw::map_raw(&file)?;
         // Best effort: without it, the same faults are taken one by one.
         let _ = memory.advise(Advice::PopulateWrite);
-        Ok(Self(Arc::new(Pages { memory, file, volatile: true })))
+        Ok(Self(Arc::new(Pages { memory, file, method: None })))
     }
 
     /// Makes a file as durable a medium as its file system allows.
-    pub fn of(file: File) -> io::Result<Self> {
+    pub fn of(file: File, method: FlushMethod) -> io::Result<Self> {
         if fs::fstatfs(&file)?.f_type == libc::TMPFS_MAGIC {
             return Self::volatile(file);
         }
         // An asynchronous write can outlive its daemon, and keeps this lock until it has landed.
         file.lock()?;
+        if method == FlushMethod::Msync {
+            let memory = MmapRaw::map_raw(&file)?;
+            // Read-ahead would make large folios, and one dirty page would have them written whole.
+            let _ = memory.advise(Advice::Random);
+            let _ = memory.advise(Advice::PopulateRead);
+            return Ok(Self(Arc::new(Pages { memory, file, method: Some(method) })));
+        }
         match fs::fcntl_setfl(&file, OFlags::DIRECT) {
             // Without direct I/O the same writes go through the page cache, and are as durable.
             Ok(()) | Err(Errno::INVAL) => {}
@@ -108,7 +120,12 @@ impl Mapping {
                 .collect();
             readers.into_iter().try_for_each(|reader| reader.join().expect("reading cannot panic"))
         })?;
-        Ok(Self(Arc::new(Pages { memory: image.into(), file, volatile: false })))
+        Ok(Self(Arc::new(Pages { memory: image.into(), file, method: Some(method) })))
+    }
+
+    /// Another handle on the same memory. The two must never be given the same bytes at once.
+    pub fn share(&self) -> Self {
+        Self(self.0.clone())
     }
 
     pub fn pages(&self) -> Arc<Pages> {
@@ -127,13 +144,13 @@ impl Medium for Mapping {
     }
 
     fn is_volatile(&self) -> bool {
-        self.0.volatile
+        self.0.method.is_none()
     }
 
     fn read(&self, offset: u64, into: &mut [u8]) {
         let from = self.0.pointer(offset, into.len());
-        // SAFETY: `pointer` checked the bounds, `into` cannot lie in the mapping, and writing
-        // needs `&mut self`. The file is locked against other daemons.
+        // SAFETY: `pointer` checked the bounds, `into` cannot lie in the mapping, and no other
+        // handle is writing these bytes. The file is locked against other daemons.
         unsafe { from.copy_to_nonoverlapping(into.as_mut_ptr(), into.len()) }
     }
 

@@ -19,12 +19,14 @@ use emberfs_types::{RECOVERY_ENTRY_MAX, RecoveryTable};
 use rustix::fs::FallocateFlags;
 
 use crate::file::{lock, read_write};
-use crate::format::{self, VERSION};
+use crate::format;
 use crate::mapping::Mapping;
 use crate::{Medium, OpenError};
 
 const RECOVERY_TABLE: &str = "ledger";
 const MAGIC: &[u8; 16] = b"emberfs ledger\n\0";
+/// Covers the layout, and the encoding of what the engine puts in it.
+const VERSION: u32 = 4;
 const SLOT: usize = 1 + RECOVERY_ENTRY_MAX;
 const SLOTS: u32 = 131_072;
 
@@ -45,6 +47,13 @@ impl MappedRecoveryTable {
     /// As [`Self::open`], for a recovery table of another size.
     pub fn with_slots(dir: &Path, slots: u32) -> Result<Self, OpenError> {
         Self::open_in_boot(dir, slots, fs::read("/proc/sys/kernel/random/boot_id")?.trim_ascii())
+    }
+
+    /// Another handle on the same recovery table, for another shard. A slot may be used through only one
+    /// handle at a time.
+    #[must_use]
+    pub fn share(&self) -> Self {
+        Self(self.0.share())
     }
 
     /// Removes the recovery table in `dir`, if there is one.

@@ -150,7 +150,7 @@ pub fn record_places(medium: impl Medium) -> Vec<RecordPlace> {
 /// those records stays sound in another of the journals. Returns how many there were in all.
 pub fn damage_records(dirs: &[PathBuf], count: usize, seed: u64) -> io::Result<usize> {
     let open = |dir: &PathBuf| read_write().open(dir.join(JOURNAL));
-    let list = |dir| Ok(record_places(Mapping::of(open(dir)?)?));
+    let list = |dir| Ok(record_places(Mapping::of(open(dir)?, crate::FlushMethod::Direct)?));
     let journals: Vec<_> = dirs.iter().map(list).collect::<io::Result<_>>()?;
     let id = |place: &RecordPlace| (place.volume, place.position);
     let held: Vec<BTreeSet<_>> =

@@ -3,15 +3,21 @@
 use std::path::Path;
 use std::time::Duration;
 
-use emberfs_journal::{FileJournal, OpenError, Options, Recovery, lose_unflushed};
+use emberfs_journal::{FileJournal, FlushMethod, OpenError, Options, Recovery, lose_unflushed};
 use emberfs_types::{Epoch, Index, Journal, JournalEntry, Position, Record, VolumeId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-const OPTIONS: Options = Options { size: Options::SIZE_MIN, faults: true };
-
-fn on_each_medium(test: impl Fn(&Path)) {
-    for parent in [env!("CARGO_TARGET_TMPDIR"), "/dev/shm"] {
-        test(tempfile::tempdir_in(parent).unwrap().path());
+/// Runs a test on tmpfs, and on a disk with each way of flushing.
+fn on_each_medium(test: impl Fn(&Path, Options)) {
+    let disk = env!("CARGO_TARGET_TMPDIR");
+    for (parent, method, polls) in [
+        (disk, FlushMethod::Direct, false),
+        (disk, FlushMethod::Direct, true),
+        (disk, FlushMethod::Msync, false),
+        ("/dev/shm", FlushMethod::Direct, false),
+    ] {
+        let options = Options { size: Options::SIZE_MIN, method, polls, faults: true };
+        test(tempfile::tempdir_in(parent).unwrap().path(), options);
     }
 }
 
@@ -24,22 +30,23 @@ fn append(journal: &mut FileJournal, index: u64) {
     journal.append(VolumeId::ROOT, &JournalEntry::Record(record(index))).unwrap();
 }
 
-/// Runs the loop of a core that sleeps whenever it may, until all is flushed. Its flusher polls
-/// for every other record.
 fn commit(journal: &mut FileJournal, index: u64) {
-    let mark = journal.append(VolumeId::ROOT, &JournalEntry::Record(record(index))).unwrap();
-    journal.set_polling(index.is_multiple_of(2));
-    loop {
+    commit_to(journal, VolumeId::ROOT, index);
+}
+
+/// Runs the loop of a shard that sleeps whenever it may, until the record is flushed.
+fn commit_to(journal: &mut FileJournal, volume: VolumeId, index: u64) {
+    let mark = journal.append(volume, &JournalEntry::Record(record(index))).unwrap();
+    while journal.flushed().unwrap() < mark {
         journal.start_flush();
+        _ = rustix::io::read(journal.wake_fd(), &mut [0; 8]);
         if journal.may_sleep() {
             let mut wake = [PollFd::from_borrowed_fd(journal.wake_fd(), PollFlags::IN)];
             let woken = poll(&mut wake, Some(&Timespec { tv_sec: 60, tv_nsec: 0 })).unwrap();
-            assert_eq!(woken, 1, "a flush that ends wakes the core");
-        }
-        if journal.flushed().unwrap() >= mark {
-            return;
+            assert_eq!(woken, 1, "a flush that ends wakes the shard");
         }
     }
+    journal.start_flush();
 }
 
 fn records(recovery: &Recovery) -> &[Record] {
@@ -49,17 +56,17 @@ fn records(recovery: &Recovery) -> &[Record] {
 
 #[test]
 fn unreleased_records_outlive_several_laps_and_a_change_of_size() {
-    on_each_medium(|dir| {
-        let (mut journal, _) = FileJournal::open(dir, OPTIONS).unwrap();
-        assert!(matches!(FileJournal::open(dir, OPTIONS), Err(OpenError::InUse)));
+    on_each_medium(|dir, options| {
+        let (mut journal, _) = FileJournal::open(dir, options).unwrap();
+        assert!(matches!(FileJournal::open(dir, options), Err(OpenError::InUse)));
         for index in 1..=500 {
             commit(&mut journal, index);
             journal.release(VolumeId::ROOT, Index(index.saturating_sub(20)));
         }
         drop(journal);
         let unreleased: Vec<_> = (481..=500).map(record).collect();
-        for size in [OPTIONS.size, 2 * OPTIONS.size, OPTIONS.size, OPTIONS.size] {
-            let (_, recovery) = FileJournal::open(dir, Options { size, ..OPTIONS }).unwrap();
+        for size in [options.size, 2 * options.size, options.size, options.size] {
+            let (_, recovery) = FileJournal::open(dir, Options { size, ..options }).unwrap();
             assert!(records(&recovery).ends_with(&unreleased));
         }
     });
@@ -67,30 +74,65 @@ fn unreleased_records_outlive_several_laps_and_a_change_of_size() {
 
 #[test]
 fn a_size_that_cannot_hold_the_records_is_refused_and_loses_none() {
-    on_each_medium(|dir| {
-        let large = Options { size: 2 * OPTIONS.size, ..OPTIONS };
+    on_each_medium(|dir, options| {
+        let large = Options { size: 2 * options.size, ..options };
         let (mut journal, _) = FileJournal::open(dir, large).unwrap();
         (1..200).for_each(|index| append(&mut journal, index));
         commit(&mut journal, 200);
         drop(journal);
-        assert!(matches!(FileJournal::open(dir, OPTIONS), Err(OpenError::TooSmall(_))));
+        assert!(matches!(FileJournal::open(dir, options), Err(OpenError::TooSmall(_))));
         assert_eq!(records(&FileJournal::open(dir, large).unwrap().1).len(), 200);
     });
 }
 
 #[test]
 fn losing_unflushed_pages_spares_all_that_was_reported_flushed() {
-    on_each_medium(|dir| {
-        let (mut journal, _) = FileJournal::open(dir, OPTIONS).unwrap();
+    on_each_medium(|dir, options| {
+        let (mut journal, _) = FileJournal::open(dir, options).unwrap();
         journal.set_flush_delay(Duration::from_millis(1));
         (1..=3).for_each(|index| commit(&mut journal, index));
+        drop(journal);
+        let (mut journal, _) = FileJournal::open(dir, options).unwrap();
         (4..=20).for_each(|index| append(&mut journal, index));
+        // The daemon dies once the batch is on the disk, and before it has seen that.
+        let seen = std::fs::read(dir.join("journal.flushed")).unwrap();
         journal.start_flush();
         drop(journal);
+        std::fs::write(dir.join("journal.flushed"), seen).unwrap();
         assert!(lose_unflushed(dir, 1).unwrap() > 0);
-        let (_, recovery) = FileJournal::open(dir, OPTIONS).unwrap();
+        let (_, recovery) = FileJournal::open(dir, options).unwrap();
         let found = records(&recovery);
         assert!((3..20).contains(&found.len()));
         assert!(found.iter().zip(1..).all(|(found, index)| *found == record(index)));
     });
+}
+
+#[test]
+fn shards_that_share_a_journal_each_keep_what_they_were_told_is_flushed() {
+    on_each_medium(|dir, options| {
+        let options = Options { size: 8 * options.size, ..options };
+        let (journal, _) = FileJournal::open(dir, options).unwrap();
+        std::thread::scope(|scope| {
+            for volume in (0..4).map(VolumeId) {
+                let mut journal = journal.share().unwrap();
+                scope.spawn(move || (1..=100).for_each(|it| commit_to(&mut journal, volume, it)));
+            }
+        });
+        drop(journal);
+        assert_eq!(lose_unflushed(dir, 1).unwrap(), 0);
+        let (_, recovery) = FileJournal::open(dir, options).unwrap();
+        let written: Vec<_> = (1..=100).map(record).collect();
+        assert!((0..4).all(|volume| recovery.copies[&VolumeId(volume)].records == written));
+    });
+}
+
+#[test]
+fn the_way_of_flushing_can_change_between_runs() {
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    for (index, method) in (1..).zip([FlushMethod::Msync, FlushMethod::Direct].repeat(2)) {
+        let options = Options { size: Options::SIZE_MIN, method, ..Options::default() };
+        let (mut journal, recovery) = FileJournal::open(dir.path(), options).unwrap();
+        assert!(index == 1 || records(&recovery) == (1..index).map(record).collect::<Vec<_>>());
+        commit(&mut journal, index);
+    }
 }

@@ -36,6 +36,7 @@ impl Node {
     fn new(node: u32, authority: Option<&Authority>, wait: Wait) -> Self {
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC).unwrap());
         let settings = Settings {
+            shard: emberfs_types::ShardId::FIRST,
             send_workers: false,
             cluster: "bench".into(),
             node: NodeId(node),

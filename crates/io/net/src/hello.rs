@@ -2,14 +2,16 @@
 //!
 //! ```text
 //! ┌───────────┬─────────────┬──────────┬────────┬──────────┬─────────────────────────┐
-//! │ magic (8) │ version (4) │ from (4) │ to (4) │ lane (1) │ cluster (63, NUL-padded)│
+//! │ magic (8) │ version (4) │ from (4) │ to (4) │ link (1) │ cluster (63, NUL-padded)│
 //! └───────────┴─────────────┴──────────┴────────┴──────────┴─────────────────────────┘
 //! ```
+//!
+//! The link is twice the shard's number, plus the lane's.
 //!
 //! The magic and the version will never move, and are judged before the rest has arrived, so any
 //! two versions can at least tell each other that they differ.
 
-use emberfs_types::NodeId;
+use emberfs_types::{NodeId, ShardId};
 use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
@@ -27,7 +29,7 @@ struct Layout {
     version: U32,
     from: U32,
     to: U32,
-    lane: u8,
+    link: u8,
     cluster: [u8; CLUSTER_MAX],
 }
 
@@ -57,6 +59,7 @@ pub enum Refusal {
 pub struct Identity {
     pub cluster: String,
     pub node: NodeId,
+    pub shard: ShardId,
 }
 
 impl Identity {
@@ -67,13 +70,13 @@ impl Identity {
             version: VERSION.into(),
             from: self.node.0.into(),
             to: to.0.into(),
-            lane: lane as u8,
+            link: 2 * self.shard.index() as u8 + lane as u8,
             cluster: self.padded_cluster(),
         })
     }
 
     /// Who the other end says it is, or `None` while `heard` is too short to tell.
-    pub fn judge(&self, heard: &[u8]) -> Result<Option<(NodeId, Lane)>, Refusal> {
+    pub fn judge(&self, heard: &[u8]) -> Result<Option<(NodeId, ShardId, Lane)>, Refusal> {
         if heard.iter().zip(MAGIC).any(|(&byte, magic)| byte != magic) {
             return Err(Refusal::Protocol);
         }
@@ -93,8 +96,8 @@ impl Identity {
         if from == self.node {
             return Err(Refusal::Unexpected(from));
         }
-        let lane = Lane::ALL.get(usize::from(hello.lane)).ok_or(Refusal::Protocol)?;
-        Ok(Some((from, *lane)))
+        let shard = ShardId::new(usize::from(hello.link / 2)).ok_or(Refusal::Protocol)?;
+        Ok(Some((from, shard, Lane::ALL[usize::from(hello.link % 2)])))
     }
 
     fn padded_cluster(&self) -> [u8; CLUSTER_MAX] {
@@ -109,7 +112,7 @@ mod tests {
     use super::*;
 
     fn node(cluster: &str, node: u32) -> Identity {
-        Identity { cluster: cluster.into(), node: NodeId(node) }
+        Identity { cluster: cluster.into(), node: NodeId(node), shard: ShardId::FIRST }
     }
 
     #[test]
@@ -120,7 +123,7 @@ mod tests {
     #[test]
     fn no_changed_hello_passes_for_the_original() {
         let (me, hello) = (node("a", 1), node("a", 2).hello(NodeId(1), Lane::Data));
-        let verdict = Ok(Some((NodeId(2), Lane::Data)));
+        let verdict = Ok(Some((NodeId(2), ShardId::FIRST, Lane::Data)));
         assert_eq!(me.judge(&hello), verdict);
         for at in 0..HELLO_BYTES {
             assert_eq!(me.judge(&hello[..at]), Ok(None));

@@ -22,5 +22,5 @@ mod tls;
 pub use authority::{Authority, Credentials};
 pub use frame::FRAME_MAX;
 pub use link::{Lane, Traffic};
-pub use net::{Net, Settings};
+pub use net::{Accepted, Net, Settings};
 pub use tls::{CredentialsError, Tls};

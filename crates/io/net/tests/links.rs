@@ -33,6 +33,7 @@ impl End {
         let peers = (1..=3).map(|peer| (NodeId(peer), format!("mail{peer}:7400"))).collect();
         let tls = keys.map(|credentials| Tls::new(credentials).unwrap());
         let settings = Settings {
+            shard: emberfs_types::ShardId::FIRST,
             cluster: cluster.into(),
             node,
             listen,
@@ -234,7 +235,7 @@ fn bad_bytes_close_that_connection_and_nothing_else() {
 }
 
 #[test]
-fn silent_unauthenticated_neither_stay_nor_keep_a_peer_out() {
+fn silent_clients_neither_stay_nor_keep_a_peer_out() {
     let (mut one, mut two) = pair(true);
     let mut idle: Vec<_> = (0..200).map(|_| TcpStream::connect(two.address()).unwrap()).collect();
     assert_reaches(&mut one, &mut two);

@@ -6,14 +6,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use emberfs_engine::{Admission, Admitted, Config, Engine, Message, Output, Recovered};
+use emberfs_engine::{Admission, Admitted, Config, Engine, Message, NodeState, Output, Recovered};
 use emberfs_journal::{Log, MemoryRecoveryTable, SimMedium};
 use emberfs_replication::VolumeStatus;
 use emberfs_store::{MemoryMedium, Reader, Worker};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Create, Damage, Epoch, Event, FileId, Handle,
     Incarnation, Instant, Invalidation, Kind, MapEvent, MapRequest, Name, NodeId, Op, Placement,
-    ProcessId, Query, Reading, Reply, Role, SharedArea, StoreJob, Timestamp, VolumeId, Write,
+    ProcessId, Query, Reading, Reply, Role, ShardId, SharedArea, StoreJob, Timestamp, VolumeId,
+    Write,
 };
 
 /// The first primary, its replicas, and a node that holds no copy.
@@ -127,6 +128,7 @@ impl Rig {
             let config = Config {
                 node,
                 incarnation: Incarnation(node.0.into()),
+                shard: ShardId::FIRST,
                 dirsync: false,
                 lock_files: &["dovecot-uidlist.lock", "dovecot*.log.newlock"],
                 cache_bytes,
@@ -136,7 +138,15 @@ impl Rig {
             let worker = Worker::open(MemoryMedium::new()).unwrap();
             let (recovery_table, recovered) = (MemoryRecoveryTable::new(64), Recovered::default());
             let area = Area(worker.reader(), Rc::clone(&is_cold));
-            let engine = Engine::new(config, log, area, recovery_table, recovered, now);
+            let engine = Engine::new(
+                config,
+                &NodeState::new(cache_bytes, &recovery_table),
+                log,
+                area,
+                recovery_table,
+                recovered,
+                now,
+            );
             let (jobs, events, outputs, invalidation, saw_lock_pass) = Default::default();
             (node, Node { engine, worker, jobs, events, outputs, invalidation, saw_lock_pass })
         };

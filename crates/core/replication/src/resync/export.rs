@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use emberfs_types::{Chunk, ExportId, Instant, NodeId, StoreJob};
+use emberfs_types::{Chunk, ExportId, Instant, NodeId, ShardId, StoreJob};
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
@@ -104,7 +104,7 @@ impl VolumeCopy {
 
     fn begin_export(&mut self, cx: &mut Cx<'_>, importer: NodeId, fetch: &Fetch) {
         self.exports.forget(cx, importer);
-        let id = ExportId(cx.serial());
+        let id = ExportId::new(ShardId::of(self.volume), cx.serial());
         cx.exports.insert(id, self.volume);
         cx.store(StoreJob::BeginExport(id, self.volume, fetch.wanted));
         let export = Export {

@@ -263,8 +263,7 @@ impl VolumeCopy {
             import.heard = cx.now;
             if is_joining {
                 let rest = Duration::from_secs_f64(chunk.body.len() as f64 / JOINING_RATE);
-                cx.intake_until = cx.intake_until.max(cx.now) + rest;
-                import.held_until.push_back(cx.intake_until);
+                import.held_until.push_back(cx.totals.book_intake(cx.now, rest));
             }
             import.ask_at = *import.held_until.back().unwrap_or(&cx.now) + ASK_INTERVAL;
             self.imports.bytes += chunk.body.len() as u64;

@@ -15,6 +15,7 @@ use tracing::warn;
 
 use super::Coordinator;
 use crate::Error;
+use crate::activity::{Busiest, Histogram};
 use crate::admin::{FAULTS_FILE, Fault, Outcome, PeerStatus, Request, Response, Status};
 use crate::core::Mailboxes;
 use crate::core::shard::Shard;
@@ -74,8 +75,8 @@ impl Coordinator {
                 }
             }
             Request::Activity => {
-                let busiest = mailboxes.ask(ShardId::FIRST, |shard| shard.activity().look());
-                Ok(Response::Activity(busiest))
+                let windows = mailboxes.ask_all(|shard| shard.activity().look());
+                Ok(Response::Activity(Busiest::of(windows)))
             }
             Request::Step { volume, primary, step } if primary == me => {
                 self.take_step(volume, step).map(|()| Response::Done)
@@ -125,7 +126,8 @@ impl Coordinator {
     }
 
     fn status(&self) -> Status {
-        let report = self.common.mailboxes.ask(ShardId::FIRST, ShardReport::of);
+        let reports = self.common.mailboxes.ask_all(ShardReport::of);
+        let report = reports.into_iter().reduce(ShardReport::merged).expect("there are shards");
         let ShardReport { journal_fill, fsyncs, failed_fsyncs, peers, placements, library, engine } =
             report;
         Status {
@@ -199,7 +201,7 @@ impl Coordinator {
 /// One shard's part of the node's [`Status`].
 struct ShardReport {
     journal_fill: f64,
-    fsyncs: crate::activity::Histogram,
+    fsyncs: Histogram,
     failed_fsyncs: u64,
     peers: Vec<PeerStatus>,
     placements: Vec<Placement>,
@@ -229,6 +231,31 @@ impl ShardReport {
             placements: volumes.into_iter().filter_map(|it| shard.engine().placement(it)).collect(),
             library: shard.library().status(),
             engine,
+        }
+    }
+
+    fn merged(mut self, other: Self) -> Self {
+        for peer in other.peers {
+            match self.peers.binary_search_by_key(&peer.node, |known| known.node) {
+                Ok(at) => {
+                    let known = &mut self.peers[at];
+                    known.connected |= peer.connected;
+                    known.sent_bytes += peer.sent_bytes;
+                    known.received_bytes += peer.received_bytes;
+                    known.dropped_messages += peer.dropped_messages;
+                }
+                Err(at) => self.peers.insert(at, peer),
+            }
+        }
+        self.placements.extend(other.placements);
+        self.placements.sort_by_key(|placement| placement.volume);
+        self.placements.dedup_by_key(|placement| placement.volume);
+        Self {
+            fsyncs: self.fsyncs.plus(&other.fsyncs),
+            failed_fsyncs: self.failed_fsyncs + other.failed_fsyncs,
+            library: self.library.merged(other.library),
+            engine: self.engine.merged(other.engine),
+            ..self
         }
     }
 }

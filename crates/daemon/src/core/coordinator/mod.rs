@@ -110,7 +110,7 @@ impl Coordinator {
         Ok(coordinator)
     }
 
-    /// Serves until the node has finished stopping, and then tells the shards to end.
+    /// Serves until the node has finished stopping, and then tells the engine threads to end.
     pub(super) fn run(mut self) {
         let mut tick_at = now();
         loop {
@@ -131,7 +131,7 @@ impl Coordinator {
             }
             if let Some(stopping) = &mut self.stopping {
                 if stopping.has_finished(self.about.config.node, &self.common) {
-                    return mailboxes.tell_all(Shard::stop);
+                    return mailboxes.stop_workers();
                 }
             } else if now >= tick_at {
                 tick_at = now + TICK;

@@ -4,10 +4,12 @@ use emberfs_engine::Admitted;
 use emberfs_fuse::Watches;
 use emberfs_shm::now;
 use emberfs_shm_server::{Intercepted, Server};
-use emberfs_types::{Answer, Call, CallId, FileId, Instant, Invalidation, Role, VolumeId};
+use emberfs_types::{
+    Answer, Call, CallId, Errno, FileId, Instant, Invalidation, Role, ShardId, VolumeId,
+};
 
-use super::Shard;
 use super::volume_admin::VolumeAdmin;
+use super::{Input, Shard};
 use crate::core::completion::Reply;
 use crate::core::polling::Poller;
 use crate::core::{Engine, mount};
@@ -15,23 +17,44 @@ use crate::core::{Engine, mount};
 impl Shard {
     /// The library's probes are answered here, and never reach the engine.
     pub(super) fn hand_in_from_mount(&mut self, id: CallId, call: Call) {
-        let mut session = self.common.mount.session();
-        let Some(mut call) = session.check_call(id, call, &Watching(&self.engine)) else { return };
-        let further = match self.library.intercept(id, &mut call, session.origin(id)) {
-            Intercepted::Answered(answer) => session.answer(id, answer),
-            intercepted => {
-                if let Intercepted::Upgrade(handle) = intercepted {
-                    session.adopt(id, call.file, handle);
-                }
-                drop(session);
-                return self.admit(id, call);
-            }
-        };
-        drop(session);
-        // An `open` with `O_CREAT` can take a bounded number of further steps.
-        if let Some(next) = further {
-            self.hand_in_from_mount(id, next);
+        let owner = Server::shard_for(&call);
+        if owner != self.id {
+            return self.common.mailboxes.shard(owner).post(Input::MountCall(id, call));
         }
+        self.tend_at = self.now;
+        let mut session = self.common.mount.session();
+        let Some(mut call) = session.check_call(id, call, &Watching(&self.engine, self.id)) else {
+            return self.replies.extend(session.take_replies().map(Reply::Mount));
+        };
+        let origin = session.origin(id);
+        drop(session);
+        match self.library.intercept(id, &mut call, origin) {
+            Intercepted::Answered(answer) => _ = self.answer_mount(id, answer),
+            Intercepted::Upgrade(handle) => {
+                self.common.mount.session().adopt(id, call.file, handle);
+                self.admit(id, call);
+            }
+            Intercepted::Passed => self.admit(id, call),
+        }
+    }
+
+    /// Sees to a call that the engine has found to belong to another shard. Returns whether the
+    /// engine was handed anything as a result.
+    pub(super) fn forward(&mut self, id: CallId, call: Call, role: Role) -> bool {
+        let owner = ShardId::of(call.file.volume);
+        if VolumeAdmin::owns(id) || (Server::owns(id) && !self.library.redirect(id, owner)) {
+            return self.answer(id, Err(Errno::EINVAL));
+        }
+        self.activity.end(id, false, now);
+        if !Server::owns(id) {
+            self.common.mailboxes.shard(owner).post(Input::Forwarded(id, call, role));
+        }
+        false
+    }
+
+    pub(super) fn hand_in_forwarded(&mut self, id: CallId, call: Call, role: Role) {
+        self.activity.begin(id, &call);
+        self.engine.handle_kernel_call(id, call, role);
     }
 
     /// Returns whether the library had any calls.
@@ -90,16 +113,26 @@ impl Shard {
             true
         } else {
             self.library.observe(id, &answer);
-            let further = self.common.mount.session().answer(id, answer);
-            further.map(|call| self.hand_in_from_mount(id, call)).is_some()
+            self.answer_mount(id, answer)
         }
     }
 
+    /// Returns whether the request needed a further call, as an `open` with `O_CREAT` can.
+    fn answer_mount(&mut self, id: CallId, answer: Answer) -> bool {
+        self.tend_at = self.now;
+        let mut session = self.common.mount.session();
+        let further = session.answer(id, answer);
+        self.replies.extend(session.take_replies().map(Reply::Mount));
+        drop(session);
+        further.map(|call| self.hand_in_from_mount(id, call)).is_some()
+    }
+
     /// Begins to tell the kernel of a change. The engine hears when that has been done.
-    pub(super) fn invalidate(&self, invalidation: Invalidation, poller: &mut Poller) {
+    pub(super) fn invalidate(&mut self, invalidation: Invalidation, poller: &mut Poller) {
         if invalidation.foreign {
             poller.note_handoff(self.now);
         }
+        self.tend_at = self.now;
         let mut session = self.common.mount.session();
         session.page_cache().invalidate(invalidation, poller.is_polling());
         mount::report_invalidations(&mut session, &self.common.mailboxes);
@@ -107,31 +140,40 @@ impl Shard {
 
     /// Wakes the callers that have been answered.
     pub(super) fn deliver_replies(&mut self, poller: &Poller) {
-        let mut session = self.common.mount.session();
         while let Some((id, inode, size)) = self.library.next_raise() {
+            self.tend_at = self.now;
+            let mut session = self.common.mount.session();
             session.page_cache().raise_size(id, inode, size, poller.is_polling());
+            mount::report_invalidations(&mut session, &self.common.mailboxes);
         }
-        mount::report_invalidations(&mut session, &self.common.mailboxes);
-        self.replies.extend(session.take_replies().map(Reply::Mount));
-        drop(session);
         self.replies.extend(self.library.wakeups().map(Reply::Library));
         self.replies.deliver(&self.common.completions, self.now);
     }
 
-    /// Extends the page cache's deadlines, and returns when to do that again.
-    pub(super) fn tend_mount(&mut self) -> Instant {
-        let (next, again) = self.common.mount.session().tick(self.now, &Watching(&self.engine));
+    /// Extends the page cache's deadlines, if that is due or this turn has used the mount.
+    pub(super) fn tend_mount(&mut self) {
+        if self.now < self.tend_at {
+            return;
+        }
+        let mut session = self.common.mount.session();
+        let (next, again) = session.tick(self.now, &Watching(&self.engine, self.id));
+        mount::report_invalidations(&mut session, &self.common.mailboxes);
+        drop(session);
+        self.tend_at = next;
         for (id, call) in again {
             self.hand_in_from_mount(id, call);
         }
-        next
     }
 }
 
 /// The engine, as the mount sees it.
-struct Watching<'a>(&'a Engine);
+struct Watching<'a>(&'a Engine, ShardId);
 
 impl Watches for Watching<'_> {
+    fn shard(&self) -> ShardId {
+        self.1
+    }
+
     fn covers(&self, file: FileId) -> bool {
         self.0.has_callback(file)
     }

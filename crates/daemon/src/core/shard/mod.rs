@@ -20,11 +20,12 @@ use std::sync::Arc;
 
 use emberfs_engine::{Admission, Message, Output};
 use emberfs_fuse::Handles;
-use emberfs_net::{Lane, Net, Settings, Tls};
+use emberfs_net::{Accepted, Lane, Net, Settings, Tls};
 use emberfs_shm::now;
-use emberfs_shm_server::{Server, Tree};
+use emberfs_shm_server::{ChannelQuota, Server, Tree};
 use emberfs_types::{
-    Call, CallId, Event, Instant, Invalidation, JournalMark, NodeId, ProcessId, StoreJob, Timestamp,
+    Call, CallId, Event, Instant, Invalidation, JournalMark, NodeId, ProcessId, Role, ShardId,
+    StoreJob, Timestamp,
 };
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -55,6 +56,14 @@ const INPUTS_PER_TURN: usize = 256;
 pub enum Input {
     /// A call that has come through the mount.
     MountCall(CallId, Call),
+    /// Such a call, which another shard has found to lead into a volume of this one.
+    Forwarded(CallId, Call, Role),
+    /// A connection that a peer has made to this shard.
+    Connection(Accepted),
+    /// A heartbeat or its answer, which has come from a peer by the first shard's link.
+    Heartbeat(NodeId, Box<Message>),
+    /// One that the first shard is to send to a peer, on behalf of a shard.
+    SendHeartbeat(NodeId, ShardId, Box<Message>),
     /// A signal has reached the process that waits for this call.
     Interrupt(CallId),
     Exit(ProcessId),
@@ -65,12 +74,13 @@ pub enum Input {
     Raised(CallId),
     /// Work for the coordinator.
     Task(Box<dyn FnOnce(&mut Shard) + Send>),
-    /// Only makes the shard take a turn.
-    Turn,
+    /// The mount has replies or page cache guards for this shard to attend to.
+    TendMount,
 }
 
 /// As a descriptor, it is readable when [`Shard::run`] has sockets to serve or has been woken.
 pub struct Shard {
+    id: ShardId,
     common: Arc<Common>,
     epoll: Arc<OwnedFd>,
     inbox: Inbox<Input>,
@@ -94,22 +104,26 @@ pub struct Shard {
     /// When the present turn began, and when the next is wanted.
     now: Instant,
     deadline: Instant,
+    /// When the mount next needs attention. All shards share its lock, so it is not taken in every turn.
+    tend_at: Instant,
     is_asleep: bool,
-    has_stopped: bool,
 }
 
 impl Shard {
     pub(super) fn new(
+        id: ShardId,
         config: &Config,
         common: &Arc<Common>,
         inbox: Inbox<Input>,
         mut engine: Engine,
         tls: Option<Tls>,
+        channels: ChannelQuota,
     ) -> Result<Self, Error> {
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?);
         let spin = polling::waiters_poll_for(config.polling);
         let runtime_dir = config.runtime_dir();
-        let mut library = Server::start(&runtime_dir, &config.mount, spin, config.fail_stop())?;
+        let mut library =
+            Server::start(id, &runtime_dir, &config.mount, spin, config.fail_stop(), channels)?;
         engine.allow_caching(library.generations());
         if !spin.is_zero() {
             library.allow_busy_polling(polling::tight(engine.journal_mut().is_volatile()));
@@ -122,7 +136,7 @@ impl Shard {
 
         let Config { cluster, node, listen, peers, .. } = config.clone();
         let send_workers = polling::helpers_may_poll(config.polling);
-        let settings = Settings { cluster, node, listen, peers, tls, send_workers };
+        let settings = Settings { cluster, node, shard: id, listen, peers, tls, send_workers };
         let net = Net::new(settings, epoll.clone(), token::NET).map_err(|error| {
             let fix = "stop what has the port, or give a free port on an address of this machine";
             ConfigError::field("listen", format!("({listen}) cannot be used: {error}"), fix)
@@ -132,6 +146,7 @@ impl Shard {
         let exited = remembered.filter(|&process| !common.mount.processes().watch(process));
         let inputs = exited.map(Input::Exit).collect();
         Ok(Self {
+            id,
             common: common.clone(),
             epoll,
             inbox,
@@ -149,9 +164,13 @@ impl Shard {
             flushed: JournalMark::default(),
             now: Instant::default(),
             deadline: Instant::default(),
+            tend_at: Instant::default(),
             is_asleep: false,
-            has_stopped: false,
         })
+    }
+
+    pub(super) const fn id(&self) -> ShardId {
+        self.id
     }
 
     /// Asks processes and other threads to wake the shard. Returns when it must run at the latest.
@@ -159,12 +178,17 @@ impl Shard {
         self.is_asleep = true;
         let journal = self.engine.journal_mut();
         let is_idle = journal.may_sleep() && self.library.may_sleep() && self.inbox.may_sleep();
-        if is_idle { self.deadline } else { Instant::default() }
+        if is_idle && self.messages.is_empty() { self.deadline } else { Instant::default() }
     }
 
     /// Takes a turn if there is anything to do, and returns whether there was. `is_ready` says
-    /// whether the shard's descriptor is readable.
-    pub(super) fn run(&mut self, is_ready: bool, poller: &mut Poller) -> Result<bool, Error> {
+    /// whether the shard's descriptor is readable, and `lately` is a recent reading of the clock.
+    pub(super) fn run(
+        &mut self,
+        is_ready: bool,
+        lately: Instant,
+        poller: &mut Poller,
+    ) -> Result<bool, Error> {
         self.library.woke();
         if std::mem::take(&mut self.is_asleep) {
             self.inbox.woke();
@@ -173,17 +197,16 @@ impl Shard {
             self.read_sockets()?;
         }
         self.inputs.extend(self.inbox.take().take(INPUTS_PER_TURN));
-        let now = now();
-        self.engine.journal_mut().set_polling(poller.is_polling() && poller.helpers_too);
         let is_due = self.advance_journal()?
             || is_ready
             || !self.inputs.is_empty()
-            || now >= self.deadline
+            || !self.messages.is_empty()
+            || lately >= self.deadline
             || self.library.has_records();
         if is_due {
-            self.now = now;
-            self.engine.set_time(now, wall_clock());
-            self.activity.set_time(now);
+            self.now = now();
+            self.engine.set_time(self.now, wall_clock());
+            self.activity.set_time(self.now);
             self.hand_in(poller)?;
             self.carry_out(poller)?;
         }
@@ -216,18 +239,25 @@ impl Shard {
         for (from, wire) in messages.drain(..) {
             match wire {
                 Wire::Engine(message) => {
-                    has_traffic |= !message.is_heartbeat();
+                    has_traffic = true;
                     self.engine.handle_message(from, message);
+                }
+                Wire::Heartbeat(number, message) => {
+                    if let Some(shard) = ShardId::new(number.into()) {
+                        let input = Input::Heartbeat(from, message.into());
+                        self.common.mailboxes.shard(shard).post(input);
+                    }
                 }
                 Wire::Control(control) => self.handle_control(from, control),
             }
         }
+        self.messages = messages;
         let mut inputs = std::mem::take(&mut self.inputs);
         for input in inputs.drain(..) {
-            has_traffic |= matches!(input, Input::MountCall(..));
+            has_traffic |= matches!(input, Input::MountCall(..) | Input::Forwarded(..));
             self.handle_input(input);
         }
-        (self.messages, self.inputs) = (messages, inputs);
+        self.inputs = inputs;
 
         if has_traffic {
             poller.note_traffic(self.now);
@@ -243,6 +273,12 @@ impl Shard {
     fn handle_input(&mut self, input: Input) {
         match input {
             Input::MountCall(id, call) => self.hand_in_from_mount(id, call),
+            Input::Forwarded(id, call, role) => self.hand_in_forwarded(id, call, role),
+            Input::Connection(accepted) => self.net.adopt(accepted, self.now, &mut self.messages),
+            Input::Heartbeat(from, message) => self.engine.handle_message(from, *message),
+            Input::SendHeartbeat(to, shard, message) => {
+                self.net.send(to, Lane::Heartbeat, Wire::Heartbeat(shard.index() as u8, *message));
+            }
             Input::Interrupt(id) => self.engine.handle_interrupt(id),
             Input::Exit(process) => {
                 self.library.handle_exit(process);
@@ -255,7 +291,7 @@ impl Shard {
             Input::Refreshed(invalidation) => self.engine.handle_invalidated(&invalidation),
             Input::Raised(id) => self.library.handle_raised(id),
             Input::Task(task) => task(self),
-            Input::Turn => {}
+            Input::TendMount => self.tend_at = self.now,
         }
     }
 
@@ -281,13 +317,17 @@ impl Shard {
             self.deliver_replies(poller);
         }
         self.admission.look_ahead(|| self.engine.uncommitted());
-        self.deadline = self.deadline.min(self.admission.deadline()).min(self.tend_mount());
+        self.tend_mount();
+        self.deadline = self.deadline.min(self.admission.deadline()).min(self.tend_at);
         self.library.turn(|volume| self.engine.permit(volume));
         for job in self.jobs.drain(..) {
             self.common.store.submit(job);
         }
         while let Some((peer, name)) = self.net.pop_lookup() {
             self.common.mailboxes.coordinator().post(Notice::LookUp(peer, name));
+        }
+        while let Some((shard, accepted)) = self.net.pop_accepted() {
+            self.common.mailboxes.shard(shard).post(Input::Connection(accepted));
         }
         Ok(())
     }
@@ -300,6 +340,7 @@ impl Shard {
             while let Some(output) = self.engine.poll() {
                 match output {
                     Output::Answer(id, answer) => was_called |= self.answer(id, answer),
+                    Output::Forward(id, call, role) => was_called |= self.forward(id, *call, role),
                     Output::Invalidation(invalidation) => self.invalidate(invalidation, poller),
                     Output::LockPassed => poller.note_handoff(self.now),
                     Output::Send(to, message) => self.send(to, message),
@@ -317,8 +358,12 @@ impl Shard {
     }
 
     fn send(&mut self, to: NodeId, message: Message) {
-        let bypasses_data = message.is_heartbeat()
-            || (message.is_ack() && self.net.is_receiving_bulk(to, self.now));
+        // With a link of its own for each shard's heartbeats, an idle node used four times the CPU.
+        if message.is_heartbeat() {
+            let input = Input::SendHeartbeat(to, self.id, message.into());
+            return self.common.mailboxes.shard(ShardId::FIRST).post(input);
+        }
+        let bypasses_data = message.is_ack() && self.net.is_receiving_bulk(to, self.now);
         let lane = if bypasses_data { Lane::Heartbeat } else { Lane::Data };
         self.net.send(to, lane, Wire::Engine(message));
     }
@@ -327,7 +372,7 @@ impl Shard {
         self.common.mailboxes.coordinator().post(notice);
     }
 
-    /// Whether a flush has ended. If not, starts any that had to wait for the disk.
+    /// Whether a flush has ended. On tmpfs this also goes on reclaiming space.
     fn advance_journal(&mut self) -> Result<bool, Error> {
         let journal = self.engine.journal_mut();
         let ended = journal.flushed().map_err(Error::Flush)? != self.flushed;
@@ -362,15 +407,6 @@ impl Shard {
 
     pub(super) const fn activity(&mut self) -> &mut Activity {
         &mut self.activity
-    }
-
-    /// Lets the shard's thread end after this turn.
-    pub(super) const fn stop(&mut self) {
-        self.has_stopped = true;
-    }
-
-    pub(super) const fn has_stopped(&self) -> bool {
-        self.has_stopped
     }
 }
 

@@ -29,7 +29,7 @@ use std::io;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::path::Path;
 
-use emberfs_types::{CallId, FileId, Instant, Invalidation};
+use emberfs_types::{CallId, FileId, Instant, Invalidation, ShardId};
 
 pub use append_detection::Syscall;
 pub use invalidator::process::{InvalidatorProcess, run_invalidator};
@@ -78,6 +78,11 @@ impl PageCache {
     /// The next such append that the kernel now knows of.
     pub fn pop_raised(&mut self) -> Option<CallId> {
         self.tracker.raised.pop_front()
+    }
+
+    /// Whether a shard must call [`crate::Session::tick`] before the time that it was last given.
+    pub fn is_due(&self, shard: ShardId) -> bool {
+        self.tracker.is_due[shard.index()]
     }
 
     /// Handles the invalidator's reports, until one is about a call that got [`Next::Inspecting`].

@@ -16,7 +16,9 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
-use emberfs_types::{CallId, FileId, Inode, Instant, Invalidation, Position, Timestamp, VolumeId};
+use emberfs_types::{
+    CallId, FileId, Inode, Instant, Invalidation, Position, ShardId, Timestamp, VolumeId,
+};
 use rustc_hash::FxHashMap;
 
 use super::append_detection::Syscall;
@@ -67,13 +69,16 @@ pub struct Tracker {
     pub raised: VecDeque<CallId>,
     /// Whether the invalidator may busy-poll while other machines are writing.
     pub may_poll: bool,
-    round_at: Instant,
-    /// A deadline must be extended before the next round.
-    is_due: bool,
+    /// Each shard makes its own rounds, over its own volumes.
+    round_at: [Instant; ShardId::COUNT],
+    /// By shard, whether a deadline must be extended before the next round.
+    pub is_due: [bool; ShardId::COUNT],
 }
 
-/// The files whose changes the primaries report to this node.
+/// The files whose changes the primaries report to one shard of this node.
 pub trait Watches {
+    /// The shard. The other methods know only of its volumes.
+    fn shard(&self) -> ShardId;
     /// Whether changes to a file are reported.
     fn covers(&self, file: FileId) -> bool;
     /// Until when changes to a volume's files are sure to be reported.
@@ -139,7 +144,7 @@ impl Tracker {
             // This first deadline only has to last until the end of this turn.
             let deadline = *entry.insert(now() + MARGIN);
             self.send(Command::SetDeadline(file.volume, deadline));
-            self.is_due = true;
+            self.is_due[ShardId::of(file.volume).index()] = true;
         }
         self.cached.files.insert(file, has_pages);
         self.send(Command::Track { file, has_pages });
@@ -343,7 +348,7 @@ impl Tracker {
                 Report::Inspected { call, syscall } => return Some((call, syscall)),
                 Report::Restored(file, has_size) => {
                     self.restoring.remove(&file);
-                    self.is_due |= has_size;
+                    self.is_due[ShardId::of(file.volume).index()] |= has_size;
                     self.poisoned.extend((!has_size && self.is_tracked(file)).then_some(file));
                 }
                 Report::Invalidated(file) => {
@@ -363,21 +368,24 @@ impl Tracker {
     /// Extends the deadlines and restores poisoned files, those that are `awaited` first. Returns
     /// when it must next be called.
     pub fn tick(&mut self, now: Instant, awaited: &[FileId], watches: &impl Watches) -> Instant {
+        let shard = watches.shard();
+        let is_due = std::mem::take(&mut self.is_due[shard.index()]);
         if self.cached.deadlines.is_empty() && self.invalidations.is_empty() {
             return Instant::NEVER;
         }
-        let is_round = now >= self.round_at;
+        let is_round = now >= self.round_at[shard.index()];
         if is_round {
-            self.round_at = now + ROUND;
+            self.round_at[shard.index()] = now + ROUND;
             self.run_round(watches);
         }
-        if std::mem::take(&mut self.is_due) || is_round || !awaited.is_empty() {
-            for (volume, old) in self.cached.deadlines.clone() {
+        if is_due || is_round || !awaited.is_empty() {
+            let deadlines = self.cached.deadlines.clone().into_iter();
+            for (volume, old) in deadlines.filter(|&(volume, _)| ShardId::of(volume) == shard) {
                 self.extend_deadline(volume, old, watches.until(volume));
             }
             self.restore(awaited);
         }
-        self.round_at
+        self.round_at[shard.index()]
     }
 
     fn restore(&mut self, awaited: &[FileId]) {
@@ -395,7 +403,9 @@ impl Tracker {
 
     fn run_round(&mut self, watches: &impl Watches) {
         self.invalidator.iter().for_each(|invalidator| resume(invalidator.pid));
-        for invalidation in self.invalidations.values_mut().flatten() {
+        let is_ours = |file: &FileId| ShardId::of(file.volume) == watches.shard();
+        let ours = self.invalidations.iter_mut().filter(|(file, _)| is_ours(file));
+        for invalidation in ours.flat_map(|(_, invalidations)| invalidations) {
             invalidation.rounds += 1;
             if invalidation.rounds > HOLD_ROUNDS {
                 invalidation.held.drain(..).for_each(PendingReply::deliver);
@@ -403,7 +413,8 @@ impl Tracker {
                 self.raised.extend(invalidation.appends.drain(..));
             }
         }
-        let closed = self.cached.files.extract_if(.., |&file, _| !watches.covers(file));
+        let closed =
+            self.cached.files.extract_if(.., |file, _| is_ours(file) && !watches.covers(*file));
         for (file, _) in closed.collect::<Vec<_>>() {
             self.poisoned.remove(&file);
             self.lift_size_limit(file);

@@ -1,12 +1,14 @@
-//! Opens, replaces and closes connections.
+//! How connections come and go.
 //!
-//! A link has one connection, used in both directions so that TCP's acknowledgements ride on the
-//! replies. Whichever end first has a message dials. It sends a hello, and sends no message until
-//! it has received the peer's hello, so a refused connection loses nothing.
+//! A link has one connection, used both ways so that TCP's acknowledgements ride on the answers.
+//! Whichever end first has something to say dials. It greets, and sends no message until it has
+//! been greeted back, so a connection that is turned down loses nothing.
 //!
-//! An incoming connection replaces the existing one, since the peer has evidently lost that. The
-//! exception is when both ends dial at once. The connection of the node with the lower id is then
-//! kept.
+//! A node listens on one port. Its first shard accepts each connection and checks the hello, and then
+//! hands the connection to the shard that the hello names.
+//!
+//! A connection that arrives replaces the one that stands, since the peer evidently has lost that.
+//! The exception is when both ends dial at once: then the lower node's connection is kept.
 
 use std::io::{self, ErrorKind};
 use std::mem;
@@ -18,7 +20,7 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Net, deliver};
+use super::{Accepted, Net, deliver};
 use crate::connection::{self, Closed, Connection, Phase, Stream};
 use crate::frame::Decoder;
 use crate::hello::{HELLO_BYTES, Refusal};
@@ -98,7 +100,8 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
 
     pub(super) fn accept(&mut self, now: Instant) {
         for _ in 0..ACCEPTS_PER_TURN {
-            let (socket, address) = match self.listener.accept() {
+            let Some(listener) = &self.listener else { return };
+            let (socket, address) = match listener.accept() {
                 Ok(accepted) => accepted,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 Err(error) => {
@@ -134,7 +137,8 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             heard.extend_from_slice(bytes);
             Ok(())
         })?;
-        let (peer, lane) = match self.identity.judge(&heard[..heard.len().min(HELLO_BYTES)]) {
+        let (peer, shard, lane) = match self.identity.judge(&heard[..heard.len().min(HELLO_BYTES)])
+        {
             Ok(Some(claim)) => claim,
             Ok(None) => return Ok(()),
             Err(refusal) => {
@@ -145,10 +149,20 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
                 return Err(refusal.into());
             }
         };
-        let early = heard.split_off(HELLO_BYTES);
+        let (mut heard, dialed) = (mem::take(heard), *dialed);
         self.believe(token, peer, lane)?;
-        if !self.connection(token).dialed {
-            self.adopt(token, peer, lane, now)?;
+        if shard != self.identity.shard && dialed {
+            return Err(Refusal::Protocol.into());
+        } else if shard != self.identity.shard {
+            let mut connection = self.connections.remove(&token).expect("it is greeting");
+            epoll::delete(&self.epoll, &connection.stream.socket).expect("it is in the set");
+            connection.phase = Phase::Greeting(heard);
+            self.for_other_shards.push((shard, Accepted(connection.into())));
+            return Ok(());
+        }
+        let early = heard.split_off(HELLO_BYTES);
+        if !dialed {
+            self.install(token, peer, lane, now)?;
         }
         tracing::debug!(peer = peer.0, ?lane, "connected");
         let mut decoder = Decoder::new(self.tls.is_none());
@@ -156,6 +170,13 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         decoder.feed(&early, deliver(peer, &mut self.peer(peer).traffic, inbox))?;
         self.connection(token).phase = Phase::Open(decoder);
         Ok(())
+    }
+
+    /// Takes over a connection that the first shard has accepted, and adds what it brings to `inbox`.
+    pub fn adopt(&mut self, accepted: Accepted, now: Instant, inbox: &mut Vec<(NodeId, M)>) {
+        if let Ok(token) = self.insert(*accepted.0, now) {
+            self.ready(token, EventFlags::IN, now, inbox);
+        }
     }
 
     /// Shuts a node out, whatever its certificate says, or lets it in again.
@@ -223,10 +244,14 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         } else {
             (Phase::Greeting(Vec::new()), EventFlags::IN)
         };
-        self.last_token += 1;
-        epoll::add(&self.epoll, &socket, EventData::new_u64(self.last_token), interest)?;
         let stream = Stream::new(socket);
-        let connection = Connection { stream, phase, link, dialed, address, since: now, interest };
+        self.insert(Connection { stream, phase, link, dialed, address, since: now, interest }, now)
+    }
+
+    fn insert(&mut self, connection: Connection, now: Instant) -> io::Result<u64> {
+        self.last_token += 1;
+        let token = EventData::new_u64(self.last_token);
+        epoll::add(&self.epoll, &connection.stream.socket, token, connection.interest)?;
         self.connections.insert(self.last_token, connection);
         self.next_sweep = self.next_sweep.min(now + SWEEP_EVERY);
         Ok(self.last_token)
@@ -258,7 +283,13 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
     }
 
     /// Makes an accepted connection its link's, unless it has crossed with a dial that wins.
-    fn adopt(&mut self, token: u64, peer: NodeId, lane: Lane, now: Instant) -> Result<(), Closed> {
+    fn install(
+        &mut self,
+        token: u64,
+        peer: NodeId,
+        lane: Lane,
+        now: Instant,
+    ) -> Result<(), Closed> {
         if let Some(standing) = self.peer(peer).link(lane).connection {
             let Connection { dialed, since, .. } = self.connections[&standing];
             if dialed && self.identity.node < peer && now - since < CROSSING {
@@ -282,7 +313,9 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
 
     fn watch_listener(&self, interest: EventFlags) {
         let token = EventData::new_u64(self.listener_token);
-        epoll::modify(&self.epoll, &self.listener, token, interest).expect("it is in the set");
+        if let Some(listener) = &self.listener {
+            epoll::modify(&self.epoll, listener, token, interest).expect("it is in the set");
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! The links of one node: queueing, writing and reading. How connections come and go is in
+//! The links of one shard: queueing, writing and reading. How connections come and go is in
 //! [`lifecycle`].
 
 mod lifecycle;
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use emberfs_types::{Instant, NodeId};
+use emberfs_types::{Instant, NodeId, ShardId};
 use rustc_hash::FxHashMap;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use serde::Serialize;
@@ -35,7 +35,9 @@ pub struct Settings {
     pub cluster: String,
     /// This node.
     pub node: NodeId,
-    /// Where to listen.
+    /// The shard whose links these are. It talks to the same shard of each peer.
+    pub shard: ShardId,
+    /// Where to listen. Only the first shard does, and it hands the others their connections.
     pub listen: SocketAddr,
     /// Each peer's `host:port`. With TLS, a certified node that is not listed may still dial in.
     pub peers: BTreeMap<NodeId, String>,
@@ -45,7 +47,10 @@ pub struct Settings {
     pub send_workers: bool,
 }
 
-/// A node's links with its peers, carrying messages of type `M`.
+/// A connection that a peer has made to another shard, on its way to that shard's [`Net::adopt`].
+pub struct Accepted(Box<Connection>);
+
+/// A shard's links with its peers, carrying messages of type `M`.
 ///
 /// The owner passes each epoll event with one of our tokens to [`Self::ready`], queues messages
 /// with [`Self::send`], and ends every turn with [`Self::flush`].
@@ -55,7 +60,7 @@ pub struct Net<M> {
     send_workers: bool,
     directory: BTreeMap<NodeId, String>,
     epoll: Arc<OwnedFd>,
-    listener: TcpListener,
+    listener: Option<TcpListener>,
     listener_token: u64,
     last_token: u64,
     connections: FxHashMap<u64, Connection>,
@@ -64,6 +69,7 @@ pub struct Net<M> {
     /// Links with something to write, or to dial for.
     due: Vec<(NodeId, Lane)>,
     lookups: Vec<(NodeId, String)>,
+    for_other_shards: Vec<(ShardId, Accepted)>,
     /// When connections that are not yet open are next looked over.
     next_sweep: Instant,
     complaints: lifecycle::Complaints,
@@ -74,12 +80,19 @@ pub struct Net<M> {
 impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
     /// Starts to listen. Sockets join `epoll` with tokens from `first_token` up, never reused.
     pub fn new(settings: Settings, epoll: Arc<OwnedFd>, first_token: u64) -> io::Result<Self> {
-        let listener = TcpListener::bind(settings.listen)?;
-        listener.set_nonblocking(true)?;
-        rustix::net::listen(&listener, LISTEN_BACKLOG)?;
-        epoll::add(&epoll, &listener, EventData::new_u64(first_token), EventFlags::IN)?;
+        let listens = settings.shard == ShardId::FIRST;
+        let listener = listens.then(|| TcpListener::bind(settings.listen)).transpose()?;
+        if let Some(listener) = &listener {
+            listener.set_nonblocking(true)?;
+            rustix::net::listen(listener, LISTEN_BACKLOG)?;
+            epoll::add(&epoll, listener, EventData::new_u64(first_token), EventFlags::IN)?;
+        }
         Ok(Self {
-            identity: Identity { cluster: settings.cluster, node: settings.node },
+            identity: Identity {
+                cluster: settings.cluster,
+                node: settings.node,
+                shard: settings.shard,
+            },
             tls: settings.tls,
             send_workers: settings.send_workers,
             directory: settings.peers,
@@ -92,6 +105,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             barred: BTreeSet::new(),
             due: Vec::new(),
             lookups: Vec::new(),
+            for_other_shards: Vec::new(),
             next_sweep: Instant::NEVER,
             complaints: lifecycle::Complaints::default(),
             scratch: vec![0; READ_MAX].into(),
@@ -101,7 +115,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
 
     /// Where the node listens.
     pub fn local_address(&self) -> io::Result<SocketAddr> {
-        self.listener.local_addr()
+        self.listener.as_ref().ok_or(io::ErrorKind::NotFound)?.local_addr()
     }
 
     /// Queues a message, or drops it if too much is waiting.
@@ -163,7 +177,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             Phase::Open(_) => (self.read(token, now, inbox), flags.contains(EventFlags::OUT)),
         };
         match result {
-            Ok(()) if write => self.write(token, now),
+            Ok(()) if write && self.connections.contains_key(&token) => self.write(token, now),
             Ok(()) => {}
             Err(why) => self.close(token, &why, now),
         }
@@ -179,6 +193,11 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
     /// A `host:port` to look up, off this thread. The result goes to [`Self::set_addresses`].
     pub fn pop_lookup(&mut self) -> Option<(NodeId, String)> {
         self.lookups.pop()
+    }
+
+    /// A connection that has been accepted here, and the shard that is to [adopt](Self::adopt) it.
+    pub fn pop_accepted(&mut self) -> Option<(ShardId, Accepted)> {
+        self.for_other_shards.pop()
     }
 
     /// Adds a peer's `host:port` to those of the settings, or changes it.

@@ -1,0 +1,69 @@
+//! Paths and descriptors in volumes that different shards serve.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::process::Command;
+
+use emberfs_harness::Cluster;
+
+use crate::{LAZY, builder, check_alone_with, served};
+
+/// Makes volumes in all the shards but the first. The last lies inside the one before it.
+fn volumes(cluster: &Cluster) -> Vec<PathBuf> {
+    let mail = cluster.mount(1).join("mail");
+    fs::create_dir(&mail).unwrap();
+    let mut dirs: Vec<_> = (0..7).map(|number| mail.join(number.to_string())).collect();
+    dirs.push(mail.join("6/inner"));
+    for dir in &dirs {
+        cluster.emberfs(&[&"volume", &"create", &"--primary=1", dir]).unwrap();
+    }
+    cluster.wait_until_healthy().unwrap();
+    dirs
+}
+
+#[test]
+fn deliveries_to_every_shard_stay_out_of_the_kernel() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let dirs = volumes(cluster);
+        let deliver = |round: u32| {
+            for dir in dirs.iter().chain([&cluster.mount(1)]) {
+                let (draft, name) = (dir.join("draft"), dir.join(round.to_string()));
+                let mut file = File::create_new(&draft).unwrap();
+                file.lock().unwrap();
+                file.write_all(name.as_os_str().as_encoded_bytes()).unwrap();
+                file.sync_all().unwrap();
+                fs::rename(&draft, &name).unwrap();
+                assert_eq!(fs::read(&name).unwrap(), name.as_os_str().as_encoded_bytes());
+            }
+        };
+        // The first round opens the channels, which takes a probe through the kernel for each.
+        deliver(100);
+        served(&cluster.mount(1), || (101..120).for_each(deliver));
+    });
+}
+
+#[test]
+fn paths_and_descriptors_that_cross_shards_behave_as_through_the_mount() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let dirs = volumes(cluster);
+        for (from, to) in dirs.iter().zip(dirs.iter().cycle().skip(1)) {
+            fs::write(to.join("inbox"), "hello").unwrap();
+            symlink(to, from.join("next")).unwrap();
+            assert_eq!(fs::read(from.join("next/inbox")).unwrap(), b"hello");
+            let moved = fs::rename(to.join("inbox"), from.join("stolen"));
+            assert_eq!(moved.unwrap_err().kind(), ErrorKind::CrossesDevices);
+            assert_eq!(fs::create_dir(to).unwrap_err().kind(), ErrorKind::AlreadyExists);
+
+            // A child can use only a descriptor that has been upgraded.
+            let inbox = File::open(to.join("inbox")).unwrap();
+            assert_eq!(Command::new("cat").stdin(inbox).output().unwrap().stdout, b"hello");
+        }
+        let listing = fs::read_dir(cluster.mount(1).join("mail")).unwrap();
+        assert_eq!(
+            listing.filter(|it| it.as_ref().unwrap().metadata().unwrap().is_dir()).count(),
+            7
+        );
+    });
+}

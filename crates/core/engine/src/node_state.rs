@@ -1,0 +1,34 @@
+//! What the engines of one node have in common, besides its journal and its shared area.
+//!
+//! Volumes share no order (R2), so an engine needs nothing from another to decide a call. What is
+//! here are budgets, and the record of stalls, which follows a system call from volume to volume.
+
+use std::sync::Arc;
+
+use emberfs_fs::Cache;
+use emberfs_replication::NodeTotals;
+use emberfs_types::RecoveryTable;
+
+use crate::stalls::Stalls;
+use crate::writers::FreeSlots;
+
+/// The state that a node's [`Engine`](crate::Engine)s share.
+pub struct NodeState {
+    pub(crate) cache: Cache,
+    pub(crate) free_slots: FreeSlots,
+    pub(crate) stalls: Stalls,
+    pub(crate) totals: Arc<NodeTotals>,
+}
+
+impl NodeState {
+    /// The state of a node that is starting, with the [`Config::cache_bytes`](crate::Config::cache_bytes)
+    /// and the recovery table that its engines will be given.
+    pub fn new(cache_bytes: usize, recovery_table: &impl RecoveryTable) -> Self {
+        Self {
+            cache: Cache::new(cache_bytes / 2),
+            free_slots: FreeSlots::of(recovery_table),
+            stalls: Stalls::default(),
+            totals: Arc::default(),
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The few sums that a node's shards keep together, because they share its memory and its disk.
+//!
+//! These only decide when work is done, so no rule depends on how the shards' updates interleave.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use emberfs_types::Instant;
+
+/// What the [`Replicator`](crate::Replicator)s of one node have in common.
+#[derive(Debug, Default)]
+pub struct NodeTotals {
+    history: AtomicU64,
+    releasable: AtomicU64,
+    last_digest: AtomicU64,
+    /// Zero while no checkpoint is running.
+    checkpoint_began: AtomicU64,
+    checkpointed: AtomicU64,
+    intake_until: AtomicU64,
+}
+
+impl NodeTotals {
+    /// The weight of digested records that are kept in memory for other copies.
+    pub(crate) fn history(&self) -> u64 {
+        self.history.load(Relaxed)
+    }
+
+    pub(crate) fn replace_history(&self, old: u64, new: u64) {
+        if old != new {
+            self.history.fetch_add(new.wrapping_sub(old), Relaxed);
+        }
+    }
+
+    pub(crate) fn note_digest(&self, now: Instant, weight: u64) {
+        self.releasable.fetch_add(weight, Relaxed);
+        self.last_digest.fetch_max(now.0, Relaxed);
+    }
+
+    /// The weight that a new checkpoint would let the journal release, and when the last of it was
+    /// digested. `None` if there is none, or if a checkpoint is running.
+    pub(crate) fn releasable(&self) -> Option<(u64, Instant)> {
+        let weight = self.releasable.load(Relaxed);
+        (weight > 0 && self.checkpoint_began().is_none())
+            .then(|| (weight, Instant(self.last_digest.load(Relaxed))))
+    }
+
+    /// Returns false if another shard has just begun one.
+    pub(crate) fn begin_checkpoint(&self, now: Instant) -> bool {
+        let is_first = self.checkpoint_began.compare_exchange(0, now.0.max(1), Relaxed, Relaxed);
+        if is_first.is_ok() {
+            self.checkpointed.fetch_add(self.releasable.swap(0, Relaxed), Relaxed);
+        }
+        is_first.is_ok()
+    }
+
+    pub(crate) fn end_checkpoint(&self) {
+        self.checkpoint_began.store(0, Relaxed);
+    }
+
+    pub(crate) fn checkpoint_began(&self) -> Option<Instant> {
+        Some(Instant(self.checkpoint_began.load(Relaxed))).filter(|began| began.0 != 0)
+    }
+
+    /// The weight that all checkpoints so far have been asked to cover.
+    pub(crate) fn checkpointed(&self) -> u64 {
+        self.checkpointed.load(Relaxed)
+    }
+
+    /// Uses up a span of the rate that new copies here are allowed, and returns when it ends.
+    pub(crate) fn book_intake(&self, now: Instant, span: Duration) -> Instant {
+        self.intake_until.fetch_max(now.0, Relaxed);
+        Instant(self.intake_until.fetch_add(span.as_nanos() as u64, Relaxed)) + span
+    }
+}

@@ -1,0 +1,315 @@
+//! Group commit: one journal that all of a node's shards append to, and the thread that flushes it.
+//!
+//! A disk limits how many flushes it does and not how many bytes, so the shards share each flush.
+//! Appending takes a lock for as long as it takes to copy the entry. Nobody holds that lock while
+//! waiting for the disk. The flusher writes one batch at a time, while the next one grows. Once a
+//! batch has failed it takes no other, so nothing is confirmed from then on (R3).
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use emberfs_types::{Index, Journal, JournalEntry, JournalFull, JournalMark, VolumeId};
+use rustix::event::{EventfdFlags, eventfd};
+
+use crate::mapping::Mapping;
+use crate::{Flush, Log, Medium};
+
+/// One shard's handle on the node's journal.
+///
+/// In every turn a shard calls [`Self::flushed`] and [`Self::start_flush`]. Both cost next to
+/// nothing when there is nothing to do, and neither waits for the disk.
+#[derive(Debug)]
+pub struct FileJournal {
+    shared: Arc<Shared>,
+    flusher: Arc<Flusher>,
+    waker: Arc<Waker>,
+    /// The mark of this handle's last entry, and how much of that it has been told is durable.
+    appended: JournalMark,
+    reported: JournalMark,
+    /// Whether this handle has appended or released anything since it last started a flush.
+    has_changes: bool,
+}
+
+#[derive(Debug)]
+struct Shared {
+    state: Mutex<State>,
+    is_volatile: bool,
+    /// Copies of the log's figures, which can be read without the lock.
+    flushed: AtomicU64,
+    fill: AtomicU64,
+    room: AtomicUsize,
+    /// The error number of the flush that failed, or zero.
+    failure: AtomicI32,
+    is_closed: AtomicBool,
+    wakers: Mutex<Vec<Arc<Waker>>>,
+}
+
+#[derive(Debug)]
+struct State {
+    log: Log<Mapping>,
+    /// Where the confirmed address is kept for fault tests.
+    flushed_note: Option<Mapping>,
+    /// While this is true, only the flusher thread begins batches.
+    is_flusher_busy: bool,
+    /// How long to pretend that the disk is slow.
+    delay: Duration,
+}
+
+/// The flusher pays for waking a shard only if the shard has said that it sleeps.
+#[derive(Debug)]
+struct Waker {
+    is_armed: AtomicBool,
+    eventfd: OwnedFd,
+}
+
+/// The flusher thread, which ends with the last handle.
+#[derive(Debug)]
+struct Flusher {
+    shared: Arc<Shared>,
+    /// Taken when the flusher is dropped.
+    thread: Option<JoinHandle<()>>,
+}
+
+impl FileJournal {
+    /// Starts the flusher, which makes a batch durable by calling `disk`. It spins for `spin` before
+    /// it sleeps.
+    pub(crate) fn start(
+        log: Log<Mapping>,
+        flushed_note: Option<Mapping>,
+        spin: Duration,
+        disk: impl FnMut(&Flush) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<Self> {
+        let shared = Arc::new(Shared {
+            is_volatile: log.medium().is_volatile(),
+            flushed: AtomicU64::new(0),
+            fill: log.fill().to_bits().into(),
+            room: log.room().into(),
+            failure: AtomicI32::new(0),
+            is_closed: AtomicBool::new(false),
+            wakers: Mutex::default(),
+            state: State { log, flushed_note, is_flusher_busy: false, delay: Duration::ZERO }
+                .into(),
+        });
+        let theirs = shared.clone();
+        let run = move || theirs.run_flusher(spin, disk);
+        let thread = Some(thread::Builder::new().name("flusher".into()).spawn(run)?);
+        Self::attach(Arc::new(Flusher { shared, thread }))
+    }
+
+    /// Another handle on the same journal, for another shard.
+    pub fn share(&self) -> io::Result<Self> {
+        Self::attach(self.flusher.clone())
+    }
+
+    fn attach(flusher: Arc<Flusher>) -> io::Result<Self> {
+        let eventfd = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        let waker = Arc::new(Waker { is_armed: false.into(), eventfd });
+        let shared = flusher.shared.clone();
+        emberfs_spin::lock(&shared.wakers).push(waker.clone());
+        let (appended, reported) = Default::default();
+        Ok(Self { shared, flusher, waker, appended, reported, has_changes: false })
+    }
+
+    /// Whether the journal is on tmpfs. There it emulates persistent memory: flushing is free, and
+    /// a reboot is a lost copy.
+    pub fn is_volatile(&self) -> bool {
+        self.shared.is_volatile
+    }
+
+    /// Starts to flush what has been appended. If the disk is busy, the entries join the next batch.
+    /// On tmpfs they are flushed on return.
+    pub fn start_flush(&mut self) {
+        if !std::mem::take(&mut self.has_changes) {
+            return;
+        }
+        let mut state = self.shared.lock();
+        if state.is_flusher_busy {
+            return;
+        }
+        if self.shared.is_volatile && state.delay.is_zero() {
+            if let Some(flush) = state.log.begin_flush() {
+                self.shared.confirm(&mut state, &flush);
+            }
+            // Another shard whose entries this has covered finds out when it starts its own flush.
+            self.has_changes = state.log.has_work();
+        } else if state.log.has_work() {
+            state.is_flusher_busy = true;
+            drop(state);
+            self.flusher.wake();
+        }
+    }
+
+    /// How far this handle's entries are durable. Once a flush has failed, always that error (R3).
+    pub fn flushed(&mut self) -> io::Result<JournalMark> {
+        if let errno @ 1.. = self.shared.failure.load(SeqCst) {
+            return Err(io::Error::from_raw_os_error(errno));
+        }
+        if self.reported < self.appended {
+            self.reported = self.appended.min(self.shared.flushed());
+        }
+        Ok(self.reported)
+    }
+
+    /// Call before sleeping. If true, [`Self::wake_fd`] is written to when there is news. If false,
+    /// there is news or work already.
+    pub fn may_sleep(&self) -> bool {
+        let is_waiting = self.reported < self.appended;
+        self.waker.is_armed.store(is_waiting, SeqCst);
+        !self.has_changes
+            && (!is_waiting || self.shared.flushed() == self.reported)
+            && self.shared.failure.load(SeqCst) == 0
+    }
+
+    /// The eventfd that a sleeping shard waits on. It is never reset, so wait for its edges.
+    pub fn wake_fd(&self) -> BorrowedFd<'_> {
+        self.waker.eventfd.as_fd()
+    }
+
+    /// Makes every flush take this much longer, like a slow disk.
+    pub fn set_flush_delay(&mut self, delay: Duration) {
+        self.shared.lock().delay = delay;
+    }
+}
+
+impl Journal for FileJournal {
+    fn append(
+        &mut self,
+        volume: VolumeId,
+        entry: &JournalEntry,
+    ) -> Result<JournalMark, JournalFull> {
+        let mut state = self.shared.lock();
+        // Even an entry that does not fit is a reason to see whether space can be reclaimed.
+        self.has_changes = true;
+        self.appended = state.log.append(volume, entry)?;
+        self.shared.publish_fill(&state.log);
+        Ok(self.appended)
+    }
+
+    fn release(&mut self, volume: VolumeId, index: Index) {
+        self.has_changes = true;
+        self.shared.lock().log.release(volume, index);
+    }
+
+    fn fill(&self) -> f64 {
+        f64::from_bits(self.shared.fill.load(Relaxed))
+    }
+
+    fn room(&self) -> usize {
+        self.shared.room.load(Relaxed)
+    }
+}
+
+impl Shared {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        emberfs_spin::lock(&self.state)
+    }
+
+    fn flushed(&self) -> JournalMark {
+        JournalMark(self.flushed.load(SeqCst))
+    }
+
+    fn publish_fill(&self, log: &Log<Mapping>) {
+        self.fill.store(log.fill().to_bits(), Relaxed);
+        self.room.store(log.room(), Relaxed);
+    }
+
+    fn confirm(&self, state: &mut State, flush: &Flush) {
+        state.log.confirm(flush);
+        if let Some(note) = &mut state.flushed_note {
+            note.write(0, &state.log.confirmed().to_le_bytes());
+        }
+        self.publish_fill(&state.log);
+        self.flushed.store(flush.mark.0, SeqCst);
+    }
+
+    fn run_flusher(&self, spin: Duration, mut disk: impl FnMut(&Flush) -> io::Result<()>) {
+        loop {
+            let is_closed = self.is_closed.load(SeqCst);
+            while let Some((flush, delay)) = self.next_batch() {
+                thread::sleep(delay);
+                if let Err(error) = disk(&flush) {
+                    self.failure.store(error.raw_os_error().unwrap_or(libc::EIO), SeqCst);
+                    return self.wake_shards(|_| true);
+                }
+                self.confirm(&mut self.lock(), &flush);
+                self.wake_shards(|waker| waker.is_armed.swap(false, SeqCst));
+            }
+            if is_closed {
+                return;
+            }
+            let is_wanted = || self.state.try_lock().ok()?.is_flusher_busy.then_some(());
+            if emberfs_spin::poll(spin, thread::yield_now, is_wanted).is_none() {
+                thread::park();
+            }
+        }
+    }
+
+    /// Begins a batch for the flusher, or marks the flusher idle.
+    fn next_batch(&self) -> Option<(Flush, Duration)> {
+        let mut state = self.lock();
+        let flush = state.is_flusher_busy.then(|| state.log.begin_flush()).flatten();
+        state.is_flusher_busy = flush.is_some();
+        Some((flush?, state.delay))
+    }
+
+    fn wake_shards(&self, is_wanted: impl Fn(&Waker) -> bool) {
+        for waker in emberfs_spin::lock(&self.wakers).iter().filter(|waker| is_wanted(waker)) {
+            // The write fails only if the counter is full, which takes 2^64 of them.
+            _ = rustix::io::write(&waker.eventfd, &1u64.to_ne_bytes());
+        }
+    }
+}
+
+impl Flusher {
+    fn wake(&self) {
+        self.thread.as_ref().expect("it has not been dropped").thread().unpark();
+    }
+}
+
+impl Drop for Flusher {
+    /// No write may still be on its way when the journal is opened again.
+    fn drop(&mut self) {
+        self.shared.is_closed.store(true, SeqCst);
+        self.wake();
+        _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use emberfs_types::Epoch;
+
+    use super::*;
+    use crate::FlushMethod;
+
+    #[test]
+    fn a_failed_flush_is_never_confirmed_or_followed_by_another() {
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(1 << 20).unwrap();
+        let (log, _) = Log::open(Mapping::of(file, FlushMethod::Direct).unwrap(), 1).unwrap();
+        let attempts = Arc::new(AtomicUsize::new(0));
+        let counted = attempts.clone();
+        let disk = move |_: &Flush| match counted.fetch_add(1, SeqCst) {
+            0 => Err(io::Error::from_raw_os_error(libc::ENOSPC)),
+            _ => Ok(()),
+        };
+        let mut first = FileJournal::start(log, None, Duration::ZERO, disk).unwrap();
+        first.set_flush_delay(Duration::from_nanos(1));
+        let second = first.share().unwrap();
+        for mut journal in [first, second] {
+            journal.append(VolumeId::ROOT, &JournalEntry::Seal(Epoch(1))).unwrap();
+            journal.start_flush();
+            while journal.may_sleep() {
+                thread::yield_now();
+            }
+            assert_eq!(journal.flushed().unwrap_err().raw_os_error(), Some(libc::ENOSPC));
+            assert_eq!(journal.shared.flushed(), JournalMark(0));
+        }
+        assert_eq!(attempts.load(SeqCst), 1);
+    }
+}
