@@ -11,7 +11,7 @@ use std::process::{Child, ExitStatus};
 use std::time::{Duration, Instant};
 use std::{env, fs, io};
 
-use emberfs_fuse::{DeviceError, InvalidatorProcess, Options, Outage, Processes};
+use emberfs_fuse::{DeviceError, InvalidatorProcess, Options, Outage, ProcStatus, Processes};
 use emberfs_journal::MappedRecoveryTable;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -287,8 +287,6 @@ fn wait_until(fds: &mut [PollFd], deadline: Option<Instant>) -> Result<bool, Err
 /// Whether the child has ended or been sent SIGKILL. Freeing its memory takes a while, and whoever
 /// kills a daemon and at once asks for another must not be told that it is still running.
 fn is_dying(child: &mut Child) -> bool {
-    let status = fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap_or_default();
-    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
-    let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok()).unwrap_or(0);
+    let pending = ProcStatus::read(child.id()).map_or(0, |status| status.pending_signals);
     pending >> (Signal::KILL.as_raw() - 1) & 1 == 1 || !matches!(child.try_wait(), Ok(None))
 }

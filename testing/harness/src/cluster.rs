@@ -15,6 +15,7 @@ use std::{env, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use emberfs_types::{Epoch, NodeId, VolumeId};
+use procfs::process::Process;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
 use serde::Deserialize;
@@ -179,9 +180,7 @@ impl Cluster {
 
     /// The pid of a node's supervisor, while it has a daemon.
     pub fn supervisor(&self, node: u32) -> Result<u32> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.pid(node)?))?;
-        let parent = status.lines().find_map(|line| line.strip_prefix("PPid:\t"));
-        Ok(parent.context("the daemon has no parent")?.parse()?)
+        Ok(Process::new(self.pid(node)?.cast_signed())?.status()?.ppid.cast_unsigned())
     }
 
     /// Where a node serves HTTP, as `host:port`.

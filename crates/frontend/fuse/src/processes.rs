@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, setrlimit};
 
-use crate::sys;
+use crate::{ProcStatus, sys};
 
 /// Beyond this many live processes, or half the limit on open files, new ones get `ENFILE`.
 const PROCESSES_MAX: u64 = 1 << 16;
@@ -149,11 +149,8 @@ const fn is_shortage(errno: i32) -> bool {
 
 /// The pid of a thread's process, unless the thread is gone.
 fn thread_group(tid: u32) -> Result<Option<u32>, Errno> {
-    match std::fs::read(format!("/proc/{tid}/status")) {
-        // A thread's name, on the first line, need not be UTF-8.
-        Ok(status) => Ok(String::from_utf8_lossy(&status)
-            .lines()
-            .find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok())),
+    match ProcStatus::read(tid) {
+        Ok(status) => Ok(Some(status.tgid)),
         Err(error) if error.raw_os_error().is_some_and(is_shortage) => Err(Errno::ENFILE),
         Err(_) => Ok(None),
     }

@@ -18,6 +18,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use emberfs_fuse::ProcStatus;
 use emberfs_shm::{ExecCookie, Hints, Outcome, Start, mount_table};
 use emberfs_types::{Caller, FileId, Instant, ProcessId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -304,21 +305,8 @@ impl Authenticator {
 
 /// `None` if the text is cut short, as it is for a process in hundreds of groups.
 fn parse_status(text: &[u8]) -> Option<(Identity, u16)> {
-    // The fields come in this order. The process chooses its name, but cannot put a newline in it.
-    let mut lines = text.split_inclusive(|&byte| byte == b'\n');
-    let mut field = |name: &[u8]| {
-        let value = lines.find_map(|line| line.strip_prefix(name))?.strip_suffix(b"\n")?;
-        Some(str::from_utf8(value).ok()?.trim())
-    };
-    let numbers = |text: &str| {
-        text.split_whitespace().map(|id| id.parse().ok()).collect::<Option<Vec<u32>>>()
-    };
-    let set = |text| u64::from_str_radix(text, 16).ok().map(CapabilitySet::from_bits_retain);
-    let umask = u16::from_str_radix(field(b"Umask:")?, 8).ok()?;
-    let ids = [numbers(field(b"Uid:")?)?, numbers(field(b"Gid:")?)?].concat().try_into().ok()?;
-    let groups = numbers(field(b"Groups:")?)?;
-    let (permitted, effective) = (set(field(b"CapPrm:")?)?, set(field(b"CapEff:")?)?);
-    Some((Identity { ids, groups, permitted, effective }, umask))
+    let ProcStatus { umask, ids, groups, permitted, effective, .. } = ProcStatus::parse(text)?;
+    Some((Identity { ids, groups, permitted, effective }, umask?))
 }
 
 #[cfg(test)]
@@ -338,18 +326,5 @@ mod tests {
         if let Ok(ids) = sys::ids(pidfd_open(getpid(), PidfdFlags::empty()).unwrap().as_fd()) {
             assert_eq!(ids, identity.ids);
         }
-    }
-
-    #[test]
-    fn a_status_that_is_cut_short_is_not_believed() {
-        let text =
-            b"Name:\tUid: 0\nUmask:\t0027\nUid:\t1\t2\t3\t4\nGid:\t5\t6\t7\t8\nGroups:\t9 10 \n\
-                     CapPrm:\t0000000000000003\nCapEff:\t0000000000000001\n";
-        let (identity, umask) = parse_status(text).unwrap();
-        assert_eq!(
-            (identity.ids, identity.groups, umask),
-            ([1, 2, 3, 4, 5, 6, 7, 8], vec![9, 10], 0o27)
-        );
-        assert!((0..text.len()).all(|len| parse_status(&text[..len]).is_none()));
     }
 }

@@ -78,8 +78,9 @@ impl Process {
     }
 
     pub fn is_frozen(&self) -> bool {
-        fs::read_to_string(format!("/proc/{}/status", self.pid))
-            .is_ok_and(|s| s.contains("State:\tT"))
+        let status =
+            procfs::process::Process::new(self.pid.as_raw_pid()).and_then(|it| it.status());
+        status.is_ok_and(|status| status.state.starts_with('T'))
     }
 
     fn has_ended(&self, wait_max: Timespec) -> bool {
