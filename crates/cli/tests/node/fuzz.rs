@@ -6,18 +6,21 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
 use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
-use emberfs_harness::{Cluster, deliver};
+use emberfs_harness::{Cluster, deliver, wait_for};
+use emberfs_shm::{Handshake, LockProbe, Probe, SOCKET};
+use emberfs_types::{FileId, Lock};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType, send, socketpair};
 
-use crate::small_cluster;
+use crate::{config, small_cluster};
 
 const REQUESTS: u64 = 40_000;
 /// Calls on a volume that does not exist wait for seconds, so many must be in flight.
@@ -31,7 +34,7 @@ const INTERRUPT: u32 = 36;
 const BATCH_FORGET: u32 = 42;
 
 /// Each opcode's arguments, as in `<linux/fuse.h>`: `n`ame, `i`node, `h`andle, `m`ode, open `f`lags,
-/// `s`mall number, `d`ata with its length in the `l` before it, and any number of `4` or `8` bytes.
+/// `s`mall number, lock `r`ange, `d`ata with its length in the `l` before it, and any number of `4` or `8` bytes.
 const LAYOUTS: &[(u32, &str)] = &[
     (1, "n"),
     (FORGET, "8"),
@@ -58,9 +61,9 @@ const LAYOUTS: &[(u32, &str)] = &[
     (28, "h8ls8f4"),
     (29, "hfs8"),
     (30, "hs4"),
-    (31, "h888s4s4"),
-    (32, "h888s4s4"),
-    (SETLKW, "h888s4s4"),
+    (31, "h8rs4s4"),
+    (32, "h8rs4s4"),
+    (SETLKW, "h8rs4s4"),
     (CREATE, "fm4sn"),
     (INTERRUPT, "8"),
     (BATCH_FORGET, "s4i8"),
@@ -83,25 +86,14 @@ const NAMES: &[&str] = &[
     "a/b",
     ".emberfs-",
     ".emberfs-auth0",
-    ".emberfs-auth00000000000000000000000000000000",
-    ".emberfs-open0000000000000002ffffffffffffffff",
-    ".emberfs-temp00000000000000000000000000000000",
-    ".emberfs-lock00000000000000010000000000000000",
     ".emberfs-look-1-1",
     ".emberfs-look-2-7",
     ".emberfs-look-18446744073709551615--1",
 ];
 
 /// Limits of the integer types, and the offsets and sizes that the daemon gives a meaning of its own.
-const EXTREMES: &[u64] = &[
-    4096,
-    1 << 20,
-    u32::MAX as u64,
-    0x7e3b_e4f5 << 32,
-    0x7eb1_1d5e_a5ed_0b5d,
-    i64::MAX as u64,
-    u64::MAX,
-];
+const EXTREMES: &[u64] =
+    &[4096, 1 << 20, u32::MAX as u64, 0x7eb1_1d5e_a5ed_0b5d, i64::MAX as u64, u64::MAX];
 
 /// Makes requests, mostly about the inodes and handles that earlier replies gave.
 struct Generator {
@@ -110,6 +102,8 @@ struct Generator {
     /// Each with its inode.
     handles: Vec<(u64, u64)>,
     pids: Vec<u32>,
+    /// This process's channel, which the library's probes must name.
+    channel: u32,
 }
 
 impl Generator {
@@ -135,6 +129,22 @@ impl Generator {
         }
     }
 
+    fn name(&mut self) -> Vec<u8> {
+        let channel = if self.rng.random() { self.channel } else { self.number() as u32 };
+        let open = LockProbe { channel, number: self.number() as u32 }.open_id();
+        let probes = [
+            Probe::Authenticate { channel },
+            Probe::Upgrade { file: FileId::from_number(self.inode()), open },
+            Probe::Directory,
+            Probe::LockOwner { channel },
+        ];
+        if self.rng.random_ratio(1, 4) {
+            self.pick(&probes).name().into()
+        } else {
+            self.pick(NAMES).into()
+        }
+    }
+
     /// The opcode, the inode and the whole request.
     fn request(&mut self, unique: u64) -> (u32, u64, Vec<u8>) {
         let (opcode, layout) = self.pick(LAYOUTS);
@@ -147,12 +157,19 @@ impl Generator {
             let flags = [0, 0, libc::O_EXCL, libc::O_TRUNC, libc::O_APPEND, libc::O_SYNC];
             let (value, size) = match field {
                 'n' => {
-                    arguments.extend(self.pick(NAMES).bytes());
+                    arguments.extend(self.name());
                     (0, 1)
                 }
                 'd' => {
                     arguments.resize(arguments.len() + len.min(1 << 16), b'x');
                     (0, 0)
+                }
+                'r' => {
+                    let probe = LockProbe { channel: self.channel, number: self.number() as u32 };
+                    let ranges = [probe.range(), (0, Lock::END), (self.number(), self.number())];
+                    let (start, end) = self.pick(&ranges);
+                    arguments.extend(start.to_le_bytes());
+                    (end, 8)
                 }
                 'i' => (self.inode(), 8),
                 'h' => (handle, 8),
@@ -285,13 +302,23 @@ fn fuzz(is_primary: bool) {
         cluster.move_volume(&cluster.mount(1), 3).unwrap();
     }
 
+    // Probes count only if they come from the owner of the channel that they name.
+    let channel = UnixStream::connect(config(&cluster, 3).runtime_dir().join(SOCKET)).unwrap();
+    let (handshake, ..) = wait_for("a handshake", || Handshake::receive(channel.as_fd())).unwrap();
+
     // The supervisor's remaining child has lookups of its own.
     let children = format!("/proc/{supervisor}/task/{supervisor}/children");
     let children = fs::read_to_string(children).unwrap();
     let children = children.split_whitespace().map(|pid| pid.parse().unwrap());
     let pids = children.chain([0, supervisor, std::process::id(), u32::MAX]).collect();
     let rng = SmallRng::seed_from_u64(setting("EMBERFS_FUZZ_SEED", 1) * 2 + u64::from(is_primary));
-    let mut generator = Generator { rng, inodes: Vec::new(), handles: Vec::new(), pids };
+    let mut generator = Generator {
+        rng,
+        inodes: Vec::new(),
+        handles: Vec::new(),
+        pids,
+        channel: handshake.channel,
+    };
     for number in 1..=setting("EMBERFS_FUZZ_REQUESTS", REQUESTS) {
         // The top bit says that an earlier daemon had read the request.
         let unique = (2 * number) | u64::from(generator.rng.random_ratio(1, 2000)) << 63;
