@@ -324,6 +324,8 @@ impl PageCache {
                 if end > *believed =>
             {
                 tracker.invalidate_all(call.file, end, false);
+                // The caller may at once `sendfile` what it has appended, which lies beyond `i_size`.
+                return tracker.is_tracked(call.file).then_some(call.file);
             }
             (Purpose::Open { found: true, .. }, &Reply::Found(file, inode)) => {
                 tracker.opened(file, inode.size);

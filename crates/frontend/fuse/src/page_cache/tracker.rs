@@ -301,8 +301,12 @@ impl Tracker {
             None => self.begin(invalidation),
             // The last may be holding the reply to the truncation.
             Some([_, .., last]) if !follows_truncation => {
-                let size =
-                    if is_from_primary { change.size } else { change.size.max(last.change.size) };
+                // The primary's size can be older than an append that came through this kernel.
+                let size = if is_from_primary && change.shrunk {
+                    change.size
+                } else {
+                    change.size.max(last.change.size)
+                };
                 last.change = Invalidation { size, ..last.change.followed_by(change) };
             }
             Some(_) => self.invalidations.entry(file).or_default().push(invalidation),
