@@ -10,7 +10,7 @@ use std::path::Path;
 
 use emberfs_fuse::Processes;
 use emberfs_shm::{Handshake, SOCKET, fd_passing};
-use emberfs_types::ShardId;
+use emberfs_types::{Errno as Refusal, ProcessId, ShardId};
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
@@ -71,13 +71,14 @@ impl AsFd for Sockets {
 
 impl Server {
     /// Accepts at most one new process, and handles the doorbells and disconnections of others.
-    pub fn handle_sockets(&mut self, processes: &mut Processes) {
+    /// `identify` is as [`Processes::identify`].
+    pub fn handle_sockets(&mut self, identify: impl Fn(u32) -> Result<ProcessId, Refusal>) {
         let mut events = [MaybeUninit::uninit(); 64];
         let ready = epoll::wait(&self.sockets.epoll, &mut events, Some(&Timespec::default()));
         for event in ready.map(|(ready, _)| ready).unwrap_or_default() {
             match event.data.u64() {
                 LISTENER => {
-                    if let Err(error) = self.accept(processes) {
+                    if let Err(error) = self.accept(&identify) {
                         debug!("a process gets no channel, and will use the mount: {error}");
                     }
                 }
@@ -86,11 +87,11 @@ impl Server {
         }
     }
 
-    fn accept(&mut self, processes: &mut Processes) -> io::Result<()> {
+    fn accept(&mut self, identify: impl Fn(u32) -> Result<ProcessId, Refusal>) -> io::Result<()> {
         let Some(listener) = &self.sockets.listener else { return Ok(()) };
         let socket = OwnedFd::from(listener.accept()?.0);
         let peer = crate::sys::peer(socket.as_fd())?;
-        let process = processes.identify(peer.pid.cast_unsigned())?;
+        let process = identify(peer.pid.cast_unsigned())?;
         if process == Processes::UNKNOWN {
             return Err(io::Error::other("it is gone, or outside the node's pid namespace"));
         }

@@ -218,7 +218,9 @@ impl Shard {
         for event in epoll::wait(&self.epoll, &mut ready, Some(&Timespec::default()))?.0 {
             match event.data.u64() {
                 token::WAKE => {}
-                token::LIBRARY => self.library.handle_sockets(&mut self.common.mount.processes()),
+                token::LIBRARY => {
+                    self.library.handle_sockets(|pid| self.common.mount.processes().identify(pid));
+                }
                 token => self.net.ready(token, event.flags, now(), &mut self.messages),
             }
         }
