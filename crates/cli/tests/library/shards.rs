@@ -8,7 +8,7 @@ use std::process::Command;
 
 use emberfs_harness::Cluster;
 
-use crate::{LAZY, builder, check_alone_with, served};
+use crate::{Child, LAZY, builder, check, check_alone_with, served};
 
 /// Makes volumes in all the shards but the first. The last lies inside the one before it.
 fn volumes(cluster: &Cluster) -> Vec<PathBuf> {
@@ -65,5 +65,17 @@ fn paths_and_descriptors_that_cross_shards_behave_as_through_the_mount() {
             listing.filter(|it| it.as_ref().unwrap().metadata().unwrap().is_dir()).count(),
             7
         );
+    });
+}
+
+#[test]
+fn a_process_can_make_its_first_call_on_a_small_stack() {
+    check(|dir, _| {
+        let small = std::thread::Builder::new().stack_size(32 << 10);
+        std::thread::scope(|scope| {
+            // The child has only the stack of the thread that forked, and sets the library up anew.
+            let fork = || Child::fork(|| fs::write(dir.join("inbox"), "hello").unwrap()).wait();
+            small.spawn_scoped(scope, fork).unwrap();
+        });
     });
 }

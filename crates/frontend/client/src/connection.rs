@@ -48,7 +48,7 @@ const LAST_WORDS: &[u8] = b"emberfs: killed in place of getting EIO, as `fail_st
 /// be the very one whose signal handler is asking.
 const BUSY_MAX: Duration = Duration::from_millis(50);
 
-const CHANNELS_MAX: usize = MOUNTS_MAX * ShardId::COUNT;
+pub const CHANNELS_MAX: usize = MOUNTS_MAX * ShardId::COUNT;
 
 /// These are not wiped by `fork`, so that a child can [close](close_sockets) the sockets that it
 /// inherits.
@@ -73,26 +73,11 @@ impl ChannelKey {
     }
 }
 
-/// A process's connections.
-pub struct Nodes([Node; CHANNELS_MAX]);
-
-impl Default for Nodes {
-    fn default() -> Self {
-        Self(std::array::from_fn(|_| Node::default()))
-    }
-}
-
+/// The place for one of a process's connections.
 #[derive(Default)]
-struct Node {
+pub struct ChannelSlot {
     connection: RwLock<Option<Connection>>,
     retry_at: AtomicU64,
-}
-
-impl Nodes {
-    /// Ends the pause after a failure to connect.
-    pub fn retry_now(&self, key: ChannelKey) {
-        self.0[key.index()].retry_at.fetch_min(1, Relaxed);
-    }
 }
 
 pub struct Connection {
@@ -152,14 +137,19 @@ impl Retry {
 }
 
 impl Process {
+    /// Ends the pause after a failure to connect.
+    pub fn retry_now(&self, key: ChannelKey) {
+        self.channels[key.index()].retry_at.fetch_min(1, Relaxed);
+    }
+
     /// Does something with a connection, connecting first if need be.
     pub fn with_connection<T>(
         &self,
         key: ChannelKey,
         act: impl FnOnce(&Connection) -> Option<T>,
     ) -> Option<T> {
-        let node = &self.nodes.0[key.index()];
-        let read = || node.connection.try_read().ok();
+        let slot = &self.channels[key.index()];
+        let read = || slot.connection.try_read().ok();
         let mut guard = read()?;
         if !guard.as_ref().is_some_and(|it| it.key == key && it.can_be_heard()) {
             drop(guard);
@@ -192,13 +182,13 @@ impl Process {
     #[cold]
     #[inline(never)]
     fn reconnect(&self, key: ChannelKey) -> Option<()> {
-        let node = &self.nodes.0[key.index()];
+        let slot = &self.channels[key.index()];
         // A child that was made without the C library may be running in this memory.
-        if now() < Instant(node.retry_at.load(Relaxed)) || self.pid != rustix::process::getpid() {
+        if now() < Instant(slot.retry_at.load(Relaxed)) || self.pid != rustix::process::getpid() {
             return None;
         }
-        let mut connection = node.connection.try_write().ok()?;
-        if connection.take().is_some() || node.retry_at.load(Relaxed) != 0 {
+        let mut connection = slot.connection.try_write().ok()?;
+        if connection.take().is_some() || slot.retry_at.load(Relaxed) != 0 {
             // The device's number may have passed to another mount.
             self.mounts.scan();
         }
@@ -206,7 +196,7 @@ impl Process {
         let path = self.mounts.socket(key.mount, key.shard);
         *connection = path.and_then(|path| Connection::connect(key, path.as_bytes()));
         if connection.is_none() {
-            node.retry_at.store((now() + RETRY_AFTER).0, Relaxed);
+            slot.retry_at.store((now() + RETRY_AFTER).0, Relaxed);
         }
         SOCKETS[key.index()].store(connection.as_ref()?.socket.to_bits(), Relaxed);
         Some(())

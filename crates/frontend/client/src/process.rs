@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use rustix::process::{Pid, getpid};
 
-use crate::connection::Nodes;
+use crate::connection::{CHANNELS_MAX, ChannelSlot};
 use crate::descriptors::template;
 use crate::locks::LockedFiles;
 use crate::mounts::Mounts;
@@ -28,7 +28,7 @@ const FULL: u8 = 2;
 pub struct Process {
     pub pid: Pid,
     pub mounts: Mounts,
-    pub nodes: Nodes,
+    pub channels: &'static [ChannelSlot; CHANNELS_MAX],
     pub table: &'static Table,
     pub locked: LockedFiles,
     pub has_threads: AtomicBool,
@@ -42,6 +42,7 @@ pub struct Process {
 struct Pages {
     state: AtomicU8,
     process: UnsafeCell<MaybeUninit<Process>>,
+    channels: UnsafeCell<MaybeUninit<[ChannelSlot; CHANNELS_MAX]>>,
     table: Table,
 }
 
@@ -69,13 +70,20 @@ impl Process {
     #[inline(never)]
     fn set_up(pages: &'static Pages) -> Option<()> {
         pages.state.compare_exchange(EMPTY, FILLING, AcqRel, Acquire).ok()?;
-        let (mounts, nodes, locked, has_threads, lends_memory, has_private_descriptors) =
+        let (mounts, locked, has_threads, lends_memory, has_private_descriptors) =
             Default::default();
+        // They are written one by one, since all together would not fit a signal handler's stack.
+        // SAFETY: as for the process below. Every slot is written before the reference is made.
+        let channels = unsafe {
+            let first = pages.channels.get().cast::<ChannelSlot>();
+            (0..CHANNELS_MAX).for_each(|index| first.add(index).write(ChannelSlot::default()));
+            (*pages.channels.get()).assume_init_ref()
+        };
         let (pid, table) = (getpid(), &pages.table);
         let process = Self {
             pid,
             mounts,
-            nodes,
+            channels,
             table,
             locked,
             has_threads,

@@ -150,7 +150,7 @@ fn open_directory(lazy: &Lazy, upgrade: bool, flags: OFlags) -> Result<OwnedFd, 
                 &[Probe::Directory],
                 OFlags::PATH | OFlags::CLOEXEC,
             );
-            process.nodes.retry_now(key);
+            process.retry_now(key);
             continue;
         };
         located?;
