@@ -329,9 +329,10 @@ fn another_process_s_logged_write_is_seen_before_the_daemon_has_read_it() {
         let size = thread::spawn(move || file.metadata().unwrap().len());
         thread::sleep(CHANCE);
         signal(daemon, Signal::CONT);
-        assert_eq!(size.join().unwrap(), 13);
+        let size = size.join();
         let_go.write_all(&[0]).unwrap();
         child.wait();
+        assert_eq!(size.unwrap(), 13);
     });
 }
 
