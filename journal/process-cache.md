@@ -7,7 +7,7 @@ trip to the daemon's one busy thread.
 entry expires with the lease that it was made under, and the node revokes entries through hashed generation
 counters on the control page.
 
-**Its number.** About 40 of the 72 calls of a Maildir delivery stay in the process.
+**Its number.** 56% of the calls of Dovecot's deliveries stay in the process, and deliveries are 13% faster.
 
 ## What gives Dovecot hits
 
@@ -63,11 +63,43 @@ Attributes with every listing would be wasted on Dovecot, which lists large dire
 flags from the names. So the node sends them as read-ahead does: when a process asks for the first name of a
 listing, it gets the next 4, and then runs of up to 64 for as long as it asks for the name that follows.
 
+## What it gained and cost
+
+These are medians of three alternating runs of `scripts/compare` on an idle 32-core machine, with the range
+in brackets, before shards. The commits are ecd182d and 280e2e2. The first two rows ran for 20 s. The
+others ran for 5 s or less, so they only show the direction.
+
+| a second | without | with | calls answered in the process |
+| --- | --- | --- | --- |
+| Dovecot LMTP, Maildir, 1,000 mailboxes | 956 (897 to 975) | 1,081 (1,012 to 1,086) | 56% |
+| Dovecot IMAP mix, 400 mailboxes | 1,681 (1,665 to 1,690) | 1,817 (1,716 to 1,989) | 60% |
+| LMTP on a node that is not the primary | 480 (466 to 498) | 454 (442 to 509) | 35% |
+| `ls -lR`, 30,000 files; share of ext4 | 3,487; 0.02 | 88,840; 0.66 | 97% |
+| `tar c`; share of ext4 | 17,035; 0.22 | 22,996; 0.30 | 80% |
+| creating those files | 14,657 | 13,864 | 0% |
+| open, append, fsync, close; journals on tmpfs | 22,810 (21,696 to 23,910) | 19,434 (17,923 to 20,049) | 0% |
+
+The shares of calls are from separate runs on a busy machine. The `ls` row includes the change to extended
+attributes that is described below. The IMAP mix's p99 rose from 26 to 28 ms.
+
+- **The last two rows were a loss.** Those processes never look at a file, and the daemon made entries for
+  them all the same. Now a process gets entries only for the 128 replies that follow one of its misses.
+  That left Dovecot's share of hits as it was. The two rows have not been timed again.
+- **A delivery gains less than its share of calls,** because it waits for three commits. Nearly all of its
+  remaining calls are opens, writes, locks and syncs, which no cache can answer.
+- **Another node gains nothing for deliveries.** There every change waits for a commit and gives back the
+  leases that it touches, so its reply can bring no entries. The hits were already cheap, since the node's own
+  cache answered them. A reply that granted a new lease could save round trips, but no commit, and was not built.
+- **`tar` still makes one round trip for each `open`,** and waits for it most of the time. Opening from the
+  cache would have to keep a file alive that the node does not know to be open, and was not built.
+
 ## Checking
 
 The simulator runs the real cache, batches and revocations (`emberfs-sim --caching`), and passed 5,600 seeds. Four
 planted bugs are caught: no deadline, no revocation at the primary, none when a lease is returned, and caching
-beside another process's logged writes.
+beside another process's logged writes. The tests on real clusters (`library/cache`) were run once with each of
+those four bugs and three more: no general revocation, no check of credentials, and no invalidation by a
+process's own writes. Each made at least one test fail.
 
 ## Wrong guesses
 

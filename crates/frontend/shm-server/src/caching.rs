@@ -15,6 +15,27 @@ use crate::credentials::Credentials;
 use crate::directories::list;
 use crate::files::{FileRequest, checked};
 
+/// A process gets entries with so many replies after its last cache miss. That is more than a run of
+/// stat-ahead, during which `tar` only opens files.
+const REPLIES_PER_MISS: u32 = 128;
+
+/// Tells whether a process is using its cache. Making entries takes the engine thread's time, which is
+/// wasted on a process that only writes.
+#[derive(Default)]
+pub struct Demand {
+    replies_since_miss: u32,
+}
+
+impl Demand {
+    /// Counts a reply, and returns whether it should carry entries. A miss is a call that the cache
+    /// could have answered.
+    const fn note_reply(&mut self, is_miss: bool) -> bool {
+        self.replies_since_miss =
+            if is_miss { 0 } else { self.replies_since_miss.saturating_add(1) };
+        self.replies_since_miss <= REPLIES_PER_MISS
+    }
+}
+
 impl Credentials {
     /// Which names a process may look up depends on nothing but its user and groups.
     fn identity(&self) -> Option<Identity> {
@@ -36,12 +57,15 @@ impl Server {
         steps: &[(FileId, Op)],
         source: &mut dyn Source,
     ) {
+        let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
+        let only_looks = steps.iter().all(|(_, op)| matches!(op, Op::Lookup(_) | Op::GetAttr));
+        if !channel.demand.note_reply(only_looks) {
+            return;
+        }
         // Without one, the job was the node's own, and may have gone where the process may not.
         let identity @ Some(_) = credentials.identity() else { return };
-        let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
         let loggers = &self.open_files.loggers;
         let mut batch = Batch::new(source, loggers, &credentials.caller, identity, READ_MAX);
-        let only_looks = steps.iter().all(|(_, op)| matches!(op, Op::Lookup(_) | Op::GetAttr));
         // Such a call has missed the process's cache, perhaps at a name that the node did not look up.
         if only_looks {
             for (dir, name) in channel.dentries.names() {
@@ -71,6 +95,11 @@ impl Server {
     ) {
         let FileRequest { channel: id, slot, file, call, since, .. } = request;
         let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
+        let is_miss =
+            matches!(call, FileCall::Stat | FileCall::Read { .. } | FileCall::List { .. });
+        if !channel.demand.note_reply(is_miss) {
+            return;
+        }
         let caller = checked(channel.process);
         let taken = if let Reply::Data(data) = reply { data.len() } else { page.0.len() };
         let room = READ_MAX.saturating_sub(taken);

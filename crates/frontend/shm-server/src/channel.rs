@@ -11,6 +11,7 @@ use rustix::rand::{GetRandomFlags, getrandom};
 use tracing::warn;
 
 use crate::Counts;
+use crate::caching::Demand;
 use crate::credentials::Authenticator;
 use crate::dentries::Dentries;
 use crate::logs::Log;
@@ -61,6 +62,7 @@ pub struct Channel {
     /// A call on a path has the cache for as long as it runs.
     pub dentries: Dentries,
     pub stat_ahead: StatAhead,
+    pub demand: Demand,
     /// The FUSE requests that the kernel has sent on the process's behalf.
     pub kernel_requests: u64,
     pub upgrades: u64,
@@ -84,6 +86,7 @@ impl Channel {
             authenticator: None,
             dentries: Dentries::default(),
             stat_ahead: StatAhead::default(),
+            demand: Demand::default(),
             kernel_requests: 0,
             upgrades: 0,
         }
