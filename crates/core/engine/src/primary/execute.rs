@@ -16,6 +16,10 @@ use super::{Env, Job, PermitRevocation, Primary, sessions};
 use crate::Shared;
 use crate::message::{CallReply, CallRequest, Dedup, Grant, Response, ToSession};
 
+/// A write of this size is probably a message, whose fsync comes next. If its caller waits for the
+/// answer, as through the mount, that fsync is a round trip away, so the flush starts without it.
+const MESSAGE_MIN: usize = 1 << 10;
+
 /// How long the permit to log writes stays revoked, for a node that may be about to take a write
 /// lease.
 const PERMIT_REVOCATION: Duration = Duration::from_secs(1);
@@ -378,7 +382,11 @@ impl Primary {
                 Change::PutInode(inode, file) if *inode == request.inode => Some(file.size),
                 _ => None,
             });
+            let flushes_early = edit.data.len() >= MESSAGE_MIN && !request.acknowledged;
             let index = self.append(edit, Some(author), env);
+            if flushes_early {
+                env.replicator.expedite(self.volume, index);
+            }
             if let Some(size) = size.filter(|_| request.op.changes_contents()) {
                 self.send_invalidations(job, size, env.shared);
             }

@@ -19,11 +19,11 @@ use crate::copy::{Role, VolumeCopy};
 /// of R2.
 const GROUP_COMMIT_DELAY: Duration = Duration::from_micros(500);
 
-/// A larger record is probably a mail message, whose fsync is the very next call.
-const SMALL: usize = 1 << 10;
+/// Large enough for ordinary mail, so that many messages that nobody syncs share one send.
+const SMALL: usize = 16 << 10;
 
 /// The most records that are deferred at once.
-const RECORDS_MAX: usize = 16;
+const RECORDS_MAX: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct GroupCommit {
