@@ -181,7 +181,7 @@ fn judge(
         for (other, theirs) in &scrubs[at + 1..] {
             let name = |difference| match difference {
                 Difference::File(inode) => name_file(inode),
-                Difference::Meta => "the volume's own notes".into(),
+                Difference::Meta => "the volume's metadata".into(),
                 Difference::Several => "files that cannot be told apart".into(),
             };
             let found = scrub.differences(theirs).into_iter().filter(is_news);

@@ -1,6 +1,6 @@
 //! The `emberfs` command.
 
-/// Records are made on the core thread and freed on others, at hundreds of megabytes a second. The
+/// Records are made on the engine thread and freed on others, at hundreds of megabytes a second. The
 /// C library's allocator gives that memory back to the kernel, and the core then faults it in again.
 ///
 /// It replaces `malloc` too, for RocksDB. The C library keeps a freed block for the thread that made

@@ -262,7 +262,7 @@ fn others(copy: &VolumeStatus) -> String {
     match copy.primary {
         Some(primary) if copy.role == RoleName::Replica => format!("led by {primary}"),
         _ => list(copy.replicas.iter().map(|replica| match replica {
-            _ if !replica.live => format!("{} silent", replica.node),
+            _ if !replica.live => format!("{} unreachable", replica.node),
             _ if replica.space_low => format!("{} full", replica.node),
             _ if replica.slow => format!("{} slow", replica.node),
             _ if replica.degraded || !replica.trusted => format!("{} behind", replica.node),

@@ -132,7 +132,7 @@ impl Sample {
             String::from("ROLE       UNDIGESTED  REPLICA LAG                     VOLUME\n");
         for copy in copies.into_iter().take(rows) {
             let lags = list(copy.replicas.iter().map(|replica| match replica.lag_records {
-                _ if !replica.live => format!("{}: silent", replica.node),
+                _ if !replica.live => format!("{}: unreachable", replica.node),
                 0 => format!("{}: none", replica.node),
                 _ => format!("{}: {}", replica.node, show::duration(replica.lag)),
             }));

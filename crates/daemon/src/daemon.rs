@@ -114,7 +114,7 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     let wake = mailboxes.map_waker();
     let map = emberfs_map::Service::start(config.map.open()?, config.node, memory, wake)?;
     let recovery_table = MappedRecoveryTable::open(&config.runtime_dir())
-        .map_err(|error| Error::Log("ledger", error))?;
+        .map_err(|error| Error::Log("recovery table", error))?;
 
     let engine_cache = config.cache_bytes() / ENGINE_CACHE_SHARE;
     let start_store = || {

@@ -218,7 +218,7 @@ impl Status {
                 ));
             } else if !replica.live {
                 risks.push(format!(
-                    "Node {node} is silent, so there is no copy to spare. Bring it back, or move \
+                    "Node {node} is unreachable, so there is no copy to spare. Bring it back, or move \
                      its copies: emberfs node drain {node} {}",
                     self.mount.display()
                 ));

@@ -1,17 +1,17 @@
-//! The shell of a node: everything that the pure engine must not touch.
+//! The daemon of a node: the threads, sockets, files and clocks around the pure engine.
 //!
 //! ```text
 //! supervisor ── holds /dev/fuse; starts the daemon, and fails calls while it stays down
-//!   ├─ invalidator ── makes the kernel forget, and ends the mount when the supervisor is gone
+//!   ├─ invalidator ── invalidates the page cache, and ends the mount when the supervisor is gone
 //!   └─ daemon
 //!        engine threads ── the shards, the mount, the peers, the journal: the whole commit path
 //!        coordinator ── the map, operators' requests, moves and repairs
-//!        other threads ── whatever waits: flushes, the shared area, DNS, sockets, logging;
+//!        other threads ── whatever blocks: flushes, the shared area, DNS, sockets, logging;
 //!                         and completion threads, which wake callers when many are answered
 //! ```
 //!
-//! An engine thread never waits for a disk or a peer, and no decision is made here that the simulator
-//! would need to see.
+//! An engine thread never waits for a disk or a peer. This crate makes no protocol decisions,
+//! because the simulator does not run it.
 
 #![forbid(unsafe_code)]
 

@@ -27,7 +27,7 @@ const NODE: &[Family<Status>] = &[
     ("health", "0 if all is well, 1 if degraded, 2 if some volume cannot be reached.", |it| f64::from(it.health() as u8)),
     ("ready", "Whether the node reaches any of its volumes.", |it| it.is_ready().into()),
     ("uptime_seconds", "How long the daemon has run.", |it| it.uptime.as_secs_f64()),
-    ("unreachable_volumes", "Volumes in use, with no copy here, whose primary is silent.", |it| it.unreachable().count() as f64),
+    ("unreachable_volumes", "Volumes in use, with no copy here, whose primary is unreachable.", |it| it.unreachable().count() as f64),
     ("map_up", "Whether the map answers. No takeover is possible without it.", |it| (!it.map_down).into()),
     ("journal_fill_ratio", "The share of the journal in use.", |it| it.journal_fill),
     ("disk_size_bytes", "The size of the shared area's disk.", |it| it.space.total as f64),

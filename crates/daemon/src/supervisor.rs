@@ -95,7 +95,7 @@ fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Err
     };
     emptied
         .and_then(|()| emberfs_shm_server::discard_open_files(&config.runtime_dir()))
-        .map_err(|error| Error::Log("ledger", error))?;
+        .map_err(|error| Error::Log("recovery table", error))?;
     let source = config.runtime_dir().to_string_lossy().into_owned();
     let program = env::current_exe()?;
     let options = Options { source, shared_mappings: config.shared_mappings };

@@ -61,7 +61,7 @@ pub struct Orders {
     pub clock: Clock,
     /// The workload's directory on each volume.
     pub dirs: Vec<PathBuf>,
-    /// Where its tape goes.
+    /// Where its history log goes.
     pub out: PathBuf,
 }
 
@@ -89,7 +89,7 @@ pub fn run(orders: &Orders) -> Result<ExitCode> {
     });
     let mut is_working = matches!(role, Role::Worker { .. });
     let log = HistoryLog::open(&orders.out, &by.writer.to_string())?;
-    log.note(&Line::By(by))?;
+    log.append(&Line::By(by))?;
     let mut files = Files { orders, open: BTreeMap::new() };
     let mut is_sure = true;
     while let Some((rest, planned)) = client.next_step() {
@@ -100,17 +100,17 @@ pub fn run(orders: &Orders) -> Result<ExitCode> {
         }
         let volume = only.unwrap_or(planned.file.volume);
         let step = Step { file: File { volume, ..planned.file }, ..planned };
-        log.note(&Line::Call(clock.now(), step))?;
+        log.append(&Line::Call(clock.now(), step))?;
         let outcome = files.make(step, client.may_read(planned.file)).unwrap_or_else(|error| {
             Outcome::from_errno(error.raw_os_error().unwrap_or(libc::EPROTO))
         });
         let end = clock.now();
         is_sure &= !outcome.is_in_doubt();
         client.observe(planned, &outcome);
-        log.note(&Line::Answer(end, outcome))?;
+        log.append(&Line::Answer(end, outcome))?;
     }
     if role == Role::Auditor && is_sure {
-        log.note(&Line::Audited)?;
+        log.append(&Line::Audited)?;
     }
     Ok(if is_sure { ExitCode::SUCCESS } else { UNSURE.into() })
 }

@@ -1,7 +1,7 @@
 //! The client processes of one machine: starts them, and now and then kills, freezes or replaces one.
 //!
 //! Within milliseconds of a fault most of them are stuck in a call, just when there are wrong answers
-//! to be had. So short-lived *short-lived clients* keep arriving as well, as deliveries would.
+//! to be had. So *short-lived clients* keep arriving as well, as deliveries would.
 //!
 //! No step waits for a process, except when all are dismissed: one whose daemon is frozen cannot
 //! even die.
@@ -155,7 +155,7 @@ impl Machine {
         Ok(Member { child, writer, frozen: None, was_killed: false })
     }
 
-    /// Runs a preparer or an auditor, and returns whether none of its calls failed. Our patience is
+    /// Runs a preparer or an auditor, and returns whether none of its calls failed. The timeout is
     /// renewed while it gets answers, but not beyond `until`.
     pub fn complete(&self, role: Role, until: Nanos) -> Result<bool> {
         let mut member = self.start(role)?;
@@ -182,7 +182,7 @@ impl Machine {
             seated: Vec::new(),
             short_lived: Vec::new(),
             leaving: Vec::new(),
-            faults: HistoryLog::open(&self.out, &format!("crew-{}-{}", self.node, self.boot))?,
+            faults: HistoryLog::open(&self.out, &format!("faults-{}-{}", self.node, self.boot))?,
             tally: Tally::default(),
         };
         for chair in 0..self.clients {
@@ -216,7 +216,7 @@ impl Member {
     /// Dismisses it and waits. Returns whether none of its calls failed.
     pub fn join(&mut self) -> Result<bool> {
         self.dismiss();
-        let what = format!("writer {} to end: see the last call on its tape", self.writer);
+        let what = format!("writer {} to end: see the last call on its history log", self.writer);
         wait_for(&what, || self.ending().transpose())?
     }
 
@@ -329,13 +329,13 @@ impl Clients<'_> {
         member.signal(Signal::CONT)?;
         let Machine { node, clock, .. } = *self.machine;
         let kind = FaultKind::Frozen(member.writer);
-        self.faults.note(&Line::Fault(Fault { node, kind, start, end: clock.now() }))
+        self.faults.append(&Line::Fault(Fault { node, kind, start, end: clock.now() }))
     }
 
     fn bury(&self, at: Nanos, member: &Member) -> Result<()> {
         if member.was_killed {
             HistoryLog::open(&self.machine.out, &member.writer.to_string())?
-                .note(&Line::Killed(at))?;
+                .append(&Line::Killed(at))?;
         }
         Ok(())
     }

@@ -34,7 +34,7 @@ pub struct Record {
     /// This machine's number. Node 1 makes the files, so start it some seconds early
     #[arg(long, value_name = "K")]
     node: u32,
-    /// Where the tapes go. It must outlast the faults
+    /// Where the history logs go. It must outlast the faults
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// When the clients begin, in Unix seconds
@@ -49,7 +49,7 @@ pub struct Record {
 
 #[derive(Args)]
 pub struct Verify {
-    /// The tapes of every machine, or directories that hold them
+    /// The history logs of every machine, or directories that hold them
     #[arg(value_name = "PATH", required = true)]
     paths: Vec<PathBuf>,
     /// The most by which any two machines' clocks differed, drift during the run included

@@ -31,18 +31,18 @@ pub enum Line {
 pub struct HistoryLog(File);
 
 impl HistoryLog {
-    /// Opens the tape of this name, to add to it.
+    /// Opens the history log of this name, to add to it.
     pub fn open(dir: &Path, name: &str) -> Result<Self> {
         let path = dir.join(name).with_extension(EXTENSION);
         let file = File::options().append(true).create(true).open(&path);
         Ok(Self(file.with_context(|| format!("cannot write {}", path.display()))?))
     }
 
-    pub fn note(&self, line: &Line) -> Result<()> {
+    pub fn append(&self, line: &Line) -> Result<()> {
         // The newline comes first, so that it also ends a line that was cut short.
         let mut bytes = vec![b'\n'];
         serde_json::to_writer(&mut bytes, line)?;
-        (&self.0).write_all(&bytes).context("cannot add to a tape")
+        (&self.0).write_all(&bytes).context("cannot add to a history log")
     }
 
     /// Grows for as long as its process gets answers.
@@ -51,7 +51,7 @@ impl HistoryLog {
     }
 }
 
-/// Some tapes, played back.
+/// Some history logs, played back.
 #[derive(Default)]
 pub struct Recording {
     pub history: History,
@@ -60,7 +60,7 @@ pub struct Recording {
 }
 
 impl Recording {
-    /// Reads tapes, and directories of them at any depth.
+    /// Reads history logs, and directories of them at any depth.
     pub fn read(paths: &[PathBuf]) -> Result<Self> {
         let mut recording = Self::default();
         paths.iter().try_for_each(|path| recording.add(path))?;
@@ -135,11 +135,11 @@ mod tests {
         let read = Action::Read { cell: 0, count: 1 };
         let audits_after = |writer: u32, start, action, is_finished| {
             let log = HistoryLog::open(dir.path(), &writer.to_string()).unwrap();
-            log.note(&Line::By(Process { writer, node: writer, boot: 0, logs: false })).unwrap();
-            log.note(&Line::Call(start, Step { file, action })).unwrap();
-            log.note(&Line::Answer(start + 1, Outcome::Done)).unwrap();
+            log.append(&Line::By(Process { writer, node: writer, boot: 0, logs: false })).unwrap();
+            log.append(&Line::Call(start, Step { file, action })).unwrap();
+            log.append(&Line::Answer(start + 1, Outcome::Done)).unwrap();
             if is_finished {
-                log.note(&Line::Audited).unwrap();
+                log.append(&Line::Audited).unwrap();
             }
             Recording::read(&[dir.path().into()]).unwrap().audits()
         };
@@ -150,20 +150,20 @@ mod tests {
     }
 
     #[test]
-    fn a_tape_that_ends_anywhere_has_its_last_call_unmade_or_in_doubt() {
+    fn a_history_log_that_ends_anywhere_has_its_last_call_unmade_or_in_doubt() {
         let dir = tempfile::tempdir().unwrap();
         let file = emberfs_history::File { volume: 0, place: Place::Log(0) };
         let log = HistoryLog::open(dir.path(), "1").unwrap();
-        log.note(&Line::By(Process { writer: 1, node: 1, boot: 0, logs: false })).unwrap();
-        log.note(&Line::Call(10, Step { file, action: Action::Sync })).unwrap();
-        log.note(&Line::Answer(20, Outcome::Done)).unwrap();
+        log.append(&Line::By(Process { writer: 1, node: 1, boot: 0, logs: false })).unwrap();
+        log.append(&Line::Call(10, Step { file, action: Action::Sync })).unwrap();
+        log.append(&Line::Answer(20, Outcome::Done)).unwrap();
         let path = dir.path().join("1.tape");
         let whole = fs::read(&path).unwrap();
 
         let mut found = Vec::new();
         for length in 0..=whole.len() {
             fs::write(&path, &whole[..length]).unwrap();
-            log.note(&Line::Killed(30)).unwrap();
+            log.append(&Line::Killed(30)).unwrap();
             let operations = Recording::read(&[dir.path().into()]).unwrap().history.operations;
             found.push(operations.into_iter().map(|op| (op.end, op.outcome)).collect::<Vec<_>>());
         }

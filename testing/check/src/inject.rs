@@ -54,7 +54,7 @@ impl<'a> Injector<'a> {
         Self { cluster, machines, volumes, clock, log, old_disks: Mutex::default() }
     }
 
-    /// Returns once every spell is undone, which is before the cluster has recovered.
+    /// Returns once every fault is undone, which is before the cluster has recovered.
     pub fn play(&self, round: &Round) -> Result<()> {
         let mut rng = SmallRng::seed_from_u64(round[0].seed);
         let mut running: Vec<u32> = self.cluster.nodes().collect();
@@ -100,7 +100,7 @@ impl<'a> Injector<'a> {
         let outcome = act();
         let end = self.clock.now();
         for &node in nodes {
-            self.log.note(&Line::Fault(Fault { node, kind, start, end }))?;
+            self.log.append(&Line::Fault(Fault { node, kind, start, end }))?;
         }
         outcome
     }
@@ -185,7 +185,7 @@ impl<'a> Injector<'a> {
             }),
             Kind::MissingDisks => self.hide_disks(rng.random::<bool>().then_some(other), lasts),
             Kind::Moves => {
-                // Other spells may refuse a move, and that breaks no promise.
+                // Other faults may refuse a move, and that breaks no promise.
                 let start = Instant::now();
                 while self.move_any(node, &mut rng).is_ok() && start.elapsed() < lasts {
                     thread::sleep(Duration::from_millis(rng.random_range(0..400)));

@@ -209,7 +209,7 @@ fn audit_without(
     cluster.wait_until_healthy()
 }
 
-/// Copies the nodes' logs beside the tapes. Fails if a daemon panicked, even one that was about to
+/// Copies the nodes' logs beside the history logs. Fails if a daemon panicked, even one that was about to
 /// be killed anyway.
 fn keep_logs(cluster: &Cluster, out: &Path) -> Result<()> {
     let mut panic = None;

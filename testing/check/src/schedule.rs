@@ -83,7 +83,7 @@ impl Kind {
         )
     }
 
-    /// How many of `nodes` daemons it stops. No two spells of a round stop the same.
+    /// How many of `nodes` daemons it stops. No two faults of a round stop the same.
     pub const fn stops(self, nodes: usize) -> usize {
         match self {
             Self::Kill | Self::Freeze | Self::PowerLoss | Self::OldDisk | Self::EmptyDisk => 1,
@@ -110,7 +110,7 @@ pub struct TimedFault {
     pub seed: u64,
 }
 
-/// Spells that overlap.
+/// Faults that overlap.
 pub type Round = Vec<TimedFault>;
 
 /// Deals each kind `repeats` times, into rounds of up to `at_once`.

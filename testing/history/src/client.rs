@@ -25,7 +25,7 @@ const MESSAGES_MAX: usize = 4;
 /// How many cells of a log are read at once when following its end.
 const TAIL: u32 = 8;
 
-/// The longest quiet spell.
+/// The longest idle period.
 const QUIET: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,15 +40,15 @@ enum Role {
 
 /// Which runs a worker chooses from.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Temper {
+enum Profile {
     Mixed,
     Reading,
     /// Reads one file and nothing else, so that it can go on for as long as its cache will answer.
-    Watching,
-    Hasty,
-    /// Reads and fsyncs, and seldom writes. It never changes its temper.
-    Visiting,
-    /// Only updates counters under their locks. It never changes its temper either.
+    Polling,
+    NeverSyncing,
+    /// Reads and fsyncs, and seldom writes. It never changes its profile.
+    ShortLived,
+    /// Only updates counters under their locks. It never changes its profile either.
     Contending,
 }
 
@@ -56,7 +56,7 @@ enum Temper {
 pub struct Client {
     plan: Plan,
     role: Role,
-    temper: Temper,
+    profile: Profile,
     /// Whether it closes everything after each run.
     is_tidy: bool,
     rng: SmallRng,
@@ -80,7 +80,7 @@ impl Client {
         Self {
             plan,
             role,
-            temper: Temper::Mixed,
+            profile: Profile::Mixed,
             is_tidy: false,
             habit: (rng.random_range(0..plan.volumes), rng.random()),
             rng,
@@ -120,12 +120,12 @@ impl Client {
 
     /// A worker that mostly reads and fsyncs, so that its node seldom gets a write lease.
     pub fn short_lived(plan: Plan, writer: u32, seat: u32) -> Self {
-        Self { temper: Temper::Visiting, ..Self::new(plan, writer, Role::Worker { seat }) }
+        Self { profile: Profile::ShortLived, ..Self::new(plan, writer, Role::Worker { seat }) }
     }
 
     /// A worker that keeps a queue behind the locks, with others like it.
     pub fn contender(plan: Plan, writer: u32, seat: u32) -> Self {
-        Self { temper: Temper::Contending, ..Self::new(plan, writer, Role::Worker { seat }) }
+        Self { profile: Profile::Contending, ..Self::new(plan, writer, Role::Worker { seat }) }
     }
 
     /// Takes every lock, to show that none is left held, and reads everything. What it fails to read
@@ -279,42 +279,42 @@ impl Client {
     }
 
     fn change_temper(&mut self) {
-        self.temper = match self.rng.random_range(0..10) {
-            0..5 => Temper::Mixed,
-            5 => Temper::Reading,
-            6..8 => Temper::Watching,
-            _ => Temper::Hasty,
+        self.profile = match self.rng.random_range(0..10) {
+            0..5 => Profile::Mixed,
+            5 => Profile::Reading,
+            6..8 => Profile::Polling,
+            _ => Profile::NeverSyncing,
         };
     }
 
     /// Perhaps queues a step that would wait for a commit.
     fn maybe_wait(&mut self, chance: f64, file: File, action: Action) {
-        let is_patient = matches!(self.temper, Temper::Mixed | Temper::Visiting);
+        let is_patient = matches!(self.profile, Profile::Mixed | Profile::ShortLived);
         self.maybe(if is_patient { chance } else { chance / 20.0 }, file, action);
     }
 
     fn plan_run(&mut self, seat: u32) {
         let Plan { volumes, seats, shared_logs, block_files, counters, rest, .. } = self.plan;
-        let is_watching = self.temper == Temper::Watching;
-        if !is_watching && self.rng.random_bool(0.2) {
+        let is_polling = self.profile == Profile::Polling;
+        if !is_polling && self.rng.random_bool(0.2) {
             self.habit = (self.rng.random_range(0..volumes), self.rng.random());
         }
         let (volume, number) = self.habit;
         let at = |place| File { volume, place };
         let (own, blocks) = (at(Place::Log(seat)), at(Place::Blocks(number % block_files)));
-        if !matches!(self.temper, Temper::Visiting | Temper::Contending)
+        if !matches!(self.profile, Profile::ShortLived | Profile::Contending)
             && self.rng.random_bool(0.02)
         {
             self.change_temper();
         }
-        let runs = match self.temper {
-            Temper::Mixed => 0..20,
-            Temper::Hasty => 0..8,
-            Temper::Contending => 17..19,
-            Temper::Visiting if self.rng.random_bool(0.02) => 17..19,
-            Temper::Reading | Temper::Visiting => 8..15,
-            Temper::Watching if number % 3 == 0 => 11..13,
-            Temper::Watching => 8..11,
+        let runs = match self.profile {
+            Profile::Mixed => 0..20,
+            Profile::NeverSyncing => 0..8,
+            Profile::Contending => 17..19,
+            Profile::ShortLived if self.rng.random_bool(0.02) => 17..19,
+            Profile::Reading | Profile::ShortLived => 8..15,
+            Profile::Polling if number % 3 == 0 => 11..13,
+            Profile::Polling => 8..11,
         };
         match self.rng.random_range(runs) {
             0..3 => self.plan_writes(&[own]),
@@ -328,7 +328,7 @@ impl Client {
             17..19 => self.plan_update(at(Place::Counter(number % counters)), number % counters),
             _ => self.plan_removal(),
         }
-        if self.open.len() > OPEN_MAX || (!is_watching && self.rng.random_bool(0.2)) {
+        if self.open.len() > OPEN_MAX || (!is_polling && self.rng.random_bool(0.2)) {
             for open in self.open.clone() {
                 self.maybe(0.5, open, Action::Close);
             }

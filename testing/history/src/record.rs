@@ -68,7 +68,7 @@ pub enum FaultKind {
     Frozen(u32),
 }
 
-/// A spell during which a node was not well. A planned handover is not a fault.
+/// A period during which a node was not well. A planned handover is not a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fault {
     /// The node.

@@ -22,7 +22,7 @@ const ROUTES: usize = 3;
 pub enum Flaw {
     /// One of the bugs that can be planted in the real code.
     Planted(Bug),
-    /// A next holder is given the lock before the note that names it is committed.
+    /// A next holder is given the lock before the metadata entry that names it is committed.
     GrantUnnamedNextHolder,
     /// A new primary does not count a next holder as holding the lock.
     ForgetNextHolders,
@@ -73,9 +73,9 @@ struct Route {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     epoch: u8,
-    /// The last committed note, and those after it.
-    notes: Vec<[Claim; ROUTES]>,
-    /// The primary's table, which differs from the last note only by a planted bug.
+    /// The last committed metadata entry, and those after it.
+    metadata: Vec<[Claim; ROUTES]>,
+    /// The primary's table, which differs from the last metadata entry only by a planted bug.
     table: [Claim; ROUTES],
     routes: [Route; ROUTES],
 }
@@ -101,13 +101,13 @@ pub enum Step {
 
 impl State {
     /// Returns how many records must be committed for this one to be.
-    fn note(&mut self) -> usize {
-        self.notes.push(self.table);
-        self.notes.len() - 1
+    fn meta(&mut self) -> usize {
+        self.metadata.push(self.table);
+        self.metadata.len() - 1
     }
 
     fn commit(&mut self) {
-        self.notes.remove(0);
+        self.metadata.remove(0);
         for Route { named, answer, .. } in &mut self.routes {
             for count in named.iter_mut().chain(answer.as_mut().map(|(_, shows)| shows)) {
                 *count = count.saturating_sub(1);
@@ -146,7 +146,7 @@ impl NextHolders {
                 let is_first = state.routes.iter().all(|route| route.named.is_none());
                 (is_waiting && is_first && state.table[me] == Claim::None).then_some(())?;
                 state.table[me] = Claim::NextHolder;
-                state.routes[me].named = Some(state.note());
+                state.routes[me].named = Some(state.meta());
             }
             Step::Execute(me) => self.execute(state, me)?,
             Step::Hear(me) => {
@@ -160,18 +160,18 @@ impl NextHolders {
                         Process::Waiting | Process::Interrupted => Claim::None,
                         _ => Claim::Held,
                     };
-                    state.note();
+                    state.meta();
                 }
             }
-            Step::Commit => (state.notes.len() > 1).then(|| state.commit())?,
+            Step::Commit => (state.metadata.len() > 1).then(|| state.commit())?,
             Step::Takeover(kept) => {
-                state.table = state.notes[kept];
+                state.table = state.metadata[kept];
                 for claim in state.table.iter_mut().filter(|claim| **claim == Claim::NextHolder) {
                     if self.has(Flaw::ForgetNextHolders) {
                         *claim = Claim::None;
                     }
                 }
-                (state.epoch, state.notes) = (state.epoch + 1, vec![state.table]);
+                (state.epoch, state.metadata) = (state.epoch + 1, vec![state.table]);
                 for route in &mut state.routes {
                     *route = Route { is_unconfirmed: true, named: None, answer: None, ..*route };
                 }
@@ -189,7 +189,7 @@ impl NextHolders {
             Claim::Held => true,
         };
         let is_free = !(0..ROUTES).any(is_in_the_way);
-        let last = state.notes.len() - 1;
+        let last = state.metadata.len() - 1;
         let answer = match process {
             // The last primary's cached reply.
             Process::Waiting | Process::Interrupted if state.table[me] == Claim::Held => {
@@ -197,7 +197,7 @@ impl NextHolders {
             }
             Process::Waiting | Process::Interrupted if is_free => {
                 state.table[me] = Claim::Held;
-                let own = state.note();
+                let own = state.meta();
                 let named =
                     named.map(|it| if self.has(Flaw::GrantUnnamedNextHolder) { 0 } else { it });
                 (Process::Holding, named.unwrap_or(own))
@@ -211,7 +211,7 @@ impl NextHolders {
             }
             Process::Interrupted | Process::Unlocking => {
                 state.table[me] = Claim::None;
-                (Process::Idle, state.note())
+                (Process::Idle, state.meta())
             }
         };
         (state.routes[me].named, state.routes[me].answer) = (None, Some(answer));
@@ -224,7 +224,7 @@ impl Model for NextHolders {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State { notes: vec![Default::default()], ..State::default() }]
+        vec![State { metadata: vec![Default::default()], ..State::default() }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -235,7 +235,7 @@ impl Model for NextHolders {
         }
         steps.push(Step::Commit);
         if state.epoch < self.takeovers {
-            steps.extend((0..state.notes.len()).map(Step::Takeover));
+            steps.extend((0..state.metadata.len()).map(Step::Takeover));
         }
     }
 

@@ -121,15 +121,15 @@ caught! { leases::Leases:
     catches_a_grant_used_after_its_recall: ONE_HOLDER, UseReturnedGrants => FRESH;
     catches_an_answer_cached_over_a_later_write: ONE_HOLDER, CacheOldAnswers => FRESH;
     catches_leased_writes_out_of_order: ONE_HOLDER, IgnoreOrder => ONCE;
-    catches_a_missed_write_appearing: ONE_HOLDER, IgnoreBacklogs => NOT_LATE;
-    catches_a_missed_write_appearing_an_epoch_later: TWO_TAKEOVERS, AcceptOldBacklogs => NOT_LATE;
+    catches_a_missed_write_appearing: ONE_HOLDER, IgnoreReplays => NOT_LATE;
+    catches_a_missed_write_appearing_an_epoch_later: TWO_TAKEOVERS, AcceptOldReplays => NOT_LATE;
     catches_an_ended_session_coming_back: ONE_HOLDER, HideEndings => NOT_LATE;
     catches_an_next_holders_missed_write_appearing: NEXT_HOLDER, IgnoreNextHolders => NOT_LATE;
 }
 
 caught! { next_holders::NextHolders:
     catches_a_lock_granted_before_its_next_holder_is_named: NEXT_HOLDERS, GrantUnnamedNextHolder => EXCLUSIVE;
-    catches_a_refused_next_holder_left_in_the_note: NEXT_HOLDERS, Planted(Bug::KeepRefusedNextHolder) => FREED;
+    catches_a_refused_next_holder_left_in_the_metadata_entry: NEXT_HOLDERS, Planted(Bug::KeepRefusedNextHolder) => FREED;
     catches_a_forgotten_next_holder: NEXT_HOLDERS, ForgetNextHolders => EXCLUSIVE;
 }
 

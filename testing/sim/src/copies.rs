@@ -15,13 +15,13 @@ use crate::world::World;
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Clone, Copy)]
 enum Key {
-    Note(MetaKey),
+    Meta(MetaKey),
     File(InodeId),
 }
 
 #[derive(Debug, PartialEq)]
 enum Item {
-    Note(Bytes),
+    Meta(Bytes),
     File(Option<Inode>, Vec<(Name, Entry)>, Bytes),
 }
 
@@ -59,7 +59,7 @@ fn check_usage(copy: &BTreeMap<Key, Item>) -> Result<(), String> {
     let (mut recorded, mut counted) = (Usage::default(), Usage::default());
     for (key, item) in copy {
         match (key, item) {
-            (Key::Note(MetaKey::Usage), Item::Note(value)) => recorded = read_meta(value),
+            (Key::Meta(MetaKey::Usage), Item::Meta(value)) => recorded = read_meta(value),
             (&Key::File(id), Item::File(Some(inode), ..)) if id != InodeId::ROOT => {
                 counted = Usage { bytes: counted.bytes + inode.stored, files: counted.files + 1 };
             }
@@ -69,12 +69,12 @@ fn check_usage(copy: &BTreeMap<Key, Item>) -> Result<(), String> {
     if recorded == counted { Ok(()) } else { Err(format!("{recorded:?} should be {counted:?}")) }
 }
 
-/// The notes, and every file that a name or a note leads to.
+/// The metadata entries, and every file that a name or a metadata entry leads to.
 fn read(area: &Reader<MemoryMedium>, volume: VolumeId) -> Result<BTreeMap<Key, Item>, Damage> {
     let mut items = BTreeMap::new();
     let mut unread = vec![InodeId::ROOT];
-    for (key, value) in area.notes(volume)? {
-        items.insert(Key::Note(key), Item::Note(value));
+    for (key, value) in area.metadata(volume)? {
+        items.insert(Key::Meta(key), Item::Meta(value));
         if let MetaKey::Orphan(inode) = key {
             unread.push(inode);
         }

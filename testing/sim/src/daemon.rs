@@ -1,5 +1,6 @@
-//! The shell around the engines, as the node has it: gather inputs, read the clock, hand them in, turn,
-//! carry out. A daemon can be killed or frozen between deciding and carrying out, or half way through.
+//! A simulated daemon. Like a real one, it gathers inputs, reads the clock, gives both to an
+//! engine, runs the engine's turn, and carries out its outputs. It can be killed or frozen before
+//! it carries out the outputs, or halfway through them.
 //!
 //! Each shard takes its turns at its own times, as if it had its own thread. The shards share the
 //! journal, the shared area and the recovery table.
@@ -29,7 +30,7 @@ const WAKING: Duration = Duration::from_micros(20);
 
 const INPUTS_PER_TURN: usize = 16;
 
-/// The longest time between the pieces of a write. It is drawn out so that faults strike there.
+/// The longest time between the fragments of a write. It is drawn out so that faults strike there.
 const FRAGMENT: Duration = Duration::from_millis(3);
 
 /// The mean time that a job of the shared area takes.
@@ -96,7 +97,7 @@ struct Shard {
     caching: Option<NodeCaching>,
     admission: Admission,
     inputs: Vec<Input>,
-    /// When its earliest turn on the agenda is.
+    /// When its earliest turn in the event queue is.
     turn_at: Time,
 }
 

@@ -123,7 +123,7 @@ impl SharedArea for Area {
     }
 }
 
-/// A spell in which a disk takes longer over everything.
+/// A period in which a disk takes longer over everything.
 #[derive(Clone, Copy, Default)]
 pub struct Slowness {
     pub until: Time,

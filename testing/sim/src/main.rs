@@ -25,7 +25,7 @@ struct Arguments {
     /// Has processes answer what they can from their own caches.
     #[arg(long)]
     caching: bool,
-    /// Has writes enter in pieces, as large ones do.
+    /// Has writes enter in fragments, as large ones do.
     #[arg(long)]
     heavy: bool,
     /// Has many volumes share small journals.

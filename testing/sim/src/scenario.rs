@@ -44,7 +44,7 @@ pub struct Setup {
     pub cache_bytes: usize,
     /// The share of the core's reads that the shared area has in memory.
     pub resident: f64,
-    /// The size of a piece of a snapshot.
+    /// The size of a chunk of a snapshot.
     pub chunk_bytes: usize,
     /// Whether a change of names is committed before it returns.
     pub dirsync: bool,
@@ -290,7 +290,7 @@ impl Scenario {
         self
     }
 
-    /// Adds spells in which one replica catches up slowly, the other repairs, and the primary's
+    /// Adds periods in which one replica catches up slowly, the other repairs, and the primary's
     /// disk goes. Chance alone hardly ever brings the three together.
     #[must_use]
     pub fn amid_imports(mut self) -> Self {
@@ -356,7 +356,7 @@ impl Scenario {
         self
     }
 
-    /// The same troubles, while writes enter in pieces.
+    /// The same troubles, while writes enter in fragments.
     #[must_use]
     pub fn heavy(mut self) -> Self {
         self.setup.fragment_bytes = self.setup.plan.cell_bytes / 4;

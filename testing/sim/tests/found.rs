@@ -74,7 +74,7 @@ fn a_leased_write_does_not_turn_up_after_another_node_has_fsynced_without_it() {
 }
 
 #[test]
-fn a_late_answer_from_a_silent_primary_does_not_restart_the_deadline() {
+fn a_late_answer_from_an_unreachable_primary_does_not_restart_the_deadline() {
     let just_in_time = CALL_DEADLINE.as_millis() as u64 - 200;
     let script = [
         (1000, just_in_time, Victim::Primary, Trouble::Cut(Cut::Outgoing)),

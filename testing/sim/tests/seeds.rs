@@ -35,7 +35,7 @@ fn caches_beside_logged_writes_keep_every_promise() {
 }
 
 #[test]
-fn writes_that_enter_in_pieces_keep_every_promise() {
+fn writes_that_enter_in_fragments_keep_every_promise() {
     let sweep = sweep(0..200, |seed| Scenario::random(seed).heavy(), None, 5);
     assert!(sweep.failures.is_empty(), "{sweep}");
 }

@@ -48,7 +48,7 @@ fn ten_journals_of_mail_pass_through_bounded_memory() {
 #[test]
 fn many_callers_each_get_their_own_answers() {
     let cluster = small_cluster().start().unwrap();
-    // This gives the node couriers, however few cores there are.
+    // This gives the node completion threads, however few cores there are.
     let config = cluster.node_dir(2).join("config.toml");
     fs::write(&config, fs::read_to_string(&config).unwrap().replace("\"auto\"", "\"always\""))
         .unwrap();

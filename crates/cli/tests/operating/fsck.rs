@@ -16,7 +16,7 @@ fn fsck(cluster: &Cluster, node: u32) -> Command {
 }
 
 #[test]
-fn copies_in_use_agree_whichever_node_is_asked_and_a_silent_one_is_reported_as_unknown() {
+fn copies_in_use_agree_whichever_node_is_asked_and_an_unreachable_one_is_reported_as_unknown() {
     let cluster = healthy_cluster();
     let mount = cluster.mount(1);
     let churn = |n: u64| {

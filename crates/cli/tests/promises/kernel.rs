@@ -315,7 +315,7 @@ fn calls_that_go_by_the_kernels_size_wait_out_a_takeover() {
 fn a_page_that_waits_while_its_file_is_poisoned_does_not_pass_its_padding_for_an_append() {
     let cluster = cluster(3);
     let (file, other) = (open(&cluster, 2), open(&cluster, 1));
-    // The writes of a lock's holder do not wait for the watcher.
+    // The writes of a lock's holder do not wait for the node with the callback.
     other.lock().unwrap();
     cluster.pause(2).unwrap();
     thread::sleep(LEASE_TERM);
@@ -452,7 +452,7 @@ fn a_page_that_is_being_read_keeps_no_other_from_being_dropped() {
 }
 
 #[test]
-fn an_open_file_is_still_watched_after_a_handover_and_a_restart() {
+fn an_open_file_keeps_its_callback_after_a_handover_and_a_restart() {
     let cluster = cluster(3);
     let (file, mut other) = (open(&cluster, 3), open(&cluster, 1));
     let mut check = |text: &str| {

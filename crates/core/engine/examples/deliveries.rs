@@ -98,7 +98,7 @@ impl Cluster {
         Self { nodes, map, now, calls: 0, outputs: Vec::new(), elsewhere: Duration::ZERO }
     }
 
-    /// Does what the shells would, and gives the replicas a turn.
+    /// Does what the daemons would, and gives the replicas a turn.
     #[inline(never)]
     fn carry_out(&mut self) {
         let started = Clock::now();

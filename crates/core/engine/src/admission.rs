@@ -1,18 +1,18 @@
-//! Gives mail the right of way over heavy writers. The shell passes calls through here on their way
-//! to the engine.
+//! Backpressure for large writes, so that they do not delay mail. The daemon passes every call
+//! through here on its way to the engine.
 //!
-//! A record waits for all that is before it: on the core, on the link and on the replica. If heavy
-//! writes were taken as they came, a few kilobytes of mail would often be behind megabytes. But a
-//! write that has not returned is in no order with anyone else's calls, so it can wait here instead,
-//! where mail can pass it. Heavy writes enter the stream a *share* at a time, with a turn of the core
-//! between shares, and none enters for a moment after a light one. A write that is more than a share
-//! enters in [pieces](emberfs_types::Fragments).
+//! A record waits for all earlier records: in the engine, on the link and on the replica. If large
+//! writes were admitted as they arrived, a few kilobytes of mail would often queue behind
+//! megabytes. But a write that has not returned is not yet ordered with other processes' calls, so
+//! it can wait here, where mail can pass it. Large writes enter the stream one *share* at a time,
+//! with a turn of the engine between shares, and pause briefly after each small write. A write that
+//! exceeds a share enters in [fragments](emberfs_types::Fragments).
 //!
 //! Invariants:
-//! - Only a write whose caller is still waiting is held back.
-//! - Nothing passes it that comes from its process or through its open file. So a lock that it was
-//!   made under outlasts it, even if the process is killed.
-//! - A share enters between any two pauses, so mail cannot starve a heavy writer.
+//! - A write is held back only while its caller is still waiting for it.
+//! - No later call from the same process or open file passes a held write. So the lock that
+//!   protects the write is released after it, even if the process is killed.
+//! - One share enters between any two pauses, so mail cannot starve a heavy writer.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -22,7 +22,7 @@ use bytes::Bytes;
 use emberfs_types::{Arrival, Call, CallId, Instant, Op, ProcessId, VolumeId};
 use rustc_hash::FxHashMap;
 
-/// A share ends with the write, or the piece, that takes it to this size.
+/// A share ends with the write, or the fragment, that takes it to this size.
 const SHARE: usize = 64 << 10;
 
 /// About as long as a light write takes to commit, if its way is clear and the journal is in memory.
@@ -61,7 +61,7 @@ pub struct Fragment {
 struct Held {
     id: CallId,
     call: Call,
-    /// How much of its data has entered in pieces.
+    /// How much of its data has entered in fragments.
     entered: usize,
 }
 
@@ -183,7 +183,7 @@ mod tests {
     use super::*;
 
     const LIGHT: usize = 8 << 10;
-    /// Stands for a piece, among callers.
+    /// Stands for a fragment, among callers.
     const FRAGMENT: u32 = u32::MAX;
     const START: Instant = Instant(1 << 40);
 
@@ -242,7 +242,7 @@ mod tests {
     }
 
     #[test]
-    fn mail_passes_between_the_pieces_of_a_large_write() {
+    fn mail_passes_between_the_fragments_of_a_large_write() {
         let admission = &mut Admission::default();
         assert_eq!(turn(admission, START, [write(1, 3 * SHARE), write(2, SHARE)]), [FRAGMENT]);
         assert_eq!(turn(admission, START, []), [FRAGMENT]);

@@ -17,7 +17,7 @@ use crate::primary::Env;
 impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Lets local processes cache answers, which will be revoked through these counters.
     ///
-    /// A restarted node takes back its leases without waiting for them to run out. So the shell must
+    /// A restarted node takes back its leases without waiting for them to run out. So the daemon must
     /// first make sure that no process still trusts the counters of an earlier daemon.
     pub fn allow_caching(&mut self, generations: Generations) {
         self.shared.generations = Some(generations);

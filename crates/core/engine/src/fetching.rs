@@ -23,20 +23,25 @@ pub(crate) struct Promotion {
 
 impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     pub(crate) fn promote(&mut self, volume: VolumeId, promotion: Promotion) {
-        if let Some(notes) = self.area.peek(volume, &Query::Meta) {
-            return self.take_up(volume, promotion, notes);
+        if let Some(metadata) = self.area.peek(volume, &Query::Meta) {
+            return self.take_up(volume, promotion, metadata);
         }
         let fetch = Fetch { volume, epoch: promotion.epoch, query: Query::Meta };
         self.replicator.fetch(self.shared.now, fetch);
         self.promotions.insert(volume, promotion);
     }
 
-    fn take_up(&mut self, volume: VolumeId, promotion: Promotion, notes: Result<Reading, Damage>) {
+    fn take_up(
+        &mut self,
+        volume: VolumeId,
+        promotion: Promotion,
+        metadata: Result<Reading, Damage>,
+    ) {
         let Self { shared, replicator, area, cache, .. } = self;
         let env = &mut Env { shared, replicator, area };
-        let notes = match notes {
-            Ok(Reading::Meta(notes)) => notes,
-            Ok(other) => unreachable!("{other:?} in place of notes"),
+        let metadata = match metadata {
+            Ok(Reading::Meta(metadata)) => metadata,
+            Ok(other) => unreachable!("{other:?} in place of metadata"),
             Err(damage) => {
                 env.report(damage);
                 self.promotions.insert(volume, promotion);
@@ -44,8 +49,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             }
         };
         let epoch = promotion.epoch;
-        self.primaries.insert(volume, Primary::load(volume, promotion, notes, cache, env));
-        self.shared.shape += 1;
+        self.primaries.insert(volume, Primary::load(volume, promotion, metadata, cache, env));
+        self.shared.dentry_generation += 1;
         self.shared.revoke_all();
         let (node, now) = (self.shared.config.node, self.shared.now);
         let route = self

@@ -105,7 +105,7 @@ impl Recovered {
     }
 }
 
-/// Something for the shell to do. Outputs are to be taken in the order given.
+/// Something for the daemon to do. Outputs are to be taken in the order given.
 #[derive(Debug)]
 pub enum Output {
     /// Answer a call.
@@ -114,7 +114,7 @@ pub enum Output {
     /// another shard. Nothing has been done, and that shard's engine can be given the call.
     Forward(CallId, Box<Call>, Role),
     /// Tell the kernel that a file has changed, before giving any later answer. Calls on other
-    /// machines wait until the shell reports back with [`Engine::handle_invalidated`].
+    /// machines wait until the daemon reports back with [`Engine::handle_invalidated`].
     Invalidation(Invalidation),
     /// A lock that calls are queueing for has changed hands. This is a hint for scheduling only.
     LockPassed,
@@ -135,10 +135,10 @@ struct Shared {
     config: Config,
     now: Instant,
     wall: Timestamp,
-    /// Counts the shell's batches of inputs.
+    /// Counts the daemon's batches of inputs.
     batch: u64,
-    /// See [`Engine::shape`].
-    shape: u64,
+    /// See [`Engine::dentry_generation`].
+    dentry_generation: u64,
     /// How many logged writes to each file have returned to their processes, and not been made yet.
     logged: FxHashMap<FileId, u32>,
     /// Through these the caches of local processes are revoked. Without them nothing is cached.
@@ -146,7 +146,7 @@ struct Shared {
     stalls: Stalls,
     /// The volumes led here in which changes wait for room.
     shortages: BTreeMap<VolumeId, Shortage>,
-    /// Until when crowds must leave room for ordinary mail, in any volume that is led here.
+    /// Until when writes to hot files must yield to ordinary mail, in any volume led here.
     mail_until: Instant,
     /// When timers are next looked at.
     wake: Instant,
@@ -218,7 +218,7 @@ pub struct Engine<J, S, L> {
     /// Where a new route starts counting, so that a late reply to a removed route matches nothing.
     first_request_id: RequestId,
     primaries: BTreeMap<VolumeId, Primary>,
-    /// The volumes that this node will lead as soon as it has their notes.
+    /// The volumes that this node will lead as soon as it has their metadata entries.
     promotions: BTreeMap<VolumeId, Promotion>,
     /// The volumes for which a fetch has ended since the last turn.
     fetched: BTreeSet<VolumeId>,
@@ -253,7 +253,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 now,
                 wall: Timestamp::default(),
                 batch: 0,
-                shape: 0,
+                dentry_generation: 0,
                 logged: FxHashMap::default(),
                 generations: None,
                 stalls: node_state.stalls.clone(),
@@ -340,7 +340,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.deliver_loopback();
     }
 
-    /// Takes a piece of a write whose call is yet to come. It is of use only to a primary here.
+    /// Takes a fragment of a write whose call is yet to come. It is of use only to a primary here.
     pub fn handle_fragment(&mut self, Fragment { volume, data, range }: Fragment) {
         self.with_primary(volume, |primary, env| primary.send_ahead(&data, range, env));
     }
@@ -408,7 +408,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     fn learn(&mut self, placement: &Placement) {
         let is_first = self.namespace.row(placement.volume).is_none();
         self.namespace.learn(placement);
-        self.shared.shape += 1;
+        self.shared.dentry_generation += 1;
         if is_first || placement.is_removed() {
             self.shared.revoke_all();
         }
@@ -507,7 +507,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         }
     }
 
-    /// The next thing for the shell to do.
+    /// The next thing for the daemon to do.
     pub fn poll(&mut self) -> Option<Output> {
         self.shared.outputs.pop_front()
     }

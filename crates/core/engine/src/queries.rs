@@ -16,14 +16,14 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.routes.get(&file.volume).is_some_and(|route| route.has_callback(file.inode))
     }
 
-    /// Until when no change to a volume's watched files can be answered without that.
+    /// Until when no change to a volume's files with callbacks can be answered without that.
     pub fn callbacks_until(&self, volume: VolumeId) -> Instant {
         self.routes.get(&volume).map(Route::callbacks_until).unwrap_or_default()
     }
 
     /// Until when local processes may put writes to a volume in their logs without waiting.
     ///
-    /// The shell shows this to them before it next calls [`Self::set_time`], and then hands in all
+    /// The daemon shows this to them before it next calls [`Self::set_time`], and then hands in all
     /// that they logged before any message. A permit that has been taken back is then out of use.
     pub fn permit(&self, volume: VolumeId) -> Option<(Epoch, Instant)> {
         let epoch = self.routes.get(&volume)?.permit()?;
@@ -42,8 +42,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     /// A number that changes whenever a path may come to lead to another directory, or to be closed
     /// to someone: by the map, or in a volume that this node [leads](Self::leads).
-    pub const fn shape(&self) -> u64 {
-        self.shared.shape
+    pub const fn dentry_generation(&self) -> u64 {
+        self.shared.dentry_generation
     }
 
     /// Whether this node may answer for a volume from its own state just now (R10).

@@ -29,7 +29,7 @@ impl InodeNumbers {
         self.epoch = self.epoch.max(epoch);
     }
 
-    /// Takes in a note made by [`Self::next`].
+    /// Takes in a metadata entry made by [`Self::next`].
     pub fn restore(&mut self, noted: (Epoch, InodeId)) {
         self.enter(noted.0);
         self.noted = noted;
@@ -40,7 +40,7 @@ impl InodeNumbers {
         self.noted.1
     }
 
-    /// The number for a new file and the note that uses it up, unless there are none left.
+    /// The number for a new file and the metadata entry that uses it up, unless there are none left.
     pub fn next(&self) -> Option<(InodeId, Change)> {
         let (epoch, next) = self.noted;
         let inode = InodeId((self.epoch.0 - epoch.0).checked_mul(STRIDE)?.checked_add(next.0)?);

@@ -32,7 +32,7 @@ impl<A: SharedArea> Transaction<'_, A> {
         access::permit_adding(self.caller(), &dir.inode)?;
         require(!is_device(create.kind) || access::is_exempt(self.caller()), Errno::EPERM)?;
         self.require_space()?;
-        let (id, note) = self.volume.numbers.next().ok_or(Errno::ENOSPC)?;
+        let (id, meta) = self.volume.numbers.next().ok_or(Errno::ENOSPC)?;
         self.commit_dependency =
             self.commit_dependency.max(InodeNumbers::safe_after(self.volume.applied.next()));
 
@@ -42,7 +42,7 @@ impl<A: SharedArea> Transaction<'_, A> {
         if create.kind == Kind::Symlink {
             self.store(&file, 0, create.target.clone());
         }
-        self.push(note);
+        self.push(meta);
         Ok(self.found(&file))
     }
 

@@ -132,7 +132,7 @@ impl Tail {
         self.file(inode).is_some_and(|file| file.born > self.digested)
     }
 
-    /// Adds a record, whose data follows the pieces `ahead`. Inodes from `first_unused` up did not
+    /// Adds a record, whose data follows the fragments `ahead`. Inodes from `first_unused` up did not
     /// exist before it. Returns whether it moves or removes a directory, or changes one's own attributes.
     pub fn push(
         &mut self,
@@ -142,14 +142,14 @@ impl Tail {
         author: Option<Author>,
         first_unused: InodeId,
     ) -> bool {
-        let mut reshapes = false;
+        let mut changes_directory = false;
         for change in &edit.changes {
             let key = match change {
                 Change::PutInode(id, inode) => {
                     let file = self.set_inode(*id, Some(*inode), index, author);
                     if !edit.changes_names_in(*id) {
                         file.itself.record(index, author);
-                        reshapes |= inode.kind == Kind::Directory && *id < first_unused;
+                        changes_directory |= inode.kind == Kind::Directory && *id < first_unused;
                     }
                     if *id >= first_unused {
                         file.born = index;
@@ -182,7 +182,7 @@ impl Tail {
             };
             self.changes.push_back((index, key));
         }
-        reshapes
+        changes_directory
     }
 
     fn set_inode(

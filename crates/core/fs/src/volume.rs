@@ -44,14 +44,14 @@ pub struct Volume {
 }
 
 impl Volume {
-    /// Takes up a volume, and gives all its notes as of the end of `tail`.
+    /// Takes up a volume, and gives all its metadata entries as of the end of `tail`.
     ///
     /// `tail` runs without a gap to the end of the stream, from no later than the first record that
     /// the shared area lacked when it gave `notes`. None of it counts as committed or digested until
     /// the volume is told so.
     pub fn load(
         id: VolumeId,
-        notes: Vec<(MetaKey, Bytes)>,
+        metadata: Vec<(MetaKey, Bytes)>,
         tail: &[Record],
         cache: &Cache,
     ) -> (Self, BTreeMap<MetaKey, Bytes>) {
@@ -68,8 +68,8 @@ impl Volume {
             fetches: Fetches::default(),
             orphans: BTreeSet::new(),
         };
-        let mut notes: BTreeMap<_, _> = notes.into_iter().collect();
-        for (&key, value) in &notes {
+        let mut metadata: BTreeMap<_, _> = metadata.into_iter().collect();
+        for (&key, value) in &metadata {
             volume.put_meta(key, value);
         }
         let mut fragments = Fragments::default();
@@ -80,13 +80,13 @@ impl Volume {
             volume.apply_fragments(record.position.index, &ahead, &edit, None);
             for change in edit.changes {
                 match change {
-                    Change::PutMeta(key, value) => notes.insert(key, value),
-                    Change::RemoveMeta(key) => notes.remove(&key),
+                    Change::PutMeta(key, value) => metadata.insert(key, value),
+                    Change::RemoveMeta(key) => metadata.remove(&key),
                     _ => None,
                 };
             }
         }
-        (volume, notes)
+        (volume, metadata)
     }
 
     /// Works out what a call on `inode` would do. The plan may be thrown away.
@@ -137,7 +137,8 @@ impl Volume {
         assert!(index > self.applied, "record {index} is applied after {}", self.applied);
         self.applied = index;
         self.fetches.note_applied(edit.data.len() + edit.changes.len() * CHANGE_BYTES);
-        let reshapes = self.tail.push(index, ahead, edit, author, self.numbers.first_unused());
+        let changes_directory =
+            self.tail.push(index, ahead, edit, author, self.numbers.first_unused());
         for change in &edit.changes {
             match change {
                 Change::PutMeta(key, value) => self.put_meta(*key, value),
@@ -147,7 +148,7 @@ impl Volume {
         }
         // Retiring faster than changes arrive keeps the tail bounded, whoever else tidies.
         self.tail.retire(2 * edit.changes.len(), &self.cache);
-        reshapes
+        changes_directory
     }
 
     fn put_meta(&mut self, key: MetaKey, value: &[u8]) {
@@ -317,7 +318,7 @@ fn execute(txn: &mut Transaction<'_, impl SharedArea>, inode: InodeId, op: &Op) 
         Op::GetXattr(name) => txn.get_xattr(file, name),
         Op::ListXattrs => txn.list_xattrs(file),
         Op::SetXattr(set) => txn.set_xattr(file, set),
-        Op::Admin(keeping) => txn.keep(file, *keeping),
+        Op::Admin(op) => txn.administer(file, *op),
         Op::Release | Op::Sync | Op::Lock { .. } | Op::TestLock(_) => Err(Errno::ENOSYS.into()),
     }
 }

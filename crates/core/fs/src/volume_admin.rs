@@ -17,9 +17,9 @@ use crate::transaction::{File, Outcome, Transaction, require};
 const VOLUMES_MAX: u32 = VolumeId::RESERVED.0;
 
 impl<A: SharedArea> Transaction<'_, A> {
-    pub fn keep(&mut self, dir: &File, keeping: AdminOp) -> Outcome<Reply> {
+    pub fn administer(&mut self, dir: &File, op: AdminOp) -> Outcome<Reply> {
         require(dir.is_directory(), Errno::ENOTDIR)?;
-        match keeping {
+        match op {
             AdminOp::Number { at_least, count } => {
                 let first = at_least.max(self.volume.next_number);
                 let next = first.0.checked_add(count).filter(|&next| next <= VOLUMES_MAX);

@@ -26,7 +26,7 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
-/// The most locks on one file. At up to 61 bytes each, they keep its note under 64 KB.
+/// The most locks on one file. At up to 61 bytes each, they keep its metadata entry under 64 KB.
 pub const HELD_MAX: usize = 1024;
 
 /// The most calls waiting for one file.
@@ -124,13 +124,13 @@ impl<W> Default for LockTable<W> {
 }
 
 impl<W: Clone + Eq> LockTable<W> {
-    /// Takes a file's locks from what [`Self::note`] wrote.
-    pub fn restore(&mut self, inode: InodeId, note: &[u8]) {
-        self.replace(inode, read_meta(note));
+    /// Takes a file's locks from what [`Self::meta_change`] wrote.
+    pub fn restore(&mut self, inode: InodeId, meta: &[u8]) {
+        self.replace(inode, read_meta(meta));
     }
 
     /// The change that records a file's locks as they are now.
-    pub fn note(&self, inode: InodeId) -> Change {
+    pub fn meta_change(&self, inode: InodeId) -> Change {
         let first = self.queues.get(&inode).map(|queue| &queue[0].claim);
         let next_holder = first.filter(|claim| claim.next_holder.is_some());
         match self.held(inode).iter().chain(next_holder).collect::<Vec<_>>() {
@@ -153,7 +153,7 @@ impl<W: Clone + Eq> LockTable<W> {
         (claim.next_holder.is_none() && claim.lock.mode == LockMode::Exclusive).then_some(token)
     }
 
-    /// Makes the [candidate](Self::candidate) the next holder. The file's note has then changed, as it has
+    /// Makes the [candidate](Self::candidate) the next holder. The file's metadata entry has then changed, as it has
     /// again when the next holder stops waiting.
     pub fn name_next_holder(&mut self, inode: InodeId, call: u64) {
         self.queues.get_mut(&inode).expect("there is a candidate")[0].claim.next_holder =
@@ -170,7 +170,7 @@ impl<W: Clone + Eq> LockTable<W> {
     }
 
     /// Takes a session's word on which of its calls are still `waiting`. Its restored next holder loses the
-    /// lock if it is among them, and otherwise holds it. Says whether the file's note has changed.
+    /// lock if it is among them, and otherwise holds it. Says whether the file's metadata entry has changed.
     pub fn resolve_next_holders(
         &mut self,
         inode: InodeId,
@@ -213,7 +213,7 @@ impl<W: Clone + Eq> LockTable<W> {
             .flat_map(|(&inode, held)| held.iter().map(move |held| (inode, held.holder, held.lock)))
     }
 
-    /// Takes, changes or gives up a lock, and says whether the file's note has changed.
+    /// Takes, changes or gives up a lock, and says whether the file's metadata entry has changed.
     ///
     /// Fails with `EAGAIN` if it would have to wait, and with `ENOLCK` beyond [`HELD_MAX`].
     pub fn set(&mut self, inode: InodeId, holder: Holder, lock: Lock) -> Result<bool, Errno> {
@@ -259,7 +259,7 @@ impl<W: Clone + Eq> LockTable<W> {
         self.queues.get(&inode).and_then(place).map(|place| self.dequeue(inode, place)).is_some()
     }
 
-    /// Gives its lock to the first waiter that can now have it. The file's note has then changed.
+    /// Gives its lock to the first waiter that can now have it. The file's metadata entry has then changed.
     pub fn grant_next(&mut self, inode: InodeId) -> Option<(W, Holder, Lock)> {
         let (queue, held) = (self.queues.get(&inode)?, self.held(inode));
         let (place, after) = queue

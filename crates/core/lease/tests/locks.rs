@@ -99,7 +99,7 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: 2000, failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
-    fn ranges_split_and_merge_as_bytes_would_and_survive_in_a_note(
+    fn ranges_split_and_merge_as_bytes_would_and_survive_in_a_metadata_entry(
         locks in prop::collection::vec(any_lock(), 0..40),
     ) {
         let (mut table, mut model) = (Table::default(), Model::default());
@@ -116,10 +116,10 @@ proptest! {
                 model.0.keys().any(|(who, _)| *who == lock.pid)
             );
 
-            let note = table.note(FILE);
+            let meta = table.meta_change(FILE);
             table = Table::default();
-            if let Change::PutMeta(_, note) = note {
-                table.restore(FILE, &note);
+            if let Change::PutMeta(_, meta) = meta {
+                table.restore(FILE, &meta);
             }
             prop_assert_eq!(&Model::of(&table), &model);
         }
@@ -240,7 +240,7 @@ fn an_ended_session_leaves_no_lock_and_no_waiter() {
     block(&mut table, OTHER_FILE, whole(2, Exclusive)).unwrap();
 
     assert_eq!(table.end_session(holder(0).session), [FILE, OTHER_FILE]);
-    assert_eq!(table.note(FILE), Change::RemoveMeta(MetaKey::Locks(FILE)));
+    assert_eq!(table.meta_change(FILE), Change::RemoveMeta(MetaKey::Locks(FILE)));
     assert_eq!(grants(&mut table, FILE), [1]);
     assert_eq!(set(&mut table, OTHER_FILE, whole(3, Unlocked)), Ok(true));
     assert_eq!(grants(&mut table, OTHER_FILE), []);
@@ -259,6 +259,6 @@ fn the_largest_note_is_under_64_kb() {
         table.set(FILE, holder, byte(nth)).unwrap();
     }
     assert_eq!(table.set(FILE, holder, byte(HELD_MAX)), Err(Errno::ENOLCK));
-    assert!(matches!(table.note(FILE), Change::PutMeta(_, note) if note.len() < 64_000));
+    assert!(matches!(table.meta_change(FILE), Change::PutMeta(_, meta) if meta.len() < 64_000));
     assert_eq!(table.set(FILE, holder, Lock { mode: Unlocked, ..byte(0) }), Ok(true));
 }

@@ -158,7 +158,7 @@ fn a_replica_that_answers_again_gets_its_whole_grace_anew() {
 }
 
 #[test]
-fn a_replica_on_a_full_or_slow_disk_is_replaced_like_a_silent_one() {
+fn a_replica_on_a_full_or_slow_disk_is_replaced_like_an_unreachable_one() {
     for is_full in [false, true] {
         let fleet = Fleet::new(&members(8, 2));
         let mut planner = Planner::new(NodeId(1), GRACE);

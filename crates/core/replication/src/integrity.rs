@@ -86,7 +86,7 @@ impl VolumeCopy {
         Some(Loss { nodes, best_node, best })
     }
 
-    /// Sends a copy that is seeking a primary the next records that it may have lost.
+    /// Sends a copy that has no primary the next records that it may have lost.
     pub fn offer_records(&self, cx: &mut Cx<'_>, node: NodeId, state: &VoterState) {
         if state.high_water_mark > Some(state.last) {
             let records = self.log.continuation(state.last, &self.integrity, BATCH);

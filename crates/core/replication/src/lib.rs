@@ -2,7 +2,7 @@
 //!
 //! A [`Replicator`] is one node's part in this, for all of its volumes. It has no sockets, threads
 //! or clock: inputs are `handle_*` and [`Replicator::append`], [`Replicator::turn`] acts on them,
-//! and [`Replicator::poll`] gives what the shell must do. All that it asks of a record is whether
+//! and [`Replicator::poll`] gives what the daemon must do. All that it asks of a record is whether
 //! a digest may end with it.
 //!
 //! | module | phase | rules |

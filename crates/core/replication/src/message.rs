@@ -164,7 +164,7 @@ pub(crate) struct Ack {
     pub held: Index,
     pub committed: Index,
     /// The membership version that the sender has persisted.
-    pub noted: Option<MembershipVersion>,
+    pub membership_version: Option<MembershipVersion>,
     pub trusted: bool,
     pub condition: Condition,
     pub fill: Fill,

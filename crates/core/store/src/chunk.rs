@@ -35,7 +35,7 @@ pub struct Body {
     /// In order of inode, and no two about the same one.
     pub items: Vec<Item<Run>>,
     /// Notes come after all inodes.
-    pub notes: Option<Page<MetaKey, Bytes>>,
+    pub metadata: Option<Page<MetaKey, Bytes>>,
     /// The keys among those described whose rows the source has lost, and so may be left out wrongly.
     pub lost: KeyRanges,
 }
@@ -140,7 +140,7 @@ impl Body {
             next = inodes.end;
             sound && ordered
         });
-        items && self.notes.iter().all(|page| page.is_ordered(|&note| key::note(volume, note)))
+        items && self.metadata.iter().all(|page| page.is_ordered(|&meta| key::meta(volume, meta)))
     }
 }
 
@@ -181,7 +181,7 @@ mod tests {
             bytes: Bytes::from_static(b"mail"),
             is_damaged: false,
         }];
-        let notes = vec![(MetaKey::NextInode, Bytes::from_static(b"4"))];
+        let metadata = vec![(MetaKey::NextInode, Bytes::from_static(b"4"))];
         Body {
             volume: VolumeId::ROOT,
             since: Index(0),
@@ -198,7 +198,7 @@ mod tests {
                 Item::File { id: InodeId(3), row, holes: vec![0..5, 7..9], extents },
                 Item::Absent(InodeId(4)..InodeId(u64::MAX)),
             ],
-            notes: Some(Page { after: None, rows: notes, ends: true }),
+            metadata: Some(Page { after: None, rows: metadata, ends: true }),
             lost: KeyRanges::default(),
         }
     }

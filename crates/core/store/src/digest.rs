@@ -12,10 +12,10 @@ pub struct Digest {
     volume: VolumeId,
     rows: BTreeMap<Key, Fate>,
     files: BTreeMap<InodeId, Contents>,
-    pieces: Fragments,
+    fragments: Fragments,
 }
 
-/// What becomes of an inode's, an entry's or a note's row.
+/// What becomes of an inode's, an entry's or a metadata entry's row.
 enum Fate {
     Put(Vec<u8>),
     Removed,
@@ -25,12 +25,17 @@ enum Fate {
 
 impl Digest {
     pub fn new(volume: VolumeId) -> Self {
-        Self { volume, rows: BTreeMap::new(), files: BTreeMap::new(), pieces: Fragments::default() }
+        Self {
+            volume,
+            rows: BTreeMap::new(),
+            files: BTreeMap::new(),
+            fragments: Fragments::default(),
+        }
     }
 
     pub fn fold(&mut self, record: &Record) {
         let (volume, index) = (self.volume, record.position.index);
-        let Edit { changes, data } = self.pieces.decode(record);
+        let Edit { changes, data } = self.fragments.decode(record);
         for change in changes {
             match change {
                 Change::PutInode(id, inode) => {
@@ -52,8 +57,8 @@ impl Digest {
                     self.file(inode).overwrite(offset, index, data.clone());
                 }
                 Change::Punch { inode, start, end } => self.file(inode).punch(start..end),
-                Change::PutMeta(note, value) => self.put(key::note(volume, note), value.into()),
-                Change::RemoveMeta(note) => self.remove(key::note(volume, note)),
+                Change::PutMeta(meta, value) => self.put(key::meta(volume, meta), value.into()),
+                Change::RemoveMeta(meta) => self.remove(key::meta(volume, meta)),
                 Change::Fragmented(_) => {}
             }
         }

@@ -1,6 +1,6 @@
 //! Describes a snapshot to a copy that is behind, knowing only how far that copy got (R14).
 //!
-//! An export walks the inodes in order, and then the notes. Each chunk is bounded both in bytes and
+//! An export walks the inodes in order, and then the metadata entries. Each chunk is bounded both in bytes and
 //! in rows looked at, and between chunks only the snapshot and a place in it are kept.
 
 use std::collections::BTreeMap;
@@ -100,7 +100,7 @@ struct Place {
     offset: u64,
     /// How far into it, if it is a directory.
     name: Option<Name>,
-    note: Option<MetaKey>,
+    meta: Option<MetaKey>,
 }
 
 struct Budget(usize);
@@ -129,12 +129,13 @@ impl<S: View> Export<S> {
 
         let mut place = std::mem::take(&mut self.place);
         let items = self.inodes(&mut place, &mut budget)?;
-        let mut notes = None;
+        let mut metadata = None;
         if place.inode == END && !self.removals_only {
-            let keys = key::notes(self.volume, place.note);
-            let parse =
-                |key: &[u8], value: &[u8]| Ok((key::note_of(key)?, Bytes::copy_from_slice(value)));
-            notes = Some(self.page(&keys, &mut place.note, &mut budget, parse)?);
+            let keys = key::meta_range(self.volume, place.meta);
+            let parse = |key: &[u8], value: &[u8]| {
+                Ok((key::meta_key_of(key)?, Bytes::copy_from_slice(value)))
+            };
+            metadata = Some(self.page(&keys, &mut place.meta, &mut budget, parse)?);
         }
         self.place = place;
 
@@ -142,11 +143,11 @@ impl<S: View> Export<S> {
             volume: self.volume,
             since: self.since,
             snapshot: copy.digested,
-            last: notes.as_ref().is_some_and(|page| page.ends),
+            last: metadata.as_ref().is_some_and(|page| page.ends),
             follows: self.previous,
-            lost: self.lost_among(&lost, &items, notes.is_some())?,
+            lost: self.lost_among(&lost, &items, metadata.is_some())?,
             items,
-            notes,
+            metadata,
         };
         let (chunk, checksum) = body.seal();
         self.previous = Some(checksum);
@@ -158,7 +159,7 @@ impl<S: View> Export<S> {
         &self,
         lost: &KeyRanges,
         items: &[Item<Run>],
-        has_notes: bool,
+        has_metadata: bool,
     ) -> Result<KeyRanges, Damage> {
         let mut among = KeyRanges::default();
         let keys = |table, inodes: &Range<InodeId>| key::groups(self.volume, table, inodes);
@@ -187,7 +188,7 @@ impl<S: View> Export<S> {
                 }
             }
         }
-        among.extend(lost.within(&key::notes(self.volume, None)).filter(|_| has_notes));
+        among.extend(lost.within(&key::meta_range(self.volume, None)).filter(|_| has_metadata));
         Ok(among)
     }
 

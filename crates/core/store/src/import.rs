@@ -51,17 +51,17 @@ pub fn item(
     }
 }
 
-pub fn notes(
+pub fn metadata(
     view: &impl View,
     batch: &mut impl Batch,
     volume: VolumeId,
     page: &Page<MetaKey, Bytes>,
 ) -> Result<(), Damage> {
-    let rows = page.rows.iter().map(|(note, value)| (key::note(volume, *note), value.to_vec()));
-    replace(view, batch, key::notes(volume, page.after), &rows.collect(), page.ends)
+    let rows = page.rows.iter().map(|(meta, value)| (key::meta(volume, *meta), value.to_vec()));
+    replace(view, batch, key::meta_range(volume, page.after), &rows.collect(), page.ends)
 }
 
-/// Removes up to `limit` files from `first` on, and after the last the notes. Returns the next file.
+/// Removes up to `limit` files from `first` on, and after the last the metadata entries. Returns the next file.
 pub fn erase(
     view: &impl View,
     batch: &mut impl Batch,
@@ -76,7 +76,7 @@ pub fn erase(
     for _ in 0..=limit {
         next = rows.next()?.map(|(key, _)| key::inode_of(key)).transpose()?;
         if next.is_none() {
-            replace(view, batch, key::notes(volume, None), &BTreeMap::new(), true)?;
+            replace(view, batch, key::meta_range(volume, None), &BTreeMap::new(), true)?;
             break;
         }
     }

@@ -6,7 +6,7 @@
 //! 's' volume number                   Staged batch, of an import that is staged
 //! 'v' volume 'd' inode cookie name    Entry
 //! 'v' volume 'i' inode                Versioned inode
-//! 'v' volume 'n' note                 the note's bytes
+//! 'v' volume 'n' key                  a metadata entry's bytes
 //! 'v' volume 'x' inode end            Extent
 //! 'z' volume                          the same as 'c', in another block of the index
 //! ```
@@ -71,7 +71,7 @@ pub fn spare_copy(volume: VolumeId) -> Key {
 pub fn tables(volume: VolumeId) -> [Range<Key>; 4] {
     let [entries, inodes, extents] = [Table::Entries, Table::Inodes, Table::Extents]
         .map(|table| groups(volume, table, &(InodeId(0)..InodeId(u64::MAX))));
-    [entries, inodes, notes(volume, None), extents]
+    [entries, inodes, meta_range(volume, None), extents]
 }
 
 /// The keys of the rows that these inodes have in a table.
@@ -117,15 +117,15 @@ pub fn listing(volume: VolumeId, dir: InodeId, after: Option<&Name>) -> Range<Ke
     start..cookie(volume, dir, Cookie(u64::MAX))
 }
 
-pub fn note(volume: VolumeId, note: MetaKey) -> Key {
-    join(&[&table(volume, Table::Meta), &encode(&note)])
+pub fn meta(volume: VolumeId, meta: MetaKey) -> Key {
+    join(&[&table(volume, Table::Meta), &encode(&meta)])
 }
 
-/// The keys of a volume's notes, from just after `after` on.
-pub fn notes(volume: VolumeId, after: Option<MetaKey>) -> Range<Key> {
+/// The keys of a volume's metadata entries, from just after `after` on.
+pub fn meta_range(volume: VolumeId, after: Option<MetaKey>) -> Range<Key> {
     let all = table(volume, Table::Meta);
     let end = join(&[&all, &[u8::MAX]]);
-    after.map_or(all, |after| following(&note(volume, after)))..end
+    after.map_or(all, |after| following(&meta(volume, after)))..end
 }
 
 pub fn extent(volume: VolumeId, inode: InodeId, end: u64) -> Key {
@@ -161,11 +161,11 @@ pub fn is_extent(key: &[u8]) -> bool {
     key.first() == Some(&b'v') && key.get(5) == Some(&(Table::Extents as u8))
 }
 
-pub fn is_note(key: &[u8]) -> bool {
+pub fn is_meta(key: &[u8]) -> bool {
     key.get(5) == Some(&(Table::Meta as u8))
 }
 
-pub fn is_parcel(key: &[u8]) -> bool {
+pub fn is_staged(key: &[u8]) -> bool {
     key.first() == Some(&b's')
 }
 
@@ -185,7 +185,7 @@ pub fn name_of(key: &[u8]) -> Result<Name, Damage> {
     Name::new(key.get(GROUP_PREFIX + 8..).unwrap_or_default()).map_err(|_| Damage::Store)
 }
 
-pub fn note_of(key: &[u8]) -> Result<MetaKey, Damage> {
+pub fn meta_key_of(key: &[u8]) -> Result<MetaKey, Damage> {
     decode(key.get(6..).unwrap_or_default())
 }
 

@@ -1,4 +1,4 @@
-//! The shared area: the inodes, names, contents and notes of every copy on a node.
+//! The shared area: the inodes, names, contents and metadata entries of every copy on a node.
 //!
 //! All of its logic is here, over a [`Medium`] that only keeps ordered rows and blobs. So the
 //! simulator, on [`MemoryMedium`], runs the code that ships.

@@ -249,7 +249,7 @@ pub fn blobs_of(key: &[u8], value: &[u8]) -> Result<Vec<(Address, Owner)>, Damag
     };
     if key::is_extent(key) {
         add(key::inode_of(key)?, key::end_of(key)?, value)?;
-    } else if key::is_parcel(key) {
+    } else if key::is_staged(key) {
         for (inode, extent) in key::decode::<StagedRows>(value)?.extents() {
             add(inode, extent.span.end, &extent.row)?;
         }

@@ -1,7 +1,8 @@
-//! What the shared area asks of the thing it is kept on: ordered rows, and blobs that rows point to.
+//! The storage interface under the shared area: ordered rows, and blobs that rows point to.
 //!
-//! Batches are atomic, and become durable in order: a crash keeps some prefix of them, with their
-//! blobs. A medium vouches for its rows. It need not vouch for blobs, whose checksums are in rows.
+//! Batches are atomic, and become durable in order: a crash keeps a prefix of them, with their
+//! blobs. A medium must detect damage to its rows. It need not check blobs, because their checksums
+//! are stored in rows.
 
 use std::ops::Range;
 

@@ -52,7 +52,7 @@ pub fn inspect(
     }
     wanted.extend(blocks.iter().map(|block| keys_of(volume, block)));
     let mut files = BTreeSet::new();
-    for keys in wanted.iter().filter(|keys| !key::is_note(&keys.start)) {
+    for keys in wanted.iter().filter(|keys| !key::is_meta(&keys.start)) {
         let inodes = key::inode_of(&keys.start)?.0..=key::inode_of(&keys.end)?.0;
         files.extend(inodes.take(FILES_MAX).map(InodeId));
     }

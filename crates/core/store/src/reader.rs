@@ -127,8 +127,8 @@ impl<M: Medium> Reader<M> {
     }
 
     /// As [`Query::Meta`].
-    pub fn notes(&self, volume: VolumeId) -> Result<Vec<(MetaKey, Bytes)>, Damage> {
-        self.of(volume).notes()
+    pub fn metadata(&self, volume: VolumeId) -> Result<Vec<(MetaKey, Bytes)>, Damage> {
+        self.of(volume).metadata()
     }
 }
 
@@ -145,7 +145,7 @@ impl<V: View> Of<V> {
                 Reading::Bytes(self.bytes(inode, offset, len as usize)?)
             }
             Query::NextData { inode, offset } => Reading::NextData(self.next_data(inode, offset)?),
-            Query::Meta => Reading::Meta(self.notes()?),
+            Query::Meta => Reading::Meta(self.metadata()?),
         })
     }
 
@@ -233,14 +233,14 @@ impl<V: View> Of<V> {
         Ok(data)
     }
 
-    fn notes(&self) -> Result<Vec<(MetaKey, Bytes)>, Damage> {
-        let keys = key::notes(self.1, None);
+    fn metadata(&self) -> Result<Vec<(MetaKey, Bytes)>, Damage> {
+        let keys = key::meta_range(self.1, None);
         let mut rows = self.0.scan(key::borrow(&keys));
-        let mut notes = Vec::new();
+        let mut metadata = Vec::new();
         while let Some((key, value)) = rows.next()? {
-            notes.push((key::note_of(key)?, Bytes::copy_from_slice(value)));
+            metadata.push((key::meta_key_of(key)?, Bytes::copy_from_slice(value)));
         }
-        notes.sort_unstable_by_key(|&(note, _)| note);
-        Ok(notes)
+        metadata.sort_unstable_by_key(|&(meta, _)| meta);
+        Ok(metadata)
     }
 }

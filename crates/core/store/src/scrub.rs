@@ -47,7 +47,7 @@ pub struct Scrub {
 pub enum Difference {
     /// In this file's attributes, contents or names, or in whether it exists.
     File(InodeId),
-    /// In the volume's notes.
+    /// In the volume's metadata entries.
     Meta,
     /// In two or more files that share a bucket.
     Several,
@@ -84,8 +84,8 @@ impl Scrub {
             scrub.inodes += 1;
             scrub.add(id, hash.finish());
         }
-        let (notes, mut hash) = (key::notes(volume, None), SipHasher13::new());
-        let is_whole = hash_rows(snapshot.scan(key::borrow(&notes)), &mut hash, &mut go_on)?;
+        let (metadata, mut hash) = (key::meta_range(volume, None), SipHasher13::new());
+        let is_whole = hash_rows(snapshot.scan(key::borrow(&metadata)), &mut hash, &mut go_on)?;
         scrub.add(InodeId(0), hash.finish());
         Ok(is_whole.then_some(scrub))
     }
@@ -237,14 +237,14 @@ mod tests {
     #[test]
     fn what_differs_is_named() {
         let file = |id| vec![Difference::File(InodeId(id))];
-        let note = |next: u64| only(Change::put_meta(MetaKey::NextInode, &next));
+        let meta = |next: u64| only(Change::put_meta(MetaKey::NextInode, &next));
         let cases = [
             (write(9, 0, 1), write(9, 0, 2), file(9)),
             (write(9, 10, 1), write(9, 11, 1), file(9)),
             (only(put(77_777, Kind::File, 0o600)), only(put(77_777, Kind::File, 0)), file(77_777)),
             (write(9, 0, 1), Edit::default(), file(9)),
             (link(b"a"), link(b"b"), file(1)),
-            (note(1), note(2), vec![Difference::Meta]),
+            (meta(1), meta(2), vec![Difference::Meta]),
             (write(9, 0, 1), write(9 + BUCKETS, 0, 2), vec![Difference::Several]),
         ];
         for (ours, theirs, expected) in cases {

@@ -44,7 +44,7 @@ impl StagedRows {
         let next_few = || Some(items.by_ref().take(ITEMS_PER_BATCH).collect::<Vec<_>>());
         let lots = std::iter::from_fn(next_few).take_while(|items| !items.is_empty());
         let lost = (!body.lost.is_empty()).then_some(Self::Lost(body.lost));
-        let rows = lots.map(Self::Items).chain(body.notes.map(Self::Meta));
+        let rows = lots.map(Self::Items).chain(body.metadata.map(Self::Meta));
         let staged_batches: Vec<_> = lost.into_iter().chain(rows).collect();
         for (number, staged_rows) in (first..).zip(&staged_batches) {
             batch.put(&key::staged_rows(body.volume, number), &key::encode(staged_rows));
@@ -78,7 +78,7 @@ impl StagedRows {
             Self::Items(items) => items
                 .iter()
                 .try_for_each(|it| import::item(view, batch, volume, it, !lost.is_empty())),
-            Self::Meta(page) => import::notes(view, batch, volume, page),
+            Self::Meta(page) => import::metadata(view, batch, volume, page),
             Self::Lost(inherited) => {
                 lost.extend(inherited.iter().cloned());
                 Ok(())

@@ -111,7 +111,7 @@ impl<M: Medium> Writer<M> {
             assert!(copy.is_readable(), "digesting into unreadable volume {volume}");
             assert!(
                 !records.last().is_some_and(Record::is_between_fragments),
-                "pieces would be lost"
+                "fragments would be lost"
             );
             this.imports.remove(&volume);
             let mut digest = Digest::new(volume);

@@ -32,8 +32,8 @@ impl Record {
     /// The no-op record that starts an epoch. It changes no file, but records where the epoch
     /// began, so that a deposed primary can later ask which of its records survived.
     pub fn no_op(position: Position) -> Self {
-        let note = Change::put_meta(MetaKey::EpochStart(position.epoch), &position.index);
-        Self { position, body: Edit { changes: vec![note], data: Bytes::new() }.encode() }
+        let meta = Change::put_meta(MetaKey::EpochStart(position.epoch), &position.index);
+        Self { position, body: Edit { changes: vec![meta], data: Bytes::new() }.encode() }
     }
 
     /// Whether a write is still arriving in [`Fragments`] after this record.
@@ -126,7 +126,7 @@ impl Change {
 /// Decodes what [`Change::put_meta`] encoded. Metadata entries are checksummed wherever they are
 /// stored, so one that does not decode is a bug.
 pub fn read_meta<T: DeserializeOwned>(value: &[u8]) -> T {
-    postcard::from_bytes(value).expect("a note holds what its key says")
+    postcard::from_bytes(value).expect("a metadata entry holds what its key says")
 }
 
 /// Reassembles the large writes of a stream from their fragments.
@@ -181,7 +181,7 @@ impl Fragments {
             Some(Change::Fragmented(Stage::Interleaved)) => {}
             Some(&Change::Fragmented(Stage::End(ahead))) => {
                 let len: usize = self.0.iter().map(Bytes::len).sum();
-                assert_eq!(len, ahead as usize, "the pieces of {:?}", record.position);
+                assert_eq!(len, ahead as usize, "the fragments of {:?}", record.position);
                 return (std::mem::take(&mut self.0), edit);
             }
             _ => self.0.clear(),

@@ -34,7 +34,7 @@ pub enum JournalEntry {
 #[error("the journal is full")]
 pub struct JournalFull;
 
-/// The node's persistent update log. The shell flushes whatever has been appended, and reports it
+/// The node's persistent update log. The daemon flushes whatever has been appended, and reports it
 /// with [`Event::Flushed`]. After a crash, a prefix of the entries remains, with all flushed ones.
 ///
 /// All of a node's shards append to the one journal, so its room can shrink at any moment.

@@ -1,8 +1,8 @@
-//! How the `emberfs` command talks to a running node.
+//! The admin protocol, through which the `emberfs` command talks to a running node.
 //!
-//! One connection to a Unix socket in the runtime directory carries one request and one response,
-//! each a line of JSON. Anyone may look; to change anything the kernel must vouch that the asker is
-//! root or the node's own user.
+//! Each connection to a Unix socket in the runtime directory carries one request and one response,
+//! each a line of JSON. Any user may send a read-only request. A request that changes anything must
+//! come from root or the node's own user, according to the socket's peer credentials.
 
 mod server;
 

@@ -225,7 +225,7 @@ impl Connection {
             channel: handshake.channel,
             fail_stop: handshake.fail_stop,
             socket: Hidden::new(socket)?,
-            _cookie: sys::keeping_errno(|| ExecCookie::new(handshake.channel).ok()),
+            _cookie: sys::preserving_errno(|| ExecCookie::new(handshake.channel).ok()),
             staging: Mutex::new(()),
             was_slow: Default::default(),
             busy_poll_used: AtomicU64::new(0),

@@ -138,7 +138,7 @@ pub fn duplicate(old: RawFd, target: Option<RawFd>, copy: impl FnOnce() -> RawFd
     let new = copy();
     forget(new);
     match (source, process.table.entry(old)) {
-        (Some(lazy), _) if new >= 0 => sys::keeping_errno(|| share(&lazy, old, new)),
+        (Some(lazy), _) if new >= 0 => sys::preserving_errno(|| share(&lazy, old, new)),
         // This saves the copy a probe.
         (None, Some(old)) if new >= 0 => {
             let (file, open) = old.last_real();

@@ -18,7 +18,7 @@ use rustix::process::{Resource, getrlimit};
 const HIDDEN_FROM: u64 = 512;
 
 /// Does something and puts `errno` back.
-pub fn keeping_errno<T>(act: impl FnOnce() -> T) -> T {
+pub fn preserving_errno<T>(act: impl FnOnce() -> T) -> T {
     // SAFETY: the C library gives the address of this thread's own `errno`.
     unsafe {
         let errno = libc::__errno_location();
@@ -29,7 +29,7 @@ pub fn keeping_errno<T>(act: impl FnOnce() -> T) -> T {
 }
 
 fn quietly(call: impl FnOnce() -> c_long) -> Option<c_long> {
-    Some(keeping_errno(call)).filter(|&result| result != -1)
+    Some(preserving_errno(call)).filter(|&result| result != -1)
 }
 
 /// One of the program's descriptors, which is not -1. If it is not open, system calls on it fail.

@@ -8,7 +8,7 @@ use emberfs_types::{
 use zerocopy::FromBytes;
 
 use crate::abi::{self, opcode, set};
-use crate::encode::Shape;
+use crate::encode::ReplyKind;
 use crate::handles::Handles;
 use crate::opening::Opening;
 
@@ -20,7 +20,7 @@ const LIST_MAX: u32 = 512;
 /// A request that the engine must answer.
 pub enum Decoded {
     /// One operation on the request's file, and the form that its answer takes.
-    Single(Op, Option<Handle>, Shape),
+    Single(Op, Option<Handle>, ReplyKind),
     /// An `open`, which may take several.
     Opening(Opening),
 }
@@ -59,37 +59,39 @@ pub fn decode(
     mut args: Arguments,
     handles: &mut Handles,
 ) -> Result<Decoded, Errno> {
-    let named = |op, shape| Decoded::Single(op, None, shape);
-    let through = |fh, op, shape| Decoded::Single(op, Some(Handle(fh)), shape);
+    let named = |op, reply_kind| Decoded::Single(op, None, reply_kind);
+    let through = |fh, op, reply_kind| Decoded::Single(op, Some(Handle(fh)), reply_kind);
     Ok(match opcode {
-        opcode::LOOKUP => named(Op::Lookup(args.name()?), Shape::Entry),
+        opcode::LOOKUP => named(Op::Lookup(args.name()?), ReplyKind::Entry),
         opcode::GETATTR => {
             let get: abi::GetAttrIn = args.take()?;
             let handle = (get.flags & abi::GETATTR_FH != 0).then_some(Handle(get.fh));
-            Decoded::Single(Op::GetAttr, handle, Shape::Attributes)
+            Decoded::Single(Op::GetAttr, handle, ReplyKind::Attributes)
         }
         opcode::SETATTR => {
             let change: abi::SetAttrIn = args.take()?;
             let handle = (change.valid & set::FH != 0).then_some(Handle(change.fh));
-            Decoded::Single(Op::SetAttr(set_attr(&change)), handle, Shape::Attributes)
+            Decoded::Single(Op::SetAttr(set_attr(&change)), handle, ReplyKind::Attributes)
         }
-        opcode::READLINK => named(Op::Read { offset: 0, len: libc::PATH_MAX as u32 }, Shape::Data),
+        opcode::READLINK => {
+            named(Op::Read { offset: 0, len: libc::PATH_MAX as u32 }, ReplyKind::Data)
+        }
 
         opcode::SYMLINK | opcode::MKNOD | opcode::MKDIR => {
-            named(Op::Create(create(opcode, args)?), Shape::Entry)
+            named(Op::Create(create(opcode, args)?), ReplyKind::Entry)
         }
         opcode::LINK => {
             let target = in_volume_of(file, args.take()?)?;
-            named(Op::Link { name: args.name()?, target }, Shape::Entry)
+            named(Op::Link { name: args.name()?, target }, ReplyKind::Entry)
         }
         opcode::UNLINK | opcode::RMDIR => {
             let directory = opcode == opcode::RMDIR;
-            named(Op::Remove { name: args.name()?, directory }, Shape::Empty)
+            named(Op::Remove { name: args.name()?, directory }, ReplyKind::Empty)
         }
-        opcode::RENAME => named(rename(file, args.take()?, 0, args)?, Shape::Empty),
+        opcode::RENAME => named(rename(file, args.take()?, 0, args)?, ReplyKind::Empty),
         opcode::RENAME2 => {
             let abi::Rename2In { to_dir, flags, .. } = args.take()?;
-            named(rename(file, to_dir, flags, args)?, Shape::Empty)
+            named(rename(file, to_dir, flags, args)?, ReplyKind::Empty)
         }
 
         opcode::OPEN => Decoded::Opening(Opening::existing(file, args.take()?, handles.allocate())),
@@ -100,55 +102,63 @@ pub fn decode(
         opcode::TMPFILE => return Err(Errno::EOPNOTSUPP),
         opcode::OPENDIR => {
             let handle = handles.allocate();
-            through(handle.0, Op::Open { access: libc::R_OK as u8 }, Shape::OpenDirectory(handle))
+            through(
+                handle.0,
+                Op::Open { access: libc::R_OK as u8 },
+                ReplyKind::OpenDirectory(handle),
+            )
         }
         opcode::RELEASE | opcode::RELEASEDIR => {
-            Decoded::Single(Op::Release, Some(args.handle()?), Shape::Empty)
+            Decoded::Single(Op::Release, Some(args.handle()?), ReplyKind::Empty)
         }
         // Every `close` sends one. All that it must do is drop the process's locks on the file.
         opcode::FLUSH => {
             let flush: abi::FlushIn = args.take()?;
             let owner = LockOwner::Range(flush.lock_owner);
             let lock = Lock { owner, mode: LockMode::Unlocked, start: 0, end: Lock::END, pid: 0 };
-            through(flush.fh, Op::Lock { lock, wait: false }, Shape::Empty)
+            through(flush.fh, Op::Lock { lock, wait: false }, ReplyKind::Empty)
         }
 
         opcode::READ => {
             let read: abi::IoIn = args.take()?;
-            through(read.fh, Op::Read { offset: read.offset, len: read.size }, Shape::Data)
+            through(read.fh, Op::Read { offset: read.offset, len: read.size }, ReplyKind::Data)
         }
         opcode::READDIR => {
             let read: abi::IoIn = args.take()?;
             let after = emberfs_types::Cookie(read.offset);
             let list = Op::List { after, limit: (read.size / DIRENT_GUESS).clamp(1, LIST_MAX) };
-            through(read.fh, list, Shape::Listing { dir: file, after, room: read.size })
+            through(read.fh, list, ReplyKind::Listing { dir: file, after, room: read.size })
         }
         opcode::WRITE => {
             let request: abi::IoIn = args.take()?;
-            through(request.fh, Op::Write(write(&request, args.0)?), Shape::Written(request.size))
+            through(
+                request.fh,
+                Op::Write(write(&request, args.0)?),
+                ReplyKind::Written(request.size),
+            )
         }
         opcode::FALLOCATE => {
             let request: abi::FallocateIn = args.take()?;
-            through(request.fh, allocate(&request)?, Shape::Empty)
+            through(request.fh, allocate(&request)?, ReplyKind::Empty)
         }
         opcode::FSYNC | opcode::FSYNCDIR => {
-            Decoded::Single(Op::Sync, Some(args.handle()?), Shape::Empty)
+            Decoded::Single(Op::Sync, Some(args.handle()?), ReplyKind::Empty)
         }
 
         opcode::LSEEK => {
             let abi::LseekIn { fh, offset, whence, .. } = args.take()?;
-            through(fh, Op::Seek { offset, hole: whence == libc::SEEK_HOLE }, Shape::Offset)
+            through(fh, Op::Seek { offset, hole: whence == libc::SEEK_HOLE }, ReplyKind::Offset)
         }
         opcode::SETXATTR..=opcode::REMOVEXATTR => xattr(opcode, args)?,
 
         opcode::GETLK => {
             let request: abi::LockIn = args.take()?;
-            through(request.fh, Op::TestLock(lock(&request)?), Shape::Conflict)
+            through(request.fh, Op::TestLock(lock(&request)?), ReplyKind::Conflict)
         }
         opcode::SETLK | opcode::SETLKW => {
             let request: abi::LockIn = args.take()?;
             let wait = opcode == opcode::SETLKW;
-            through(request.fh, Op::Lock { lock: lock(&request)?, wait }, Shape::Empty)
+            through(request.fh, Op::Lock { lock: lock(&request)?, wait }, ReplyKind::Empty)
         }
         _ => return Err(Errno::ENOSYS),
     })
@@ -245,13 +255,13 @@ fn xattr(opcode: u32, mut args: Arguments) -> Result<Decoded, Errno> {
     let abi::XattrIn { size, flags } =
         if is_removal { abi::XattrIn::default() } else { args.take()? };
     if opcode == opcode::LISTXATTR {
-        return Ok(Decoded::Single(Op::ListXattrs, None, Shape::Xattr { room: size }));
+        return Ok(Decoded::Single(Op::ListXattrs, None, ReplyKind::Xattr { room: size }));
     }
     // The kernel asks about capabilities and ACLs by itself. Those answers never wait for a primary.
     let name = Some(args.string()?).filter(|name| Xattrs::is_supported(name));
     let name = Bytes::copy_from_slice(name.ok_or(Errno::EOPNOTSUPP)?);
     if opcode == opcode::GETXATTR {
-        return Ok(Decoded::Single(Op::GetXattr(name), None, Shape::Xattr { room: size }));
+        return Ok(Decoded::Single(Op::GetXattr(name), None, ReplyKind::Xattr { room: size }));
     }
     let condition = match flags {
         0 if !is_removal => XattrCondition::Any,
@@ -261,7 +271,7 @@ fn xattr(opcode: u32, mut args: Arguments) -> Result<Decoded, Errno> {
     };
     let value = args.0.get(..size as usize).ok_or(Errno::EINVAL)?;
     let value = (!is_removal).then(|| Bytes::copy_from_slice(value));
-    Ok(Decoded::Single(Op::SetXattr(SetXattr { name, value, condition }), None, Shape::Empty))
+    Ok(Decoded::Single(Op::SetXattr(SetXattr { name, value, condition }), None, ReplyKind::Empty))
 }
 
 fn lock(request: &abi::LockIn) -> Result<Lock, Errno> {

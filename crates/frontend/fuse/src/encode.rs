@@ -8,7 +8,7 @@ use crate::abi;
 
 /// The form that a successful reply takes, with what it needs of the request.
 #[derive(Clone, Copy, Debug)]
-pub enum Shape {
+pub enum ReplyKind {
     Empty,
     Entry,
     Attributes,
@@ -30,7 +30,7 @@ pub enum Shape {
     },
 }
 
-impl Shape {
+impl ReplyKind {
     /// Fails if the reply is longer than the caller has room for.
     pub fn fit(self, reply: Reply) -> Answer {
         match (self, &reply) {
@@ -43,33 +43,33 @@ impl Shape {
 }
 
 /// The body of a reply. Data is sent from where it lies; anything else is laid out in `out`.
-pub fn encode<'a>(shape: Shape, reply: &'a Reply, out: &'a mut Vec<u8>) -> &'a [u8] {
+pub fn encode<'a>(reply_kind: ReplyKind, reply: &'a Reply, out: &'a mut Vec<u8>) -> &'a [u8] {
     out.clear();
-    match (shape, reply) {
-        (Shape::Empty, _) => {}
-        (Shape::Xattr { room: 0 }, Reply::Data(data)) => {
+    match (reply_kind, reply) {
+        (ReplyKind::Empty, _) => {}
+        (ReplyKind::Xattr { room: 0 }, Reply::Data(data)) => {
             put(out, &abi::WriteOut { size: data.len() as u32, padding: 0 });
         }
-        (Shape::Data | Shape::Xattr { .. }, Reply::Data(data)) => return data,
-        (Shape::Offset, Reply::Offset(offset)) => put(out, offset),
-        (Shape::Entry, Reply::Found(file, inode)) => put(out, &entry(*file, inode)),
-        (Shape::Attributes, Reply::Found(file, inode)) => {
+        (ReplyKind::Data | ReplyKind::Xattr { .. }, Reply::Data(data)) => return data,
+        (ReplyKind::Offset, Reply::Offset(offset)) => put(out, offset),
+        (ReplyKind::Entry, Reply::Found(file, inode)) => put(out, &entry(*file, inode)),
+        (ReplyKind::Attributes, Reply::Found(file, inode)) => {
             put(out, &abi::AttrOut { attr: attributes(*file, inode), ..Default::default() });
         }
-        (Shape::OpenFile(handle), _) => put(out, &open_file(handle)),
-        (Shape::EntryAndOpenFile(handle), Reply::Found(file, inode)) => {
+        (ReplyKind::OpenFile(handle), _) => put(out, &open_file(handle)),
+        (ReplyKind::EntryAndOpenFile(handle), Reply::Found(file, inode)) => {
             put(out, &entry(*file, inode));
             put(out, &open_file(handle));
         }
-        (Shape::OpenDirectory(handle), _) => {
+        (ReplyKind::OpenDirectory(handle), _) => {
             put(out, &abi::OpenOut { fh: handle.0, ..Default::default() });
         }
-        (Shape::Written(size), _) => put(out, &abi::WriteOut { size, padding: 0 }),
-        (Shape::Listing { dir, after, room }, Reply::Listing { parent, entries }) => {
+        (ReplyKind::Written(size), _) => put(out, &abi::WriteOut { size, padding: 0 }),
+        (ReplyKind::Listing { dir, after, room }, Reply::Listing { parent, entries }) => {
             listing(dir, *parent, entries, after, room as usize, out);
         }
-        (Shape::Conflict, Reply::Conflict(lock)) => put(out, &conflict(*lock)),
-        _ => panic!("the engine gave {reply:?} where the kernel expects {shape:?}"),
+        (ReplyKind::Conflict, Reply::Conflict(lock)) => put(out, &conflict(*lock)),
+        _ => panic!("the engine gave {reply:?} where the kernel expects {reply_kind:?}"),
     }
     out
 }

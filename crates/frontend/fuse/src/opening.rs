@@ -17,7 +17,7 @@ use emberfs_types::{
 
 use crate::abi;
 use crate::decode::permissions;
-use crate::encode::Shape;
+use crate::encode::ReplyKind;
 
 /// How often the name may come and go under one `open` before it gives up with `ESTALE`.
 const ATTEMPTS_MAX: u8 = 100;
@@ -101,11 +101,11 @@ impl Opening {
     }
 
     /// The form of a successful answer.
-    pub fn shape(&self) -> Shape {
+    pub fn reply_kind(&self) -> ReplyKind {
         if self.new.is_some() {
-            Shape::EntryAndOpenFile(self.handle)
+            ReplyKind::EntryAndOpenFile(self.handle)
         } else {
-            Shape::OpenFile(self.handle)
+            ReplyKind::OpenFile(self.handle)
         }
     }
 

@@ -19,9 +19,9 @@ use zerocopy::IntoBytes;
 use crate::abi::{self, opcode};
 use crate::decode::{Arguments, Decoded, decode};
 use crate::device::{Device, DeviceError, PendingReply};
-use crate::encode::{Shape, encode};
+use crate::encode::{ReplyKind, encode};
 use crate::opening::Opening;
-use crate::page_cache::{Next, PageCache, Tracked, Watches};
+use crate::page_cache::{CallbackView, Next, PageCache, Tracked};
 use crate::{FailStop, Handles, Processes, capabilities, sys};
 
 /// How many requests [`Session::receive`] settles by itself before it lets the core go on.
@@ -88,7 +88,7 @@ struct Unanswered {
 
 #[derive(Debug)]
 enum Awaits {
-    Reply(Shape),
+    Reply(ReplyKind),
     Step(Opening, Caller),
     Space,
 }
@@ -161,12 +161,12 @@ impl Session {
         request.tracked.file = file;
         match &mut request.awaits {
             Awaits::Step(opening, _) => opening.adopt(handle),
-            awaits => *awaits = Awaits::Reply(Shape::OpenDirectory(handle)),
+            awaits => *awaits = Awaits::Reply(ReplyKind::OpenDirectory(handle)),
         }
     }
 
     /// Spares a call its watch, if it opens a file only to write it. Gives its role.
-    pub fn spare_watch(&mut self, id: CallId) -> Role {
+    pub fn skip_callback(&mut self, id: CallId) -> Role {
         let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
         if matches!(&request.awaits, Awaits::Step(opening, _) if !opening.reads()) {
             request.tracked.role = Role::Plain;
@@ -207,7 +207,12 @@ impl Session {
 
     /// Must be shown each call before the engine is. Gives the call to make, unless it has been
     /// refused or will come from [`Self::poll_invalidator`].
-    pub fn check_call(&mut self, id: CallId, call: Call, watches: &impl Watches) -> Option<Call> {
+    pub fn check_call(
+        &mut self,
+        id: CallId,
+        call: Call,
+        watches: &impl CallbackView,
+    ) -> Option<Call> {
         let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
         let next = self.page_cache.check_call(id, &mut request.tracked, call, watches);
         self.proceed(id, next)
@@ -236,7 +241,11 @@ impl Session {
 
     /// Keeps the page cache's deadlines from passing, and retries the deferred answers. Returns when
     /// this must next be called, and the calls to make again.
-    pub fn tick(&mut self, now: Instant, watches: &impl Watches) -> (Instant, Vec<(CallId, Call)>) {
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        watches: &impl CallbackView,
+    ) -> (Instant, Vec<(CallId, Call)>) {
         let files: Vec<_> =
             self.deferred.iter().map(|it| self.unanswered[&it.0].tracked.file).collect();
         let watches = &WithRequests(watches, &self.unanswered);
@@ -271,19 +280,19 @@ impl Session {
         let Unanswered { tracked, awaits } = self.take(id);
         let Tracked { unique, tid, .. } = tracked;
         let held = self.page_cache.before_reply(&tracked, &mut answer);
-        let (shape, answer) = match awaits {
-            Awaits::Reply(shape) => (shape, answer),
+        let (reply_kind, answer) = match awaits {
+            Awaits::Reply(reply_kind) => (reply_kind, answer),
             Awaits::Step(mut opening, caller) => match opening.advance(answer, caller.uid) {
-                Some(answer) => (opening.shape(), answer),
+                Some(answer) => (opening.reply_kind(), answer),
                 None => return Some(step(&mut self.unanswered, unique, tid, opening, caller)),
             },
             Awaits::Space => panic!("request {id} is a statfs, not a call"),
         };
-        let answer = answer.and_then(|reply| shape.fit(reply));
+        let answer = answer.and_then(|reply| reply_kind.fit(reply));
         if let Err(errno) = answer {
             self.fail_stop.before_error(tid, errno);
         }
-        let body = answer.as_ref().map(|reply| encode(shape, reply, &mut self.reply));
+        let body = answer.as_ref().map(|reply| encode(reply_kind, reply, &mut self.reply));
         let body = body.map_err(|&errno| errno);
         match held.or(self.replies.as_mut()) {
             Some(replies) if body.map_or(0, <[u8]>::len) <= PENDING_MAX => {
@@ -330,7 +339,7 @@ impl Session {
 /// be on its way to the shard, and its file must stay tracked meanwhile.
 struct WithRequests<'a, W>(&'a W, &'a Table);
 
-impl<W: Watches> Watches for WithRequests<'_, W> {
+impl<W: CallbackView> CallbackView for WithRequests<'_, W> {
     fn shard(&self) -> ShardId {
         self.0.shard()
     }
@@ -383,7 +392,7 @@ fn admit(
     };
     let caller = Caller { process, uid: header.uid, gid: header.gid, groups: None };
     let call = match decoded {
-        Decoded::Single(op, handle, shape) => {
+        Decoded::Single(op, handle, reply_kind) => {
             let mut call = Call { caller, file, handle, op, arrival: arrival(unique) };
             match &mut call.op {
                 Op::SetAttr(change) if change.size.is_none() && header.uid != 0 => {
@@ -394,7 +403,7 @@ fn admit(
                 _ => {}
             }
             let tracked = page_cache.track(header, args, &mut call)?;
-            unanswered.insert(id, Unanswered { tracked, awaits: Awaits::Reply(shape) });
+            unanswered.insert(id, Unanswered { tracked, awaits: Awaits::Reply(reply_kind) });
             call
         }
         Decoded::Opening(opening) => step(unanswered, unique, tid, opening, caller),
@@ -405,7 +414,7 @@ fn admit(
 fn step(unanswered: &mut Table, unique: u64, tid: u32, opening: Opening, caller: Caller) -> Call {
     let (file, handle, op) = opening.call();
     let call = Call { caller: caller.clone(), file, handle, op, arrival: arrival(unique) };
-    let found = matches!(opening.shape(), Shape::OpenFile(_));
+    let found = matches!(opening.reply_kind(), ReplyKind::OpenFile(_));
     let tracked = Tracked::open_step(unique, tid, &call, opening.reads(), found);
     unanswered
         .insert(call_id(unique), Unanswered { tracked, awaits: Awaits::Step(opening, caller) });

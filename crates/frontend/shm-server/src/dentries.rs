@@ -14,7 +14,7 @@ const STEPS_MAX: usize = 16;
 #[derive(Clone, Copy)]
 pub struct Tree<'a> {
     /// Changes whenever a path may come to lead elsewhere, or to be closed to someone.
-    pub shape: u64,
+    pub dentry_generation: u64,
     /// Whether this node is a volume's primary, so that no such change is made without it.
     pub leads: &'a dyn Fn(VolumeId) -> bool,
     /// The path of a volume's top directory, below the mount.
@@ -23,7 +23,7 @@ pub struct Tree<'a> {
 
 #[derive(Default)]
 pub struct Dentries {
-    shape: u64,
+    dentry_generation: u64,
     caller: Caller,
     /// Each name, with the directory that it is in and the one that it leads to.
     steps: Vec<(FileId, Name, FileId)>,
@@ -33,9 +33,9 @@ impl Dentries {
     /// Forgets the steps unless they still hold, and readies the cache for a walk that begins now.
     pub fn renewed(mut self, caller: &Caller, tree: Tree) -> Self {
         let is_led = self.steps.last().is_some_and(|(.., end)| (tree.leads)(end.volume));
-        if !is_led || self.shape != tree.shape || self.caller != *caller {
+        if !is_led || self.dentry_generation != tree.dentry_generation || self.caller != *caller {
             self.steps.clear();
-            (self.shape, self.caller) = (tree.shape, caller.clone());
+            (self.dentry_generation, self.caller) = (tree.dentry_generation, caller.clone());
         }
         self
     }

@@ -95,7 +95,7 @@ impl FileJournal {
         };
         lock.sync_all()?;
 
-        let flushed_note = if options.faults {
+        let flushed_marker = if options.faults {
             let file = read_write().create(true).open(dir.join(FLUSHED))?;
             file.write_all_at(&log.confirmed().to_le_bytes(), 0)?;
             Some(Mapping::volatile(file)?)
@@ -112,7 +112,7 @@ impl FileJournal {
             flush.pages().try_for_each(|range| pages.flush(range, aio.as_mut()))
         };
         let spin = if options.polls { SPIN } else { Duration::ZERO };
-        Ok((Self::start(log, flushed_note, spin, disk)?, recovery))
+        Ok((Self::start(log, flushed_marker, spin, disk)?, recovery))
     }
 }
 
@@ -171,12 +171,12 @@ fn fill_draft(
 /// it had not seen flushed. Returns how many. The daemon must have run with [`Options::faults`].
 pub fn lose_unflushed(dir: &Path, seed: u64) -> Result<usize, OpenError> {
     let _lock = lock(File::open(dir)?)?;
-    let note = Mapping::volatile(read_write().open(dir.join(FLUSHED))?)?;
+    let marker = Mapping::volatile(read_write().open(dir.join(FLUSHED))?)?;
     let file = read_write().open(dir.join(JOURNAL))?;
     let medium = Mapping::of(read_write().open(dir.join(JOURNAL))?, FlushMethod::Direct)?;
     let Start::Anchored { salt, anchor } = recover::find_start(&medium)? else { return Ok(0) };
     let ring = Ring::new(medium, salt);
-    let start = u64::from_le(format::read(&note, 0)).max(anchor.resumed.get());
+    let start = u64::from_le(format::read(&marker, 0)).max(anchor.resumed.get());
     let end = recover::chain(&ring, anchor, anchor.tail())
         .last()
         .map_or(0, |(header, _)| header.end().address);

@@ -1,14 +1,14 @@
-//! The journal's logic: appending, cutting batches to flush, and reclaiming the ring (R3, R4).
+//! The journal's logic: appending entries, cutting batches to flush, and reclaiming the ring (R3,
+//! R4).
 //!
 //! Invariants:
-//!
-//! - A page is not written again between being handed to a flush and being reclaimed, so a torn
-//!   write cannot harm what was confirmed. Each batch therefore starts on a fresh page.
-//! - The tail moves in three steps, with a flush after each of the first two: what is live in the
-//!   oldest segments is copied forward, an anchor names the new tail, and the space is reused.
-//! - Records stop short of the ring's end, leaving room for openings and the other entries. Those
-//!   stop short too, leaving room to copy forward. So a volume that releases nothing costs only its
-//!   own bytes.
+//! - A page is not written again between its flush and its reclamation, so a torn write cannot harm
+//!   confirmed entries. Each batch therefore starts on a fresh page.
+//! - The tail moves in three steps, with a flush after each of the first two: the live entries of
+//!   the oldest segments are copied forward, an anchor names the new tail, and the space is reused.
+//! - Ordinary records may not fill the ring: space is reserved for no-op records and the other
+//!   entries. Those in turn leave enough space to copy live entries forward. So a volume that
+//!   releases nothing costs only its own bytes.
 
 use std::io;
 use std::ops::Range;

@@ -53,7 +53,7 @@ struct Shared {
 struct State {
     log: Log<Mapping>,
     /// Where the confirmed address is kept for fault tests.
-    flushed_note: Option<Mapping>,
+    flushed_marker: Option<Mapping>,
     /// While this is true, only the flusher thread begins batches.
     is_flusher_busy: bool,
     /// How long to pretend that the disk is slow.
@@ -80,7 +80,7 @@ impl FileJournal {
     /// it sleeps.
     pub(crate) fn start(
         log: Log<Mapping>,
-        flushed_note: Option<Mapping>,
+        flushed_marker: Option<Mapping>,
         spin: Duration,
         disk: impl FnMut(&Flush) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
@@ -92,7 +92,7 @@ impl FileJournal {
             failure: AtomicI32::new(0),
             is_closed: AtomicBool::new(false),
             wakers: Mutex::default(),
-            state: State { log, flushed_note, is_flusher_busy: false, delay: Duration::ZERO }
+            state: State { log, flushed_marker, is_flusher_busy: false, delay: Duration::ZERO }
                 .into(),
         });
         let theirs = shared.clone();
@@ -220,8 +220,8 @@ impl Shared {
 
     fn confirm(&self, state: &mut State, flush: &Flush) {
         state.log.confirm(flush);
-        if let Some(note) = &mut state.flushed_note {
-            note.write(0, &state.log.confirmed().to_le_bytes());
+        if let Some(marker) = &mut state.flushed_marker {
+            marker.write(0, &state.log.confirmed().to_le_bytes());
         }
         self.publish_fill(&state.log);
         self.flushed.store(flush.mark.0, SeqCst);

@@ -69,7 +69,7 @@ struct Shared {
     wake: Box<dyn Fn() + Send + Sync>,
 }
 
-/// Requests are numbered as they come, so the lowest ticket has the earliest deadline.
+/// Requests are numbered as they come, so the lowest number has the earliest deadline.
 type RequestId = u64;
 
 #[derive(Default)]
@@ -77,7 +77,7 @@ struct Requests {
     last_request_id: RequestId,
     /// Not yet taken by a worker.
     queue: VecDeque<(RequestId, MapRequest)>,
-    /// Not yet answered. Whoever removes a ticket gives the answer.
+    /// Not yet answered. Whoever removes a request gives the answer.
     pending: BTreeMap<RequestId, (VolumeId, Instant)>,
     /// None is served until the whole map has been reported.
     open: bool,

@@ -1,4 +1,4 @@
-//! The core thread's reads, which give up rather than keep every other caller waiting.
+//! The engine thread's reads, which give up rather than keep every other caller waiting.
 //!
 //! Rows come from the memtables and the block cache, and blobs from the kernel's page cache. RocksDB
 //! and the kernel are each told to refuse whatever would need the disk. Even in memory only so much

@@ -43,7 +43,7 @@ impl Process {
     fn of_node(layout: &Layout, node: NodeId, pid: &str) -> Option<Self> {
         let pid = Pid::from_raw(pid.parse::<u32>().ok()?.try_into().ok()?)?;
         let fd = process::pidfd_open(pid, PidfdFlags::empty()).ok()?;
-        // The name comes first, because reading the command line of a stranger that is stuck in a
+        // The name comes first, because reading the command line of another process that is stuck in a
         // dead mount could wait for ever.
         let name = |pid: &str| fs::read(format!("/proc/{pid}/comm")).ok();
         let ours =

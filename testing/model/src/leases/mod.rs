@@ -45,12 +45,12 @@ pub enum Flaw {
     IgnoreOrder,
     /// A new primary takes a write made under an ended lease whenever its route was the last to
     /// change the file, though others may have read or synced without it.
-    IgnoreBacklogs,
+    IgnoreReplays,
     /// Such a write is taken by a later primary than the next, which may have passed it over.
-    AcceptOldBacklogs,
+    AcceptOldReplays,
     /// A call is answered before the end of the session that stood in its way is committed.
     HideEndings,
-    /// A new primary does not wait for the backlog of the next holder to a lock.
+    /// A new primary does not wait for the replay queue of a lock's next holder.
     IgnoreNextHolders,
 }
 

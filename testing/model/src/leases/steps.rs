@@ -139,7 +139,7 @@ impl Leases {
     ) -> Option<u8> {
         self.is_clear(state, by, access).then_some(())?;
         if access != Access::LeasedWrite {
-            self.pass_backlogs(state, by)?;
+            self.pass_replays(state, by)?;
         }
         state.stream.extend(record);
         // Every record is a change to this file or the end of a session, and an answer shows both.
@@ -160,14 +160,14 @@ impl Leases {
         })
     }
 
-    /// `primary/backlogs.rs`, `awaits_backlog`, with the grace run out.
-    fn pass_backlogs(self, state: &mut State, by: Option<usize>) -> Option<()> {
+    /// `primary/replay.rs`, `awaits_replay`, with the grace run out.
+    fn pass_replays(self, state: &mut State, by: Option<usize>) -> Option<()> {
         for route in (0..2).filter(|&route| Some(route) != by) {
             let is_next_holder =
                 state.next_holder == Some(route) && !self.has(Flaw::IgnoreNextHolders);
             match state.owed[route] {
                 _ if !state.has_session(route) || !(state.wrote_last(route) || is_next_holder) => {}
-                _ if self.has(Flaw::IgnoreBacklogs) => {}
+                _ if self.has(Flaw::IgnoreReplays) => {}
                 Owed::UpTo(count) if state.applied(route) < count => return None,
                 Owed::Unknown => state.owed[route] = Owed::PassedOver,
                 _ => {}
@@ -214,7 +214,7 @@ impl Leases {
 
     /// `primary/locks.rs`, `lease_with_lock`. A lock that brings no lease leaves no trace here.
     fn lock(self, state: &mut State, route: usize, request_id: RequestId) -> Option<()> {
-        let has_backlog =
+        let has_replay =
             (0..2).filter(|&it| state.has_session(it)).any(|it| match state.owed[it] {
                 Owed::Unknown => true,
                 Owed::UpTo(count) => state.applied(it) < count,
@@ -222,7 +222,7 @@ impl Leases {
                 Owed::PassedOver | Owed::Refused => false,
             });
         let is_free = state.leases[1 - route].is_none();
-        (is_free && !has_backlog).then_some(())?;
+        (is_free && !has_replay).then_some(())?;
         let grant = Some((self.grant(state, route, true)?, state.version(state.last())));
         let ending = state.stream.iter().rposition(|it| matches!(it, Record::Ended(_)));
         let shows = match state.named_next_holder() {
@@ -291,8 +291,8 @@ impl Leases {
         route.floor = route.floor.max(number);
     }
 
-    /// `route/session.rs`, `follow` and `confirm_session`; and `primary/backlogs.rs`,
-    /// `accept_backlog`. Only a route that is answered sends its calls again.
+    /// `route/session.rs`, `follow` and `confirm_session`; and `primary/replay.rs`,
+    /// `accept_replay`. Only a route that is answered sends its calls again.
     fn renew(self, state: &mut State, me: usize) -> Option<()> {
         (state.has_session(me) && state.owed[me] != Owed::Refused).then_some(())?;
         let (epoch, applied, route) = (state.epoch, state.applied(me), &mut state.routes[me]);
@@ -301,10 +301,10 @@ impl Leases {
         state.owed[me] = match state.owed[me] {
             known @ Owed::UpTo(_) => known,
             _ if route.leased_count() <= applied => Owed::UpTo(0),
-            Owed::Unknown if is_next || self.has(Flaw::AcceptOldBacklogs) => {
+            Owed::Unknown if is_next || self.has(Flaw::AcceptOldReplays) => {
                 Owed::UpTo(route.leased_count())
             }
-            _ if self.has(Flaw::IgnoreBacklogs) => Owed::UpTo(0),
+            _ if self.has(Flaw::IgnoreReplays) => Owed::UpTo(0),
             _ => Owed::Refused,
         };
         if state.owed[me] == Owed::Refused {

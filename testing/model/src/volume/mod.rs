@@ -51,7 +51,7 @@ pub enum Flaw {
 pub struct Volume {
     /// How many epochs may be claimed, the first included.
     pub epochs: u8,
-    /// How many records may be appended, besides each epoch's opening.
+    /// How many records may be appended, besides each epoch's no-op record.
     pub writes: u8,
     /// How many restarts, power cuts and lost nodes there may be in all, or [`Self::UNLIMITED`].
     pub faults: u8,
@@ -145,7 +145,7 @@ fn faults(state: &State, me: usize, mut offer: impl FnMut(Step)) {
     for epoch in 1..=state.nodes[me].epoch {
         let epoch_owner = &state.epoch_owners[epoch];
         // Its shorter prefixes are those of earlier epochs.
-        for len in epoch_owner.opening.max(1)..=epoch_owner.log.len {
+        for len in epoch_owner.no_op.max(1)..=epoch_owner.log.len {
             offer(Step::Restart(Disk::Old(epoch, len)));
         }
     }
@@ -160,7 +160,7 @@ fn confirmed(state: &State) -> impl Iterator<Item = (Epoch, Log)> {
 /// Whether a write has been confirmed, and a later epoch served.
 fn has_carried_a_write(state: &State) -> bool {
     confirmed(state).any(|(epoch, log)| {
-        log.len > state.epoch_owners[epoch].opening
+        log.len > state.epoch_owners[epoch].no_op
             && confirmed(state).any(|(later, _)| later > epoch)
     })
 }
@@ -194,7 +194,7 @@ impl Model for Volume {
                 confirmed(state).all(|(epoch, log)| {
                     let mut later = state.epoch_owners.iter().skip(epoch.into());
                     later.all(|(_, epoch_owner)| {
-                        epoch_owner.opening == 0 || epoch_owner.log.starts_with(log)
+                        epoch_owner.no_op == 0 || epoch_owner.log.starts_with(log)
                     })
                 })
             }),
@@ -232,7 +232,7 @@ impl Model for Volume {
                     && state.nodes.iter().filter(is_recovering).count() == 2
             }),
             Property::sometimes(
-                "a record is committed ahead of the opening",
+                "a record is committed ahead of the no-op record",
                 |_, state: &State| {
                     state.epoch_owners.iter().any(|(epoch, epoch_owner)| {
                         let mut earlier = state.epoch_owners.iter().take(usize::from(epoch) - 1);

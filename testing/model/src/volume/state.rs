@@ -147,14 +147,14 @@ impl Node {
 pub(super) struct EpochOwner {
     pub log: Log,
     /// Zero until the epoch has been won.
-    pub opening: Index,
+    pub no_op: Index,
     pub committed: Index,
     pub is_released: bool,
 }
 
 impl EpochOwner {
     pub fn has_served(&self) -> bool {
-        self.opening > 0 && self.committed >= self.opening
+        self.no_op > 0 && self.committed >= self.no_op
     }
 }
 

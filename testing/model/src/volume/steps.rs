@@ -145,7 +145,7 @@ impl Volume {
 
         let matched = len.max(node.committed);
         let goal = if let RecoveryState::Recovering { goal } = node.recovery { goal } else { 0 };
-        if matched >= goal.max(epoch_owner.opening) {
+        if matched >= goal.max(epoch_owner.no_op) {
             (node.recovery, node.is_lost) = (RecoveryState::CaughtUp, false);
         }
         let said = &mut node.said[epoch];
@@ -166,7 +166,7 @@ impl Volume {
         let is_enough = trusted >= 2 || (own == 1 && self.has_bug(Bug::ConfirmBeforeReplicating));
 
         let epoch_owner = &mut state.epoch_owners[epoch];
-        let may_count = index >= epoch_owner.opening || self.has(Flaw::CountOlderEpochs);
+        let may_count = index >= epoch_owner.no_op || self.has(Flaw::CountOlderEpochs);
         ((is_enough && may_count) || is_everywhere).then_some(())?;
         (epoch_owner.committed, state.nodes[me].committed) = (index, index);
         Some(())
@@ -236,7 +236,7 @@ impl Volume {
         node.log.push(node.epoch);
         node.said[node.epoch].held_lease = true;
         let epoch_owner = &mut state.epoch_owners[node.epoch];
-        (epoch_owner.log, epoch_owner.opening, epoch_owner.committed) =
+        (epoch_owner.log, epoch_owner.no_op, epoch_owner.committed) =
             (node.log, node.log.len, node.committed);
         Some(())
     }

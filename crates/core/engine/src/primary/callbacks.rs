@@ -1,14 +1,17 @@
-//! Files that a node's kernel remembers, and the answers that wait for it to forget.
+//! Cache callbacks, as in AFS: which nodes' kernels may have cached each file, and which replies
+//! wait for those caches to be invalidated.
 //!
-//! A kernel serves some calls from the size and the pages that it last saw, and asks nobody. No
-//! lease can be checked there (R10), so a node *watches* the files that are open through its mount.
-//! A watch does not hold a change up. The change is made and committed, the watchers are told, and
-//! its answer waits until each has put its kernel right, or its session has ended. A change whose
-//! author does not wait is waited for by the next fsync or lock instead.
+//! A kernel serves some calls from its cached size and pages without asking the daemon, so no lease
+//! can be checked on that path (R10). Instead, a node registers a *callback* for each file that is
+//! open through its mount. A callback does not delay a change. The change is made and committed,
+//! and the nodes with callbacks are sent an invalidation. Only the reply waits, until each of those
+//! nodes has acknowledged or has lost its session. If the change returned early, the next fsync or
+//! lock waits in its place.
 //!
-//! Watches are not in the stream. A route names its own to each new primary, and in each new session.
-//! Until then its node is in a *grace period*, and counts as watching every file. A handover notes in the
-//! stream which nodes watch at all. A takeover need not: no watch outlasts the volume lease.
+//! Callbacks are not stored in the stream. A route registers its callbacks again with each new
+//! primary, and in each new session. Until then its node is in a *grace period*, and is assumed to
+//! have a callback on every file. A handover records in the stream which nodes have any callbacks.
+//! A takeover needs no such record, because no callback outlasts the volume lease.
 
 use std::collections::BTreeMap;
 
@@ -125,7 +128,11 @@ impl Primary {
             let foreign = file.is_none_or(|file| file.writer != session);
             let size = file.map_or(0, |file| file.size);
             let all = Invalidation { shrunk: foreign, foreign, ..self.invalidation(inode, size) };
-            let callbacks = self.callbacks.files.get_mut(&inode).expect("it has just been watched");
+            let callbacks = self
+                .callbacks
+                .files
+                .get_mut(&inode)
+                .expect("its callback has just been registered");
             callbacks.by.get_mut(&node).expect("by this node").owe(Index(0), all);
             self.send_invalidation(node, all, env.shared);
         }
@@ -138,7 +145,7 @@ impl Primary {
             || self.callbacks.files.values().any(|it| it.by.contains_key(&node))
     }
 
-    /// Ends the grace periods of nodes whose watches have run out.
+    /// Ends the grace periods of nodes whose callbacks have expired.
     pub(super) fn expire_grace_periods(&mut self, shared: &mut Shared) {
         for (node, until) in self.callbacks.grace_periods.clone() {
             if until <= shared.now {

@@ -223,8 +223,8 @@ impl Primary {
     fn can_record_locks<J: Journal, S>(&self, inode: InodeId, env: &Env<'_, J, S>) -> bool {
         // One more lock adds far less to the entry than the slack that every record is given.
         self.can_append(LOCKS_ENTRY_MAX, env)
-            || match self.locks.table.note(inode) {
-                Change::PutMeta(_, note) => self.can_append(note.len(), env),
+            || match self.locks.table.meta_change(inode) {
+                Change::PutMeta(_, meta) => self.can_append(meta.len(), env),
                 _ => self.can_append(0, env),
             }
     }
@@ -253,7 +253,10 @@ impl Primary {
             self.locks.waits.get_mut(&token).expect("every waiter has its call").named =
                 Some(index);
         }
-        Edit { changes: [self.locks.table.note(inode)].into_iter().collect(), ..Edit::default() }
+        Edit {
+            changes: [self.locks.table.meta_change(inode)].into_iter().collect(),
+            ..Edit::default()
+        }
     }
 
     /// Replies to a successful lock request. If the caller was the next holder, `named` is the

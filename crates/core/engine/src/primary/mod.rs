@@ -136,12 +136,12 @@ impl Primary {
     pub fn load<J: Journal, S: SharedArea>(
         volume: VolumeId,
         Promotion { epoch, tail, fallen }: Promotion,
-        notes: Vec<(MetaKey, Bytes)>,
+        metadata: Vec<(MetaKey, Bytes)>,
         cache: &Cache,
         env: &mut Env<'_, J, S>,
     ) -> Self {
         let now = env.shared.now;
-        let (mut fs, notes) = Volume::load(volume, notes, &tail, cache);
+        let (mut fs, metadata) = Volume::load(volume, metadata, &tail, cache);
         let committed = env.replicator.committed(volume);
         fs.committed(committed);
         let last = tail.last().map_or(committed, |record| record.position.index);
@@ -168,7 +168,7 @@ impl Primary {
             housekeeping_at: now,
         };
         // Metadata entries come in key order, so a session precedes its cached replies.
-        for (key, value) in notes {
+        for (key, value) in metadata {
             match key {
                 MetaKey::EpochStart(epoch) => this.history.push((epoch, read_meta(&value))),
                 MetaKey::Session(node) => {
@@ -362,7 +362,7 @@ impl Primary {
         self.revoke_changed(edit, env.shared);
         let index = env.replicator.append_deferred(self.volume, body).index;
         self.commits.appended(index, env.shared.now);
-        env.shared.shape += u64::from(self.fs.apply(index, edit, author));
+        env.shared.dentry_generation += u64::from(self.fs.apply(index, edit, author));
         self.parked.note_space();
         index
     }

@@ -83,13 +83,13 @@ impl Session {
         }
     }
 
-    pub fn restore_cached_reply(&mut self, slot: u16, note: &[u8]) {
+    pub fn restore_cached_reply(&mut self, slot: u16, meta: &[u8]) {
         if slot == LEASED_SLOT {
-            self.leased = read_meta(note);
+            self.leased = read_meta(meta);
         } else if slot == CALLBACK_HOLDER_SLOT {
-            self.is_recorded_holder = read_meta(note);
+            self.is_recorded_holder = read_meta(meta);
         } else {
-            let (request_id, answer) = read_meta(note);
+            let (request_id, answer) = read_meta(meta);
             self.reply_cache.insert(slot, CachedReply { request_id, answer });
         }
     }
@@ -316,7 +316,7 @@ impl Primary {
         self.is_staying() || self.record_callback_holder(node, true, env)
     }
 
-    /// Tells a successor which nodes to wait for: those in a grace period, and all watchers if the lease is to
+    /// Tells a successor which nodes to wait for: those in a grace period, and all with callbacks if the lease is to
     /// be given up early. Returns false if the journal has no room.
     pub(super) fn record_callback_holders<J: Journal, S>(
         &mut self,
@@ -356,9 +356,9 @@ impl Primary {
     ) -> bool {
         let Some(session) = self.sessions.get(&node) else { return true };
         let slots = session.reply_cache.keys().copied().chain([LEASED_SLOT, CALLBACK_HOLDER_SLOT]);
-        let notes =
+        let metadata =
             slots.map(|slot| MetaKey::CachedReply(node, slot)).chain([MetaKey::Session(node)]);
-        let edit = Edit { changes: notes.map(Change::RemoveMeta).collect(), ..Edit::default() };
+        let edit = Edit { changes: metadata.map(Change::RemoveMeta).collect(), ..Edit::default() };
         if !self.has_reserve(edit.encode().len(), env) {
             return false;
         }

@@ -78,7 +78,7 @@ fn a_write_under_the_lock_of_another_process_waits_for_itself() {
 }
 
 #[test]
-fn a_watch_that_began_under_a_write_lease_hears_of_its_own_nodes_library() {
+fn a_callback_that_began_under_a_write_lease_hears_of_its_own_nodes_library() {
     let mut rig = Rig::new();
     let file = rig.create(A).file;
     let writer = rig.open(D, file);
@@ -136,7 +136,7 @@ fn a_callback_outlasts_a_takeover() {
 }
 
 #[test]
-fn a_new_primary_answers_no_change_before_it_knows_who_watches() {
+fn a_new_primary_answers_no_change_before_it_knows_who_has_callbacks() {
     let mut rig = Rig::new();
     let (first, _) = callbacks(&mut rig);
     rig.run(A_WHILE);
@@ -154,7 +154,7 @@ fn a_new_primary_answers_no_change_before_it_knows_who_watches() {
 }
 
 #[test]
-fn a_new_primary_does_not_wait_for_a_node_that_watches_nothing() {
+fn a_new_primary_does_not_wait_for_a_node_without_callbacks() {
     let mut rig = Rig::new();
     let first = rig.create(A);
     rig.create(D);
@@ -167,7 +167,7 @@ fn a_new_primary_does_not_wait_for_a_node_that_watches_nothing() {
 }
 
 #[test]
-fn a_change_whose_answer_went_with_the_last_primary_still_waits_for_the_watchers() {
+fn a_change_whose_answer_went_with_the_last_primary_still_waits_for_the_invalidations() {
     let mut rig = Rig::new();
     let (first, _) = callbacks(&mut rig);
     let writer = rig.open(C, first.file);

@@ -68,7 +68,7 @@ fn a_lookup_shows_a_logged_write_that_is_still_waiting() {
 }
 
 #[test]
-fn a_primary_that_cannot_read_its_disk_is_replaced_by_one_that_must_fetch_its_notes() {
+fn a_primary_that_cannot_read_its_disk_is_replaced_by_one_that_must_fetch_its_metadata() {
     let (mut rig, open) = cold_file(0);
     let answer = rig.call(open, READ);
     assert!(answer == Err(Errno::EIO) || answer == Ok(Reply::Data("old".into())));

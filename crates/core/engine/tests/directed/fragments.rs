@@ -9,7 +9,7 @@ use crate::rig::{A, B, D, Open, Rig, write};
 
 const LEN: usize = 100_000;
 
-/// Long enough for a digest to be due, and too short for pieces to be given up.
+/// Long enough for a digest to be due, and too short for fragments to be given up.
 const A_WHILE: Duration = Duration::from_millis(70);
 
 fn large_append() -> (Bytes, Op) {
@@ -25,7 +25,7 @@ fn assert_holds(rig: &mut Rig, open: Open, expected: &[u8]) {
 }
 
 #[test]
-fn mail_commits_between_the_pieces_and_the_write_lands_whole_after_it() {
+fn mail_commits_between_the_fragments_and_the_write_lands_whole_after_it() {
     // The next primary finds the write in its shared area, or else in its tail.
     for digests in [true, false] {
         let mut rig = Rig::new();
@@ -42,7 +42,7 @@ fn mail_commits_between_the_pieces_and_the_write_lands_whole_after_it() {
         assert_eq!((rig.copy(B).digested, rig.copy(B).last.index.0), (before, before.0 + 4));
 
         rig.lose(|_, _, message| {
-            assert!(message.len() < 2 * LEN, "the pieces were sent again");
+            assert!(message.len() < 2 * LEN, "the fragments were sent again");
             false
         });
         assert_eq!(rig.call(heavy, append), Ok(Reply::Written { end: 4 + LEN as u64 }));
@@ -53,7 +53,7 @@ fn mail_commits_between_the_pieces_and_the_write_lands_whole_after_it() {
 }
 
 #[test]
-fn pieces_whose_write_is_late_do_not_hold_up_digestion_and_it_goes_whole() {
+fn fragments_whose_write_is_late_do_not_hold_up_digestion_and_it_goes_whole() {
     let mut rig = Rig::new();
     let (heavy, (data, append)) = (rig.create(A), large_append());
     rig.send_ahead(heavy, &append, 2);
@@ -65,7 +65,7 @@ fn pieces_whose_write_is_late_do_not_hold_up_digestion_and_it_goes_whole() {
 }
 
 #[test]
-fn a_takeover_amid_the_pieces_leaves_nothing_of_the_write() {
+fn a_takeover_amid_the_fragments_leaves_nothing_of_the_write() {
     let mut rig = Rig::new();
     let (heavy, (data, append)) = (rig.create(A), large_append());
     rig.send_ahead(heavy, &append, 3);
@@ -85,7 +85,7 @@ fn a_takeover_amid_the_pieces_leaves_nothing_of_the_write() {
 
 /// Only a write that is made is paced.
 #[test]
-fn writes_that_fail_cannot_fill_the_journal_with_their_pieces() {
+fn writes_that_fail_cannot_fill_the_journal_with_their_fragments() {
     let mut rig = Rig::new();
     let heavy = rig.create(A);
     let light = rig.open(A, heavy.file);

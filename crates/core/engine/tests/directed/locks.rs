@@ -61,7 +61,7 @@ fn wait_for_lock(owner: u64) -> Op {
     Op::Lock { lock, wait: true }
 }
 
-/// The shell polls differently for a queue, which must not happen for every lock that mail takes.
+/// The daemon polls differently for a queue, which must not happen for every lock that mail takes.
 #[test]
 fn a_lock_counts_as_passed_on_only_where_others_still_wait() {
     let mut rig = Rig::new();

@@ -282,9 +282,9 @@ impl Rig {
         CallId(self.serial)
     }
 
-    /// Sends the first `count` quarters of a write ahead, as a shell does while it holds the call.
+    /// Sends the first `count` quarters of a write ahead, as a daemon does while it holds the call.
     pub fn send_ahead(&mut self, Open { node, file, .. }: Open, op: &Op, count: usize) {
-        let Op::Write(write) = op else { panic!("only a write has pieces") };
+        let Op::Write(write) = op else { panic!("only a write has fragments") };
         let mut admission = Admission::with_share(write.data.len() / 4);
         let (caller, arrival) = (Caller::default(), Arrival::Waiting);
         admission.push(
@@ -294,7 +294,7 @@ impl Rig {
         );
         for _ in 0..count {
             admission.admit_share(self.now);
-            let Some(Admitted::Fragment(fragment)) = admission.pop() else { panic!("no piece") };
+            let Some(Admitted::Fragment(fragment)) = admission.pop() else { panic!("no fragment") };
             self.nodes.get_mut(&node).unwrap().engine.handle_fragment(fragment);
         }
     }

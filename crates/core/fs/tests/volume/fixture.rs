@@ -173,11 +173,11 @@ impl Primary {
         self.epoch = self.epoch.next();
         self.stream.push(Record::no_op(Position { epoch: self.epoch, index: self.last().next() }));
         let tail = &self.stream[skipped..];
-        let notes = self.area.reader.notes(VOLUME).unwrap();
-        let (volume, notes) = Volume::load(VOLUME, notes, tail, &self.cache);
+        let metadata = self.area.reader.metadata(VOLUME).unwrap();
+        let (volume, metadata) = Volume::load(VOLUME, metadata, tail, &self.cache);
         self.fetches.clear();
         self.volume = volume;
-        notes
+        metadata
     }
 }
 

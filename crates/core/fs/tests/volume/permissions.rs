@@ -6,16 +6,16 @@ use crate::fixture::*;
 
 const OWNER: u32 = 100;
 const MEMBER: u32 = 101;
-const STRANGER: u32 = 102;
+const OTHER_USER: u32 = 102;
 const GROUP: u32 = 50;
 
 const OK: Result<(), Errno> = Ok(());
 const EACCES: Result<(), Errno> = Err(Errno::EACCES);
 const EPERM: Result<(), Errno> = Err(Errno::EPERM);
 
-/// Each user has a group of the same number. All but the stranger are also in [`GROUP`].
+/// Each user has a group of the same number. All but the other user are also in [`GROUP`].
 fn user(uid: u32) -> Caller {
-    let groups = if uid == STRANGER { vec![] } else { vec![GROUP] };
+    let groups = if uid == OTHER_USER { vec![] } else { vec![GROUP] };
     Caller { uid, gid: uid, groups: Some(groups), ..process(uid) }
 }
 
@@ -26,14 +26,14 @@ fn owned(primary: &mut Primary, dir: InodeId, name: &str, kind: Kind, mode: u16)
     inode
 }
 
-/// Checks what the owner, a member of the group and a stranger get. Root may do anything, and so
-/// may a stranger whom the kernel has let through.
+/// Checks what the owner, a member of the group and any other user get. Root may do anything, and so
+/// may any user whom the kernel has let through.
 #[track_caller]
 fn check(primary: &mut Primary, inode: InodeId, op: &Op, expected: [Result<(), Errno>; 3]) {
     let mut outcome = |caller| primary.plan(&caller, inode, op).answer.map(drop);
-    assert_eq!([OWNER, MEMBER, STRANGER].map(|uid| outcome(user(uid))), expected);
+    assert_eq!([OWNER, MEMBER, OTHER_USER].map(|uid| outcome(user(uid))), expected);
     assert_eq!(outcome(user(0)), OK);
-    assert_eq!(outcome(Caller { groups: None, ..user(STRANGER) }), OK);
+    assert_eq!(outcome(Caller { groups: None, ..user(OTHER_USER) }), OK);
 }
 
 #[track_caller]
@@ -80,7 +80,7 @@ fn names_need_search_to_find_and_write_to_change() {
 }
 
 #[test]
-fn a_sticky_directory_protects_names_from_strangers() {
+fn a_sticky_directory_protects_names_from_other_users() {
     check_dir(0o1777, |_| unlink("file"), [OK, OK, EPERM]);
     check_dir(0o1777, |dir| rename("file", dir, "new"), [OK, OK, EPERM]);
 
@@ -119,7 +119,7 @@ fn attributes_are_the_owners_to_set() {
     check_file(0o666, &chmod(0o600), [OK, EPERM, EPERM]);
     check_file(0o666, &chown(Some(MEMBER), None), [EPERM; 3]);
     check_file(0o666, &chown(Some(OWNER), Some(OWNER)), [OK, EPERM, EPERM]);
-    check_file(0o666, &chown(None, Some(STRANGER)), [EPERM; 3]);
+    check_file(0o666, &chown(None, Some(OTHER_USER)), [EPERM; 3]);
     check_file(0o000, &chown(None, None), [OK; 3]);
 }
 
@@ -146,7 +146,7 @@ fn set_id_bits_do_not_survive_a_change_of_owner_or_contents() {
         (Kind::Directory, 0o6777, user(0), chown(Some(MEMBER), None), 0o6777),
         (Kind::File, 0o6777, user(0), write(None, "x"), 0o6777),
         (Kind::File, 0o6777, user(MEMBER), write(None, "x"), 0o777),
-        (Kind::File, 0o6767, user(STRANGER), write(None, "x"), 0o767),
+        (Kind::File, 0o6767, user(OTHER_USER), write(None, "x"), 0o767),
         (Kind::File, 0o6777, user(MEMBER), truncate(1), 0o777),
         (Kind::File, 0o6777, user(MEMBER), punch, 0o777),
         (Kind::File, 0o6777, checked_by_kernel.clone(), write(None, "x"), 0o6777),
@@ -165,10 +165,10 @@ fn set_id_bits_do_not_survive_a_change_of_owner_or_contents() {
 #[test]
 fn a_set_group_id_directory_passes_on_its_group() {
     let cases = [
-        (0o0777, STRANGER, Kind::File, 0o2755, (STRANGER, 0o2755)),
-        (0o2777, STRANGER, Kind::File, 0o2755, (GROUP, 0o755)),
+        (0o0777, OTHER_USER, Kind::File, 0o2755, (OTHER_USER, 0o2755)),
+        (0o2777, OTHER_USER, Kind::File, 0o2755, (GROUP, 0o755)),
         (0o2777, MEMBER, Kind::File, 0o2755, (GROUP, 0o2755)),
-        (0o2777, STRANGER, Kind::Directory, 0o755, (GROUP, 0o2755)),
+        (0o2777, OTHER_USER, Kind::Directory, 0o755, (GROUP, 0o2755)),
     ];
     for (dir_mode, uid, kind, mode, expected) in cases {
         let mut primary = Primary::new();

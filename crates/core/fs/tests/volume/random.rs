@@ -195,11 +195,11 @@ impl Run {
 
     fn take_over(&mut self) {
         let kept = self.rng.random_range(self.committed..=self.primary.stream.len());
-        let notes = self.primary.take_over(kept, self.rng.random_range(0..=self.primary.stored));
+        let metadata = self.primary.take_over(kept, self.rng.random_range(0..=self.primary.stored));
         self.primary.volume.committed(Index(self.committed as u64));
         self.history.truncate(kept + 1);
         self.history.push(self.model().clone());
-        let orphans = notes.into_keys().filter_map(|key| match key {
+        let orphans = metadata.into_keys().filter_map(|key| match key {
             MetaKey::Orphan(inode) => Some(inode),
             _ => None,
         });

@@ -33,7 +33,7 @@ pub(crate) struct Leading {
     pub peers: Vec<Peer>,
     /// How many copies make a majority, this one included.
     majority: usize,
-    pub opening: Index,
+    pub no_op: Index,
     succession: Succession,
     /// The nodes that an operator had declared lost when this primary was elected.
     given_up: Vec<NodeId>,
@@ -155,10 +155,10 @@ impl VolumeCopy {
         for peer in &peers {
             cx.links.entry(peer.node).or_default().is_urgent = true;
         }
-        let opening = Position { epoch: self.epoch, index: last.next() };
+        let no_op = Position { epoch: self.epoch, index: last.next() };
         self.mark_complete();
-        self.renew_membership(opening, is_loss_accepted || !given_up.is_empty());
-        self.log.push(Record::no_op(opening), cx.now);
+        self.renew_membership(no_op, is_loss_accepted || !given_up.is_empty());
+        self.log.push(Record::no_op(no_op), cx.now);
         self.recovery = RecoveryState::CaughtUp;
         self.last_primary = Some((self.epoch, cx.config.node));
         self.imports.stop_following();
@@ -172,7 +172,7 @@ impl VolumeCopy {
             node: cx.config.node,
             peers,
             majority: self.members.current().majority(),
-            opening: last.next(),
+            no_op: last.next(),
             succession,
             given_up,
             is_serving: false,
@@ -182,7 +182,7 @@ impl VolumeCopy {
                 .members
                 .current()
                 .joint
-                .map(|it| Replacement::inherit(it, opening.index)),
+                .map(|it| Replacement::inherit(it, no_op.index)),
             leadership: LeadershipCheck::new(succession.claimed),
             departed: Vec::new(),
             is_inquiring: false,
@@ -247,7 +247,7 @@ impl VolumeCopy {
         if is_planted(Bug::ConfirmBeforeReplicating) {
             index = index.max(own);
         }
-        if index < leading.opening {
+        if index < leading.no_op {
             let is_gone = |peer: &Peer| {
                 let is_given_up = leading.given_up.contains(&peer.node) && !cx.is_live(peer.node);
                 is_given_up || cx.given_up.contains(&peer.node)
@@ -264,7 +264,7 @@ impl VolumeCopy {
 
         // An unreadable copy can win the election if it has records that no other copy has. Unless
         // it becomes readable soon, it only replicates those records and then hands over.
-        if !leading.is_serving && self.committed >= leading.opening && self.area.is_readable() {
+        if !leading.is_serving && self.committed >= leading.no_op && self.area.is_readable() {
             leading.is_serving = true;
             leading.handover = None;
             self.takeover.note_promotion(cx.now);

@@ -177,13 +177,13 @@ impl VolumeCopy {
             let _ = self.write(cx);
         }
         let Role::Following(following) = &mut self.role else { return };
-        let is_noted = following.has_membership && self.log.is_metadata_flushed();
-        let noted = is_noted.then_some(self.members.current().version);
-        if following.reported == Some((flushed, condition, noted)) {
+        let is_recorded = following.has_membership && self.log.is_metadata_flushed();
+        let membership_version = is_recorded.then_some(self.members.current().version);
+        if following.reported == Some((flushed, condition, membership_version)) {
             return;
         }
-        following.reported = Some((flushed, condition, noted));
-        if is_noted && has_caught_up {
+        following.reported = Some((flushed, condition, membership_version));
+        if is_recorded && has_caught_up {
             self.recovery = RecoveryState::CaughtUp;
         }
         let ack = Ack {
@@ -192,7 +192,7 @@ impl VolumeCopy {
             flushed,
             held: following.matched,
             committed: self.committed,
-            noted,
+            membership_version,
             trusted: self.recovery == RecoveryState::CaughtUp,
             condition,
             fill: Fill::new(cx.journal.fill()),

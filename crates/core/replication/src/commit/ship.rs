@@ -65,7 +65,7 @@ pub(crate) struct Peer {
     pub is_admitted: bool,
     pub is_trusted: bool,
     /// The membership version that the replica has persisted.
-    pub noted: Option<MembershipVersion>,
+    pub membership_version: Option<MembershipVersion>,
     /// Unknown until the replica has answered.
     pub condition: Option<Condition>,
     pub flushed: Index,
@@ -97,7 +97,7 @@ impl Peer {
             consented: Instant(0),
             is_admitted: false,
             is_trusted: false,
-            noted: None,
+            membership_version: None,
             condition: None,
             flushed: Index(0),
             held: Index(0),
@@ -135,7 +135,7 @@ impl Peer {
     }
 
     fn needs_membership(&self, stream: &Stream<'_>) -> bool {
-        !self.is_trusted || self.noted != Some(stream.membership.version)
+        !self.is_trusted || self.membership_version != Some(stream.membership.version)
     }
 
     /// Probes the replica now.
@@ -177,7 +177,7 @@ impl Peer {
             // An earlier primary has already admitted it.
             self.admit(now);
         }
-        self.noted = self.noted.max(ack.noted);
+        self.membership_version = self.membership_version.max(ack.membership_version);
         self.is_streaming |= ack.round == self.round;
         if ack.round > self.round {
             // A newcomer that was dropped and asked again remembers the rounds of its first time.
@@ -306,10 +306,19 @@ mod tests {
         for _ in 0..2 {
             // A replica answers a probe with the greatest round that it has seen.
             round = peer.round.max(round);
-            let (epoch, flushed, held, committed, noted) = Default::default();
+            let (epoch, flushed, held, committed, membership_version) = Default::default();
             let (trusted, condition, fill) = (true, Condition::Sound, Fill::default());
-            let ack =
-                Ack { epoch, round, flushed, held, committed, noted, trusted, condition, fill };
+            let ack = Ack {
+                epoch,
+                round,
+                flushed,
+                held,
+                committed,
+                membership_version,
+                trusted,
+                condition,
+                fill,
+            };
             peer.handle_ack(now, &log, &ack);
         }
         assert!(peer.is_streaming);

@@ -121,7 +121,7 @@ impl VolumeCopy {
     /// Advances a handover as far as possible. Returns when to call it again.
     pub fn hand_over(&mut self, cx: &mut Cx<'_>) -> Instant {
         let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
-        let Some(handover) = &mut leading.handover else { return self.seek_relief(cx) };
+        let Some(handover) = &mut leading.handover else { return self.hand_over_if_sick(cx) };
         let (now, last) = (cx.now, self.log.last().index);
         let successor = leading.peers.iter_mut().find(|peer| peer.node == handover.successor);
         let successor = successor.expect("the successor holds a copy");
@@ -164,7 +164,7 @@ impl VolumeCopy {
 
     /// A primary cannot import into the copy that it serves from, nor keep up with a disk that
     /// is sick (R19). It looks for a replica that is better off.
-    fn seek_relief(&mut self, cx: &mut Cx<'_>) -> Instant {
+    fn hand_over_if_sick(&mut self, cx: &mut Cx<'_>) -> Instant {
         let condition = self.condition();
         let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
         let leaves_disk = leading.should_leave_sick_disk(cx);

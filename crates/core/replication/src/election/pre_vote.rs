@@ -175,7 +175,7 @@ impl VolumeCopy {
     }
 
     /// Whether a log that ends at `last` is sure to hold every committed record, given these
-    /// copies' standings. It is if it is as advanced as a majority that can have lost nothing; or
+    /// copies' reported states. It is if it is as advanced as a majority that can have lost nothing; or
     /// as all the copies, of which at most one has lost anything (R13). If more are known to have, only
     /// the operator can let it pass (R17).
     pub fn is_quorum<'a>(

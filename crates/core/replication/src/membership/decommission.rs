@@ -89,8 +89,8 @@ impl VolumeCopy {
         let Some(leading) = self.serving().filter(is_sure) else { return };
         let mut replicas = leading.peers.iter();
         let Position { epoch, index } = request.committed;
-        let is_fork = (epoch < self.epoch && index >= leading.opening)
-            || self.is_abandoned(request.committed);
+        let is_fork =
+            (epoch < self.epoch && index >= leading.no_op) || self.is_abandoned(request.committed);
         let reply = if is_fork || self.committed < request.holds {
             DecommissionReply::Keep
         } else if self.condition() == Condition::Sound

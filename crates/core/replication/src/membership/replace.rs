@@ -57,8 +57,8 @@ struct OldQuorum {
 
 impl Replacement {
     /// Resumes the joint membership under which a new primary was elected.
-    pub fn inherit(JointConfig { outgoing, incoming }: JointConfig, opening: Index) -> Self {
-        let phase = Phase::Joint(OldQuorum { committed: opening, lease: Instant(0) });
+    pub fn inherit(JointConfig { outgoing, incoming }: JointConfig, no_op: Index) -> Self {
+        let phase = Phase::Joint(OldQuorum { committed: no_op, lease: Instant(0) });
         Self { outgoing, incoming, is_move: false, phase, heard: Instant(0) }
     }
 
@@ -163,9 +163,11 @@ impl VolumeCopy {
         });
         let (old, new) = (Some(change.incoming), Some(change.outgoing));
         let (own, version) = (self.log.flushed(), Some(self.members.current().version));
-        let is_noted = |outsider| {
+        let is_recorded = |outsider| {
             let own = self.log.is_metadata_flushed();
-            leading.reached_without(outsider, own, |it| Some(it.is_trusted && it.noted == version))
+            leading.reached_without(outsider, own, |it| {
+                Some(it.is_trusted && it.membership_version == version)
+            })
         };
         let has_caught_up = |outsider, old_quorum: OldQuorum| {
             leading.flushed_without(outsider, own) >= old_quorum.committed
@@ -175,7 +177,7 @@ impl VolumeCopy {
         change.phase = match change.phase {
             Phase::Learning if cx.now - change.heard > NEWCOMER_TIMEOUT => {
                 let (volume, incoming) = (self.volume.0, change.incoming);
-                tracing::warn!(volume, %incoming, "membership: unchanged, as the new node is silent");
+                tracing::warn!(volume, %incoming, "membership: unchanged, as the new node is unreachable");
                 leading.peers.retain(|peer| peer.node != change.incoming);
                 return cx.now;
             }
@@ -186,7 +188,9 @@ impl VolumeCopy {
                 committed: self.committed.max(own),
                 lease: leading.lease_without(old, cx.now),
             }),
-            Phase::Overlapping(old_quorum) if has_caught_up(new, old_quorum) && is_noted(old) => {
+            Phase::Overlapping(old_quorum)
+                if has_caught_up(new, old_quorum) && is_recorded(old) =>
+            {
                 let Replacement { outgoing, incoming, .. } = change;
                 let copies = [&self.members.current().copies[..], &[incoming]].concat();
                 membership = Some((copies, Some(JointConfig { outgoing, incoming })));
@@ -195,7 +199,7 @@ impl VolumeCopy {
             Phase::Joint(old_quorum)
                 if [old, new]
                     .into_iter()
-                    .all(|it| is_noted(it) && has_caught_up(it, old_quorum)) =>
+                    .all(|it| is_recorded(it) && has_caught_up(it, old_quorum)) =>
             {
                 membership = Some((change.settle(cx, &self.members.current().copies), None));
                 self.map.read_by(cx.now);

@@ -1,14 +1,16 @@
-//! What a copy remembers of who the others are, so that a restored map cannot fork the stream.
+//! Each copy's durable record of the volume's membership, which keeps a restored map from forking
+//! the stream.
 //!
-//! A membership is made only by a primary, which sends it ahead of its records. Every copy keeps the
-//! latest that it has heard of in its journal, even after it has left, and shows it with each vote.
-//! A change of copies is on a majority of the old ones before it takes effect (`membership`). So
-//! whoever gathers a quorum of former copies learns from one of them that they are former.
+//! Only a primary creates a membership version, and it sends the version ahead of its records.
+//! Every copy keeps the latest version that it knows in its journal, even after it has left the
+//! volume, and includes that version in each vote. A change of membership reaches a majority of the
+//! old copies before it takes effect (see [`super::replace`]). So a candidate that gathers a quorum
+//! of former copies learns from one of them that they have been replaced.
 //!
-//! A *breach* is an epoch that began without a node that the operator had given up, or with a
-//! loss that the operator had accepted. If such a node or disk
-//! returns with committed records that the epoch went without, its copy is *diverged*: it takes no
-//! part in anything and is never erased, since it is the only place where those records are.
+//! An *unclean election* starts an epoch without a node that the operator has given up, or after a
+//! loss that the operator has accepted. Such a node or disk may return with committed records that
+//! the new epoch lacks. Its copy is then *diverged*: it takes no part in the volume, and is never
+//! erased, because no other copy has those records.
 
 use emberfs_types::{
     CopyMetadata, JointConfig, Membership, MembershipVersion, NodeId, Placement, Position,
@@ -99,11 +101,11 @@ impl VolumeCopy {
 
     /// Reissues the membership at the start of an epoch. The new version supersedes any that an
     /// earlier primary issued and sent to too few copies.
-    pub fn renew_membership(&mut self, opening: Position, is_unclean: bool) {
+    pub fn renew_membership(&mut self, no_op: Position, is_unclean: bool) {
         // An epoch that left no record in this log had no effect.
         let last = self.log.last().epoch;
         self.members.unclean_elections.retain(|unclean| unclean.epoch <= last);
-        self.members.unclean_elections.extend(is_unclean.then_some(opening));
+        self.members.unclean_elections.extend(is_unclean.then_some(no_op));
         self.members
             .unclean_elections
             .drain(..self.members.unclean_elections.len().saturating_sub(UNCLEAN_ELECTIONS_MAX));

@@ -254,7 +254,7 @@ impl VolumeCopy {
         while let Some(chunk) = import.early.remove(&import.received) {
             import.received += 1;
             if chunk.last && import.wanted.removals_only {
-                // Tells the source that every piece has arrived, so that it ends the export.
+                // Tells the source that every chunk has arrived, so that it ends the export.
                 cx.send(from, self.volume, import.fetch(self.epoch, import.received, false));
                 (self.imports.current, self.imports.failures) = (None, 0);
                 return;

@@ -10,7 +10,7 @@ use emberfs_types::{
 
 const OVERHEAD: usize = 64;
 
-/// Small, so that imports have many pieces to lose and many moments at which to be cut short.
+/// Small, so that imports have many chunks to lose and many moments at which to be cut short.
 const RECORDS_PER_CHUNK: usize = 16;
 const BATCHES_PER_STEP: usize = 4;
 
@@ -140,7 +140,7 @@ pub fn block(inode: InodeId) -> Block {
 
 impl Contents {
     fn unpack(&mut self, (start, prints): StagedRows) {
-        assert!(start <= self.prints.len(), "a piece was skipped");
+        assert!(start <= self.prints.len(), "a chunk was skipped");
         self.prints.truncate(start);
         self.prints.extend(prints);
     }

@@ -24,7 +24,7 @@ pub struct History {
     pub records: Vec<Record>,
     inodes: BTreeMap<InodeId, Inode>,
     names: BTreeMap<(InodeId, Name), Entry>,
-    notes: BTreeMap<MetaKey, Bytes>,
+    metadata: BTreeMap<MetaKey, Bytes>,
     made: u64,
 }
 
@@ -52,7 +52,7 @@ impl History {
         let len = [8, 600, 9_000, 150_000][rng.random_range(0..7) / 2];
         let len = rng.random_range(0..len);
         let name = Name::new(format!("{}", rng.random_range(0..6)).as_bytes()).unwrap();
-        let note = MetaKey::Orphan(InodeId(rng.random_range(0..5) * 100));
+        let meta = MetaKey::Orphan(InodeId(rng.random_range(0..5) * 100));
         match (rng.random_range(0..24), file, dir) {
             (0..4, Some((id, size)), _) => self.write(id, size, len),
             (4, Some((id, size)), _) => self.write(id, size + rng.random_range(0..70_000), len),
@@ -65,8 +65,8 @@ impl History {
             (12, Some((id, _)), _) | (13, _, Some((id, _))) => self.remove(id),
             (14..17, Some((id, _)), Some((dir, _))) => self.link(dir, name, id),
             (17, _, Some((dir, _))) => self.unlink(dir, name),
-            (18, ..) => self.note(note, Some(noise(rng.random(), len % 100))),
-            (19, ..) => self.note(note, None),
+            (18, ..) => self.meta(meta, Some(noise(rng.random(), len % 100))),
+            (19, ..) => self.meta(meta, None),
             (20 | 21, ..) => drop(self.create(Kind::File)),
             (22, ..) => drop(self.create(Kind::Directory)),
             _ => {}
@@ -125,9 +125,9 @@ impl History {
         self.push([Change::RemoveInode { inode, size }], Bytes::new());
     }
 
-    pub fn note(&mut self, note: MetaKey, value: Option<Bytes>) {
-        self.notes.insert(note, Bytes::new());
-        let change = value.map_or(Change::RemoveMeta(note), |value| Change::PutMeta(note, value));
+    pub fn meta(&mut self, meta: MetaKey, value: Option<Bytes>) {
+        self.metadata.insert(meta, Bytes::new());
+        let change = value.map_or(Change::RemoveMeta(meta), |value| Change::PutMeta(meta, value));
         self.push([change], Bytes::new());
     }
 
@@ -135,8 +135,8 @@ impl History {
         for inode in self.inodes.clone().into_keys() {
             self.remove(inode);
         }
-        for note in self.notes.clone().into_keys() {
-            self.note(note, None);
+        for meta in self.metadata.clone().into_keys() {
+            self.meta(meta, None);
         }
     }
 
@@ -174,7 +174,7 @@ impl History {
             check_contents(area, id, model.contents.remove(&id).unwrap_or_default());
             check_listing(area, id, model.names.remove(&id).unwrap_or_default());
         }
-        assert_eq!(area.notes(VOLUME).unwrap(), Vec::from_iter(model.notes));
+        assert_eq!(area.metadata(VOLUME).unwrap(), Vec::from_iter(model.metadata));
     }
 }
 
@@ -183,7 +183,7 @@ struct Model {
     inodes: BTreeMap<InodeId, Inode>,
     contents: BTreeMap<InodeId, Vec<u8>>,
     names: BTreeMap<InodeId, BTreeMap<Name, Entry>>,
-    notes: BTreeMap<MetaKey, Bytes>,
+    metadata: BTreeMap<MetaKey, Bytes>,
 }
 
 impl Model {
@@ -205,8 +205,8 @@ impl Model {
                     self.bytes(inode, offset, offset + data.len() as u64).copy_from_slice(&data);
                 }
                 Change::Punch { inode, start, end } => self.bytes(inode, start, end).fill(HOLE),
-                Change::PutMeta(note, value) => drop(self.notes.insert(note, value)),
-                Change::RemoveMeta(note) => drop(self.notes.remove(&note)),
+                Change::PutMeta(meta, value) => drop(self.metadata.insert(meta, value)),
+                Change::RemoveMeta(meta) => drop(self.metadata.remove(&meta)),
                 Change::Fragmented(_) => unreachable!("histories have whole writes"),
             }
         }

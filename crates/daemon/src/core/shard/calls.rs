@@ -1,7 +1,7 @@
 //! Carries calls from the mount and the library to a shard's engine, and their answers back.
 
 use emberfs_engine::Admitted;
-use emberfs_fuse::Watches;
+use emberfs_fuse::CallbackView;
 use emberfs_shm::now;
 use emberfs_shm_server::{Intercepted, Server};
 use emberfs_types::{
@@ -23,7 +23,8 @@ impl Shard {
         }
         self.tend_at = self.now;
         let mut session = self.common.mount.session();
-        let Some(mut call) = session.check_call(id, call, &Watching(&self.engine, self.id)) else {
+        let Some(mut call) = session.check_call(id, call, &EngineCallbacks(&self.engine, self.id))
+        else {
             return self.replies.extend(session.take_replies().map(Reply::Mount));
         };
         let origin = session.origin(id);
@@ -96,7 +97,7 @@ impl Shard {
         let mut session = self.common.mount.session();
         match session.role(id, call) {
             // Each of the library's writes would have to be told to the kernel.
-            Role::Remember if self.library.serves(call.caller.process) => session.spare_watch(id),
+            Role::Remember if self.library.serves(call.caller.process) => session.skip_callback(id),
             role => role,
         }
     }
@@ -156,7 +157,7 @@ impl Shard {
             return;
         }
         let mut session = self.common.mount.session();
-        let (next, again) = session.tick(self.now, &Watching(&self.engine, self.id));
+        let (next, again) = session.tick(self.now, &EngineCallbacks(&self.engine, self.id));
         mount::report_invalidations(&mut session, &self.common.mailboxes);
         drop(session);
         self.tend_at = next;
@@ -167,9 +168,9 @@ impl Shard {
 }
 
 /// The engine, as the mount sees it.
-struct Watching<'a>(&'a Engine, ShardId);
+struct EngineCallbacks<'a>(&'a Engine, ShardId);
 
-impl Watches for Watching<'_> {
+impl CallbackView for EngineCallbacks<'_> {
     fn shard(&self) -> ShardId {
         self.1
     }

@@ -229,7 +229,7 @@ impl Shard {
 
     fn hand_in(&mut self, poller: &mut Poller) -> Result<(), Error> {
         let tree = Tree {
-            shape: self.engine.shape(),
+            dentry_generation: self.engine.dentry_generation(),
             leads: &|volume| self.engine.leads(volume),
             path_of: &|volume| Some(self.engine.placement(volume)?.path),
         };

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use emberfs_types::{FileId, InodeId, Instant, VolumeId};
 
-/// How long the invalidator has to poison a volume's files, before the node's watches run out.
+/// How long the invalidator has to poison a volume's files, before the node's callbacks run out.
 pub const MARGIN: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]

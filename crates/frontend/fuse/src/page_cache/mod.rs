@@ -34,8 +34,8 @@ use emberfs_types::{CallId, FileId, Instant, Invalidation, ShardId};
 pub use append_detection::Syscall;
 pub use invalidator::process::{InvalidatorProcess, run_invalidator};
 pub use requests::{Next, Tracked};
+pub use tracker::CallbackView;
 use tracker::Tracker;
-pub use tracker::Watches;
 
 /// Keeps one mount's page cache coherent.
 #[derive(Debug)]
@@ -96,8 +96,8 @@ impl PageCache {
         &mut self,
         now: Instant,
         deferred: &[FileId],
-        watches: &impl Watches,
+        callbacks: &impl CallbackView,
     ) -> Instant {
-        self.tracker.tick(now, deferred, watches)
+        self.tracker.tick(now, deferred, callbacks)
     }
 }

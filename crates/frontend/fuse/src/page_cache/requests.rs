@@ -15,13 +15,13 @@ use super::append_detection::{self, PLAIN, Syscall};
 use super::cached_files::MARGIN;
 use super::poison::{POISONED_SIZE, parse_lookup};
 use super::protocol::{Command, InFlightReply};
-use super::{PageCache, Watches};
+use super::{CallbackView, PageCache};
 use crate::abi::{self, opcode};
 use crate::decode::Arguments;
 use crate::device::PendingReply;
 use crate::sys::now;
 
-/// A deferred answer waits until this long after its volume's watches have run out, which is when
+/// A deferred answer waits until this long after its volume's callbacks have run out, which is when
 /// the engine fails calls too (R11). But it always waits for at least `DEFER_MIN`.
 const DEFER_PAST_EXPIRY: Duration = CALL_DEADLINE.saturating_sub(LEASE_TERM);
 const DEFER_MIN: Duration = Duration::from_millis(900);
@@ -159,7 +159,7 @@ impl PageCache {
         id: CallId,
         request: &mut Tracked,
         call: Call,
-        watches: &impl Watches,
+        callbacks: &impl CallbackView,
     ) -> Next {
         match (&request.purpose, &call.op) {
             // The append could be made, but would leave its descriptor with a poisoned offset.
@@ -170,8 +170,8 @@ impl PageCache {
             }
             (_, Op::SetAttr(change)) if change.size == Some(POISONED_SIZE) => request.expired(),
             (Purpose::Truncate { may_be_kernels: true, .. }, _) => self.inspect(id, request),
-            // The engine can tell a stale size only for a watched file.
-            _ if request.role == Role::MayAppend && !watches.covers(call.file) => {
+            // The engine can tell a stale size only for a file with a callback.
+            _ if request.role == Role::MayAppend && !callbacks.covers(call.file) => {
                 self.inspect(id, request)
             }
             _ => Next::Call(call),

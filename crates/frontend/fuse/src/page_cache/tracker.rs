@@ -76,7 +76,7 @@ pub struct Tracker {
 }
 
 /// The files whose changes the primaries report to one shard of this node.
-pub trait Watches {
+pub trait CallbackView {
     /// The shard. The other methods know only of its volumes.
     fn shard(&self) -> ShardId;
     /// Whether changes to a file are reported.
@@ -371,8 +371,13 @@ impl Tracker {
 
     /// Extends the deadlines and restores poisoned files, those that are `awaited` first. Returns
     /// when it must next be called.
-    pub fn tick(&mut self, now: Instant, awaited: &[FileId], watches: &impl Watches) -> Instant {
-        let shard = watches.shard();
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        awaited: &[FileId],
+        callbacks: &impl CallbackView,
+    ) -> Instant {
+        let shard = callbacks.shard();
         let is_due = std::mem::take(&mut self.is_due[shard.index()]);
         if self.cached.deadlines.is_empty() && self.invalidations.is_empty() {
             return Instant::NEVER;
@@ -380,12 +385,12 @@ impl Tracker {
         let is_round = now >= self.round_at[shard.index()];
         if is_round {
             self.round_at[shard.index()] = now + ROUND;
-            self.run_round(watches);
+            self.run_round(callbacks);
         }
         if is_due || is_round || !awaited.is_empty() {
             let deadlines = self.cached.deadlines.clone().into_iter();
             for (volume, old) in deadlines.filter(|&(volume, _)| ShardId::of(volume) == shard) {
-                self.extend_deadline(volume, old, watches.until(volume));
+                self.extend_deadline(volume, old, callbacks.until(volume));
             }
             self.restore(awaited);
         }
@@ -405,9 +410,9 @@ impl Tracker {
         }
     }
 
-    fn run_round(&mut self, watches: &impl Watches) {
+    fn run_round(&mut self, callbacks: &impl CallbackView) {
         self.invalidator.iter().for_each(|invalidator| resume(invalidator.pid));
-        let is_ours = |file: &FileId| ShardId::of(file.volume) == watches.shard();
+        let is_ours = |file: &FileId| ShardId::of(file.volume) == callbacks.shard();
         let ours = self.invalidations.iter_mut().filter(|(file, _)| is_ours(file));
         for invalidation in ours.flat_map(|(_, invalidations)| invalidations) {
             invalidation.rounds += 1;
@@ -418,7 +423,7 @@ impl Tracker {
             }
         }
         let closed =
-            self.cached.files.extract_if(.., |file, _| is_ours(file) && !watches.covers(*file));
+            self.cached.files.extract_if(.., |file, _| is_ours(file) && !callbacks.covers(*file));
         for (file, _) in closed.collect::<Vec<_>>() {
             self.poisoned.remove(&file);
             self.lift_size_limit(file);

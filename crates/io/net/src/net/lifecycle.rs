@@ -49,7 +49,7 @@ const ACCEPTS_PER_TURN: usize = 8;
 
 impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
     /// Dials if the link has messages but no connection, and returns when to see to it again.
-    pub(super) fn seek_connection(
+    pub(super) fn connect_if_needed(
         &mut self,
         node: NodeId,
         lane: Lane,
@@ -290,12 +290,12 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         lane: Lane,
         now: Instant,
     ) -> Result<(), Closed> {
-        if let Some(standing) = self.peer(peer).link(lane).connection {
-            let Connection { dialed, since, .. } = self.connections[&standing];
+        if let Some(existing) = self.peer(peer).link(lane).connection {
+            let Connection { dialed, since, .. } = self.connections[&existing];
             if dialed && self.identity.node < peer && now - since < CROSSING {
                 return Err(Closed::Superseded);
             }
-            self.close(standing, &Closed::Superseded, now);
+            self.close(existing, &Closed::Superseded, now);
         }
         self.connection(token).link = Some((peer, lane));
         self.peer(peer).link(lane).connection = Some(token);

@@ -149,7 +149,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             if let Some(token) = self.peer(peer).link(lane).connection {
                 self.write(token, now);
             }
-            let again = self.seek_connection(peer, lane, now);
+            let again = self.connect_if_needed(peer, lane, now);
             deadline = deadline.min(again.unwrap_or(Instant::NEVER));
             self.peer(peer).link(lane).due = again.is_some();
             again.is_some()

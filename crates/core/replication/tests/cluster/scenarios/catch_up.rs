@@ -17,7 +17,7 @@ fn has_staged(world: &mut World, node: NodeId) -> bool {
     stored(world, node).staged.is_some()
 }
 
-/// A cluster in which `C` is a few pieces into a long catching up.
+/// A cluster in which `C` is a few chunks into a long catching up.
 fn catching_up(is_space_low: bool) -> World {
     let mut world = running();
     world.isolate(C);
@@ -259,7 +259,7 @@ fn a_repair_whose_source_hangs_does_not_stop_commits() {
 }
 
 #[test]
-fn an_import_goes_on_as_soon_as_its_pieces_get_through_again() {
+fn an_import_goes_on_as_soon_as_its_chunks_get_through_again() {
     let mut world = catching_up(false);
     world.choked.insert(C);
     world.run(ms(1700));

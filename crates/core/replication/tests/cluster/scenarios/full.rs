@@ -65,7 +65,7 @@ fn two_journals_full_of_different_volumes_do_not_wait_for_each_other() {
 }
 
 #[test]
-fn a_full_replica_is_sent_more_than_a_window_to_reach_the_opening() {
+fn a_full_replica_is_sent_more_than_a_window_to_reach_the_no_op_record() {
     let setup = Setup { volumes: 3, log_bytes: 16 << 20, record_bytes: 65_472, ..Setup::default() };
     let mut world = jammed(setup, &FOUNDERS);
     world.write_interval = Some(ms(100));
@@ -164,9 +164,9 @@ fn a_replica_is_not_replaced_until_others_have_what_it_was_allowed_to_digest() {
     assert_eq!(status(&world, A).committed, index);
 }
 
-/// They can be neither written nor digested, and the opening could not be written before them.
+/// They can be neither written nor digested, and the no-op record could not be written before them.
 #[test]
-fn committed_pieces_that_found_no_room_do_not_hold_up_a_takeover() {
+fn committed_fragments_that_found_no_room_do_not_hold_up_a_takeover() {
     let mut world = running();
     world.write_interval = None;
     world.set_jammed(B, true);

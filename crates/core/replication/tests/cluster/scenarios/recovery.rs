@@ -103,7 +103,7 @@ fn lay_down(world: &mut World, node: NodeId, records: impl IntoIterator<Item = R
 }
 
 #[test]
-fn journals_too_full_for_an_opening_recover_from_a_power_cut() {
+fn journals_too_full_for_a_no_op_record_recover_from_a_power_cut() {
     let mut world = World::unstarted(1, Setup::default());
     world.backdate(Epoch(1));
     for node in FOUNDERS {
@@ -115,7 +115,7 @@ fn journals_too_full_for_an_opening_recover_from_a_power_cut() {
 }
 
 #[test]
-fn two_journals_too_full_for_an_opening_recover_once_the_third_is_given_up() {
+fn two_journals_too_full_for_a_no_op_record_recover_once_the_third_is_given_up() {
     for told in [B, C] {
         let mut world = World::unstarted(1, Setup::default());
         world.backdate(Epoch(1));

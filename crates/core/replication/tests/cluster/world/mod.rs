@@ -1,6 +1,6 @@
 //! Five nodes, the network between them and the map, driven by one queue of timed happenings.
 
-mod shell;
+mod daemon;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -79,7 +79,7 @@ pub struct Node {
     incarnation: Incarnation,
     speed: f64,
     /// What has come while it is paused.
-    backlog: Option<Vec<Input>>,
+    held_inputs: Option<Vec<Input>>,
     wake_at: Option<Duration>,
     flush_asked: JournalMark,
     is_flushing: bool,
@@ -158,7 +158,7 @@ impl World {
             memory: BTreeMap::new(),
             incarnation: Incarnation(0),
             speed: if setup.has_drift { [0.996, 1.004][rng.random_range(0..2)] } else { 1.0 },
-            backlog: None,
+            held_inputs: None,
             wake_at: None,
             flush_asked: JournalMark(0),
             is_flushing: false,
@@ -308,7 +308,7 @@ impl World {
     pub fn crash(&mut self, id: NodeId) {
         let disk = self.image(id);
         let node = self.node(id);
-        (node.disk, node.core, node.backlog, node.wake_at) = (disk, None, None, None);
+        (node.disk, node.core, node.held_inputs, node.wake_at) = (disk, None, None, None);
         (node.is_flushing, node.is_disk_hung) = (false, false);
         node.serving.clear();
         node.jobs.clear();
@@ -347,12 +347,12 @@ impl World {
 
     pub fn pause(&mut self, id: NodeId) {
         if self.is_up(id) {
-            self.node(id).backlog.get_or_insert_default();
+            self.node(id).held_inputs.get_or_insert_default();
         }
     }
 
     pub fn resume(&mut self, id: NodeId) {
-        for input in self.node(id).backlog.take().into_iter().flatten() {
+        for input in self.node(id).held_inputs.take().into_iter().flatten() {
             self.deliver(id, input);
         }
     }
@@ -420,7 +420,7 @@ impl World {
     ) -> Option<T> {
         let now = self.clock(id);
         let node = self.node(id);
-        let result = call(node.core.as_mut().filter(|_| node.backlog.is_none())?, now);
+        let result = call(node.core.as_mut().filter(|_| node.held_inputs.is_none())?, now);
         self.turn(id);
         Some(result)
     }

@@ -1,4 +1,4 @@
-//! Plays each node's shell: delivers its inputs, carries out its outputs, and tells the oracle.
+//! Plays each node's daemon: delivers its inputs, carries out its outputs, and tells the oracle.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -78,7 +78,7 @@ impl World {
         self.rng.fill(&mut body[1..9]);
         let (luck, now) = (self.rng.random::<f64>(), self.now);
         let node = self.node(id);
-        let Some(core) = node.core.as_mut().filter(|_| node.backlog.is_none()) else { return };
+        let Some(core) = node.core.as_mut().filter(|_| node.held_inputs.is_none()) else { return };
         if core.can_append(volume, body.len()) && luck >= core.pressure(volume) {
             let mut record = Record { position: Position::default(), body: body.into() };
             record.position = core.append(volume, record.body.clone());
@@ -90,8 +90,8 @@ impl World {
     pub(super) fn deliver(&mut self, id: NodeId, input: Input) {
         let (now, true_now) = (self.clock(id), self.now);
         let node = self.nodes.get_mut(&id).unwrap();
-        if let Some(backlog) = &mut node.backlog {
-            return backlog.push(input);
+        if let Some(held_inputs) = &mut node.held_inputs {
+            return held_inputs.push(input);
         }
         let core = node.core.as_mut().unwrap();
         match input {
