@@ -22,7 +22,7 @@ groups:
         expr: emberfs_disk_full == 1
         labels: {severity: critical}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is full, so its volumes have no copy to spare."
+          summary: "The disk of {{ $labels.instance }} is full, so its volumes cannot lose another copy."
           action: "Runbook: A full disk."
       - alert: EmberfsNoCopyToSpare
         # By then the copy should have been rebuilt on another node.

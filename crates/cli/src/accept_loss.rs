@@ -14,10 +14,10 @@ use crate::{list, print, status};
 pub struct Arguments {
     /// The top directory of the volume, under a mount
     path: PathBuf,
-    /// Covers every waiting volume of which this node holds a copy
+    /// Apply to every waiting volume that has a copy on this node
     #[arg(long)]
     all: bool,
-    /// Gives the writes up, and restarts the volume
+    /// Accept the loss and restart the volume. Without this, nothing is changed
     #[arg(long)]
     yes: bool,
 }

@@ -148,7 +148,7 @@ impl Cluster {
         }
         ensure!(
             arrived == total,
-            "{} of {total} moves were passed over, as these nodes are down: {}. Start or drain them",
+            "{} of {total} moves were skipped, as these nodes are down: {}. Start or drain them",
             total - arrived,
             list(down)
         );

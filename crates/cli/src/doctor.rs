@@ -80,7 +80,7 @@ pub fn run(Arguments { config }: Arguments) -> ExitCode {
         Some(Err(error)) => tally.note("config", Err(error.into())),
         None => {
             let text =
-                "there is none, so disks, etcd and peers go unchecked: name one with --config";
+                "none was found, so disks, etcd and peers are not checked: give one with --config";
             tally.note("config", Ok(Found::Warning(text.into())));
         }
     }
@@ -155,13 +155,13 @@ fn clock() -> Found {
 
 fn cores() -> Result<Found> {
     let cores = thread::available_parallelism()?.get();
-    let advice = "the node has none to spare for polling, so fsync is slower. Give it 4 or more";
+    let advice = "the node has no core to spare for polling, so fsync is slower. Give it 4 or more";
     Ok(fine_unless(cores < 4, cores.to_string(), advice))
 }
 
 fn tls(config: &Config) -> Result<Found> {
     if emberfs_daemon::load_tls(config)?.is_none() {
-        let advice = "off, so whoever reaches the port is believed: remove `plaintext`";
+        let advice = "off, so anyone who can reach the port is trusted: remove `plaintext`";
         return Ok(Found::Warning(advice.into()));
     }
     let key = &config.tls.key;
@@ -197,7 +197,8 @@ fn data(config: &Config) -> Result<Found> {
     if VOLATILE.contains(&kind) {
         return Ok(Found::Warning(format!("{fact}, but in memory: put `data_dir` on a disk")));
     }
-    let advice = "room is kept for all that the journal holds, so free some, or lower `journal_mb`";
+    let advice =
+        "the node reserves space for the whole journal, so free some space, or lower `journal_mb`";
     Ok(fine_unless(free < 4 * config.journal_bytes() as u64, fact, advice))
 }
 
@@ -222,7 +223,8 @@ fn journal(config: &Config) -> Result<Found> {
     let [median, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
     let fact =
         format!("a flush takes {}, and {} at p99", show::duration(median), show::duration(p99));
-    let advice = "no fsync can be faster. Put `log_dir` on an SSD with power-loss protection";
+    let advice =
+        "every fsync waits for such a flush. Put `log_dir` on an SSD with power-loss protection";
     Ok(fine_unless(p99 > FLUSH_SLOW, fact, advice))
 }
 
@@ -293,8 +295,7 @@ fn node(config: &Config) -> Result<Found> {
         }
         // This must not fail, or the unit would refuse the very reload that puts it right.
         Ok(_) | Err(admin::Error::Garbled(_)) => {
-            let advice =
-                "running another version than this: `systemctl reload emberfs` upgrades it";
+            let advice = "running a different version from this command: `systemctl reload emberfs` upgrades it";
             return Ok(Found::Warning(advice.into()));
         }
         Err(_) => {}
@@ -302,7 +303,7 @@ fn node(config: &Config) -> Result<Found> {
     let listen = config.listen;
     TcpListener::bind(listen).with_context(|| {
         format!(
-            "it does not answer, yet {listen} cannot be had. See `ss -ltnp`, or correct `listen`"
+            "no node answers, but {listen} cannot be bound. See `ss -ltnp`, or correct `listen`"
         )
     })?;
     Ok(Found::Fine(format!("not running, and {listen} is free")))

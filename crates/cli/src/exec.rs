@@ -16,9 +16,9 @@ const PLACES: [&str; 3] = [".", "../lib/emberfs", "../lib"];
 
 #[derive(Args)]
 #[command(
-    after_help = "All that this does is add the library to LD_PRELOAD, and for --real-descriptors set \
+    after_help = "This command only adds the library to LD_PRELOAD. With --real-descriptors it also sets \
                         EMBERFS_DESCRIPTORS=real. A program that clears \
-                        its children's environment must be told to pass that on: for Dovecot, by \
+                        its children's environment must be told to pass these on: in Dovecot, with \
                         import_environment. `emberfs status` shows who is using the library."
 )]
 pub struct Arguments {

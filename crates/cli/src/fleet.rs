@@ -33,28 +33,28 @@ pub struct Node {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Lists the nodes, with their racks and what they hold
+    /// List the nodes, with their racks and the number of copies on each
     List {
         /// A mount, or any path inside one
         mount: PathBuf,
-        /// Prints JSON
+        /// Print JSON
         #[arg(long)]
         json: bool,
     },
-    /// Moves every copy off a node, dead or alive, and gives it no more
+    /// Move every copy off a node, whether it is up or down, and place no new copies on it
     Drain {
         #[command(flatten)]
         subject: Subject,
-        /// Lets it have copies again; `emberfs rebalance` gives it some
+        /// Allow the node to hold copies again. Then run `emberfs rebalance` to move some to it
         #[arg(long)]
         undo: bool,
     },
-    /// Says that a node will never return
+    /// Remove a drained node from the cluster, and refuse it if it returns
     Forget {
         #[command(flatten)]
         subject: Subject,
-        /// Forgets it although it holds copies, unless it can still be heard. Recovery stops
-        /// waiting for them, as with `give-up`
+        /// Forget the node even though it holds copies, unless it is still reachable. Recovery
+        /// stops waiting for those copies, as with `give-up`
         #[arg(long)]
         abandon_copies: bool,
     },
@@ -62,12 +62,12 @@ enum Command {
 
 #[derive(Args)]
 struct Subject {
-    /// The node
+    /// The node's number
     #[arg(value_parser = node_id)]
     node: NodeId,
     /// The mount of any node that is up
     mount: PathBuf,
-    /// Says what would be done
+    /// Show what would be done, and change nothing
     #[arg(long)]
     dry_run: bool,
 }
@@ -76,7 +76,7 @@ struct Subject {
 pub struct Rebalance {
     /// The mount of any node that is up
     mount: PathBuf,
-    /// Says what would be moved
+    /// Show what would be moved, and change nothing
     #[arg(long)]
     dry_run: bool,
 }

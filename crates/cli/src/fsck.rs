@@ -31,10 +31,10 @@ const NAMED_MAX: usize = 10;
 pub struct Arguments {
     /// A path in the volume [default: the top of this server's mount]
     path: Option<PathBuf>,
-    /// Checks every volume that this node holds a copy of, one after another
+    /// Check every volume that has a copy on this node, one after another
     #[arg(long)]
     all: bool,
-    /// How many MiB each copy may read a second
+    /// The limit on each copy's reads, in MiB per second
     #[arg(long, value_name = "MB", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
     rate_mb: u32,
 }
@@ -100,7 +100,7 @@ fn follow(path: &Path, id: u64, placement: &Placement) -> Result<Findings> {
     while changed.elapsed() < SILENCE && !placement.copies.iter().all(|it| is_over(&known, it)) {
         thread::sleep(POLL);
         let Response::Findings(findings) = admin::ask(path, &Request::Findings(id))? else {
-            bail!("the node's answer is not understood; is it another version of emberfs?");
+            bail!("cannot parse the node's reply; is it another version of emberfs?");
         };
         if findings != known {
             (known, changed) = (findings, Instant::now());
@@ -135,9 +135,9 @@ fn judge(
                 continue;
             }
             Some(ScrubResult::Missed) => {
-                "is catching up. Try again when `emberfs status` says that it has"
+                "is catching up. Try again when `emberfs status` shows that it is in sync"
             }
-            Some(ScrubResult::Superseded) => "was given another fsck meanwhile. Run one at a time",
+            Some(ScrubResult::Superseded) => "started another fsck meanwhile. Run one at a time",
             Some(ScrubResult::Reading(_)) | None => {
                 "does not answer, or is far behind. See `emberfs status`"
             }
@@ -145,7 +145,7 @@ fn judge(
         unknown.push(format!("Node {node} {problem}."));
     }
     if scrubs.windows(2).any(|pair| pair[0].1.position != pair[1].1.position) {
-        unknown.push("A takeover came in between. Try again.".into());
+        unknown.push("A takeover interrupted the check. Try again.".into());
         scrubs.clear();
     }
     let blocks = || scrubs.iter().flat_map(|(_, scrub)| &scrub.damaged);
@@ -182,7 +182,7 @@ fn judge(
             let name = |difference| match difference {
                 Difference::File(inode) => name_file(inode),
                 Difference::Meta => "the volume's metadata".into(),
-                Difference::Several => "files that cannot be told apart".into(),
+                Difference::Several => "several files that cannot be identified".into(),
             };
             let found = scrub.differences(theirs).into_iter().filter(is_news);
             let named = list(found.take(NAMED_MAX).map(name));

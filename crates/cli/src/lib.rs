@@ -53,73 +53,75 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Runs a local test cluster, or injects faults into it
+    /// Run a local test cluster, or inject faults into it
     Dev(lab::Arguments),
-    /// Delivers mail through Dovecot, fails the primary meanwhile, and counts the mail
+    /// Deliver mail through Dovecot while the primary fails, and check that none is lost
     Demo(lab::Arguments),
-    /// Says whether the mail is safe, and what needs attention
+    /// Show this node's health, and what needs attention
     Status(status::Arguments),
-    /// Shows fsync latency, lag, and the busiest processes and files, as they change
+    /// Show a live view of fsync latency, replica lag, and the busiest processes and files
     Top(top::Arguments),
-    /// Checks that this host is fit to run a node
+    /// Check that this host is ready to run a node
     Doctor(doctor::Arguments),
-    /// Reads every copy of a volume at one position, and compares them
+    /// Read every copy of a volume at the same position, and compare them
     Fsck(fsck::Arguments),
-    /// Says which volume holds a path, and where its copies are
+    /// Show which volume holds a path, and which nodes hold its copies
     Locate(volume::Locate),
-    /// Prints where each volume is, and then each move, as lines of JSON
+    /// Print each volume's location, and then each move, as lines of JSON
     Events {
         /// A mount, or any path inside one
         mount: PathBuf,
     },
-    /// Creates, lists, moves and removes volumes
+    /// Create, list, move, configure and remove volumes
     #[command(subcommand)]
     Volume(volume::Command),
-    /// Backs volumes up to S3 or a directory, and restores a mailbox or a whole cluster
+    /// Back up volumes to S3 or a directory, and restore a mailbox or a whole cluster
     Backup(backup::Arguments),
-    /// Runs a program with the client library, which makes its calls on a mount much faster
+    /// Run a program with the client library, which makes its file system calls much faster
     Exec(exec::Arguments),
-    /// Measures speed on any file system, and what faults cost
+    /// Measure the speed of any file system, or the cost of faults in emberfs
     Bench(lab::Arguments),
-    /// Injects faults into a cluster under load, and checks every answer against the promises
+    /// Inject faults into a cluster under load, and check every result against the promises
     Check(lab::Arguments),
-    /// Founds a cluster of separate servers: its certificate authority and its map in etcd
+    /// Create a cluster of separate servers: its certificate authority, and its map in etcd
     Init(setup::Init),
-    /// Prepares one server's configuration and certificate
+    /// Generate one server's configuration and certificate
     Enroll(setup::Enroll),
-    /// Runs one node, as on a server; or lists, drains or forgets nodes
+    /// Run a node on this server; or list, drain or forget nodes
     Node(fleet::Node),
-    /// Spreads the volumes evenly over the nodes and racks
+    /// Spread the volumes evenly over the nodes and racks
     Rebalance(fleet::Rebalance),
-    /// Says that a node's copies will never return, so that recovery stops waiting for them
+    /// Declare a node's copies lost for good, so that recovery stops waiting for them
     ///
-    /// When no two copies of a volume have stayed up, as after a power cut, recovery hears all
-    /// three. This lets it go on with two. Nothing that was confirmed is lost: if one of those
-    /// two has lost its disk as well, the volume also waits for `accept-loss`. It is refused while any node that can be reached hears it.
+    /// When fewer than two copies of a volume have stayed up, as after a power cut, recovery waits
+    /// for all three. This command lets it continue with two. No confirmed write is lost: if one of
+    /// those two has also lost its disk, the volume waits for `accept-loss`. The command is refused
+    /// while any reachable node is still in contact with the lost one.
     GiveUp {
-        /// The node that is gone
+        /// The number of the lost node
         #[arg(value_parser = node_id)]
         node: NodeId,
-        /// The mount of a node that is waiting for it
+        /// The mount of a node that is waiting for the lost one
         mount: PathBuf,
     },
-    /// Restarts a volume from what is left, after two or more of its copies have lost data
+    /// Restart a volume from the remaining data, after two or more of its copies have lost data
     ///
-    /// Such a volume stays unavailable, because it may lack confirmed writes. Without --yes this
-    /// only says what would be lost. Run it on a node that holds one of the copies.
+    /// Such a volume stays unavailable, because it may lack confirmed writes. Without --yes, this
+    /// command only shows what would be lost. Run it on a node that holds one of the copies.
     AcceptLoss(accept_loss::Arguments),
-    /// Lets the volumes start that have been waiting since the map was restored from a backup
+    /// Start the volumes that have been waiting since the map was restored from a backup
     ///
-    /// A restored map may name copies that have since been replaced. Copies that stayed up put it
-    /// right by themselves. The others wait, since only the nodes that hold the true copies can tell.
-    /// So start every node first, also those that have joined since the backup.
+    /// A restored map may name copies that have since been replaced. A volume whose copies stayed
+    /// up corrects its own entry. The other volumes wait, because only the nodes that hold their
+    /// current copies can correct the map. So start every node first, including those that joined
+    /// after the backup.
     ConfirmMap(restore::Confirm),
-    /// Prints a script that lets a shell complete this command's arguments
+    /// Print a shell completion script
     Completions {
-        /// The shell
+        /// The shell to generate the script for
         shell: clap_complete::Shell,
     },
-    /// Writes the manual pages
+    /// Write the manual pages
     #[command(hide = true)]
     Manual { dir: PathBuf },
 }
@@ -161,7 +163,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::ConfirmMap(confirm) => confirm.run()?,
         Command::GiveUp { node, mount } => {
             admin::ask(&mount, &Request::GiveUp(node))?;
-            println!("Recovery goes on without node {node}. Follow it with `emberfs status`.");
+            println!("Recovery continues without node {node}. Follow it with `emberfs status`.");
         }
     }
     Ok(ExitCode::SUCCESS)

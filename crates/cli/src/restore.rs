@@ -21,7 +21,7 @@ const AT_ONCE: usize = 32;
 pub struct Confirm {
     /// The mount of any node that is up
     mount: PathBuf,
-    /// Goes on without these nodes. A volume whose true copies only they know of will lose writes
+    /// Continue without these nodes. A volume loses writes if only they know its current copies
     #[arg(long, value_name = "NODES", value_delimiter = ',', value_parser = node_id)]
     without: Vec<NodeId>,
 }
@@ -44,7 +44,7 @@ impl Confirm {
         let now = with_retries(|| cluster.map.members())?;
         ensure!(
             now.iter().all(|it| it.state == MemberState::Forgotten || is_known(it.node)),
-            "nodes are still being put back in the map; try again"
+            "nodes are still being restored to the map; try again"
         );
 
         let mut restored = cluster.volumes()?;

@@ -19,28 +19,28 @@ const DEFAULT_PORT: u16 = 7400;
 
 #[derive(Args)]
 pub struct Init {
-    /// Where to keep the cluster's description and its authority's key
+    /// The directory for the cluster's description and its certificate authority's key
     #[arg(long)]
     dir: PathBuf,
     /// The cluster's name
     #[arg(long, default_value = "mail")]
     name: String,
-    /// The client URLs of etcd's members, with commas between
+    /// The client URLs of etcd's members, separated by commas
     #[arg(long, value_name = "URLS", value_delimiter = ',', required = true)]
     etcd: Vec<String>,
-    /// The authority that signed etcd's certificates
+    /// The certificate of the authority that signed etcd's certificates
     #[arg(long, value_name = "FILE")]
     etcd_ca: Option<PathBuf>,
     /// A client certificate for etcd
     #[arg(long, value_name = "FILE", requires_all = ["etcd_ca", "etcd_key"])]
     etcd_certificate: Option<PathBuf>,
-    /// Its key
+    /// The private key of the client certificate
     #[arg(long, value_name = "FILE", requires = "etcd_certificate")]
     etcd_key: Option<PathBuf>,
-    /// A user of etcd
+    /// The user name for etcd
     #[arg(long, value_name = "NAME", requires = "etcd_password_file")]
     etcd_user: Option<String>,
-    /// A file with the user's password
+    /// A file that contains the etcd user's password
     #[arg(long, value_name = "FILE", requires = "etcd_user")]
     etcd_password_file: Option<PathBuf>,
     /// The servers, which become nodes 1, 2, 3 and so on. The port is 7400 unless given
@@ -56,22 +56,22 @@ pub struct Enroll {
     /// The directory that `emberfs init` made
     #[arg(long)]
     dir: PathBuf,
-    /// Where its peers reach it, for a node that joins now or has moved
+    /// The address at which peers reach the node. Needed if it is new or has moved
     #[arg(long, value_name = "HOST[:PORT]")]
     address: Option<String>,
-    /// Its rack. No two copies of a volume are put in one
+    /// The node's rack. The copies of a volume are placed in different racks
     #[arg(long)]
     rack: Option<String>,
-    /// Where to put the node's files [default: DIR/node/NODE]
+    /// The directory for the generated files [default: DIR/node/NODE]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
-    /// Where the file system will appear on the server
+    /// The mount point on the server
     #[arg(long, value_name = "DIR", default_value = "/mnt/emberfs")]
     mount: PathBuf,
-    /// Where the server will keep its copies
+    /// The directory for the server's copies
     #[arg(long, value_name = "DIR", default_value = "/var/lib/emberfs")]
     data_dir: PathBuf,
-    /// Where it will keep its journal, if not with them
+    /// The directory for the server's journal [default: the data directory]
     #[arg(long, value_name = "DIR")]
     log_dir: Option<PathBuf>,
     #[command(flatten)]
@@ -87,28 +87,30 @@ pub struct Tuning {
     /// The size of a node's caches, in MiB
     #[arg(long, value_name = "MB")]
     cache_mb: Option<usize>,
-    /// The most threads that serve a node's volumes [default: a third of its cores, up to 9]
+    /// The maximum number of threads that serve a node's volumes [default: a third of its cores, up
+    /// to 9]
     #[arg(long, value_name = "N")]
     engine_threads: Option<usize>,
-    /// How a journal on a disk is made durable: by direct writes, or mapped and with msync
+    /// How a journal on a disk is flushed: with direct writes, or through a mapping with msync
     #[arg(long, value_name = "METHOD", value_parser = ["direct", "msync"])]
     journal_flush: Option<String>,
-    /// How long a node may be silent before its copies are rebuilt elsewhere
+    /// How long a node may be unreachable before its copies are rebuilt elsewhere
     #[arg(long, value_name = "SECONDS")]
     repair_after: Option<u64>,
-    /// Makes a change of names durable when its call returns, as Postfix needs
+    /// Make directory changes durable before their calls return. Postfix needs this
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", action = ArgAction::Set)]
     dirsync: Option<bool>,
-    /// Allows read-only shared mappings of files, as Cyrus needs
+    /// Allow read-only shared mappings of files. Cyrus needs this
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", action = ArgAction::Set)]
     shared_mappings: Option<bool>,
-    /// Also kills the programs whose paths begin so instead of giving them EIO
+    /// Also kill programs whose paths start with this prefix, instead of returning EIO to them
     #[arg(long, value_name = "PATH")]
     fail_stop: Vec<String>,
-    /// Also treats files of this name as locks, which vanish when their holder exits or is fenced
+    /// Also treat files with this name as lock files, which are removed when their holder exits or
+    /// is fenced
     #[arg(long, value_name = "NAME")]
     lock_file: Vec<String>,
-    /// Lets the nodes talk in plain text, and believe whoever connects
+    /// Turn off TLS between the nodes. Anyone who can connect is then trusted
     #[arg(long)]
     no_tls: bool,
 }
@@ -248,7 +250,7 @@ fn admit(
     let rack = rack.or_else(|| known?.rack.clone());
     ensure!(
         rack.is_some() || known.is_some() || members.iter().all(|member| member.rack.is_none()),
-        "the other nodes name their racks; give node {node}'s with --rack"
+        "the other nodes have racks; give node {node}'s with --rack"
     );
     let member = Member { node, address, rack, state, version: 0 }.replacing(known);
     if known != Some(&member) {

@@ -35,7 +35,7 @@ const NO_ANSWER: u8 = 3;
 pub struct Arguments {
     /// A mount, or any path inside one [default: this server's mount]
     mount: Option<PathBuf>,
-    /// Prints JSON, with everything that the node reports
+    /// Print everything that the node reports, as JSON
     #[arg(long)]
     json: bool,
 }

@@ -33,12 +33,12 @@ const DESCRIPTORS_MAX: usize = 1024;
 #[derive(Args)]
 #[command(
     after_help = "An fsync's wait is timed inside the node, so it leaves out the trip through \
-                        the kernel, and is rounded up to a bucket. Press q to leave."
+                        the kernel, and is rounded up to a bucket. Press q to quit."
 )]
 pub struct Arguments {
     /// A mount, or any path inside one [default: this server's mount]
     mount: Option<PathBuf>,
-    /// Prints one screen and exits, as it does when the output is not a terminal
+    /// Print one screen and exit. This is the default when the output is not a terminal
     #[arg(long)]
     once: bool,
 }

@@ -411,7 +411,7 @@ impl Config {
         ];
         for (field, dir) in dirs {
             if dir.is_some_and(|dir| dir.starts_with(&self.mount)) {
-                let fix = "the node would wait for itself, so choose a directory outside `mount`";
+                let fix = "the node would deadlock on its own mount, so choose a directory outside `mount`";
                 return Err(ConfigError::field(field, "is inside the mount", fix));
             }
         }
@@ -420,7 +420,8 @@ impl Config {
             return Err(ConfigError::field("runtime_dir", "is inside `data_dir`", fix));
         }
         if runtime.as_os_str().len() > RUNTIME_DIR_MAX {
-            let fix = format!("sockets live there, so keep it within {RUNTIME_DIR_MAX} bytes");
+            let fix =
+                format!("it holds Unix sockets, so keep the path within {RUNTIME_DIR_MAX} bytes");
             return Err(ConfigError::field("runtime_dir", "is too long", fix));
         }
         Ok(())

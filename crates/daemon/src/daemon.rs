@@ -106,7 +106,7 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
         warn!("the journal is on tmpfs, in place of persistent memory: a reboot loses this copy");
     }
     if let Some(damage) = recovery.damage {
-        warn!(?damage, "the journal is damaged; what it has lost will come from the peers");
+        warn!(?damage, "the journal is damaged; the lost records will be fetched from the peers");
     }
     let metadata_entries = recovery.copies.values().filter_map(|copy| copy.metadata.as_ref());
     let held = metadata_entries.map(|metadata| metadata.placement.clone());

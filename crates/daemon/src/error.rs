@@ -40,19 +40,19 @@ pub enum Error {
     Device(#[from] emberfs_fuse::DeviceError),
     #[error("cannot open the {0}: {1}")]
     Log(&'static str, emberfs_journal::OpenError),
-    #[error("a flush of the journal failed, so this node confirms nothing more: {0}")]
+    #[error("a flush of the journal failed, so this node stops confirming writes: {0}")]
     Flush(io::Error),
     #[error(transparent)]
     Store(#[from] emberfs_rocks::OpenError),
-    #[error("the index of the shared area cannot be read: starting again, to rebuild it")]
+    #[error("the index of the shared area cannot be read: restarting, to rebuild it")]
     StoreDamaged,
-    #[error("the disk has room again: starting again, to open the shared area for writing")]
+    #[error("the disk has free space again: restarting, to open the shared area for writing")]
     StoreHasRoom,
     #[error(transparent)]
     Map(#[from] emberfs_map::Error),
     #[error("the daemon could not start ({0}): its reason is logged above")]
     DaemonFailed(ExitStatus),
-    #[error("the mount cannot go on without its invalidator: {0}")]
+    #[error("the mount cannot run without its page cache invalidator: {0}")]
     Invalidator(io::Error),
     #[error("the system refused: {0}")]
     System(#[from] io::Error),

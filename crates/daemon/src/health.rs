@@ -64,7 +64,7 @@ impl Status {
             found.entry((Health::Degraded, what)).or_default().push(backup.volume);
         }
         for volume in self.unreachable() {
-            let what = "The primary does not answer. Ask a node that has a copy: see `emberfs volume list`.";
+            let what = "The primary is unreachable. Run `emberfs status` on a node that has a copy: see `emberfs volume list`.";
             found.entry((Health::Unavailable, what.into())).or_default().push(volume);
         }
         let problem = |((health, what), volumes)| Problem { health, what, volumes };
@@ -104,17 +104,17 @@ impl Status {
             (
                 self.placements.is_empty(),
                 Health::Unavailable,
-                "This node has not heard from the map. Check etcd, and `map` in the configuration.",
+                "This node has not loaded the map yet. Check etcd, and `map` in the configuration.",
             ),
             (
                 self.map_down && !self.placements.is_empty(),
                 Health::Degraded,
-                "The map does not answer, so no primary that fails can be replaced. Check etcd.",
+                "The map does not answer, so a failed primary cannot be replaced. Check etcd.",
             ),
             (
                 self.engine.replication.stalled,
                 Health::Degraded,
-                "This node's disk hangs, so it is giving up what it leads. Check the disk.",
+                "This node's disk hangs, so it is handing its volumes over. Check the disk.",
             ),
             (
                 self.engine.replication.space_low,
@@ -142,7 +142,7 @@ impl Status {
     fn outage(&self, copy: &VolumeStatus, cause: &WaitingFor) -> String {
         match cause {
             WaitingFor::Map => {
-                "No primary until the map answers. If this lasts, check etcd.".into()
+                "No primary can be elected until the map answers. If this lasts, check etcd.".into()
             }
             WaitingFor::Confirmation => format!(
                 "The map has been restored, and may name former copies. Start every node that you \
@@ -155,7 +155,9 @@ impl Status {
                  them would lose, run: emberfs accept-loss PATH",
                 list(loss.nodes.iter().copied())
             ),
-            WaitingFor::Promise(_) => "No primary until the old lease runs out, in seconds.".into(),
+            WaitingFor::Promise(_) => {
+                "Waiting a few seconds for the old primary's lease to expire.".into()
+            }
             WaitingFor::Quorum if !copy.replicas.is_empty() => format!(
                 "No second copy answers. Bring back one of nodes {}, or the network to it.",
                 list(copy.replicas.iter().map(|replica| replica.node))
@@ -164,7 +166,7 @@ impl Status {
                 "No second copy answers. Bring back a node, or the network to it.".into()
             }
             WaitingFor::Copies(nodes) => match nodes.as_slice() {
-                [] => "The copies are choosing a primary.".into(),
+                [] => "The copies are electing a primary.".into(),
                 [node] => format!(
                     "Recovery waits for node {node}. Start it, or if it will never return, \
                      run: emberfs give-up {node} {}",
@@ -183,7 +185,7 @@ impl Status {
         let is_behind = !copy.trusted || copy.incomplete || copy.importing_from.is_some();
         if copy.diverged {
             risks.push(
-                "This node was given up, and has confirmed writes that the others went on without. \
+                "This node was given up, and has confirmed writes that the other copies lack. \
                  Its copy is kept, and not used. See \"A node that was given up returns\" in the runbook."
                     .into(),
             );
@@ -197,7 +199,7 @@ impl Status {
         }
         if copy.out_of_space {
             risks.push(
-                "Fewer than two copies have room, so writes fail. Delete files, or enlarge the disks."
+                "Fewer than two copies have free space, so writes fail. Delete files, or enlarge the disks."
                     .into(),
             );
         }
@@ -206,25 +208,25 @@ impl Status {
             let node = replica.node;
             if replica.space_low {
                 risks.push(format!(
-                    "Node {node}'s disk is full, so there is no copy to spare. Free some space, \
+                    "Node {node}'s disk is full, so the volume cannot lose another copy. Free some space, \
                      enlarge the disk, or move its copies: emberfs node drain {node} {}",
                     self.mount.display()
                 ));
             } else if replica.slow {
                 risks.push(format!(
-                    "Node {node}'s disk is very slow, so there is no copy to spare. Check the disk, \
+                    "Node {node}'s disk is very slow, so the volume cannot lose another copy. Check the disk, \
                      or move its copies: emberfs node drain {node} {}",
                     self.mount.display()
                 ));
             } else if !replica.live {
                 risks.push(format!(
-                    "Node {node} is unreachable, so there is no copy to spare. Bring it back, or move \
+                    "Node {node} is unreachable, so the volume cannot lose another copy. Bring it back, or move \
                      its copies: emberfs node drain {node} {}",
                     self.mount.display()
                 ));
             } else if replica.degraded || !replica.trusted {
                 risks.push(format!(
-                    "Node {node} is catching up. Until it has, there is no copy to spare."
+                    "Node {node} is catching up. Until it has, the volume cannot lose another copy."
                 ));
             }
         }

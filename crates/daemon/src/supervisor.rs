@@ -261,7 +261,7 @@ impl Supervisor<'_> {
             let deadline = Instant::now() + STOP_TIMEOUT;
             while !wait_until(&mut [PollFd::new(pidfd, PollFlags::IN)], Some(deadline))? {
                 if Instant::now() >= deadline {
-                    warn!("the daemon does not stop, so it is killed");
+                    warn!("the daemon did not stop in time, so it is being killed");
                     child.kill()?;
                     break;
                 }

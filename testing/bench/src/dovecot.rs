@@ -62,10 +62,10 @@ impl Options {
 /// The options of `bench dovecot`.
 #[derive(Args, Debug)]
 pub struct Comparison {
-    /// On the disk to measure: it gets the local mail, and all three copies
+    /// A directory on the disk to measure. It holds the local mail and all three copies
     #[arg(long, default_value = "/var/tmp")]
     dir: PathBuf,
-    /// Keeps the journals here. On tmpfs this stands in for persistent memory
+    /// Keep the journals here. On tmpfs this stands in for persistent memory
     #[arg(long, value_name = "DIR")]
     log_dir: Option<PathBuf>,
     /// How Dovecot stores mail
@@ -77,7 +77,7 @@ pub struct Comparison {
     /// How many connections deliver at once
     #[arg(long, default_value_t = 8, value_parser = value_parser!(u32).range(1..=90))]
     clients: u32,
-    /// How many mailboxes they deliver to
+    /// The number of mailboxes
     #[arg(long, default_value_t = 200)]
     mailboxes: u32,
     /// How long each run is, rounded up to whole seconds

@@ -47,13 +47,13 @@ const ASLEEP: u32 = 2;
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
 #[group(skip)]
 pub struct Options {
-    /// Where the three logs go: on a disk, or on tmpfs
+    /// The directory for the three logs, on a disk or on tmpfs
     #[arg(long, value_name = "PATH")]
     dir: PathBuf,
     /// How many processes write
     #[arg(long, default_value_t = 40, value_parser = value_parser!(u32).range(1..=512))]
     processes: u32,
-    /// Writes a second over all processes, arriving at random; 0 is flat out
+    /// Writes per second over all processes, arriving at random; 0 is unlimited
     #[arg(long, default_value_t = 0)]
     rate: u32,
     #[command(flatten)]

@@ -45,7 +45,7 @@ pub struct Options {
     /// The length of a record
     #[arg(long, default_value_t = 256, value_parser = value_parser!(u32).range(24..=1 << 20))]
     bytes: u32,
-    /// Under a lock, how many writes it takes to put a record in place
+    /// With the lock style, the number of writes for each record
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=24))]
     pieces: u32,
     #[command(flatten)]

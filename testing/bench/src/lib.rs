@@ -37,13 +37,14 @@ pub enum Command {
     Floor(floor::Options),
     /// Write one file from many processes, and check every record
     Hot(hot::Options),
-    /// Deliver through Dovecot, on a cluster of its own and on the disk beneath it
+    /// Compare Dovecot's deliveries on a temporary cluster and on the local disk
     Dovecot(dovecot::Comparison),
-    /// Lose primaries and replicas under load, on a cluster of its own, and time what mail feels
+    /// Fail primaries and replicas of a temporary cluster under load, and measure the effect on
+    /// mail
     Takeover(faults::takeover::Options),
-    /// Pause a node, overwrite what it has cached, and time its return
+    /// Pause a node, overwrite the data that it has cached, and time its recovery
     Rejoin(faults::rejoin::Options),
-    /// Back up to an S3 server and restore, and time what mail feels meanwhile
+    /// Back up to an S3 server and restore, and measure the effect on deliveries
     Backup(faults::backup::Options),
     /// One mailbox process of `takeover`
     #[command(hide = true)]

@@ -38,7 +38,7 @@ const SHORT_LIVED_MAX: usize = 64;
 /// What the clients do. All recorders of a run must agree on it.
 #[derive(Args)]
 pub struct Load {
-    /// Decides the calls and the faults
+    /// The random seed for the calls and the faults
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// How many nodes there are
@@ -47,19 +47,19 @@ pub struct Load {
     /// Client processes on each node
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..1000))]
     clients: u32,
-    /// How many of those do nothing but update the locked files
+    /// How many of the clients only update the locked files
     #[arg(long, value_name = "N", default_value_t = 0)]
     contenders: u32,
-    /// The size of every write. Large ones are held back for mail, and should be given longer rests
+    /// The size of every write. Large writes are throttled, so give them a longer --rest-ms
     #[arg(long, value_name = "BYTES", default_value_t = 3000, value_parser = clap::value_parser!(u32).range(16..=500_000))]
     write_size: u32,
-    /// Logs, overwritten files and locked files that they share, on each volume
+    /// The number of shared logs, overwritten files and locked files on each volume
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
     shared: u32,
-    /// The mean rest between a client's runs of calls
+    /// The mean pause between a client's sequences of calls
     #[arg(long, value_name = "MS", default_value_t = 5)]
     rest_ms: u64,
-    /// How they reach the node
+    /// How the clients reach the node
     #[arg(long, default_value = "mixed")]
     pub way: Way,
 }

@@ -31,16 +31,16 @@ pub struct Record {
     /// A directory in the mount, new or empty. Repeat it for each volume, in the same order everywhere
     #[arg(long = "dir", value_name = "DIR", required = true)]
     dirs: Vec<PathBuf>,
-    /// This machine's number. Node 1 makes the files, so start it some seconds early
+    /// This machine's number. Node 1 creates the files, so start it a few seconds early
     #[arg(long, value_name = "K")]
     node: u32,
-    /// Where the history logs go. It must outlast the faults
+    /// The directory for the history logs. It must survive the faults
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// When the clients begin, in Unix seconds
     #[arg(long, value_name = "TIME", value_parser = seconds)]
     start: Nanos,
-    /// How long they work. Then everything is read back
+    /// How long the clients run. Everything is then read back
     #[arg(long, value_parser = seconds)]
     seconds: Nanos,
     #[command(flatten)]
@@ -52,7 +52,7 @@ pub struct Verify {
     /// The history logs of every machine, or directories that hold them
     #[arg(value_name = "PATH", required = true)]
     paths: Vec<PathBuf>,
-    /// The most by which any two machines' clocks differed, drift during the run included
+    /// The largest difference between any two machines' clocks, including drift during the run
     #[arg(long, value_name = "MS", default_value_t = 0.0)]
     clock_error: f64,
     /// A fault that was done: stopped, cut, disk or full; its node; and its span in Unix seconds

@@ -44,11 +44,11 @@ pub struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Runs this machine's share of the clients, while the faults are done by someone else
+    /// Run this machine's clients and record their history, while faults are injected separately
     Record(distributed::Record),
-    /// Holds what was recorded against the promises
+    /// Check recorded histories against the promises
     Verify(distributed::Verify),
-    /// One client process
+    /// Run one client process
     #[command(hide = true)]
     Client { orders: String },
 }

@@ -32,22 +32,22 @@ const CALM_MOVES: usize = 4;
 pub struct Options {
     #[command(flatten)]
     load: Load,
-    /// How many volumes there are, the root volume included
+    /// The number of volumes, including the root volume
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     volumes: u32,
-    /// The kinds of fault to do [default: all]. Clients are killed and frozen in any case
+    /// The kinds of fault to inject [default: all]. Clients are always killed and frozen as well
     #[arg(long, value_name = "KINDS", value_delimiter = ',')]
     faults: Vec<Kind>,
-    /// How many times to do each kind
+    /// How many times to inject each kind of fault
     #[arg(long, value_name = "N", default_value_t = 1)]
     repeats: usize,
-    /// The most faults that overlap
+    /// The maximum number of faults at the same time
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
     at_once: u8,
-    /// Where the cluster and the record are made [default: the temporary directory]
+    /// The parent directory for the cluster and the history [default: the temporary directory]
     #[arg(long, value_name = "DIR")]
     under: Option<PathBuf>,
-    /// Keeps the record even if every promise held
+    /// Keep the history even if every promise held
     #[arg(long)]
     keep: bool,
     /// Further options for `emberfs dev`

@@ -20,21 +20,21 @@ pub enum Kind {
     Kill,
     /// A daemon is frozen
     Freeze,
-    /// A daemon is killed, and what its journal had not flushed is ruined
+    /// A daemon is killed, and the unflushed part of its journal is corrupted
     PowerLoss,
-    /// A daemon is killed, and starts again with its disk as it was earlier
+    /// A daemon is killed, and restarts with an older copy of its disk
     OldDisk,
     /// A daemon is killed, and starts again with an empty disk
     EmptyDisk,
     /// Every node loses power at once
     Blackout,
-    /// The same, and one starts again with an empty disk
+    /// Every node loses power at once, and one restarts with an empty disk
     BlackoutEmptyDisk,
     /// A node is cut off from all others
     Cut,
-    /// A node hears nothing, but is heard
+    /// A node's incoming traffic is dropped
     Deaf,
-    /// A node is not heard, but hears
+    /// A node's outgoing traffic is dropped
     Mute,
     /// One link is cut, in one direction or both
     CutLink,
@@ -42,7 +42,7 @@ pub enum Kind {
     SlowDisk,
     /// Each flush of a journal takes longer than a lease
     HungDisk,
-    /// A burst of writes meets digestion that is held back
+    /// Digestion is throttled during a burst of writes
     LaggingDigestion,
     /// One disk of a healthy cluster is full, and no call may fail
     FullDisk,
@@ -50,11 +50,11 @@ pub enum Kind {
     CrawlingDisk,
     /// Any number of disks are each full or very slow
     SickDisks,
-    /// Blocks are damaged on every node: on two for good, and on the others for a while
+    /// Blocks are damaged on every node: permanently on two, and temporarily on the others
     DamagedSegments,
-    /// Every node is killed, and finds damage in its index
+    /// Every node is killed, and restarts with a damaged index
     DamagedIndexes,
-    /// Every node is killed, and finds other records damaged in its journal
+    /// Every node is killed, and restarts with different records damaged in its journal
     DamagedJournals,
     /// All nodes, or all but one, restart with empty disks, and later with their own again
     MissingDisks,

@@ -109,7 +109,7 @@ impl Client {
     /// Works until told to [`Self::finish`]. When it dies a new writer may take its seat.
     pub fn worker(plan: Plan, writer: u32, seat: u32) -> Self {
         let mut this = Self::new(plan, writer, Role::Worker { seat });
-        this.change_temper();
+        this.change_profile();
         this
     }
 
@@ -278,7 +278,7 @@ impl Client {
         stamp
     }
 
-    fn change_temper(&mut self) {
+    fn change_profile(&mut self) {
         self.profile = match self.rng.random_range(0..10) {
             0..5 => Profile::Mixed,
             5 => Profile::Reading,
@@ -289,8 +289,8 @@ impl Client {
 
     /// Perhaps queues a step that would wait for a commit.
     fn maybe_wait(&mut self, chance: f64, file: File, action: Action) {
-        let is_patient = matches!(self.profile, Profile::Mixed | Profile::ShortLived);
-        self.maybe(if is_patient { chance } else { chance / 20.0 }, file, action);
+        let may_sync = matches!(self.profile, Profile::Mixed | Profile::ShortLived);
+        self.maybe(if may_sync { chance } else { chance / 20.0 }, file, action);
     }
 
     fn plan_run(&mut self, seat: u32) {
@@ -305,7 +305,7 @@ impl Client {
         if !matches!(self.profile, Profile::ShortLived | Profile::Contending)
             && self.rng.random_bool(0.02)
         {
-            self.change_temper();
+            self.change_profile();
         }
         let runs = match self.profile {
             Profile::Mixed => 0..20,

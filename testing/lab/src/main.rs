@@ -15,16 +15,16 @@ use clap::{CommandFactory, Parser};
 #[derive(Parser)]
 #[command(name = "emberfs", bin_name = "emberfs", version)]
 enum Command {
-    /// Runs a local test cluster, or injects faults into it
+    /// Run a local test cluster, or inject faults into it
     Dev(dev::Arguments),
-    /// Delivers mail through Dovecot, fails the primary meanwhile, and counts the mail
+    /// Deliver mail through Dovecot while the primary fails, and check that none is lost
     Demo(emberfs_mail::demo::Options),
-    /// Measures speed on any file system, and what faults cost
+    /// Measure the speed of any file system, or the cost of faults in emberfs
     #[command(subcommand)]
     Bench(emberfs_bench::Command),
-    /// Injects faults into a cluster under load, and checks every answer against the promises
+    /// Inject faults into a cluster under load, and check every result against the promises
     Check(emberfs_check::Arguments),
-    /// Writes the manual pages
+    /// Write the manual pages
     #[command(hide = true)]
     Manual { dir: PathBuf },
 }

@@ -12,7 +12,7 @@ use crate::{Format, Site, Way};
 /// What to show.
 #[derive(Args, Debug)]
 pub struct Options {
-    /// What happens to the primary
+    /// The fault to inject into the primary
     #[arg(long, default_value = "kill")]
     fault: Fault,
     /// How Dovecot stores mail

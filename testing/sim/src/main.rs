@@ -16,34 +16,34 @@ struct Arguments {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1)]
     count: u64,
-    /// Prints everything that happens in one seed.
+    /// Print everything that happens in one seed.
     #[arg(long, conflicts_with = "count")]
     trace: bool,
-    /// Has every process queue for locks, and do nothing else.
+    /// Make every process contend for locks, and do nothing else.
     #[arg(long)]
     contended: bool,
-    /// Has processes answer what they can from their own caches.
+    /// Turn on the caches in the processes.
     #[arg(long)]
     caching: bool,
     /// Has writes enter in fragments, as large ones do.
     #[arg(long)]
     heavy: bool,
-    /// Has many volumes share small journals.
+    /// Make many volumes share small journals.
     #[arg(long)]
     cramped: bool,
-    /// Has a busy primary's disks crawl, and nothing else go wrong.
+    /// Make a busy primary's disks very slow, and inject no other fault.
     #[arg(long)]
     crawling: bool,
-    /// Has disks be full or slow, and nothing else go wrong.
+    /// Make disks full or slow, and inject no other fault.
     #[arg(long, conflicts_with = "crawling")]
     sick_disks: bool,
-    /// Has the map go back without a trace, and not to a snapshot.
+    /// Roll the map back undetectably, instead of restoring it from a snapshot.
     #[arg(long)]
     traceless: bool,
-    /// Breaks a rule on purpose, as in `--plant SkipFlush`.
+    /// Plant a bug, as in `--plant SkipFlush`.
     #[arg(long, value_parser = bug)]
     plant: Option<Bug>,
-    /// Stops once this many seeds have failed.
+    /// Stop once this many seeds have failed.
     #[arg(long, default_value_t = 20)]
     failures: usize,
 }

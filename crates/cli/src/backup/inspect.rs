@@ -16,7 +16,8 @@ const UNKNOWN_VOLUME: &str = "(unknown volume)";
 
 #[derive(Args)]
 pub struct Selection {
-    /// Only the volume that holds this path, and those below. It starts at the top of the file system
+    /// Select only the volume that holds this path, and the volumes below it. The path starts at
+    /// the top of the file system, not at a mount point
     #[arg(default_value = "/")]
     path: OsString,
 }
@@ -25,16 +26,16 @@ pub struct Selection {
 pub struct Prune {
     #[command(flatten)]
     selection: Selection,
-    /// Keeps each volume's N newest backups [default, if no rule is given: the node's rules]
+    /// Keep each volume's N newest backups [default, if no rule is given: the node's rules]
     #[arg(long, value_name = "N")]
     keep_last: Option<usize>,
-    /// Keeps the newest backup of each of N days
+    /// Keep the newest backup of each of N days
     #[arg(long, value_name = "N")]
     keep_daily: Option<usize>,
-    /// Keeps the newest backup of each of N months
+    /// Keep the newest backup of each of N months
     #[arg(long, value_name = "N")]
     keep_monthly: Option<usize>,
-    /// Says what would be removed
+    /// Show what would be removed, and change nothing
     #[arg(long)]
     dry_run: bool,
 }

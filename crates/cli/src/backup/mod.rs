@@ -28,7 +28,7 @@ pub struct Arguments {
     command: Command,
     #[command(flatten)]
     location: Location,
-    /// Prints JSON
+    /// Print JSON
     #[arg(long, global = true)]
     json: bool,
 }
@@ -41,33 +41,34 @@ struct Location {
     /// The file that holds the repository's key [default: the node's]
     #[arg(long, global = true, value_name = "FILE")]
     key_file: Option<PathBuf>,
-    /// The configuration that gives the defaults [default: that of this server's node]
+    /// The node configuration that supplies the defaults [default: this server's]
     #[arg(long, global = true, value_name = "FILE")]
     config: Option<PathBuf>,
 }
 
 #[derive(Subcommand)]
 enum Command {
-    /// Creates a repository, and a key if the key file does not exist
+    /// Create a repository, and a key if the key file does not exist
     Init,
-    /// Backs up now the volumes that hold these paths, and waits until that is done
+    /// Back up the volumes that hold these paths now, and wait for the backups to finish
     ///
-    /// Each backup holds everything that was written before the command began. A replica takes it
-    /// if one is in sync, and another copy takes over if that node fails.
+    /// Each backup holds everything that was written before the command began. A replica takes the
+    /// backup if one is in sync. If that node fails, another copy takes over.
     Run(run::Options),
-    /// Lists the backups
+    /// List the backups
     List(inspect::Selection),
-    /// Reads all that the backups need, and fails if any of it is missing or damaged
+    /// Read every object that the backups need, and fail if any is missing or damaged
     Verify(inspect::Selection),
-    /// Removes the backups that have expired, and the data that only they needed
+    /// Remove expired backups, and the data that no other backup needs
     ///
     /// A backup is kept if any rule keeps it. A volume's last good backup is always kept, and so is
-    /// what a running backup needs.
+    /// the data that a running backup needs.
     Prune(inspect::Prune),
-    /// Restores a file or a directory, such as one mailbox, or `/` for all volumes
+    /// Restore a file or a directory, such as one mailbox, or `/` for all volumes
     ///
-    /// DIR receives what PATH held. If DIR is PATH itself in an emberfs mount, the volumes below it
-    /// are created again. Until the restore is complete, DIR holds EMBERFS-RESTORE-INCOMPLETE.
+    /// DIR receives the contents of PATH. If DIR is the same path in an emberfs mount, the volumes
+    /// below it are created again. DIR contains a file named EMBERFS-RESTORE-INCOMPLETE until the
+    /// restore is complete.
     Restore(restore::Restore),
 }
 

@@ -14,22 +14,22 @@ use crate::{print, show, volume};
 
 #[derive(Args)]
 pub struct Restore {
-    /// What to restore. It starts at the top of the file system, and not at a mount point
+    /// The path to restore. It starts at the top of the file system, not at a mount point
     path: PathBuf,
-    /// Uses the newest backups that are no later: 2027-01-31T14:00:00Z, "2027-01-31 14:00" in local
-    /// time, seconds since 1970, "2h ago", or a backup's id [default: the newest]
+    /// Use the newest backups taken at or before this time: 2027-01-31T14:00:00Z, "2027-01-31
+    /// 14:00" in local time, seconds since 1970, "2h ago", or a backup's id [default: the newest]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     at: Option<DateTime<Utc>>,
-    /// The directory that receives it
+    /// The directory to restore into
     #[arg(long, value_name = "DIR")]
     into: PathBuf,
-    /// Replaces files that exist. Other files in DIR stay
+    /// Replace files that already exist. Other files in DIR are left alone
     #[arg(long)]
     overwrite: bool,
-    /// Goes on if a volume below PATH has no backup, and leaves its directory empty
+    /// Continue if a volume below PATH has no backup, and leave its directory empty
     #[arg(long)]
     allow_missing_volumes: bool,
-    /// Says which backups would be read
+    /// Show which backups would be read, and change nothing
     #[arg(long)]
     dry_run: bool,
 }

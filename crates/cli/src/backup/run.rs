@@ -29,13 +29,13 @@ pub struct Options {
     /// Any path inside each volume, in a mount
     #[arg(value_name = "PATH", required = true)]
     paths: Vec<PathBuf>,
-    /// Also backs up the volumes below these paths
+    /// Also back up the volumes below these paths
     #[arg(long, short)]
     recursive: bool,
-    /// Uploads everything, as is needed after `verify` has found damage
+    /// Upload everything instead of only the changes. Use this after `verify` has found damage
     #[arg(long)]
     full: bool,
-    /// Says which volumes would be backed up
+    /// Show which volumes would be backed up, and change nothing
     #[arg(long)]
     dry_run: bool,
 }
@@ -162,7 +162,7 @@ impl Task {
         let asked = admin::ask(&self.path, &Request::BackupReport(self.order.id));
         let asked = asked.context("the backup may still finish: see `emberfs backup list`")?;
         let Response::BackupReport(report) = asked else {
-            bail!("the node's answer is not understood; is it another version of emberfs?");
+            bail!("cannot parse the node's reply; is it another version of emberfs?");
         };
         let setback = match report.map(|report| *report) {
             None if self.given.elapsed() < ORDER_TIMEOUT => return Ok(None),
@@ -175,7 +175,7 @@ impl Task {
                 Stage::Done(backup) => return Ok(Some(backup)),
                 Stage::Failed(error) => bail!("node {node}: {error}"),
                 Stage::TryAgain(error) => format!("node {node}: {error}"),
-                Stage::NotDue => bail!("node {node} took it for a scheduled backup"),
+                Stage::NotDue => bail!("node {node} treated the order as a scheduled backup"),
             },
         };
         self.order.attempt += 1;

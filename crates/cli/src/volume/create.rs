@@ -29,16 +29,16 @@ pub struct Create {
     /// Empty or new directories inside a mount
     #[arg(value_name = "PATH", required = true)]
     paths: Vec<PathBuf>,
-    /// The node that leads them [default: the mount's]
+    /// The primary of the new volumes [default: the node of the mount]
     #[arg(long, value_name = "NODE", value_parser = node_id)]
     primary: Option<NodeId>,
-    /// The two that stand by [default: peers of the primary, in other racks]
+    /// The two replicas [default: peers of the primary, in other racks]
     #[arg(long, value_name = "NODES", value_delimiter = ',', value_parser = node_id)]
     replicas: Vec<NodeId>,
-    /// Gives each to the node that leads the fewest
+    /// Give each volume to the node that is the primary of the fewest
     #[arg(long, conflicts_with_all = ["primary", "replicas"])]
     spread: bool,
-    /// Passes over paths that are volumes already, as after an interruption
+    /// Skip paths that are already volumes, to resume an interrupted command
     #[arg(long)]
     resume: bool,
     #[arg(skip)]
@@ -74,10 +74,10 @@ impl Census {
             let (at_least, count) = (self.next, self.wanted.min(BATCH) as u32);
             self.reserved = match cluster.keep(FileId::ROOT, AdminOp::Number { at_least, count })? {
                 Ok(Reply::Numbered(first)) => first.0..first.0 + count,
-                Err(Errno::ENOSPC) => bail!("the cluster has had the most volumes that it can"),
+                Err(Errno::ENOSPC) => bail!("the cluster has used up its volume ids"),
                 other => {
                     bail!(
-                        "the root volume gives no number for it ({other:?}); see `emberfs status`"
+                        "the root volume did not allocate a volume id ({other:?}); see `emberfs status`"
                     )
                 }
             };
@@ -192,7 +192,7 @@ fn cover(cluster: &Cluster, dir: FileId, volume: VolumeId) -> Result<()> {
     let owner = match cluster.keep(dir, AdminOp::Close(volume))? {
         Ok(Reply::Found(_, closed)) => closed.closed_for().context("it has not been closed")?,
         Err(Errno::ENOTEMPTY) => bail!("it is not empty; choose a new directory, and copy into it"),
-        other => bail!("it cannot be seen to be empty ({other:?}); try again"),
+        other => bail!("cannot check that it is empty ({other:?}); try again"),
     };
     if owner == volume {
         return Ok(());
@@ -209,7 +209,7 @@ fn cover(cluster: &Cluster, dir: FileId, volume: VolumeId) -> Result<()> {
 
 fn ancestor(dir: &Path) -> Result<Ancestor> {
     let found = fs::symlink_metadata(dir)?;
-    ensure!(found.is_dir(), "{} is a link; give the path that it leads to", dir.display());
+    ensure!(found.is_dir(), "{} is a symbolic link; give its target", dir.display());
     Ok(Ancestor {
         dir: FileId::from_number(found.ino()),
         mode: (found.mode() & 0o7777) as u16,
@@ -240,5 +240,7 @@ fn inherit(cluster: &Cluster, covered: &Metadata, placement: &Placement) -> Resu
     })?;
     let (uid, gid, mode) = (covered.uid(), covered.gid(), covered.mode() as u16);
     let inherited = cluster.keep(root, AdminOp::Inherit { uid, gid, mode })?;
-    inherited.map(drop).context("its top is still root's; give it its owner and mode by hand")
+    inherited
+        .map(drop)
+        .context("its top directory still belongs to root; set its owner and mode by hand")
 }

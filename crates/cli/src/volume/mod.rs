@@ -25,26 +25,26 @@ use crate::{list, node_id, print};
 pub struct Locate {
     /// A path inside a mount. It need not exist
     path: PathBuf,
-    /// Prints JSON
+    /// Print JSON
     #[arg(long)]
     json: bool,
 }
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Makes each PATH a volume of its own, placed, ordered and taken over apart from the rest
+    /// Make each PATH a volume, which is placed, replicated and taken over independently
     ///
-    /// The directories above a volume keep their names, owners, modes and times from then on.
+    /// The names, owners, modes and times of the directories above a volume can no longer change.
     Create(create::Create),
-    /// Lists the volumes, and where they are
+    /// List the volumes, with their primaries and replicas
     List {
         /// A mount, or any path inside one
         mount: PathBuf,
-        /// Prints JSON
+        /// Print JSON
         #[arg(long)]
         json: bool,
     },
-    /// Hands volumes over to a node, first copying those that it does not hold
+    /// Make a node the primary of these volumes, first copying those that it does not hold
     Move {
         /// Any path inside each volume, on any node's mount
         #[arg(value_name = "PATH", required = true)]
@@ -52,21 +52,21 @@ pub enum Command {
         /// The new primary
         #[arg(long, value_name = "NODE", value_parser = node_id)]
         to: NodeId,
-        /// Says what would be moved
+        /// Show what would be moved, and change nothing
         #[arg(long)]
         dry_run: bool,
     },
-    /// Sets a volume's quota, and prints its usage
+    /// Set a volume's quota, and print its usage
     ///
     /// A change that would exceed the quota fails with EDQUOT, and deleting always works. `df` inside
-    /// the volume shows the quota. Without an option, this only prints.
+    /// the volume shows the quota. Without an option, this only prints the usage.
     Set(set::Set),
-    /// Removes empty volumes
+    /// Remove empty volumes
     ///
-    /// A volume is closed in the step that finds it empty, so no file can slip in. If the command
-    /// is interrupted, give it again; `volume create` then makes a new one, if you want it back.
+    /// One atomic step checks that a volume is empty and closes it, so no new file can be lost. If the
+    /// command is interrupted, run it again. To get the volume back, then run `volume create`.
     Remove(remove::Remove),
-    /// Changes the owner or mode of the cluster's top directory
+    /// Change the owner or mode of the cluster's top directory
     ///
     /// Once there are other volumes, every node takes these from the map, so `chmod` and `chown`
     /// cannot change them. A new cluster's top directory is root's, with mode 755.

@@ -24,10 +24,11 @@ pub struct Remove {
     /// The top directories of volumes that are no longer in use
     #[arg(value_name = "PATH", required = true)]
     paths: Vec<PathBuf>,
-    /// Removes them even if they hold files, or cannot be reached. The files are lost for good
+    /// Remove the volumes even if they contain files or are unreachable. The files are lost for
+    /// good
     #[arg(long)]
     destroy_files: bool,
-    /// Says what would be removed
+    /// Show what would be removed, and change nothing
     #[arg(long)]
     dry_run: bool,
 }
@@ -65,7 +66,7 @@ impl Remove {
     }
 
     fn remove(&self, cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<String> {
-        ensure!(volume != VolumeId::ROOT, "the root volume lasts as long as the cluster");
+        ensure!(volume != VolumeId::ROOT, "the root volume cannot be removed");
         if self.dry_run {
             let is_empty = || anyhow::Ok(fs::read_dir(cluster.path(inside))?.next().is_none());
             ensure!(self.destroy_files || is_empty()?, HOLDS_FILES);
@@ -75,10 +76,10 @@ impl Remove {
             match cluster.keep(FileId::root_of(volume), AdminOp::Close(volume))? {
                 Ok(_) => {}
                 Err(Errno::ENOTEMPTY) => bail!(HOLDS_FILES),
-                Err(errno) => bail!("it cannot be seen to be empty ({errno}); try again"),
+                Err(errno) => bail!("cannot check that it is empty ({errno}); try again"),
             }
         }
-        unlist(cluster, volume).context("it may be closed already; give this command again")?;
+        unlist(cluster, volume).context("it may be closed already; run this command again")?;
         uncover(cluster, inside, volume)
     }
 }
@@ -107,8 +108,7 @@ fn uncover(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<String> 
         let covered = FileId::from_number(fs::symlink_metadata(cluster.path(inside)).ok()?.ino());
         cluster.keep(covered, AdminOp::Reopen(volume)).ok()?.ok()
     };
-    wait_for("the directory under it", reopen).context(
-        "the volume is gone, but its directory is still closed; give this command again",
-    )?;
+    wait_for("the directory under it", reopen)
+        .context("the volume is gone, but its directory is still closed; run this command again")?;
     Ok(format!("Removed volume {volume}. {inside} is an empty directory again."))
 }

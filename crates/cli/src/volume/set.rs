@@ -14,13 +14,13 @@ use crate::{print, show};
 pub struct Set {
     /// Any path inside the volume
     path: PathBuf,
-    /// The most bytes, such as 5000000, 500M or 2G. 0 removes the limit
+    /// The quota in bytes, such as 5000000, 500M or 2G. 0 removes the quota
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     quota_bytes: Option<u64>,
-    /// The most files, directories and symbolic links. 0 removes the limit
+    /// The quota on files, directories and symbolic links. 0 removes the quota
     #[arg(long, value_name = "N")]
     quota_files: Option<u64>,
-    /// Prints JSON
+    /// Print JSON
     #[arg(long)]
     json: bool,
 }

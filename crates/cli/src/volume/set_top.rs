@@ -23,16 +23,19 @@ pub struct SetTop {
     /// The new mode, in octal
     #[arg(long, value_parser = octal_mode, required_unless_present_any = ["uid", "gid"])]
     mode: Option<u16>,
-    /// The number of the new owner
+    /// The user id of the new owner
     #[arg(long)]
     uid: Option<u32>,
-    /// The number of the new group
+    /// The id of the new group
     #[arg(long)]
     gid: Option<u32>,
 }
 
 fn octal_mode(text: &str) -> Result<u16, &'static str> {
-    u16::from_str_radix(text, 8).ok().filter(|&mode| mode <= 0o7777).ok_or("give one such as 755")
+    u16::from_str_radix(text, 8)
+        .ok()
+        .filter(|&mode| mode <= 0o7777)
+        .ok_or("give an octal mode, such as 755")
 }
 
 impl SetTop {
@@ -46,7 +49,7 @@ impl SetTop {
         let (uid, gid) = (self.uid.unwrap_or(uid), self.gid.unwrap_or(gid));
         let mode = self.mode.unwrap_or(mode);
         (cluster.keep(FileId::ROOT, AdminOp::Inherit { uid, gid, mode })?)
-            .context("the root volume does not take the change; see `emberfs status`")?;
+            .context("the root volume did not accept the change; see `emberfs status`")?;
 
         let now: i64 = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs().try_into()?;
         let mut old = cluster.placement(VolumeId::ROOT)?;
@@ -62,7 +65,7 @@ impl SetTop {
             }
         }
         let is_shown = || attributes().ok().filter(|&shown| shown == (uid, gid, mode));
-        wait_for("this node to hear of the change from the map", is_shown)?;
+        wait_for("this node to see the change in the map", is_shown)?;
         print(&format!("The top directory has owner {uid}, group {gid} and mode {mode:o}."));
         Ok(())
     }

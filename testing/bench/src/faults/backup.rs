@@ -34,16 +34,16 @@ const SAMPLE_EVERY: Duration = Duration::from_millis(50);
 pub struct Options {
     #[command(flatten)]
     cluster: ClusterOptions,
-    /// The S3 server keeps its objects under this directory, which should be on another disk
+    /// The parent directory for the S3 server's objects. It should be on another disk
     #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
     objects_dir: PathBuf,
     /// How many mailboxes the volume has
     #[arg(long, default_value_t = 750_000, value_parser = value_parser!(u64).range(1000..))]
     mailboxes: u64,
-    /// How many messages the mailbox has that is restored
+    /// The number of messages in the mailbox that is restored
     #[arg(long, default_value_t = 1000, value_parser = value_parser!(u64).range(1..=1000))]
     messages: u64,
-    /// How long mail is timed for, without and then with a backup
+    /// How long to measure deliveries, first without and then during a backup
     #[arg(long, default_value_t = 20)]
     seconds: u32,
 }

@@ -22,16 +22,16 @@ use emberfs_harness::Cluster;
 /// Where a benchmark's cluster runs, and how it reports.
 #[derive(Args, Debug)]
 struct ClusterOptions {
-    /// The cluster is made under this directory, and removed afterwards
+    /// The parent directory for the cluster, which is removed afterwards
     #[arg(long, default_value = "/var/tmp")]
     dir: PathBuf,
-    /// Keeps its journals under this one
+    /// The parent directory for the cluster's journals
     #[arg(long, value_name = "DIR2")]
     log_dir: Option<PathBuf>,
     /// The size of each journal, in MiB
     #[arg(long, value_name = "MB", default_value_t = 256)]
     journal_mb: u64,
-    /// Prints JSON
+    /// Print JSON
     #[arg(long)]
     json: bool,
 }

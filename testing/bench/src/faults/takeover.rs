@@ -30,7 +30,7 @@ const FILL: (f64, Duration) = (0.85, Duration::from_secs(20));
 pub struct Options {
     #[command(flatten)]
     cluster: ClusterOptions,
-    /// How many times each fault is done
+    /// How many times to inject each fault
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
     rounds: u32,
     /// How many mailboxes there are
@@ -39,7 +39,7 @@ pub struct Options {
     /// How many processes deliver and read
     #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u64).range(1..))]
     processes: u64,
-    /// Deliveries a second. There are as many reads
+    /// Deliveries per second. Reads run at the same rate
     #[arg(long, default_value_t = 1667, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     /// How long reads are timed before and after a takeover

@@ -25,11 +25,11 @@ use crate::worker;
 pub enum Style {
     /// Open a mailbox, append, fsync and close, all timed
     Append,
-    /// The same, but only the write and the fsync are timed
+    /// Like append, but time only the write and the fsync
     Write,
-    /// Write and fsync a file of the process's own, which stays open
+    /// Write and fsync one file per process, which stays open
     Held,
-    /// Write a file in tmp, fsync it, rename it into new and fsync that, all timed
+    /// Write a file in tmp, fsync it, rename it into new and fsync that directory, all timed
     Maildir,
 }
 
@@ -49,25 +49,26 @@ pub struct Options {
     /// How many mailboxes there are; those that do not exist yet are made first
     #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u32).range(1..))]
     mailboxes: u32,
-    /// Make each new mailbox with a message in it, and so many files of 1 KiB beside it, like indexes
+    /// Create each new mailbox with one message, and with this many 1 KiB files beside it, like
+    /// indexes
     #[arg(long, default_value_t = 0, value_name = "FILES")]
     companions: u32,
     /// The exponent of the Zipf skew among mailboxes; 0 is uniform
     #[arg(long, default_value_t = 0.99)]
     zipf: f64,
-    /// Deliveries a second over all processes, arriving at random; 0 is flat out
+    /// Deliveries per second over all processes, arriving at random; 0 is unlimited
     #[arg(long, default_value_t = 0)]
     rate: u32,
-    /// How early a process wakes for an arrival, to poll the clock until it is due
+    /// How long before an arrival a process wakes, to poll the clock until the arrival is due
     #[arg(long, default_value_t = 200, value_name = "MICROSECONDS")]
     spin: u32,
-    /// Add heavy writers that offer this much between them; they are reported apart
+    /// Add heavy writers with this total throughput. They are reported separately
     #[arg(long, value_name = "MB/S", value_parser = value_parser!(u32).range(1..))]
     burst: Option<u32>,
     /// How many heavy writers there are
     #[arg(long, default_value_t = 8, value_parser = value_parser!(u32).range(1..=4096))]
     burst_processes: u32,
-    /// How many KiB a heavy writer writes for each fsync; 0 is messages of 1 to 8, like the rest
+    /// KiB that a heavy writer writes per fsync; 0 means ordinary messages of 1 to 8 KB
     #[arg(long, default_value_t = 256, value_parser = value_parser!(u32).range(0..=16_384))]
     burst_kb: u32,
     /// Leave the mail where it is, instead of emptying the mailboxes once they are checked

@@ -46,7 +46,7 @@ pub struct Options {
     /// How many mailboxes to make before the run
     #[arg(long, default_value_t = 2000)]
     pub mailboxes: u32,
-    /// Operations a second over all processes, arriving at random; 0 is flat out
+    /// Operations per second over all processes, arriving at random; 0 is unlimited
     #[arg(long, default_value_t = 0)]
     pub rate: u32,
     /// Leave the mail where it is, instead of removing it once it is checked

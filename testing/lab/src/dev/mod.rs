@@ -32,7 +32,7 @@ use emberfs::{list, node_id};
 pub struct Arguments {
     #[command(subcommand)]
     command: Option<Command>,
-    /// Holds the cluster. Node K is mounted at DIR/mnt/K. Run again, it has the same data
+    /// The cluster's directory. Node K is mounted at DIR/mnt/K. The data is kept between runs
     #[arg(long, required = true)]
     dir: Option<PathBuf>,
     #[command(flatten)]
@@ -45,13 +45,13 @@ struct Options {
     /// How many nodes to run [default: 3]
     #[arg(long, value_name = "N")]
     nodes: Option<u32>,
-    /// Deals the nodes out to this many racks [default: each has its own]
+    /// Spread the nodes over this many racks [default: one rack per node]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     racks: Option<u32>,
-    /// Keeps node K's journal in DIR2/K. On tmpfs this stands in for persistent memory
+    /// Keep node K's journal in DIR2/K. On tmpfs this stands in for persistent memory
     #[arg(long, value_name = "DIR2")]
     log_dir: Option<PathBuf>,
-    /// Keeps the map in the etcd with these client URLs, instead of in DIR
+    /// Keep the map in the etcd cluster with these client URLs, instead of in DIR
     #[arg(long, value_name = "URLS", value_delimiter = ',')]
     etcd: Vec<String>,
     #[command(flatten)]
@@ -60,39 +60,39 @@ struct Options {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Starts a node that was killed
+    /// Start a node that was killed
     Start(Target),
-    /// Kills a node's daemon. It stays down until it is started
+    /// Kill a node's daemon. It stays down until it is started
     Kill(Target),
-    /// Freezes a node's daemon
+    /// Freeze a node's daemon
     Pause(Target),
-    /// Lets a frozen daemon go on
+    /// Resume a frozen daemon
     Resume(Target),
-    /// Silently drops a node's traffic until it is healed, even across its restarts
+    /// Drop a node's network traffic until it is healed, even across its restarts
     Cut {
         #[command(flatten)]
         target: Target,
-        /// Drops only what comes in to the node, or only what goes out
+        /// Drop only the incoming traffic, or only the outgoing traffic
         #[arg(long, value_name = "WAY")]
         one_way: Option<Way>,
-        /// Cuts it off from these nodes alone
+        /// Drop only the traffic to and from these nodes
         #[arg(long, alias = "from", value_name = "NODES", value_delimiter = ',', value_parser = node_id)]
         peer: Vec<NodeId>,
     },
-    /// Slows a node's disk until it is healed
+    /// Slow down a node's disk until it is healed
     Slow {
         #[command(flatten)]
         target: Target,
-        /// Adds this many milliseconds to each flush of the journal
+        /// Add this many milliseconds to each flush of the journal
         #[arg(long, value_name = "MS", required_unless_present = "digest_mb")]
         flush_ms: Option<u64>,
-        /// Holds digestion to this many MiB a second
+        /// Limit digestion to this many MiB per second
         #[arg(long, value_name = "MB")]
         digest_mb: Option<u32>,
     },
-    /// Makes a node behave as if its disk were full, until it is healed
+    /// Make a node behave as if its disk were full, until it is healed
     Fill(Target),
-    /// Ends a node's cuts, and the faults of its disk
+    /// Remove a node's network and disk faults
     Heal(Target),
 }
 
@@ -104,7 +104,7 @@ enum Way {
 
 #[derive(Args)]
 struct Target {
-    /// The node
+    /// The node's number
     #[arg(value_name = "K", value_parser = node_id)]
     node: NodeId,
     /// The directory of the running cluster

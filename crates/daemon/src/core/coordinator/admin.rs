@@ -71,7 +71,8 @@ impl Coordinator {
                     warn!(%volume, %best, "the operator accepts the loss of every later write");
                     Ok(Response::Done)
                 } else {
-                    Err("the volume's copies have changed meanwhile; look again".into())
+                    Err("the volume's copies have changed meanwhile; check them and try again"
+                        .into())
                 }
             }
             Request::Activity => {

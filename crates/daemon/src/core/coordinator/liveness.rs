@@ -44,7 +44,7 @@ impl Probes {
             } else {
                 format!("node {observer} hears it")
             };
-            let advice = "Stop it first, or mend the network, or drain it instead";
+            let advice = "Stop it first, or repair the network, or drain it instead";
             _ = probe.reply.send(Err(format!("node {node} is alive: {proof}. {advice}")));
         }
     }

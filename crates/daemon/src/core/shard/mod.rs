@@ -138,7 +138,7 @@ impl Shard {
         let send_workers = polling::helpers_may_poll(config.polling);
         let settings = Settings { cluster, node, shard: id, listen, peers, tls, send_workers };
         let net = Net::new(settings, epoll.clone(), token::NET).map_err(|error| {
-            let fix = "stop what has the port, or give a free port on an address of this machine";
+            let fix = "stop the process that uses the port, or give a free port on an address of this machine";
             ConfigError::field("listen", format!("({listen}) cannot be used: {error}"), fix)
         })?;
 
