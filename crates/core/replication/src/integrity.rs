@@ -15,7 +15,7 @@ use crate::commit::ship::BATCH;
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 use crate::log::Log;
-use crate::message::{Topic, VoterState};
+use crate::message::{RecoveryState, Topic, VoterState};
 
 /// Too many copies have lost data for recovery to know that it has every confirmed write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,9 +86,10 @@ impl VolumeCopy {
         Some(Loss { nodes, best_node, best })
     }
 
-    /// Sends a copy that has no primary the next records that it may have lost.
+    /// Sends a copy that is looking for a primary the next records that it lacks, if either of the
+    /// two has a damaged log. Any copy may be the one whose log can be completed.
     pub fn offer_records(&self, cx: &mut Cx<'_>, node: NodeId, state: &VoterState) {
-        if state.high_water_mark > Some(state.last) {
+        if state.high_water_mark > Some(state.last) || self.log.has_detached() {
             let records = self.log.continuation(state.last, &self.integrity, BATCH);
             if !records.is_empty() {
                 cx.send(node, self.volume, Topic::LostRecords(state.last, records));
@@ -96,17 +97,19 @@ impl VolumeCopy {
         }
     }
 
-    pub fn handle_lost_records(&mut self, cx: &Cx<'_>, after: Position, mut records: Vec<Record>) {
-        let Some(end) = self.integrity.damaged_through else { return };
-        if !matches!(self.role, Role::Waiting) || after != self.log.last() {
+    /// Only a copy that has restarted takes such records. The protocol already allows for its log
+    /// being any that a primary once had (R13).
+    pub fn handle_lost_records(&mut self, cx: &Cx<'_>, after: Position, records: Vec<Record>) {
+        let is_idle =
+            matches!(self.role, Role::Waiting) && self.recovery == RecoveryState::Recovering;
+        if !is_idle || after != self.log.last() {
             return;
         }
-        while self.log.last() < end && !records.is_empty() {
-            for record in records.into_iter().take_while(|record| record.position <= end) {
-                self.log.push(record, cx.now);
-            }
-            records = self.log.continuation(self.log.last(), &self.integrity, u64::MAX);
-            records.retain(|record| record.position <= end);
+        for record in records {
+            self.log.push(record, cx.now);
+        }
+        for record in self.log.continuation(self.log.last(), &self.integrity, u64::MAX) {
+            self.log.push(record, cx.now);
         }
     }
 }

@@ -267,3 +267,24 @@ fn records_that_are_damaged_on_both_sides_of_a_change_of_epoch_are_repaired() {
     expect_primary(&mut world, &[A, B], LEASE_TERM + ms(500));
     expect_identical_copies(&mut world);
 }
+
+/// `C` has digested the record that both others have lost, and lacks the one that follows it.
+#[test]
+fn an_undamaged_copy_takes_the_records_that_lie_beyond_the_others_damage() {
+    let mut world = World::unstarted(1, Setup::default());
+    world.backdate(Epoch(1));
+    world.has_lost_a_disk = true;
+    let stream: Vec<_> = (1..=3).map(|index| record(1, index, 8)).collect();
+    for node in [A, B] {
+        lay_down(&mut world, node, [stream[0].clone(), stream[2].clone()]);
+        let copy = world.node(node).disk.journal.durable.get_mut(&V).unwrap();
+        copy.metadata.as_mut().unwrap().integrity.damaged_through = Some(stream[2].position);
+    }
+    world.node(C).disk.store.run(StoreJob::Digest(V, stream[..2].to_vec()));
+    for record in &stream {
+        world.oracles.get_mut(&V).unwrap().record_committed(print(record));
+    }
+    world.each(World::start);
+    expect_primary(&mut world, &[C], LEASE_TERM + ms(500));
+    expect_identical_copies(&mut world);
+}
