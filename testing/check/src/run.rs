@@ -165,8 +165,9 @@ fn torment(
         injector.play(round)?;
         if round[0].kind.damages_several() {
             for mount in cluster.nodes().map(|node| cluster.mount(node)) {
-                let agree = || cluster.emberfs(&[&"fsck", &"--all", &mount]).ok();
-                wait_for("every copy to be repaired", agree)?;
+                let fsck = || cluster.emberfs(&[&"fsck", &"--all", &mount]);
+                let repaired = wait_for("every copy to be repaired", || fsck().ok());
+                repaired.with_context(|| format!("fsck now gives {:?}", fsck()))?;
             }
         }
     }

@@ -329,7 +329,7 @@ impl World {
         }
         let is_sound = |volume| {
             let has_lost_rows = store.stored().get(&volume).is_some_and(|it| it.has_lost_rows);
-            let scrub = || Scrub::take(&machine.disks.store.snapshot(), volume, |_| true);
+            let scrub = || Scrub::take(&machine.disks.store.snapshot(), volume, |_| true, drop);
             // Damage may have come with an import, from any node that had some.
             !has_lost_rows
                 && (!any_damaged

@@ -89,6 +89,11 @@ impl Repairs {
         self.has_lost_rows || !self.blocks.is_empty()
     }
 
+    /// Whether only blocks are damaged, and no attempt to repair them has failed.
+    pub fn is_routine(&self) -> bool {
+        !self.has_lost_rows && self.failed_rounds == 0
+    }
+
     pub fn is_inspecting(&self) -> bool {
         matches!(self.phase, Phase::Inspecting(_))
     }

@@ -54,12 +54,13 @@ pub enum Difference {
 }
 
 impl Scrub {
-    /// Reads all of a copy, and tells `go_on` of each row's size. Gives nothing if that says to
+    /// Reads all of a copy, and tells `go_on` of each row's size and `on_damage` of each bad block. Gives nothing if that says to
     /// stop, or if the copy is not readable.
     pub fn take(
         snapshot: &impl View,
         volume: VolumeId,
         mut go_on: impl FnMut(usize) -> bool,
+        on_damage: impl Fn(Block),
     ) -> Result<Option<Self>, Damage> {
         let (ref snapshot, copy) = Checked::of_snapshot(snapshot, volume)?;
         if !copy.is_readable() {
@@ -76,7 +77,7 @@ impl Scrub {
                 let listing = key::listing(volume, id, None);
                 hash_rows(snapshot.scan(key::borrow(&listing)), &mut hash, &mut go_on)?
             } else {
-                scrub.hash_contents(snapshot, volume, id, &mut hash, &mut go_on)?
+                scrub.hash_contents(snapshot, volume, id, &mut hash, &mut go_on, &on_damage)?
             };
             if !(is_whole && go_on(value.len())) {
                 return Ok(None);
@@ -117,6 +118,7 @@ impl Scrub {
         id: InodeId,
         hash: &mut SipHasher13,
         go_on: &mut impl FnMut(usize) -> bool,
+        on_damage: &impl Fn(Block),
     ) -> Result<bool, Damage> {
         let keys = Extent::keys(volume, id, &(0..u64::MAX));
         let (mut rows, mut reached) = (snapshot.scan(key::borrow(&keys)), 0);
@@ -127,9 +129,10 @@ impl Scrub {
             }
             for run in extent.runs(snapshot, span.start) {
                 hash.write(&run.bytes);
-                self.damaged_blocks += u64::from(run.is_damaged);
-                if run.is_damaged && self.damaged.len() < NAMED_MAX {
-                    self.damaged.push(run.block(id));
+                if run.is_damaged {
+                    on_damage(run.block(id));
+                    self.damaged_blocks += 1;
+                    self.damaged.extend((self.damaged.len() < NAMED_MAX).then(|| run.block(id)));
                 }
             }
             (reached, self.bytes) = (span.end, self.bytes + extent.len());
@@ -225,7 +228,7 @@ mod tests {
     }
 
     fn scrub(memory: &MemoryMedium) -> Scrub {
-        Scrub::take(&memory.snapshot(), VOLUME, |_| true).unwrap().unwrap()
+        Scrub::take(&memory.snapshot(), VOLUME, |_| true, drop).unwrap().unwrap()
     }
 
     #[test]

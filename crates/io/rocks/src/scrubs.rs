@@ -120,13 +120,9 @@ pub fn read(shared: &Shared, snapshots: &Receiver<(ScrubRequest, Snapshot)>) {
                 }
             }
         };
-        let finding = match Scrub::take(&snapshot, order.volume, go_on) {
-            Ok(Some(scrub)) => {
-                for &block in &scrub.damaged {
-                    shared.report(StoreEvent::Damaged(Damage::Block(order.volume, block)));
-                }
-                ScrubResult::Done(scrub)
-            }
+        let repair = |block| shared.report(StoreEvent::Damaged(Damage::Block(order.volume, block)));
+        let finding = match Scrub::take(&snapshot, order.volume, go_on, repair) {
+            Ok(Some(scrub)) => ScrubResult::Done(scrub),
             Ok(None) => ScrubResult::Superseded,
             Err(damage) => {
                 shared.report(StoreEvent::Damaged(damage));

@@ -165,7 +165,11 @@ impl VolumeCopy {
     /// A primary cannot import into the copy that it serves from, nor keep up with a disk that
     /// is sick (R19). It looks for a replica that is better off.
     fn hand_over_if_sick(&mut self, cx: &mut Cx<'_>) -> Instant {
-        let condition = self.condition();
+        let condition = match self.condition() {
+            // A block is repaired in place sooner than a handover is done.
+            Condition::Damaged if self.repairs.is_routine() => Condition::Sound,
+            condition => condition,
+        };
         let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
         let leaves_disk = leading.should_leave_sick_disk(cx);
         if leaves_disk {
