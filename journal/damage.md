@@ -43,10 +43,12 @@ Storage" (FAST 2018): keep an entry's identity apart from its data. Two spare by
 hold a checksum of the header alone. A copy with a damaged body still knows where its log ended, can
 vote for any log that reaches that far, and is sent what it lacks.
 
-The simulator found two holes in this. Records of two epochs cannot be joined without knowing what
+The simulator found three holes in this. Records of two epochs cannot be joined without knowing what
 lay between them, so the damaged record's position is kept. And at first only a damaged copy took
 records from the others. But the one log that can be completed may be an undamaged one, which has already
-digested the record that both others have lost.
+digested the record that both others have lost. The worst was that filling one gap truncated the journal
+there, so a restart lost the only sound copy of a record beyond the next gap. Such a record is now written
+in a way that replaces nothing after it.
 
 We did not add a second array of headers, as TigerBeetle has. It would cost a second page in every
 flush. So a damaged header loses the knowledge of where idle volumes ended.

@@ -106,10 +106,10 @@ impl VolumeCopy {
             return;
         }
         for record in records {
-            self.log.push(record, cx.now);
+            self.log.refill(record, &self.integrity, cx.now);
         }
         for record in self.log.continuation(self.log.last(), &self.integrity, u64::MAX) {
-            self.log.push(record, cx.now);
+            self.log.refill(record, &self.integrity, cx.now);
         }
     }
 }

@@ -62,8 +62,9 @@ pub(crate) struct Log {
     owed_truncation: Option<Index>,
     /// Records that the journal held beyond a gap. They are kept to repair this log and others'.
     detached: Vec<Record>,
-    /// The truncation that removes them from the journal. It waits until the log next grows.
-    deferred_truncation: Option<Index>,
+    /// Whether the journal still has them. They may be the only sound copies, so they stay there
+    /// until the log grows other than by [`Self::refill`].
+    is_detached_journaled: bool,
     /// Counts truncations, so that the flush of a truncated record is not mistaken for the flush of
     /// its replacement.
     truncations: u64,
@@ -110,7 +111,7 @@ impl Log {
             sealed_flushed: sealed,
             owed_truncation: None,
             detached: Vec::new(),
-            deferred_truncation: None,
+            is_detached_journaled: false,
             truncations: 0,
             truncations_flushed: 0,
             unwritten_metadata: None,
@@ -126,7 +127,7 @@ impl Log {
         (log.written, log.flushed) = (last, last);
         let kept = if log.records.is_empty() { Index(0) } else { last };
         if rest.peek().is_some_and(|record| record.position.index > last.next()) {
-            (log.detached, log.deferred_truncation) = (rest.collect(), Some(kept));
+            (log.detached, log.is_detached_journaled) = (rest.collect(), true);
         } else if found_last.is_some_and(|found| found != log.last()) {
             log.owe_truncation(kept);
         }
@@ -148,20 +149,24 @@ impl Log {
         if self.holds(after) && after != self.last() {
             return self.batch(after.index, self.last().index, limit).collect();
         }
-        let (before, rest) = self
-            .detached
-            .split_at(self.detached.partition_point(|it| it.position.index <= after.index));
+        let (mut last, mut weight) = (after, 0);
+        let continues = |record: &&Record| {
+            let is_next = weight < limit && follows(last, record.position);
+            (last, weight) = (record.position, weight + weigh(record));
+            is_next
+        };
+        self.detached_after(after, integrity).iter().take_while(continues).cloned().collect()
+    }
+
+    /// The detached records beyond `after`, if the first of them is known to be of the same log.
+    fn detached_after(&self, after: Position, integrity: &Integrity) -> &[Record] {
+        let count = self.detached.partition_point(|it| it.position.index <= after.index);
+        let (before, rest) = self.detached.split_at(count);
         // One primary makes one record for each index, so neighbours of one epoch belong together.
         let connects = before.last().is_some_and(|record| record.position == after)
             || integrity.damaged_epoch_ends.contains(&Some(after))
             || rest.first().is_some_and(|record| record.position.epoch == after.epoch);
-        let (mut last, mut weight) = (after, 0);
-        let continues = |record: &&Record| {
-            let is_next = connects && weight < limit && follows(last, record.position);
-            (last, weight) = (record.position, weight + weigh(record));
-            is_next
-        };
-        rest.iter().take_while(continues).cloned().collect()
+        if connects { rest } else { &[] }
     }
 
     pub fn base(&self) -> Position {
@@ -261,10 +266,27 @@ impl Log {
     }
 
     pub fn push(&mut self, record: Record, now: Instant) {
-        assert_eq!(record.position.index, self.last().index.next(), "a log has no gaps");
-        if let Some(index) = self.deferred_truncation {
-            self.owe_truncation(index);
+        if self.is_detached_journaled {
+            self.owe_truncation(self.written);
         }
+        self.push_in_memory(record, now);
+    }
+
+    /// Adds a record that damage had cost this log. The detached records stay in the journal, unless
+    /// recovery could then take one for this record's successor when it is not.
+    pub fn refill(&mut self, record: Record, integrity: &Integrity, now: Instant) {
+        let next = record.position.index.next();
+        let has_neighbour =
+            self.detached.binary_search_by_key(&next, |it| it.position.index).is_ok();
+        if has_neighbour && self.detached_after(record.position, integrity).is_empty() {
+            self.push(record, now);
+        } else {
+            self.push_in_memory(record, now);
+        }
+    }
+
+    fn push_in_memory(&mut self, record: Record, now: Instant) {
+        assert_eq!(record.position.index, self.last().index.next(), "a log has no gaps");
         let total = self.records.back().map_or(self.base_total, |held| held.total) + weigh(&record);
         self.records.push_back(Held { record, total, arrived: now });
     }
@@ -298,7 +320,7 @@ impl Log {
     }
 
     fn owe_truncation(&mut self, index: Index) {
-        let index = self.deferred_truncation.take().map_or(index, |deferred| deferred.min(index));
+        self.is_detached_journaled = false;
         self.owed_truncation = Some(self.owed_truncation.map_or(index, |owed| owed.min(index)));
         self.truncations += 1;
     }
@@ -349,7 +371,12 @@ impl Log {
             if cx.journal.fill() > FILL_SPARE && committed.is_some_and(is_spare) {
                 return Err(JournalFull);
             }
-            self.append(cx, &JournalEntry::Record(held.record.clone()))?;
+            let entry = if self.is_detached_journaled {
+                JournalEntry::Refill
+            } else {
+                JournalEntry::Record
+            };
+            self.append(cx, &entry(held.record.clone()))?;
         }
         Ok(())
     }
@@ -357,7 +384,9 @@ impl Log {
     fn append(&mut self, cx: &mut Cx<'_>, entry: &JournalEntry) -> Result<(), JournalFull> {
         let mark = cx.journal.append(self.volume, entry)?;
         match entry {
-            JournalEntry::Record(record) => self.written = record.position.index,
+            JournalEntry::Record(record) | JournalEntry::Refill(record) => {
+                self.written = record.position.index;
+            }
             JournalEntry::Truncate(_) => self.owed_truncation = None,
             JournalEntry::Seal(epoch) => self.sealed_written = *epoch,
             JournalEntry::CopyMetadata(_) => {

@@ -21,6 +21,8 @@ pub struct JournalMark(pub u64);
 pub enum JournalEntry {
     /// The next record of this node's copy.
     Record(Record),
+    /// The same, in a gap that damage has left. The records beyond it stay.
+    Refill(Record),
     /// Forget the records beyond this index.
     Truncate(Index),
     /// This copy refuses every epoch before this one.

@@ -111,7 +111,7 @@ impl Anchor {
 pub(crate) mod kind {
     /// A volume's next record. It replaces any from its index on.
     pub const RECORD: u16 = 1;
-    /// A record that has been copied forward. It replaces only itself.
+    /// A record that has been copied forward, or that fills a gap. It replaces only itself.
     pub const COPY: u16 = 2;
     pub const TRUNCATE: u16 = 3;
     pub const SEAL: u16 = 4;

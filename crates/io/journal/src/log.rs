@@ -13,7 +13,9 @@
 use std::io;
 use std::ops::Range;
 
-use emberfs_types::{Index, Journal, JournalEntry, JournalFull, JournalMark, RECORD_MAX, VolumeId};
+use emberfs_types::{
+    Index, Journal, JournalEntry, JournalFull, JournalMark, RECORD_MAX, Record, VolumeId,
+};
 use zerocopy::IntoBytes;
 
 use crate::format::{self, Anchor, Cursor, HEADER, Header, Label, Ring, entry_size, kind};
@@ -343,6 +345,9 @@ impl<M: Medium> Journal for Log<M> {
                 let position = record.position;
                 let reserve = if record.makes_room() { copy_reserve } else { reserve };
                 (kind::RECORD, position.epoch.0, position.index.0, &record.body[..], reserve)
+            }
+            JournalEntry::Refill(Record { position, body }) => {
+                (kind::COPY, position.epoch.0, position.index.0, &body[..], reserve)
             }
             JournalEntry::Truncate(index) => (kind::TRUNCATE, 0, index.0, &[][..], copy_reserve),
             JournalEntry::Seal(epoch) => (kind::SEAL, epoch.0, 0, &[][..], copy_reserve),

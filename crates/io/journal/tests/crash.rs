@@ -62,6 +62,7 @@ fn apply(copies: &mut Copies, volume: VolumeId, entry: &JournalEntry) {
     let copy = copies.entry(volume).or_default();
     match entry {
         JournalEntry::Record(record) => copy.records.push(record.clone()),
+        JournalEntry::Refill(_) => unreachable!("a crash leaves no gap"),
         JournalEntry::Truncate(last) => copy.records.retain(|r| r.position.index <= *last),
         JournalEntry::Seal(epoch) => copy.sealed = copy.sealed.max(*epoch),
         JournalEntry::CopyMetadata(metadata) => copy.metadata = Some(metadata.clone()),

@@ -29,7 +29,11 @@ pub struct FakeJournal {
 }
 
 fn size(entry: &JournalEntry) -> usize {
-    if let JournalEntry::Record(record) = entry { record.body.len() + OVERHEAD } else { 0 }
+    if let JournalEntry::Record(record) | JournalEntry::Refill(record) = entry {
+        record.body.len() + OVERHEAD
+    } else {
+        0
+    }
 }
 
 impl FakeJournal {
@@ -53,6 +57,11 @@ impl FakeJournal {
                 JournalEntry::Record(record) => {
                     keep(record.position.index.0 - 1);
                     copy.records.push(record);
+                }
+                JournalEntry::Refill(record) => {
+                    copy.records.retain(|it| it.position.index != record.position.index);
+                    copy.records.push(record);
+                    copy.records.sort_by_key(|it| it.position.index);
                 }
                 JournalEntry::Truncate(index) => keep(index.0),
                 JournalEntry::Seal(epoch) => copy.sealed = copy.sealed.max(epoch),

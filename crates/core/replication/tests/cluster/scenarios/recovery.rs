@@ -288,3 +288,27 @@ fn an_undamaged_copy_takes_the_records_that_lie_beyond_the_others_damage() {
     expect_primary(&mut world, &[C], LEASE_TERM + ms(500));
     expect_identical_copies(&mut world);
 }
+
+#[test]
+fn filling_one_gap_does_not_cost_the_records_beyond_the_next() {
+    let mut world = World::unstarted(1, Setup::default());
+    world.backdate(Epoch(1));
+    world.has_lost_a_disk = true;
+    let stream: Vec<_> = (1..=5).map(|index| record(1, index, 8)).collect();
+    for (node, sound) in [(A, &[0, 2, 4][..]), (B, &[0, 1, 2]), (C, &[0, 1, 2, 3])] {
+        lay_down(&mut world, node, sound.iter().map(|&at| stream[at].clone()));
+        let copy = world.node(node).disk.journal.durable.get_mut(&V).unwrap();
+        copy.metadata.as_mut().unwrap().integrity.damaged_through = Some(stream[4].position);
+    }
+    for record in &stream {
+        world.oracles.get_mut(&V).unwrap().record_committed(print(record));
+    }
+    world.start(A);
+    world.start(B);
+    world.run(2 * LEASE_TERM);
+    assert_eq!(status(&world, A).last, stream[2].position);
+    world.each(World::crash);
+    world.each(World::start);
+    expect_primary(&mut world, &FOUNDERS, LEASE_TERM + ms(500));
+    expect_identical_copies(&mut world);
+}
