@@ -1,4 +1,5 @@
-//! A running cluster as an operator's command reaches it: through one node, and that node's map.
+//! Access to a running cluster for an operator's command, through one node and the map that it
+//! uses.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::os::unix::fs::MetadataExt;

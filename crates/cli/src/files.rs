@@ -1,4 +1,4 @@
-//! Small files, with their paths in the errors.
+//! Reads and writes small files, and includes the path in each error.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};

@@ -1,6 +1,6 @@
-//! `emberfs fsck`: has every copy of a volume read in full at one position, and compares them.
+//! `emberfs fsck`: scrubs every copy of a volume at the same position, and compares the results.
 //!
-//! It says that copies agree only if all of them answered, and for the same position.
+//! It reports that the copies agree only if all of them answered, and for the same position.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;

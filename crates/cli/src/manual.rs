@@ -1,4 +1,5 @@
-//! Manual pages and shell completions, made from the arguments so that they cannot fall behind.
+//! Manual pages and shell completions, generated from the argument definitions so that they stay
+//! current.
 
 use std::io;
 use std::path::Path;

@@ -1,6 +1,7 @@
-//! Which nodes are down, as far as a command can tell: the map does not know.
+//! Finds out which nodes are down, which the map does not record.
 //!
-//! A large fleet always has some. They lead nothing, and so look like the best place for anything.
+//! A large fleet always has some nodes down. They lead no volumes, so placement would otherwise
+//! prefer them.
 
 use std::collections::BTreeSet;
 use std::net::{TcpStream, ToSocketAddrs};

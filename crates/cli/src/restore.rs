@@ -1,7 +1,8 @@
 //! `emberfs confirm-map`.
 //!
-//! Each node puts back what it knows of a restored map, and then checks in. Once all have, the map
-//! names the true copies. Only the operator knows whether there are nodes that the map has never heard of.
+//! After the map has been restored, each node writes back the newer entries that it knows, and then
+//! checks in. Once all nodes have checked in, the map names the current copies. The operator must
+//! confirm this, because the restored map may not list every node.
 
 use std::path::PathBuf;
 use std::thread;

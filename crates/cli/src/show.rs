@@ -1,4 +1,4 @@
-//! How figures and processes appear on an operator's screen.
+//! Formats figures and processes for the terminal.
 
 use std::fs;
 use std::time::Duration;

@@ -1,7 +1,8 @@
-//! `emberfs status`: is the mail safe, and what needs me?
+//! `emberfs status`: prints a node's health, and the problems that need an operator.
 //!
-//! It speaks for the volumes that one node holds or uses, as that node sees them. It answers
-//! whatever state the mount is in: it reads that only to name damaged files, and then for a limited time.
+//! It covers the volumes that the node holds or uses, as that node sees them. It works whatever
+//! state the mount is in, because it reads the mount only to name damaged files, and then with a
+//! timeout.
 
 use std::cmp::Reverse;
 use std::fmt::Write;

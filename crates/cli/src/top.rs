@@ -1,6 +1,6 @@
-//! `emberfs top`: what one node is doing, second by second.
+//! `emberfs top`: a live view of one node, updated every second.
 //!
-//! Like `status` it never touches the mount, and so stays up while the node is frozen or restarts.
+//! It never touches the mount, so it keeps running while the node is frozen or restarting.
 
 use std::cmp::Reverse;
 use std::fmt::Write as _;

@@ -1,8 +1,8 @@
-//! How long this machine's calls wait, and who makes them.
+//! Statistics on this machine's calls: their latency, and the busiest processes and files.
 //!
-//! The wait of every fsync is counted, from when the core took the call until it had the answer.
-//! Other calls are looked at only while somebody is watching, a second at a time, so that the tables
-//! need no eviction and cost nothing for the rest of the day.
+//! Every fsync is timed, from when the engine receives the call until it has the reply. Other calls
+//! are counted only while `emberfs top` is running, one second at a time. So the tables need no
+//! eviction, and cost nothing otherwise.
 
 use std::cmp::Reverse;
 use std::hash::Hash;

@@ -1,7 +1,7 @@
 //! A node's configuration file.
 //!
-//! Everything that can be checked without touching the node's data is checked as the file is
-//! loaded, and every complaint names the field and says how to put it right.
+//! Loading the file checks everything that can be checked without touching the node's data. Each
+//! error names the field and says how to correct it.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};

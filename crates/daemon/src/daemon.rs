@@ -1,7 +1,7 @@
-//! The daemon's life: opening everything that the core needs, and ending.
+//! The daemon's startup and exit. It opens everything that the engines need.
 //!
-//! A daemon that cannot go on ends at once and whole, from whichever thread finds out. The journal
-//! and the replicas make that safe, whereas a node that limps on could hold its leases for ever.
+//! On a fatal error, the thread that finds it ends the whole process at once. The journal and the
+//! replicas make that safe, whereas a half-working node could hold its leases for ever.
 
 use std::hash::{BuildHasher, RandomState};
 use std::os::fd::AsFd;

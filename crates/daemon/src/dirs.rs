@@ -1,4 +1,5 @@
-//! Claims a node's directories, so that no two processes use one and no node uses another's.
+//! Locks a node's directories and checks their owner, so that no two processes share a directory
+//! and no node uses another node's data.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::hash::{BuildHasher, RandomState};

@@ -1,6 +1,7 @@
-//! Counts every [`EioCause`] that is reported, and keeps a flood of them out of the log.
+//! Counts every [`EioCause`] that is reported, and rate-limits the log lines.
 //!
-//! Reports are log events, so the pure engine and every thread can make them without sharing state.
+//! Reports are `tracing` events, so the pure engine and every thread can make them without sharing
+//! state.
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;

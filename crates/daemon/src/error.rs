@@ -1,4 +1,4 @@
-//! Why a node cannot start, or cannot go on.
+//! The errors that keep a node from starting, or make it stop.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -8,7 +8,7 @@ use emberfs_types::NodeId;
 
 use crate::ConfigError;
 
-/// Why a node cannot start, or cannot go on.
+/// The errors that keep a node from starting, or make it stop.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
 pub enum Error {

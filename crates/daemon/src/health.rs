@@ -1,7 +1,7 @@
-//! What a node's status means: what is wrong, how badly, and what to do about it.
+//! Derives a node's health from its status: each problem, its severity, and its remedy.
 //!
-//! `emberfs status`, the readiness endpoint and the metrics all judge by this, and so cannot
-//! disagree. It speaks for the volumes that the node holds or uses, as that node sees them.
+//! `emberfs status`, the readiness endpoint and the metrics all use this module, so they cannot
+//! disagree. It covers the volumes that the node holds or uses, as that node sees them.
 
 use std::collections::{BTreeMap, BTreeSet};
 

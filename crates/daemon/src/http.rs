@@ -1,8 +1,9 @@
-//! The node's HTTP server, and its socket for `emberfs events`. Both are read-only and open to all.
+//! The node's HTTP server, and its socket for `emberfs events`. Both are read-only and
+//! unauthenticated.
 //!
-//! One thread serves every connection, so an idle or slow client costs only a descriptor. When there
-//! are too many, the oldest is closed, so that a new request always gets in. The node runs on without
-//! HTTP if the port is taken: mail matters more.
+//! One thread serves every connection, so an idle or slow client costs only a descriptor. At the
+//! connection limit the oldest connection is closed, so a new request is always served. If the port
+//! is in use, the node runs without HTTP, because serving mail matters more.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;

@@ -1,8 +1,8 @@
-//! Keeps a mount point from passing for an empty file system while no node serves it.
+//! Keeps a mount point from looking like an empty file system while no node serves it.
 //!
-//! In the bare directory, a mail server would find every mailbox missing, and would deliver to the
-//! root disk. So a node that fails leaves a disconnected mount there, on which every call gives
-//! `ENOTCONN`. For the times when nothing is mounted, the directory itself is closed to all but root.
+//! In the underlying directory, a mail server would find every mailbox missing, and would deliver
+//! to the root disk. So a node that fails leaves a disconnected mount there, on which every call
+//! gives `ENOTCONN`. In case nothing is mounted, only root has access to the directory itself.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

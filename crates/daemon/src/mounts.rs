@@ -1,8 +1,8 @@
-//! Finds the node behind a path.
+//! Finds the node that serves a path.
 //!
-//! A node gives its runtime directory as the source of its mount, so the kernel's mount table is
-//! all the directory service that is needed. Nothing here touches a mount of ours: it must work
-//! while the node is frozen or down.
+//! A node names its runtime directory as the source of its mount, so the kernel's mount table is
+//! enough to find it. Nothing here accesses an emberfs mount, because this must work while the node
+//! is frozen or down.
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;

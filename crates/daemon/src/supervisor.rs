@@ -1,8 +1,10 @@
-//! The process that holds the mount, so that it outlives a crash or an upgrade of the daemon.
+//! The supervisor: the process that holds the mount, so that the mount survives a crash or an
+//! upgrade of the daemon.
 //!
-//! While no daemon runs, calls queue in the kernel, and a quick restart serves them as if nothing
-//! had happened. After [`GRACE`] they fail with `EIO` instead (R11). It never touches the mount,
-//! and nothing is held in the data directory, which may be replaced meanwhile.
+//! While no daemon runs, calls queue in the kernel, and after a quick restart they are served
+//! normally. After [`GRACE`] the supervisor fails them with `EIO` instead (R11). It never accesses
+//! files in the mount, and keeps nothing open in the data directory, which may be replaced
+//! meanwhile.
 
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;

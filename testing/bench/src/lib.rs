@@ -1,7 +1,9 @@
-//! `emberfs bench`: loads that run on any file system, and the floor to hold them against.
+//! `emberfs bench`: loads that run on any file system, and the floor that their results are
+//! compared with.
 //!
-//! Only `faults` and `dovecot` know emberfs. The load comes from real processes that make ordinary libc calls, so
-//! `LD_PRELOAD` applies to them, and every byte that they were told is saved is read back and checked.
+//! Only `faults` and `dovecot` depend on emberfs. The load comes from real processes that make
+//! ordinary libc calls, so `LD_PRELOAD` applies to them. Every byte that was confirmed to them is
+//! read back and checked.
 
 mod dovecot;
 mod faults;

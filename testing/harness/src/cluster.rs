@@ -1,7 +1,7 @@
-//! One `emberfs dev` in a temporary directory, and the faults that can be done to it.
+//! One `emberfs dev` cluster in a temporary directory, and the faults that can be injected into it.
 //!
-//! The cluster watches a pipe from this process, and stops and removes itself once that closes. So
-//! it cannot outlive its test, however the test ends.
+//! The cluster reads a pipe from this process, and stops and removes itself when the pipe closes.
+//! So it cannot outlive its test, however the test ends.
 
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Permissions};

@@ -1,12 +1,13 @@
-//! What one process does: short runs of calls, drawn from a seed, with rests between them.
+//! The workload of one process: short sequences of calls, drawn from a seed, with pauses between
+//! them.
 //!
-//! The runs are shaped to reach the paths where a cache can go wrong. A file is read over and over
-//! so that a read lease is granted and used, or written over and over so that a write lease is; a
-//! client keeps to a file for a while, so that it is still holding a lease when another comes; and
-//! now and then it falls quiet, so that a contended file cools.
+//! The sequences are designed to reach the paths where a cache can go wrong. A client reads or
+//! writes one file repeatedly, so that a read or write lease is granted and used. It stays with a
+//! file for a while, so that it still holds the lease when another client arrives. And it is
+//! sometimes idle, so that a hot file can get leases again.
 //!
-//! A client that fsyncs is stuck from the moment that its node is cut off, which is just when there
-//! are wrong answers to be had. So some clients only read, and some only write and never wait.
+//! A client that fsyncs blocks as soon as its node is cut off, which is just when wrong answers are
+//! most likely. So some clients only read, and some only write without syncing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

@@ -1,7 +1,7 @@
-//! What a process does, and what comes of it.
+//! The steps of a process, and their outcomes.
 //!
-//! Files are arrays of equal *cells*. A process has at most one descriptor for each [`File`], so
-//! the file also names the descriptor.
+//! Files are arrays of *cells* of equal size. A process has at most one descriptor for each
+//! [`File`], so the file also identifies the descriptor.
 
 use std::fmt;
 

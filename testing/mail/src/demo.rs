@@ -1,4 +1,4 @@
-//! `emberfs demo`: a [failover] test, told as it happens.
+//! `emberfs demo`: runs a [failover] test, and prints each step.
 
 use std::time::Instant;
 

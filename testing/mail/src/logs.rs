@@ -1,8 +1,10 @@
-//! Checks what the Dovecots log during a failover test. Every warning and error fails it, but for two:
+//! Checks what the Dovecots log during a failover test. Any warning or error fails the test, with
+//! two exceptions:
 //!
 //! - A worker was killed because its node could not serve it.
-//! - An mdbox delivery ends in several writes under one lock. If its worker dies between them, the
-//!   next finds the mark that Dovecot keeps for this, and runs its recovery, as on any file system.
+//! - Dovecot ran its mdbox recovery. An mdbox delivery ends with several writes under one lock. If
+//!   the worker dies between them, the next worker finds Dovecot's marker and recovers, as on any
+//!   file system.
 
 use std::collections::BTreeSet;
 

@@ -1,7 +1,8 @@
-//! Damages or takes away several copies at once (R17, R18).
+//! Damages or removes several copies at once (R17, R18).
 //!
-//! Every byte keeps a sound copy somewhere, or gets one back. So the usual checks apply in full: a
-//! call may fail meanwhile, but none may find a confirmed write missing, and all must heal unaided.
+//! Every byte keeps an intact copy somewhere, or gets one back. So the usual checks apply in full:
+//! a call may fail meanwhile, but none may find a confirmed write missing, and the cluster must
+//! heal without an operator.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -1,5 +1,6 @@
-//! The map: linearizable, but slow, sometimes out of reach, apt to lose an answer, and now and
-//! then restored from a backup. The operator then confirms it, once it has heard from every node.
+//! The simulated map. It is linearizable, but it is slow, is sometimes unreachable, loses replies,
+//! and is occasionally restored from a backup. A simulated operator then confirms it, once every
+//! node has checked in.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -1,4 +1,5 @@
-//! Work on many volumes, of which each mostly waits for other nodes and for the map.
+//! Runs an operation on many volumes concurrently, since each mostly waits for other nodes and the
+//! map.
 
 use std::path::{Path, PathBuf};
 use std::thread;

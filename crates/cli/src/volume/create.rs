@@ -1,7 +1,7 @@
 //! `emberfs volume create`.
 //!
-//! A volume covers an empty directory, as a mount does: that keeps its name in the parent's
-//! listing. It takes over that directory's owner and mode.
+//! A volume covers an empty directory, as a mount does, so its name stays in the parent's listing.
+//! The volume's top directory inherits that directory's owner and mode.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, Metadata};

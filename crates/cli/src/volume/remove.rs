@@ -1,7 +1,7 @@
 //! `emberfs volume remove`.
 //!
-//! It closes the volume, takes it out of the map, and reopens the directory that it covered. Each
-//! step can be repeated, so a command that was interrupted is simply given again.
+//! It closes the volume, deletes it from the map, and reopens the directory that it covered. Each
+//! step is idempotent, so an interrupted command can be run again.
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -1,7 +1,7 @@
-//! Listing a directory: a merge of the shared area's names with the tail's.
+//! Lists a directory, by merging the shared area's names with the tail's.
 //!
-//! Both are in order of cookie and are entered at the caller's, so a page costs its own length plus
-//! the removed names that it steps over, wherever in the directory it lies.
+//! Both are ordered by cookie, and both scans start at the caller's cookie. So a page costs only
+//! its own length plus the removed names that it skips, wherever it lies in the directory.
 
 use emberfs_types::{Cookie, Query, Reading, Reply, SharedArea};
 

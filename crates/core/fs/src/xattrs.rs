@@ -1,5 +1,5 @@
-//! Calls about extended attributes. Those of one file are the contents of a second inode, and each
-//! change rewrites them all, in the record that changes the file's own inode.
+//! Calls about extended attributes. A file's attributes are stored as the contents of a second
+//! inode. Each change rewrites all of them, in the same record that updates the file's own inode.
 
 use bytes::Bytes;
 use emberfs_types::{

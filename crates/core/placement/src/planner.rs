@@ -1,9 +1,9 @@
-//! Repair and evacuation. Each node plans for the volumes that it leads.
+//! Plans repairs and drains. Each node plans for the volumes that it leads.
 //!
-//! A primary already knows which of its replicas are silent or have a sick disk (R19), and it alone
-//! may replace them. So no
-//! planner is elected, none needs the whole map, and a dead node is rebuilt by all its peers at
-//! once. Each builds one copy at a time, which is the pacing.
+//! A primary already knows which of its replicas are unreachable or have a sick disk (R19), and
+//! only it may replace them. So there is no elected planner, no node needs the whole map, and all
+//! the peers of a dead node rebuild its copies in parallel. Each peer rebuilds one copy at a time,
+//! which limits the load.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

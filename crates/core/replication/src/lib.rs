@@ -1,31 +1,34 @@
-//! Keeps the copies of each volume's stream the same, and decides which of them leads.
+//! The replication protocol: keeps the copies of each volume's stream identical, and elects their
+//! primary.
 //!
-//! A [`Replicator`] is one node's part in this, for all of its volumes. It has no sockets, threads
-//! or clock: inputs are `handle_*` and [`Replicator::append`], [`Replicator::turn`] acts on them,
-//! and [`Replicator::poll`] gives what the daemon must do. All that it asks of a record is whether
-//! a digest may end with it.
+//! A [`Replicator`] is one node's part of the protocol, for all of its volumes. It has no sockets,
+//! threads or clock. Its inputs are `handle_*` and [`Replicator::append`], [`Replicator::turn`]
+//! acts on them, and [`Replicator::poll`] returns what the daemon must do. Records are opaque to
+//! it, except that it asks whether a digest may end with a given record.
 //!
-//! | module | phase | rules |
+//! | module | purpose | rules |
 //! | --- | --- | --- |
 //! | `log` | a copy's records, in memory and in the journal | R3, R4 |
-//! | `lead`, `ship`, `follow` | commit | R1, R12 |
-//! | `heartbeat` | the volume lease | R7 |
-//! | `takeover`, `claim` | choosing a primary, also after a restart | R12, R13 |
+//! | `commit::{primary, ship, replica}` | replicating and committing records | R1, R12 |
+//! | `commit::group_commit` | deferring small records so that they share a flush | |
+//! | `commit::bypass` | committing records when the journals are full | R1, R4 |
+//! | `commit::backpressure` | how much to slow writers | |
+//! | `election::heartbeat` | the volume lease | R7 |
+//! | `election::{pre_vote, vote}` | electing a primary, also after a restart | R12, R13 |
+//! | `election::handover` | a planned transfer of the primary's role | R8 |
+//! | `membership::replace` | replacing one copy with another | R8 |
+//! | `membership::versions` | staying safe when the map is restored from a backup | R12, R13 |
+//! | `membership::decommission` | freeing the space of a copy that has left | R14 |
+//! | `resync::{export, import}` | snapshot transfer, when the log is not enough | R14 |
+//! | `resync::recovery` | readmitting a replica that has restarted | R13 |
+//! | `digest` | applying records to the shared area, and freeing the journal | R4 |
 //! | `integrity` | recovery when copies have lost data | R17, R18 |
-//! | `handover` | giving the lease up on purpose | R8 |
-//! | `membership` | replacing one copy with another | R8 |
-//! | `membership`, `admit_restarted_replicas` | staying right when the map is restored from a backup | R12, R13 |
-//! | `erase` | freeing the space of a copy that has left | R14 |
-//! | `digest` | folding records into the shared area, and freeing the journal | R4 |
-//! | `bypass` | deciding records when the journals have no room for them | R1, R4 |
-//! | `import`, `export` | catching up beyond the log's reach | R14 |
 //! | `repair` | replacing damaged blocks and rows from other copies | R18 |
-//! | `disk_health` | carrying on without a full or slow disk | R19 |
-//! | `pacing` | how hard writers should be held back | |
+//! | `disk_health` | continuing without a full or slow disk | R19 |
 //!
-//! What it assumes: messages may be lost, repeated and reordered, but not forged; clocks run
-//! within 1% of each other (for leases only, never for writes); and no more than one copy of a
-//! record is lost *unnoticed*, as on an old disk, before it has been restored.
+//! It assumes that messages may be lost, repeated and reordered, but not forged. Clocks must run
+//! within 1% of each other, which matters only for leases and never for writes. At most one copy of
+//! a record may be lost *undetectably*, as on an old disk, before that copy has been repaired.
 
 #![forbid(unsafe_code)]
 

@@ -1,4 +1,5 @@
-//! What an export says, and the checks that a chunk passes before any of it is believed.
+//! The format of a snapshot transfer's chunks, and the checks that a chunk must pass before it is
+//! used.
 //!
 //! ```text
 //! ┌──────────────┬────────────┬─────────────────┐
@@ -6,9 +7,10 @@
 //! └──────────────┴────────────┴─────────────────┘
 //! ```
 //!
-//! Every item states how some part of the snapshot *is*, not how it changed, and leaves out only
-//! what no record after `since` has touched. That is why an import can start again from a newer
-//! snapshot: whatever a forfeit put in place had changed after `since`, and so is stated again.
+//! Every item gives the current state of some part of the snapshot, not a change to it. An export
+//! omits only what no record after `since` has touched. So an interrupted import can restart from a
+//! newer snapshot: anything that it has already put in place had changed after `since`, and is
+//! therefore sent again.
 
 use std::ops::Range;
 

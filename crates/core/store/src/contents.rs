@@ -1,7 +1,8 @@
-//! The net change to one file's contents, gathered in memory and then laid over what is stored.
+//! The net change to one file's contents, accumulated in memory and then applied to the stored
+//! extents.
 //!
-//! What is overwritten or punched before it is laid down never reaches the medium. Stored extents
-//! are looked at only under the ranges that were cleared, so an append reads nothing.
+//! Bytes that are overwritten or punched before the change is applied never reach the medium.
+//! Stored extents are read only under the ranges that were cleared, so an append reads nothing.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -1,7 +1,8 @@
-//! Describes a snapshot to a copy that is behind, knowing only how far that copy got (R14).
+//! The sending end of a snapshot transfer. It needs to know only the index that the other copy has
+//! reached (R14).
 //!
-//! An export walks the inodes in order, and then the metadata entries. Each chunk is bounded both in bytes and
-//! in rows looked at, and between chunks only the snapshot and a place in it are kept.
+//! An export walks the inodes in order, and then the metadata entries. Each chunk is bounded both
+//! in bytes and in rows examined. Between chunks, only the snapshot and a cursor are kept.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

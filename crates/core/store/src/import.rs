@@ -1,7 +1,7 @@
-//! Makes part of a copy match what an export says of it.
+//! The receiving end of a snapshot transfer: makes part of a copy match the exported items.
 //!
-//! No file or directory ever holds anything without its inode, even in an incomplete copy. So where
-//! there are no inodes there is nothing else to remove, unless the copy has lost rows.
+//! No extent or directory entry is ever stored without its inode, even in an incomplete copy. So a
+//! range without inodes has nothing else to remove, unless the copy has lost rows.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -1,18 +1,18 @@
 //! The shared area: the inodes, names, contents and metadata entries of every copy on a node.
 //!
-//! All of its logic is here, over a [`Medium`] that only keeps ordered rows and blobs. So the
+//! All of its logic is here, over a [`Medium`] that only stores ordered rows and blobs. So the
 //! simulator, on [`MemoryMedium`], runs the code that ships.
 //!
-//! - A [`Reader`] answers queries: the core's from memory, and others from the disk.
+//! - A [`Reader`] answers queries: an engine's from memory only, and others from the disk.
 //! - The [`Writer`] digests and imports. There is one, and only it changes the medium.
-//! - [`Exports`] describe snapshots to copies that are behind.
+//! - [`Exports`] send snapshots to copies that are behind.
 //! - [`read_patch`] supplies blocks and rows to a copy whose own are damaged.
-//! - A [`Sweep`] walks everything a step at a time, to scrub it. A [`Step`] can also find what to
-//!   move out of a segment.
-//! - A [`Scrub`] sums up a copy, to compare it with another.
+//! - A [`Sweep`] reads everything in small steps, to scrub it. A [`Step`] can also find the live
+//!   data in a segment.
+//! - A [`Scrub`] hashes a copy, to compare it with another.
 //! - A [`VolumeSnapshot`] reads a whole copy, to back it up.
 //!
-//! A [`Worker`] runs them one job after another; a node gives them threads of their own.
+//! A [`Worker`] runs these jobs one after another. A real node runs them on separate threads.
 
 #![forbid(unsafe_code)]
 

@@ -1,11 +1,12 @@
-//! Remembers which rows a damaged index block has cost, so that none is taken for absent (R18).
+//! Records which rows were lost with a damaged index block, so that none is mistaken for absent
+//! (R18).
 //!
-//! The rows themselves are unknown, so each copy keeps the ranges of keys that they lay in. A row
-//! that is found within such a range was written after the loss, and is valid. But finding no row
-//! there proves nothing, and is an error until another copy has supplied the range.
+//! The rows themselves are unknown, so each copy keeps the ranges of keys that contained them. A
+//! row that is found within such a range was written after the loss, and is valid. But a lookup
+//! that finds no row there is an error, until another copy has supplied the range.
 //!
-//! An extent is keyed by its end. So among extents a range of keys stands for a range of *bytes*,
-//! from one offset of one file to one offset of another.
+//! An extent is keyed by its end. So among extents, a range of keys stands for a range of *bytes*,
+//! from an offset in one file to an offset in another.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

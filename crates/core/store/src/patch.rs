@@ -1,8 +1,9 @@
 //! Repairs damaged blocks and lost rows from another copy (R18).
 //!
 //! The damaged copy [inspects](inspect) itself, which yields ranges of keys. Another copy
-//! [reads](read_patch) whatever parts of those it has sound. The damaged copy [applies](Body::apply)
-//! that once it has digested exactly as far as the source had, so both mean the same rows.
+//! [reads](read_patch) the parts of those ranges that it has intact. The damaged copy
+//! [applies](Body::apply) the patch once it has digested exactly as far as the source had, so the
+//! rows describe the same state.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -1,6 +1,6 @@
-//! Reads of the shared area. Each is one get or one scan, and so sees whole digests.
+//! Reads of the shared area. Each is one get or one scan, so it never sees half a digest.
 //!
-//! The core has only [`SharedArea::peek`]. Everything else here may wait for the disk.
+//! An engine uses only [`SharedArea::peek`]. Everything else here may wait for the disk.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,9 +1,9 @@
-//! Sums up a snapshot of one copy in four kilobytes, so that copies can be compared.
+//! Hashes a snapshot of one copy into four kilobytes, so that copies can be compared.
 //!
-//! Each inode is hashed with all that it holds, in a way that does not depend on how its bytes were
-//! cut into extents. The hashes are summed in buckets, once plainly and once weighted by inode
-//! number. Where a single inode of a bucket differs, the ratio of the two differences is its number,
-//! so no second pass over the copies is needed to name it.
+//! Each inode is hashed with its contents, in a way that does not depend on how its bytes were
+//! split into extents. The hashes are summed in buckets, once plainly and once weighted by inode
+//! number. If a single inode of a bucket differs, the ratio of the two differences is its number.
+//! So the inode can be identified without a second pass over the copies.
 
 use std::hash::Hasher;
 

@@ -1,11 +1,11 @@
-//! An import, as it lies beside a copy until all of it has come (R14).
+//! Stages an import beside the existing copy until all of it has arrived (R14).
 //!
-//! A chunk's bytes are stored at once, as the blobs that they will remain. What would change the
-//! copy's rows is kept in *staged batches*, under keys of their own. So staging writes nothing twice but
-//! rows, and the copy stays as it was for as long as it may yet lose its source.
+//! A chunk's contents are stored at once, as their final blobs. The changes to the copy's rows are
+//! kept in *staged batches*, under separate keys. So only rows are written twice, and the copy
+//! stays unchanged for as long as the import could still lose its source.
 //!
-//! A staged batch owns its blobs. It is unpacked or discarded in the batch that removes it, so whatever
-//! a crash leaves, each is dealt with exactly once.
+//! A staged batch owns its blobs. It is unpacked or discarded in the same atomic batch that removes
+//! it, so each is processed exactly once, even across a crash.
 
 use std::ops::Range;
 

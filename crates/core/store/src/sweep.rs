@@ -1,7 +1,8 @@
-//! Reading the store in bounded steps, holding no view in between.
+//! Reads the store in bounded steps, without holding a view between them.
 //!
-//! The scrub walks every volume, to find damage before a client does. The segment cleaner visits only
-//! the files that wrote to one segment, to find the extents that still point into it.
+//! The background scrub walks every volume, to find damage before a client does. The segment
+//! cleaner visits only the files that wrote to one segment, to find the extents that still point
+//! into it.
 
 use bytes::Bytes;
 use emberfs_types::Damage;

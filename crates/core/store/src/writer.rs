@@ -1,9 +1,9 @@
-//! The one thing that changes the shared area.
+//! The only writer of the shared area.
 //!
-//! Every batch carries the copy's [`StoredCopy`] as it is after that batch, and batches become
-//! durable in order. So whatever a crash leaves, the copy says truly what it holds (R4, R14).
+//! Every batch includes the copy's updated [`StoredCopy`], and batches become durable in order. So
+//! after any crash, the `StoredCopy` describes exactly what the copy holds (R4, R14).
 //!
-//! A job that meets [`Fault::Full`] may be given again. After [`Damage::Store`] nothing more is
+//! A job that fails with [`Fault::Full`] may be retried. After [`Damage::Store`], nothing more is
 //! written.
 
 use std::collections::BTreeMap;

@@ -1,8 +1,8 @@
-//! The node's end of an admin socket. It never waits for a client.
+//! The server side of an admin socket. It never blocks on a client.
 //!
-//! Requests are carried out in the order that their connections were made, even if the asker has
-//! gone: faults that were injected into a paused node take effect when it wakes. One that waits for
-//! a commit or for the map holds up none that follows.
+//! Requests are carried out in the order in which their connections were made, even if the client
+//! has gone. So faults that were injected into a paused node take effect when it resumes. A request
+//! that waits for a commit or for the map does not delay later ones.
 
 use std::collections::VecDeque;
 use std::fs;

@@ -1,5 +1,5 @@
-//! Handles the service's messages, and runs this node's backups one at a time. It never waits for
-//! the repository, so that it goes on reporting while a backup does.
+//! Handles the backup service's messages, and runs this node's backups one at a time. It never
+//! waits for the repository, so it can keep reporting progress while a backup is blocked.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -1,16 +1,17 @@
-//! The node's backup service: which node backs up a volume, and when.
+//! The node's backup service, which decides which node backs up a volume, and when.
 //!
 //! ```text
 //! `emberfs backup run`, or ── Request ──▶ primary ── Run ──▶ a replica ──▶ the repository
 //! the primary's scheduler  ◀───────────────── Report ─────────┘
 //! ```
 //!
-//! The primary names the end of its log, and the replica takes its snapshot once it has digested
-//! that far. So a backup holds all that was written before it was asked for. Any message may be
-//! lost: whoever hears no report for some seconds asks again.
+//! The primary sends the index of the end of its log, and the replica takes its snapshot once it
+//! has digested that far. So a backup holds everything that was written before it was requested.
+//! Any message may be lost, so a requester that gets no report for some seconds sends its request
+//! again.
 //!
-//! The coordinator only passes messages on. The service has threads of its own, which reach the node
-//! through the admin socket like any other client, so no object store can delay a call.
+//! The coordinator only forwards these messages. The service has its own threads, which reach the
+//! node through the admin socket like any other client. So the object store can never delay a call.
 
 mod dispatcher;
 mod job;

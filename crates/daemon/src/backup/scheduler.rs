@@ -1,5 +1,5 @@
-//! Learns from the repository when this node's volumes were last backed up, and orders the backups
-//! that are due of those that it leads. It keeps nothing that a new primary could not find out again.
+//! Schedules the backups of the volumes that this node leads. It reads the time of each volume's
+//! last backup from the repository, so a new primary needs no state from the old one.
 
 use std::collections::BTreeMap;
 use std::thread;

@@ -1,4 +1,4 @@
-//! What a node knows of backups. It is only a cache of the repository, and starts empty.
+//! The node's view of its volumes' backups. It is only a cache of the repository, and starts empty.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};

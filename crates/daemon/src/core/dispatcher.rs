@@ -1,6 +1,7 @@
-//! Reads the sources that a node has only once, and posts what they bring to the shards concerned.
+//! The dispatcher, which reads the inputs that all shards share (the mount, process exits and store
+//! events), and posts each to the shard concerned.
 //!
-//! Only the dispatcher reads the mount, so each shard gets its requests in the kernel's order, and
+//! Only the dispatcher reads the mount. So each shard gets its requests in the kernel's order, and
 //! gets a process's exit after that process's requests.
 
 use std::mem::MaybeUninit;

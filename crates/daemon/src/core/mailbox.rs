@@ -1,7 +1,8 @@
-//! How the parts of the core reach each other: through queues, whose senders never wait.
+//! The queues between the dispatcher, the coordinator and the shards. A sender never blocks.
 //!
-//! The queues have no limit of their own. Each sender is bounded instead: calls by the threads that
-//! wait in the kernel, store events by the jobs submitted, and admin requests by their socket.
+//! The queues have no limit of their own. Each sender is bounded instead: calls by the number of
+//! threads that wait in the kernel, store events by the jobs submitted, and admin requests by their
+//! socket.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};

@@ -1,4 +1,4 @@
-//! The daemon's threads, and the parts that they run.
+//! The daemon's threads, and the components that they run.
 //!
 //! ```text
 //!  /dev/fuse, exits, store events ─▶ dispatcher ─┐
@@ -7,10 +7,10 @@
 //!                       process logs, peers ─▶ shards: each an engine, with its links and library server
 //! ```
 //!
-//! A [`shard`] holds all state that belongs to volumes, and the whole path of a commit. What a node
-//! has only once is in the [`dispatcher`] if calls wait for it, and otherwise in the
-//! [`coordinator`]. The engine threads ([`worker`]) run the dispatcher and the shards, and never
-//! block except to wait for input. As many of them run as the load needs ([`balance`]). The coordinator has a thread of its own, and may block.
+//! A [`shard`] holds all per-volume state, and the whole path of a commit. Per-node work is in the
+//! [`dispatcher`] if calls wait for it, and otherwise in the [`coordinator`]. The engine threads
+//! ([`worker`]) run the dispatcher and the shards, and block only to wait for input. The load
+//! decides how many of them run ([`balance`]). The coordinator has its own thread, and may block.
 
 mod balance;
 mod completion;

@@ -1,12 +1,13 @@
-//! Whether an engine thread polls or sleeps.
+//! Decides whether an idle engine thread polls or sleeps.
 //!
-//! Waking a sleeping thread costs more than the rest of a replicated fsync, so a node with mail to
-//! carry polls through the gaps between calls. It sleeps when traffic is too thin to be worth a
-//! core, and when others want the core: a mail server's cores are there for its mail processes.
+//! Waking a sleeping thread costs more than the rest of a replicated fsync, so a busy node polls
+//! through the gaps between calls. It sleeps when there is too little traffic to justify a core, or
+//! when other threads are waiting for the core, since the mail processes need it more.
 //!
-//! Processes that take turns at a file, for its lock or behind the kernel's, form a *convoy*: all
-//! wait for the one that has just been woken. The scheduler often puts that one behind the poller that
-//! woke it, for milliseconds. So during a convoy the thread yields whenever it has nothing to do.
+//! Processes that take turns at a file, because of its lock or the kernel's inode lock, form a
+//! *convoy*: all of them wait for the one that has just been woken. The scheduler often queues that
+//! process behind the polling thread that woke it, for milliseconds. So during a convoy, the thread
+//! yields whenever it is idle.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;

@@ -1,4 +1,4 @@
-//! What nodes say to each other.
+//! The messages that nodes send to each other.
 
 use emberfs_engine::Message;
 use emberfs_placement::Step;

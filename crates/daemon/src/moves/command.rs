@@ -1,7 +1,7 @@
-//! Runs the configuration's `on_move` command when this node gains or loses a volume.
+//! Runs the configured `on_move` command when this node becomes or stops being a volume's primary.
 //!
-//! A daemon that starts does not know what its predecessor said, so it runs the command once for
-//! each volume that it has a copy of. Commands run one at a time, and nothing else waits for them.
+//! A new daemon does not know what its predecessor reported, so it runs the command once for each
+//! volume that it has a copy of. Commands run one at a time, and nothing else waits for them.
 
 use std::collections::BTreeMap;
 use std::process::{Command, Stdio};

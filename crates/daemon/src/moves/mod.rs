@@ -1,9 +1,10 @@
-//! Tells the mail tier where its mailboxes are: as a stream, and by running a command.
+//! The event feed, which tells the mail software where its volumes are: as a stream, and by running
+//! a command.
 //!
-//! Both read entries that are kept apart from the engine's, so nobody who listens can delay the
-//! core: those of the node's own volumes, and of all once a stream has been asked for.
-//! They are told *states*, not changes: whoever falls behind skips to the newest,
-//! so no queue grows. What they hear is advice, since any node serves any path.
+//! Both read from their own copy of the map's entries, so a slow listener cannot delay an engine.
+//! That copy covers the node's own volumes, and all volumes once a client has asked for a stream.
+//! Listeners receive *states*, not changes: one that falls behind skips to the newest state, so no
+//! queue grows. The information affects only speed, since any node serves any path.
 
 mod command;
 

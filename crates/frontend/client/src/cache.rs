@@ -1,8 +1,8 @@
-//! Answers calls inside the process, from the entries that the node has sent with its replies.
+//! Answers calls inside the process, from the cache entries that the node attaches to its replies.
 //!
 //! [`emberfs_cache`] decides whether an entry is valid. This module gives it memory, the clock and
-//! the control page. A thread that finds the cache in use does without it, so a signal handler never
-//! waits for the code that it interrupted.
+//! the control page. A thread that finds the cache in use skips it, so a signal handler never waits
+//! for the code that it interrupted.
 
 use std::sync::RwLock;
 use std::sync::atomic::AtomicU64;

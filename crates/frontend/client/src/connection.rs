@@ -1,8 +1,9 @@
-//! A process's channel to one shard of a node: connecting, waiting for replies, and noticing that it is dead.
+//! A process's channel to one shard of a node: connecting, waiting for replies, and detecting that
+//! the daemon has died.
 //!
-//! A channel is never resumed. When its daemon or its socket is gone it is closed, the call at hand
-//! goes to the kernel, and a later one gets a new channel. A write that the old daemon left in the
-//! old log is found by the next daemon, which fences the process (R6).
+//! A channel is never resumed. When its daemon or its socket is gone, the channel is closed, the
+//! current call goes to the kernel, and a later call opens a new channel. If the old daemon left a
+//! write unread in the old log, the next daemon finds it and fences the process (R6).
 
 use std::io::IoSlice;
 use std::os::fd::AsFd;

@@ -1,4 +1,5 @@
-//! Makes calls on an emberfs mount through the process log, at a fraction of the mount's cost.
+//! The client library. It makes calls on an emberfs mount through the process log, at a fraction of
+//! FUSE's cost.
 //!
 //! ```no_run
 //! use std::io::Write;
@@ -9,18 +10,19 @@
 //! # std::io::Result::Ok(())
 //! ```
 //!
-//! There is nothing to set up: the library finds the mounts and their nodes by itself. [`File`] and
-//! the functions beside it work on any file system. [`calls`] is the layer beneath, for those who
-//! have descriptors of their own, as the preloaded library does.
+//! It needs no setup, because it finds the mounts and their nodes by itself. [`File`] and the
+//! functions beside it work on any file system. [`calls`] is the lower layer, for callers that
+//! manage their own descriptors, such as the preloaded library.
 //!
 //! Invariants:
-//! - *Descriptors are lazy* (R15). `open` gives a placeholder, and the library keeps the offset and
-//!   the flags. Before the kernel is given a call on one, it is upgraded to a real descriptor.
-//! - *The kernel is always a way out.* A call that is unusual, or that the ring cannot take, is left
-//!   to it. That keeps the order of calls too, as the node takes what is in the log before anything
-//!   from the mount (R2).
-//! - [`calls`] never allocates, starts no thread and leaves `errno` alone. It waits without limit for
-//!   no other thread, except one that is in an upgrade and has its signals blocked.
+//! - *Descriptors are lazy* (R15). `open` returns a placeholder, and the library keeps the offset
+//!   and the flags. A placeholder is upgraded to a real descriptor before the kernel gets any call
+//!   on it.
+//! - *Any call can fall back to the kernel.* The library leaves a call to the kernel if it is
+//!   unusual, or if the ring cannot take it. Calls still stay in order, because the node reads the
+//!   process log before any request from the mount (R2).
+//! - [`calls`] never allocates, starts no thread and preserves `errno`. It never waits indefinitely
+//!   for another thread, except for one that is upgrading a descriptor with its signals blocked.
 
 mod cache;
 mod connection;

@@ -1,8 +1,8 @@
 //! `fcntl` locks and `flock`.
 //!
-//! Closing any descriptor of a file drops the process's `fcntl` locks on it. The kernel sees to that
-//! for a real descriptor. For a lazy one the library does, and it remembers which files may be locked
-//! so that no other `close` has to wait for the node.
+//! Closing any descriptor of a file drops the process's `fcntl` locks on that file. The kernel does
+//! this for a real descriptor, and the library does it for a lazy one. The library remembers which
+//! files may be locked, so that closing any other file need not wait for the node.
 
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::SeqCst;

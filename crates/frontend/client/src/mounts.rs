@@ -1,10 +1,10 @@
 //! The emberfs mounts that this process can see.
 //!
-//! A mount gets a place in the table when it is first used. Of the others only a hash is kept, so
-//! that a process can tell at no cost that a path or a descriptor has nothing to do with any.
+//! A mount gets a slot in the table when it is first used. For the other mounts only a hash is
+//! kept, so that a process can cheaply tell that a path or a descriptor is outside all of them.
 //!
-//! The table may be out of date. A mount that is missing from it is only slower, and the node
-//! refuses a path from a process whose mounts have changed until it has looked again.
+//! The table may be out of date. A missing mount only makes calls slower. If the process's mounts
+//! have changed, the node refuses its paths until it has checked them again.
 
 use std::ffi::CStr;
 use std::hash::BuildHasher;

@@ -1,8 +1,8 @@
-//! The library's state, in memory that the kernel wipes in a forked child.
+//! The library's per-process state, in memory that the kernel wipes in a forked child.
 //!
-//! So a child starts afresh however it was made, with no lock left held by a thread that it does not
-//! have. It gets a log of its own, whose records are stamped later than all that its parent wrote
-//! before the fork (R9).
+//! So a child always starts with empty state, however it was created, and inherits no lock from a
+//! thread that does not exist in it. It gets its own process log, whose records have later
+//! timestamps than all that its parent wrote before the fork (R9).
 
 #![allow(unsafe_code)]
 

@@ -1,5 +1,5 @@
-//! The system calls that rustix does not wrap. Like rustix, they go around the C library's
-//! wrappers, which may be our own hooks.
+//! The system calls that rustix does not wrap. Like rustix, they bypass the C library's wrappers,
+//! which the preloaded library may have replaced.
 
 #![allow(unsafe_code)]
 

@@ -1,9 +1,8 @@
-//! The descriptor table: what each number is, and the lazy files behind the placeholders.
+//! The descriptor table: the kind of each descriptor, and the lazy files behind the placeholders.
 //!
-//! The table takes no lock, so a signal handler can use it in the middle of another call. The one
-//! thing that is waited for is an upgrade, and that runs with signals blocked.
-//!
-//! All zeros is an empty table.
+//! The table takes no lock, so a signal handler can use it in the middle of another call. A thread
+//! waits only for another thread's upgrade, which runs with signals blocked. Zeroed memory is a
+//! valid empty table.
 
 use std::ops::Deref;
 use std::os::fd::RawFd;

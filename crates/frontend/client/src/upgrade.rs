@@ -1,8 +1,9 @@
-//! Upgrades: turning a placeholder into a real descriptor of the same open file, in place (R15).
+//! Upgrades, which replace a placeholder in place with a real descriptor of the same open file
+//! (R15).
 //!
-//! The kernel opens a reserved name, for which the node gives it the lazy file's own handle. That does
-//! not use the ring, so it is also the way out when the ring is busy or the daemon is restarting. An
-//! upgrade that fails leaves the file lazy, and loses nothing.
+//! The library opens a reserved name through the mount, and the node replies with the lazy file's
+//! own handle. This does not use the ring, so it also works as a fallback when the ring is busy or
+//! the daemon is restarting. A failed upgrade leaves the file lazy, and loses nothing.
 
 use std::ffi::CStr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};

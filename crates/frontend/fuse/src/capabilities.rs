@@ -1,8 +1,9 @@
-//! The capabilities of a caller, where the kernel's own check is not enough.
+//! Reads a caller's capabilities, for the calls where the kernel's permission check is not enough.
 //!
-//! The kernel judges `fchmod`, `fchown` and `futimens` by the owner that it has cached. After a
-//! `chown` on another machine or through the library, the old owner would stay in charge. So the
-//! engine checks these again, unless the caller has capabilities, which the engine does not model.
+//! The kernel checks `fchmod`, `fchown` and `futimens` against the owner that it has cached. After
+//! a `chown` on another machine or through the library, the old owner would keep its rights. So the
+//! engine checks these calls again. It skips the check for a caller that has capabilities, which
+//! the engine does not model.
 
 use std::fs;
 

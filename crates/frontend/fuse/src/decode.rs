@@ -1,4 +1,4 @@
-//! From the kernel's requests to operations.
+//! Decodes the kernel's requests into the engine's operations.
 
 use bytes::Bytes;
 use emberfs_types::{

@@ -1,4 +1,4 @@
-//! From replies to the bytes that the kernel expects. Every timeout for a file is zero (R10).
+//! Encodes the engine's replies for the kernel. Every cache timeout for a file is zero (R10).
 
 use emberfs_types::{Answer, Errno, Name, Reply, VolumeId};
 use emberfs_types::{Cookie, Entry, FileId, Handle, Inode, InodeId, Kind, Lock, LockMode};

@@ -1,7 +1,8 @@
-//! Programs that are killed in place of being given `EIO`.
+//! Fail-stop programs, which are killed instead of getting `EIO`.
 //!
-//! A local disk that fails stays failed, but here an error can pass. Some programs are careful about
-//! crashes, yet after an error go on without their lock or with half a listing, and damage their files.
+//! A failed local disk stays failed, but an error from emberfs can be transient. Some programs
+//! recover correctly from a crash, yet after an error they continue without their lock or with half
+//! a listing, and damage their files.
 
 use std::sync::Arc;
 

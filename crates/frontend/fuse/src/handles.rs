@@ -1,4 +1,4 @@
-//! Names for open files.
+//! Allocates the handles that identify open files.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

@@ -1,15 +1,17 @@
-//! The mount: the kernel's FUSE protocol, translated to and from [`emberfs_types::Call`].
+//! The mount: translates the kernel's FUSE protocol to and from [`emberfs_types::Call`].
 //!
-//! A supervisor calls [`mount()`] and keeps the descriptor. Each daemon that it starts makes a
-//! [`Session`] of a copy, and drives it from the thread that runs the engine, which never waits
-//! here. The daemon may have other threads help with replies. What has to wait for the kernel is
-//! done by another process, the page cache [invalidator](run_invalidator).
+//! The supervisor calls [`mount()`] and keeps the descriptor. Each daemon that it starts makes a
+//! [`Session`] from a duplicate of that descriptor, and drives the session from its engine threads,
+//! which never block here. Completion threads may write the replies. Operations that can block in
+//! the kernel are done by another process, the page cache [invalidator](run_invalidator).
 //!
 //! Invariants:
-//! - The kernel is allowed to cache no name, attribute or data (R10). It still keeps the size
-//!   and some pages of an open file, which [`PageCache`] corrects before a change is acknowledged.
-//! - A node id is a [`emberfs_types::FileId::number`] and a file handle is a
-//!   [`emberfs_types::Handle`]. No table stands behind either, so a new daemon inherits nothing.
+//! - We disable the kernel's dentry, attribute and data caches (R10). The kernel still keeps the
+//!   size and some pages of an open file, which [`PageCache`] corrects before a change is
+//!   acknowledged.
+//! - A FUSE node id is a [`emberfs_types::FileId::number`], and a file handle is a
+//!   [`emberfs_types::Handle`]. Neither needs a lookup table, so a new daemon needs no state from
+//!   the old one.
 
 mod abi;
 mod capabilities;

@@ -1,5 +1,5 @@
-//! Making and removing the mount, and the handshake that fixes its features for as long as it
-//! lasts. Root does it directly; anyone else goes through `fusermount3`.
+//! Mounting and unmounting, and the `FUSE_INIT` handshake that fixes the mount's features for its
+//! lifetime. Root mounts directly, and other users go through `fusermount3`.
 
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;

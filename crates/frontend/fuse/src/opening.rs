@@ -1,14 +1,15 @@
-//! `open`, the one request that can take several calls.
+//! `open`, the only request that can take several calls to the engine.
 //!
-//! `O_TRUNC` is left to the kernel, which truncates by a request of its own once it has made all
-//! its checks: some come after the open. `O_CREAT` is harder. The kernel looks the name up,
-//! and asks to create it if it is missing; its lock on the directory keeps out this machine's
-//! processes but not another's. If one of those gets in between, the file must be opened instead.
+//! `O_TRUNC` is left to the kernel, which sends a separate request to truncate once it has made all
+//! its checks, some of which come after the open.
 //!
-//! The kernel believes that whatever it gets back is new, and checks no permission on it. So the
-//! file is opened here only in the plain case: a regular file that the caller owns and whose owner
-//! may do what is asked. Otherwise the answer is `ESTALE`, upon which the kernel walks the path
-//! again and judges for itself. It does that only once, which is why `ESTALE` is not enough alone.
+//! `O_CREAT` is harder. The kernel looks the name up, and asks to create it if it is missing. The
+//! kernel's lock on the directory excludes only this machine's processes. If another machine
+//! creates the file in between, we must open the existing file instead. But the kernel assumes that
+//! the file in our reply is new, and checks no permission on it. So we open it here only in the
+//! simple case: a regular file that the caller owns, and whose owner has the requested access.
+//! Otherwise we reply `ESTALE`, which makes the kernel walk the path again and check permissions
+//! itself. The kernel retries only once, so `ESTALE` alone would not be enough.
 
 use bytes::Bytes;
 use emberfs_types::{

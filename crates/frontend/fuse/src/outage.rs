@@ -1,4 +1,5 @@
-//! Standing in for a daemon that stays away, so that nobody waits for it without end (R11).
+//! Fails the mount's requests while the daemon stays down, so that no call waits indefinitely
+//! (R11).
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};

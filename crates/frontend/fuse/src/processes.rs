@@ -1,13 +1,13 @@
-//! Which process made a call, and when it ends.
+//! Identifies the process that made a call, and detects when it exits.
 //!
-//! The kernel names the calling *thread*, by a number that it reuses. Each process that has called
-//! is held here by a pidfd, which cannot come to mean another process, and a remembered number is
-//! trusted only while that pidfd shows the process alive.
+//! The kernel identifies the calling *thread*, by an id that it reuses. So we hold a pidfd for each
+//! process that has made a call. A pidfd can never refer to another process, and we trust a cached
+//! thread id only while its process's pidfd shows it alive.
 //!
-//! [`ProcessId::started`] is the pidfd's inode number, not the start time in `/proc/PID/stat`.
-//! That file is guarded by a lock that some kernels hold while `execve` closes files, and closing a
-//! file waits for this daemon. Before Linux 6.9 all pidfds share one inode, so there a process that
-//! takes over a pid while the daemon is not looking is taken for the pid's last holder.
+//! [`ProcessId::started`] is the pidfd's inode number, not the start time in `/proc/PID/stat`. That
+//! file is guarded by a lock that some kernels hold while `execve` closes files, and closing a file
+//! waits for this daemon. Before Linux 6.9 all pidfds share one inode. On those kernels, if a pid
+//! is reused while no daemon is running, the new process is mistaken for the old one.
 
 use std::io;
 use std::mem::{self, MaybeUninit};

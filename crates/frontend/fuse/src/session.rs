@@ -1,9 +1,10 @@
-//! One daemon's turn at serving the mount.
+//! The FUSE session of one daemon.
 //!
-//! Every request that is read gets exactly one reply, in any order and however late. If the daemon
-//! dies first, the next one has the kernel send the request again. A kernel before 6.9 cannot, so
-//! there each daemon reads through a descriptor of its own: when that closes, the kernel fails what
-//! was read through it with `ECONNABORTED`, and the mount lives on through the supervisor's.
+//! Every request that is read gets exactly one reply, in any order and after any delay. If the
+//! daemon dies first, the next daemon has the kernel resend the request. Kernels before 6.9 cannot
+//! resend, so on them each daemon reads through its own descriptor. When that descriptor closes,
+//! the kernel fails its outstanding requests with `ECONNABORTED`, and the supervisor's descriptor
+//! keeps the mount alive.
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};

@@ -1,7 +1,8 @@
-//! The functions of the C library that are never served, and what is upgraded before each.
+//! The C library functions that always go to the kernel, and the descriptors that are upgraded
+//! before each.
 //!
-//! If an upgrade fails, the function meets the placeholder and fails too. So does a function that is
-//! missing here.
+//! If an upgrade fails, the function gets the placeholder and fails too. So does any function that
+//! is missing from this list.
 
 use std::ffi::{c_char, c_int};
 use std::{ptr, slice};

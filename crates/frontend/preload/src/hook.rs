@@ -1,5 +1,5 @@
-//! What all hooks share: finding the function that they stand in for, and C's ways with arguments
-//! and errors.
+//! Helpers for all hooks: finding the original C library function, and converting C arguments and
+//! errors.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::os::fd::BorrowedFd;

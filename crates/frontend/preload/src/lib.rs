@@ -1,12 +1,13 @@
-//! Puts the client library under unmodified programs: `LD_PRELOAD=libemberfs_preload.so`.
+//! The preloaded library, which lets unmodified programs use the client library:
+//! `LD_PRELOAD=libemberfs_preload.so`.
 //!
-//! Each hook offers its call to [`emberfs_client::calls`]. If that does not take it, the hook upgrades
-//! the descriptors that the call names, and makes it through the C library. The functions that are
-//! never served, but must not be given a placeholder, are listed in `forwarded.rs` (R15).
+//! Each hook first offers its call to [`emberfs_client::calls`]. If the client library declines,
+//! the hook upgrades the call's descriptors, and calls the C library's function. `forwarded.rs`
+//! lists the functions that always go to the kernel, but must not be given a placeholder (R15).
 //!
-//! Every function here is unsafe in the way of the one that it stands in for, and relies on the
-//! same promises from its caller. Variadic ones are given a fixed form, which is the same thing on
-//! the 64-bit machines that are supported.
+//! Every hook has the same safety requirements as the C function that it replaces. Variadic
+//! functions are declared with fixed arguments, which have the same calling convention on the
+//! supported 64-bit machines.
 
 #![allow(unsafe_code)]
 #![expect(clippy::undocumented_unsafe_blocks, reason = "they all have the reason given above")]

@@ -1,5 +1,5 @@
-//! The questions about extended attributes whose answers follow from a file's inode. `ls -l` asks
-//! them of every file, and through the kernel each would cost a walk of the whole path.
+//! Answers the extended attribute queries that can be decided from a file's inode alone. `ls -l`
+//! makes them for every file, and through the kernel each would cost a walk of the whole path.
 
 use std::ffi::{c_char, c_void};
 

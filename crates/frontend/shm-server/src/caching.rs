@@ -1,7 +1,7 @@
-//! Attaches entries for the process's cache to a reply, just before the reply is made.
+//! Attaches entries for the process's cache to a reply, just before the reply is sent.
 //!
-//! [`Batch`] asks the engine for each entry afresh, so an entry is true when it is made, however long
-//! the call took. It is asked only about files that the call has reached.
+//! [`Batch`] reads each entry from the engine at that moment, so the entry is current however long
+//! the call took. Only files that the call has reached are included.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 

@@ -1,4 +1,4 @@
-//! What the node knows of one channel. Unlike the log, all of it can be trusted.
+//! The node's private state for one channel. Unlike the process log, all of it can be trusted.
 
 use std::io;
 use std::os::fd::OwnedFd;

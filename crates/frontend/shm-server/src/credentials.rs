@@ -1,15 +1,16 @@
 //! A process's credentials and its view of the mount, as the kernel reports them (R16).
 //!
-//! An authentication probe shows that the process, with the credentials that it then had, could reach
-//! the top of the mount. A call on a path is served only under credentials that have been so probed.
+//! An authentication probe shows that the process could reach the top of the mount with the
+//! credentials that it had at the time. A call on a path is served only under credentials that have
+//! passed a probe.
 //!
 //! User and group ids are read from a pidfd for every call, after the call was published. Groups,
 //! capabilities, root directory and mounts can only be read from `/proc`, which costs more than the
 //! rest of a call. They are read when the ids or the library's [`Hints::version`] have changed, and
 //! at least every [`RECHECK_AFTER`].
 //!
-//! Nor may a channel *gain* a privilege, so it speaks only for the program that has its
-//! [`ExecCookie`].
+//! A channel must also not *gain* a privilege through `exec`. So it is valid only while its process
+//! still has the channel's [`ExecCookie`].
 
 use std::io;
 use std::ops::ControlFlow;

@@ -1,9 +1,9 @@
-//! A dentry cache for one channel: the directories through which the process's last path led.
+//! A dentry cache for one channel, which holds the directories of the process's last path.
 //!
-//! A delivery makes dozens of calls under one long path, and looking each name up was most of the
-//! engine's work. The cache is as good as the engine's own answers while the [`Tree`] is unchanged,
-//! the process has the same credentials, and this node leads the volume at the path's end (R10). Any
-//! volume before that one is crossed by fixed directories, which come from the map.
+//! A delivery makes many calls under one long path, and looking up each name was most of the
+//! engine's work. The cache is valid while the [`Tree`] is unchanged, the process has the same
+//! credentials, and this node leads the volume at the path's end (R10). Any earlier volume on the
+//! path is crossed through fixed directories, which come from the map.
 
 use emberfs_types::{Caller, FileId, Name, VolumeId};
 

@@ -1,8 +1,9 @@
-//! Listing directories, and keeping them in their true places in the kernel's tree.
+//! Lists directories, and keeps the kernel's paths for them correct.
 //!
 //! The kernel remembers the path of each directory that is in use, for `getcwd` and `..`. So a lazy
-//! directory is upgraded through its present path, which [`Walker::locate`] works out from the open
-//! handle. And a directory that the kernel may know is renamed or removed only by the kernel.
+//! directory is upgraded through its current path, which [`Walker::locate`] computes from the open
+//! handle. For the same reason, a directory that the kernel may know is renamed or removed only
+//! through the kernel.
 
 use std::hash::BuildHasher;
 use std::sync::{Mutex, MutexGuard};

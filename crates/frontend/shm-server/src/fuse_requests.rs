@@ -1,10 +1,11 @@
-//! Watches the calls that come through the mount, for probes, upgrades and closes.
+//! Inspects the calls that come through the mount, to find the library's probes, upgrades and
+//! closes.
 //!
-//! An upgrade gives the kernel the very handle of a lazy file, so its locks and fences carry over.
-//! The library first opens the file's reserved name in the top directory. If the kernel refuses
-//! that, because the file's mode or the process's credentials have changed, the library *creates*
-//! the name in a pseudo directory instead, and the kernel checks nothing. That is only the second
-//! choice because the kernel takes the size in a reply to a create even if it knows a newer one.
+//! An upgrade gives the kernel the lazy file's own handle, so the file keeps its locks and fences.
+//! The library first opens the file's reserved name in the top directory. The kernel may refuse
+//! that, if the file's mode or the process's credentials have changed. The library then *creates*
+//! the name in a pseudo directory, for which the kernel checks nothing. This is only the fallback,
+//! because the kernel accepts the size in a reply to a create even if it knows a newer one.
 
 use emberfs_fuse::Origin;
 use emberfs_shm::{LockProbe, OpenId, Probe};

@@ -1,15 +1,16 @@
-//! The node's side of the client library: turns the records of process logs into calls, and their
-//! answers into outcomes. Each shard has a server of its own, which never blocks.
+//! The node's side of the client library. It turns the records of process logs into calls, and
+//! writes their replies back. Each shard has its own server, which never blocks.
 //!
 //! Invariants:
-//! - *A write that has returned is seen* (R2, R9). [`Server::gather`] gives every record stamped by
-//!   the time that it is told, in order of stamp. The core reads that time after its other inputs,
-//!   and hands these calls to the engine before those. A frozen process delays nobody, since
-//!   publishing a record is a single step.
-//! - *Nothing in a log is trusted* (R16). A call on an open file needs a file that the process has
-//!   opened, and a call on a path is made with the credentials that the kernel reports.
-//! - *Whatever is in doubt is declined*, and the process then asks the kernel. So is every refusal
-//!   of permission: only the kernel knows all the ways in which one can be granted.
+//! - *A write that has returned is visible* (R2, R9). [`Server::gather`] returns every record
+//!   stamped up to a given time, in timestamp order. The shard reads that time after it has
+//!   gathered its other inputs, and gives these records to the engine first. A frozen process
+//!   delays nobody, because publishing a record is a single atomic step.
+//! - *Nothing in a log is trusted* (R16). A call on an open file must name a file that the process
+//!   has opened, and a call on a path runs with the credentials that the kernel reports.
+//! - *Any doubtful call is declined*, and the process then makes it through the kernel. So is any
+//!   call that fails a permission check, because only the kernel knows every way in which
+//!   permission can be granted.
 
 #![expect(clippy::result_large_err, reason = "an early outcome goes straight into its reply")]
 

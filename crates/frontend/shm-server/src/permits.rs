@@ -1,7 +1,7 @@
-//! Keeps the control page's permits in step with the engine's, for the volumes that are being written.
+//! Publishes the engine's permits on the control page, for the volumes that are being written.
 //!
-//! That is done in every turn: the engine counts on a permit that it takes back in one turn being
-//! out of use by the next.
+//! This runs in every turn, because the engine assumes that a permit which it revokes in one turn
+//! is withdrawn by the next.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,6 +1,7 @@
-//! Keeps one user from taking the channels, or the core's time, that others need.
+//! Per-user limits on channels and on engine time, so that one user cannot starve the others.
 //!
-//! Whoever is refused uses the mount. So a limit makes its user slower, and never makes a call fail.
+//! A process that is refused falls back to the mount. So a limit makes its user slower, but never
+//! makes a call fail.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};

@@ -1,4 +1,4 @@
-//! The socket by which a process gets its channel, rings the doorbell and hangs up.
+//! The socket through which a process gets its channel, wakes the daemon, and signals its exit.
 
 use std::fs::{self, Permissions};
 use std::io;

@@ -1,4 +1,4 @@
-//! Who uses the library, and how much of their work it does.
+//! Statistics on which processes use the library, and how many of their calls it serves.
 
 use std::collections::BTreeMap;
 use std::fs;

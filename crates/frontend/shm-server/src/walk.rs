@@ -1,7 +1,8 @@
-//! Walks paths as the kernel would, at a lookup each and no trip back to the process.
+//! Resolves paths as the kernel would, with one lookup per component and no round trip to the
+//! process.
 //!
-//! Any step may have to wait for another node, so a walk is a future. It needs no executor: it is
-//! polled once for each answer, and yields only to make its next call.
+//! Any lookup may have to wait for another node, so a walk is a future. It needs no executor: it is
+//! polled once for each reply, and yields only to make its next call.
 
 use std::future::poll_fn;
 use std::pin::Pin;

@@ -1,9 +1,11 @@
-//! How a node tells that a process still runs the code that connected (R16).
+//! The exec cookie, which shows a node that a process has not called `exec` since it connected
+//! (R16).
 //!
-//! A pid outlives `exec`. So a process could leave its log to a child, gain a privilege by running
-//! `sudo`, and have the child use it. Which program runs does not show this, as `sudo` may run the
-//! same one again. But `exec` deletes a process's timers before it changes its ids, and the kernel
-//! lists them in `/proc/PID/timers`. So the library makes one that names its channel and never runs.
+//! A pid survives `exec`. So a process could pass its log to a child, gain a privilege by running
+//! `sudo`, and have the child make calls with that privilege. Comparing the executable would not
+//! detect this, because `sudo` may run the same program again. But `exec` deletes a process's
+//! timers before it changes its ids, and the kernel lists the timers in `/proc/PID/timers`. So the
+//! library creates a timer that names its channel, and never arms it.
 
 #![allow(unsafe_code)]
 

@@ -1,5 +1,5 @@
-//! The only message that a node sends on a channel's socket. Afterwards the process sends a byte now
-//! and then as a doorbell, and each side learns from the socket's closing that the other is gone.
+//! The handshake: the only message that a node sends on a channel's socket. Afterwards the process
+//! sends single bytes as a doorbell, and each side detects the other's exit when the socket closes.
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};

@@ -1,6 +1,7 @@
-//! Memory that another process can change at any moment.
+//! Shared memory that another process can change at any moment.
 //!
-//! No reference to plain data in it is ever formed: it is reached through atomics, or copied.
+//! This module never creates a Rust reference to plain data in it. Every access is atomic, or a
+//! copy.
 
 #![allow(unsafe_code)]
 

@@ -1,9 +1,9 @@
 //! Probes: requests that a process sends through the mount, so that the kernel identifies it (R16).
 //!
-//! Anything in a process log could be a lie. A FUSE request has been checked by the kernel, and says
-//! who made it. So the library uses reserved names and lock ranges that the node recognises. The
-//! names are in no listing and the ranges are never locked. A probe counts only if it comes from the
-//! process that owns the channel or the open file that it names.
+//! A process can write anything to its log, but a FUSE request has been checked by the kernel, and
+//! names its real sender. So the library makes requests on reserved names and lock ranges, which
+//! the node recognises. The names appear in no listing, and the ranges are never locked. A probe is
+//! accepted only from the process that owns the channel or the open file that it names.
 
 use std::io::Write;
 

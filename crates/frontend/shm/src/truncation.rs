@@ -1,8 +1,8 @@
 //! Lets the node survive a process that truncates its log.
 //!
-//! A log must outlive both the daemon and its process, so it is a named file, and those cannot be
-//! sealed. Touching a mapping beyond its file's end raises `SIGBUS`. The handler here puts zeros in
-//! place of such a log, which from then on reads as corrupt.
+//! A log must outlive both the daemon and its process, so it is a named file, and named files
+//! cannot be sealed. Accessing a mapping beyond the end of its file raises `SIGBUS`. The handler
+//! here maps zeros over such a log, so the receiver then finds it corrupt.
 
 #![allow(unsafe_code)]
 

@@ -1,8 +1,9 @@
-//! A durable write whose end can be polled for.
+//! A durable write whose completion can be polled for.
 //!
-//! A thread that waits in `pwritev2` sleeps twice, for the write and for the disk's cache, and its
-//! processor halts each time. That is a fifth of a flush (`journal/flushing.md`). With Linux's
-//! asynchronous I/O the kernel goes from the one step to the next where the interrupt arrives.
+//! A thread that waits in `pwritev2` sleeps twice, for the write and for the flush of the disk's
+//! cache, and its processor halts each time. That costs a fifth of a flush (`journal/flushing.md`).
+//! With Linux's asynchronous I/O, the kernel starts the second step from the first one's
+//! completion, without waking the thread.
 
 #![allow(unsafe_code)]
 

@@ -1,12 +1,13 @@
-//! What a node keeps in files that it uses like memory: the journal and the recovery table.
+//! A node's journal (its write-ahead log) and its recovery table. Both are files that the node
+//! accesses as memory.
 //!
-//! [`Log`] is the journal's logic, and does no I/O but through a [`Medium`]. A node runs it as a
-//! [`FileJournal`], which adds a file, a lock for the shards that share it, and the
-//! thread that flushes it. The simulator runs the same
-//! code on a [`SimMedium`], which loses unflushed pages.
+//! [`Log`] is the journal's logic, and does all its I/O through a [`Medium`]. A node runs it as a
+//! [`FileJournal`], which adds a file, a lock for the shards that share it, and the thread that
+//! flushes it. The simulator runs the same code on a [`SimMedium`], which loses unflushed pages.
 //!
-//! What is assumed of a disk: a flush that succeeds makes its pages durable, and writing one page
-//! never harms another. A page that is written but not yet flushed may come back as anything.
+//! We assume two things of a disk: a successful flush makes its pages durable, and writing one page
+//! never harms another. After a crash, a page that was written but not flushed may contain
+//! anything.
 
 mod aio;
 mod file;

@@ -1,12 +1,13 @@
-//! Files as memory.
+//! Gives access to a file as memory, with a way to flush it.
 //!
-//! A file on tmpfs is mapped, as persistent memory would be. By default a file on a disk has an
-//! image in anonymous memory instead, and its flush point is a direct, synchronous write from that
+//! A file on tmpfs is mapped, as persistent memory would be. By default, a file on a disk has an
+//! image in anonymous memory instead, and is flushed by a direct, synchronous write from that
 //! image. It can also be mapped and flushed with `msync`. That is slower, because `msync`
-//! write-protects every page that it cleans, and each append then takes a fault (`journal/flushing.md`).
+//! write-protects every page that it cleans, and each append then takes a fault
+//! (`journal/flushing.md`).
 //!
-//! No reference into a mapping is ever made. One thread at a time copies given bytes in or out, and
-//! other threads only name their pages to the kernel.
+//! This module never creates a Rust reference into a mapping. One thread at a time copies a given
+//! range in or out. Other threads only pass the addresses of pages to the kernel.
 
 #![allow(unsafe_code)]
 

@@ -1,8 +1,10 @@
-//! Reads on past damaged entries of the journal (R18), and notes what each copy has lost (R17).
+//! Recovers the entries that follow a damaged one in the journal (R18), and records what each copy
+//! has lost (R17).
 //!
-//! A break in the chain is damage, and not the trace of a crash, if a later entry says that the
-//! place had been flushed. If the damaged entry's header is sound, only that entry is lost.
-//! Otherwise nobody knows what was there, and only a later record shows where a volume's log ended.
+//! A crash also breaks the chain of entries. A break is damage only if a later entry shows that the
+//! broken place had already been flushed. If the damaged entry's header is intact, only that entry
+//! is lost. Otherwise its contents are unknown, and only a later record can show where a volume's
+//! log ended.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

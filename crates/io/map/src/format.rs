@@ -1,4 +1,5 @@
-//! An entry as stored: JSON, so that `cat` and `etcdctl get` show it, with a version in front.
+//! The stored form of a map entry: a format version followed by JSON, so that `cat` and `etcdctl
+//! get` can show it.
 
 use serde::{Deserialize, Serialize};
 

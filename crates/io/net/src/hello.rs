@@ -1,4 +1,4 @@
-//! The first bytes each way on a connection, inside TLS if that is on.
+//! The hello: the first bytes that each side sends on a connection, inside TLS if that is on.
 //!
 //! ```text
 //! ┌───────────┬─────────────┬──────────┬────────┬──────────┬─────────────────────────┐
@@ -6,10 +6,9 @@
 //! └───────────┴─────────────┴──────────┴────────┴──────────┴─────────────────────────┘
 //! ```
 //!
-//! The link is twice the shard's number, plus the lane's.
-//!
-//! The magic and the version will never move, and are judged before the rest has arrived, so any
-//! two versions can at least tell each other that they differ.
+//! The link field is twice the shard's number, plus the lane's. The magic and the version keep
+//! their offsets in every release, and are checked before the rest has arrived. So any two versions
+//! can at least detect that they are incompatible.
 
 use emberfs_types::{NodeId, ShardId};
 use zerocopy::little_endian::U32;

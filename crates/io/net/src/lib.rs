@@ -1,12 +1,12 @@
 //! Links between nodes: messages over TCP, with mutual TLS.
 //!
-//! Waking a thread costs more than a round trip, so messages are sent and received on the
-//! caller's: [`Net`] puts its sockets in the caller's epoll set, and no call ever blocks. Only bulk
-//! may be left to another thread.
+//! Waking a thread costs more than a round trip, so messages are sent and received on the caller's
+//! thread. [`Net`] puts its sockets in the caller's epoll set, and no call ever blocks. Only large
+//! batches may be handed to a send worker.
 //!
-//! A message arrives whole, from the node that it says, or not at all. It may be lost whenever a
-//! connection or a buffer gives out: the protocols above retransmit, so nothing here does. Whatever
-//! a connection sends, the worst it can bring about is its own end.
+//! A message arrives intact and from the node that it names, or not at all. It may be lost when a
+//! connection fails or a buffer is full. The protocols above retransmit, so this crate does not.
+//! Malformed input closes its own connection, and has no other effect.
 
 #![forbid(unsafe_code)]
 

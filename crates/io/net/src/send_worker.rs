@@ -1,9 +1,10 @@
-//! A thread that encrypts and writes one connection's bulk.
+//! The send worker: a thread that encrypts and writes one connection's large batches.
 //!
-//! In a burst, most of what the caller's thread does for a byte is sending it to each replica, and
-//! every small call waits behind that. A single message is another matter: it would be on the wire
-//! before a sleeping thread had woken. So a connection uses its send worker only for a large batch, and
-//! for whatever follows while the send worker is still busy, which keeps the bytes in order.
+//! In a burst, the caller's thread spends most of its time sending data to the replicas, and every
+//! small call waits behind that. For a single message, though, the caller can finish sending before
+//! a sleeping thread would have woken. So a connection uses its send worker only for a large batch.
+//! Messages that follow while the worker is still busy also go through it, which keeps the bytes in
+//! order.
 
 use std::io::{self, ErrorKind, Write};
 use std::net::{Shutdown, TcpStream};

@@ -1,5 +1,5 @@
-//! Mutual TLS 1.3. Each side must show a certificate from the cluster's authority that names the
-//! node it says it is.
+//! Mutual TLS 1.3. Each side must present a certificate from the cluster's authority, issued for
+//! the node that it claims to be.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 

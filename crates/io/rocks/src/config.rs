@@ -1,4 +1,4 @@
-//! The few things that are configured, and everything that follows from them.
+//! The shared area's settings, and the sizes that are derived from them.
 
 use std::thread;
 use std::time::Duration;

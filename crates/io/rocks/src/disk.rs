@@ -1,7 +1,8 @@
-//! The medium that ships: rows in RocksDB, and blobs in segments.
+//! The production [`Medium`]: rows in RocksDB, and blobs in segment files.
 //!
-//! A batch's blobs are written before its rows, and every flush of the index, whoever asked for it,
-//! first syncs the segments. So a durable row never points to bytes that are not.
+//! A batch's blobs are written before its rows, and every flush of the index first syncs the
+//! segments, even a flush that RocksDB starts by itself. So a durable row never points to bytes
+//! that are not durable.
 
 use std::collections::BTreeMap;
 use std::fs::File;

@@ -1,7 +1,7 @@
-//! The work that nobody asks for: giving space back, and looking for damage.
+//! Background maintenance: reclaiming space, and scrubbing for damage.
 //!
-//! A segment whose contents have all been removed is simply deleted. Others are first emptied by the
-//! [cleaner](crate::cleaner).
+//! A segment whose contents have all been removed is simply deleted. Other segments are first
+//! emptied by the [cleaner](crate::cleaner).
 
 use std::time::{Duration, Instant};
 

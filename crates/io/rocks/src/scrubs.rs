@@ -1,8 +1,8 @@
-//! Scrubs a copy at exactly the position that was asked for, while digestion goes on.
+//! Scrubs a copy at exactly the requested position, while digestion continues.
 //!
-//! The digest thread cuts a batch in two if it has to, and takes a snapshot in between. Another
-//! thread reads that at its leisure. There is one scrub at a time, and a new one ends the last, so
-//! that one which nobody waits for any more is never in the way.
+//! The digest thread splits a batch at that position if necessary, and takes a snapshot there.
+//! Another thread reads the snapshot in the background. Only one scrub runs at a time, and a new
+//! one cancels the previous one, so an abandoned scrub never blocks another.
 
 use std::sync::mpsc::{Receiver, Sender, TryRecvError};
 use std::time::{Duration, Instant};

@@ -1,11 +1,13 @@
-//! The files that hold blobs: plain bytes, end to end, with no headers.
+//! Segments: the append-only files that hold blobs, back to back and without headers.
 //!
-//! Only the newest segment is appended to, and never after a restart. How much of each is in use is
-//! kept in the index, in the batch that changes it. A segment is deleted once
+//! Only the newest segment is appended to, and a restart begins a new one. The number of live bytes
+//! in each segment is kept in the index, and updated in the batch that changes it. A segment is
+//! deleted once
 //!
-//! 1. none of it is in use,
-//! 2. the index says so durably, so that a crash cannot bring back a row that points to it, and
-//! 3. every view that is older than that has gone.
+//! 1. it has no live bytes,
+//! 2. the index records that durably, so that a crash cannot bring back a row that points to it,
+//!    and
+//! 3. every older view of the store has been dropped.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};

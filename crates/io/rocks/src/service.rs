@@ -1,17 +1,17 @@
-//! The shared area as a node uses it: jobs go in, events come out, and neither call waits.
+//! The asynchronous interface to the shared area. A node submits jobs and receives events, and
+//! neither call blocks.
 //!
 //! ```text
-//!              ┌─▶ checkpoint   waits for the disk
-//! jobs ─┬─▶ digest
-//!       │      ├─▶ scrub       reads a snapshot, for fsck
-//!       │      └─▶ export       reads snapshots
-//!       ├─▶ fetch               several, for calls that wait
-//!       └─▶ warm                          on their own: writeback, maintenance thread, scrub
+//!                  ┌─▶ checkpoint   waits for the disk
+//! jobs ─┬─▶ digest ┼─▶ fsck         reads a snapshot
+//!       │          └─▶ export       reads snapshots
+//!       ├─▶ fetch                   several threads, for parked calls
+//!       └─▶ warm                    in the background: writeback, maintenance, scrub
 //! ```
 //!
-//! Jobs whose order matters pass through the digest thread, which hands on at once whatever would
-//! keep it from digesting. The queues are bounded by the core: records by the journal's size,
-//! chunks by how many it asks for, and fetches by the calls that it has parked.
+//! Jobs whose order matters pass through the digest thread, which at once forwards any slow work to
+//! another thread. The engines bound the queues: records by the journal's size, chunks by how many
+//! they request, and fetches by the calls that they have parked.
 
 use std::collections::BTreeMap;
 use std::path::Path;

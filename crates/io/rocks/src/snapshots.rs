@@ -1,4 +1,4 @@
-//! Snapshots of the shared area, for threads that are not its own.
+//! Snapshots of the shared area, for use by threads outside this crate.
 
 use std::sync::Arc;
 

@@ -1,14 +1,17 @@
-//! Keeps a filling disk from failing writers early, and from becoming a trap in which deleting needs
-//! room that is not there. As the free space shrinks:
+//! Handles a filling disk. Writers should not fail while space can still be reclaimed, and deleting
+//! must always work, although it needs some space itself. There are four stages as the free space
+//! shrinks:
 //!
 //! 1. Space is *tight*. Segments are cleaned as fast as possible, and digestion is slowed in
-//!    proportion to what is left. The journal then fills, and that slows the writers to the speed at
-//!    which space comes back.
-//! 2. Space is *low*, unless enough is waiting to be reclaimed. Volumes that need this copy refuse
-//!    everything but deletion, and the others go on sending it records.
-//! 3. The disk is *full*, and is sent no more data (R19). There is still room for all that the journal holds.
-//! 4. If something else fills the disk, the ballast is let go. The last half of the ballast's room is
-//!    never given to new contents, because the index and cleaning need it to give space back.
+//!    proportion to the remaining space. The journal then fills, which slows the writers to the
+//!    rate at which space is reclaimed.
+//! 2. Space is *low*, unless enough is waiting to be reclaimed. Volumes that need this copy for
+//!    their quorum accept only deletions. The other volumes keep sending it records.
+//! 3. The disk is *full*, and the node is sent no more data (R19). There is still enough space to
+//!    digest the whole journal.
+//! 4. If another program fills the disk, the ballast file is deleted. New contents never get the
+//!    last half of the ballast's space, because the index and the cleaner need it in order to
+//!    reclaim more.
 
 use std::fs::{self, File};
 use std::io;

@@ -1,4 +1,4 @@
-//! The two calls that have no safe wrapper elsewhere.
+//! The two system calls that have no safe wrapper elsewhere.
 
 #![allow(unsafe_code)]
 

@@ -1,8 +1,8 @@
-//! Gets segments to the disk without getting in the journal's way.
+//! Paced writeback of segments, so that it does not delay the journal's flushes.
 //!
-//! Left to an fsync, a burst's dirty pages would reach the disk all at once, and the journal's next
-//! flush would queue behind them. So they are written as they come, one small step at a time, and a
-//! flush of the journal finds at most a step ahead of it.
+//! If a burst's dirty pages were left for an fsync, they would reach the disk all at once, and the
+//! journal's next flush would queue behind them. So they are written back continuously in small
+//! steps, and a flush of the journal waits for at most one step.
 
 use std::collections::BTreeMap;
 use std::fs::File;

@@ -1,9 +1,9 @@
-//! `bench backup`: a full and an incremental backup to a real S3 server, a restore, and what mail
-//! feels meanwhile.
+//! `bench backup`: times a full and an incremental backup to a real S3 server, a restore, and the
+//! effect on deliveries.
 //!
-//! Each mailbox is a file with one message, and nothing compresses, which is the worst case for the
-//! bytes uploaded. The mailbox that is restored is a Maildir whose messages arrived among all the
-//! others, so that no two of them are neighbours in the backup.
+//! Each mailbox is a file with one message, and the data is incompressible, which is the worst case
+//! for the bytes uploaded. The restored mailbox is a Maildir whose messages arrived among all the
+//! others, so no two of them are adjacent in the backup.
 
 use std::fs::{self, File};
 use std::io::Write;

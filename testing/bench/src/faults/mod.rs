@@ -1,7 +1,7 @@
-//! `bench takeover`, `rejoin` and `backup`: what faults cost, and what being ready for them does, on a
-//! cluster that they start themselves.
+//! `bench takeover`, `rejoin` and `backup`: measure the cost of faults and of backups, on a cluster
+//! that they start themselves.
 //!
-//! A figure that misses its target is reported. A wrong byte, or a confirmed one that is missing,
+//! A figure that misses its target is only reported. A wrong byte, or a missing confirmed write,
 //! fails the run.
 
 pub mod backup;

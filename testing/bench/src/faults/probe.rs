@@ -1,4 +1,4 @@
-//! A program on a healthy node that goes on with the descriptor it has while the primary fails.
+//! A program on a healthy node that keeps using one open descriptor while the primary fails.
 
 use std::fs::File;
 use std::io;

@@ -1,4 +1,4 @@
-//! Figures beside their targets.
+//! Prints measured figures beside their targets.
 
 use std::time::Duration;
 

@@ -1,9 +1,9 @@
-//! `bench takeover`: what mail feels when a primary is lost, when a replica is, and when a volume
-//! is handed over.
+//! `bench takeover`: measures the effect on mail of losing a primary, losing a replica, and handing
+//! a volume over.
 //!
-//! A server's mailbox processes die with it, and the mail tier starts others where the volume has
-//! gone. Probes on both replicas keep their descriptors throughout. Rounds take turns to kill and to
-//! freeze.
+//! A server's mailbox processes die with it, and new ones start on the volume's new primary. Probes
+//! on both replicas keep their descriptors open throughout. The rounds alternate between killing
+//! and freezing the node.
 
 use std::fs::{self, File};
 use std::io::Write;

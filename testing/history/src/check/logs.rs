@@ -1,5 +1,5 @@
-//! Files that are only appended to. All reads must be windows on one sequence, which holds each
-//! append at most once and in order, and no read may find it shorter than it is known to be.
+//! Checks append-only files. Every read must be a slice of one sequence, which holds each append at
+//! most once and in order. No read may find a file shorter than it is known to be.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,5 +1,6 @@
-//! Names of messages. Each is made once and removed at most once, so it is absent, then present,
-//! then absent for good. A lookup asks about one name, and a listing about all in its folder.
+//! Checks the names of messages. Each is created once and removed at most once, so it is absent,
+//! then present, then absent for good. A lookup observes one name, and a listing observes every
+//! name in its folder.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,8 +1,9 @@
-//! The faults in force, which outlast the daemons that suffer them.
+//! The faults that are in force in a development cluster. They persist across restarts of its
+//! daemons.
 //!
-//! Each node is given its share twice: in a file that a daemon reads as it starts, and through the
-//! admin socket for the one that runs. Both ends of a cut link drop its traffic, so a cut holds at
-//! once even if one of them is frozen.
+//! Each node gets its faults in two ways: in a file that a new daemon reads at startup, and through
+//! the admin socket for the running daemon. Both ends of a cut link drop its traffic, so a cut
+//! takes effect at once even if one end is frozen.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};

@@ -1,4 +1,4 @@
-//! Where a development cluster keeps what.
+//! The files and directories of a development cluster.
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};

@@ -1,7 +1,7 @@
 //! The processes of a development cluster.
 //!
-//! A pid on file may since have been given to somebody else. So a process is signalled only through
-//! a pidfd, and only if its command line shows it to be the node in question.
+//! A recorded pid may since have been reused. So a process is signalled only through a pidfd, and
+//! only if its command line shows that it is the expected node.
 
 use std::fs::{self, File};
 use std::os::fd::OwnedFd;

@@ -1,4 +1,4 @@
-//! What the node does about an operator's request. Who may ask has been checked already.
+//! Carries out an operator's request. The admin server has already checked the client's permission.
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -1,4 +1,4 @@
-//! The node among its peers: where they are, and which copies it rebuilds or sends away.
+//! Keeps the peers' addresses current, and decides which copies this node rebuilds or moves away.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,5 +1,5 @@
-//! Threads that wait on the coordinator's behalf, for name servers and for admin clients. They last
-//! as long as the daemon.
+//! Threads that do the coordinator's blocking work: name resolution, and serving admin clients.
+//! They last as long as the daemon.
 
 use std::net::ToSocketAddrs;
 use std::path::Path;

@@ -1,8 +1,9 @@
-//! Liveness probes, which make sure that a node is dead before it is given up.
+//! Liveness probes, which check that a node is down before the operator gives it up.
 //!
-//! Recovery without a node that is alive could leave out records that only that node has. So the
-//! node itself, and all that share a volume with it, are asked whether they hear it. Silence proves
-//! nothing: if the node does return, replication's membership versions keep it from doing harm.
+//! Recovery without a live node could omit records that only that node has. So the probe asks the
+//! node itself, and every node that shares a volume with it, whether they are in contact with it. A
+//! missing reply does not prove that the node is dead. If it does return, replication's membership
+//! versions keep it from doing harm.
 
 use std::collections::BTreeSet;
 use std::sync::mpsc::SyncSender;

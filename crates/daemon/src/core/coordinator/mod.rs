@@ -1,7 +1,7 @@
-//! The coordinator: what a node does once for all its volumes, off the path of any call.
+//! The coordinator, which does a node's work that belongs to no single volume and delays no call.
 //!
-//! It follows the map, answers operators, plans moves and repairs, and stops the node. It has a
-//! thread of its own, and reaches an engine only by posting a task to that engine's shard.
+//! It follows the map, answers operators, plans moves and repairs, and stops the node. It has its
+//! own thread, and reaches an engine only by posting a task to that engine's shard.
 
 mod admin;
 mod fleet;

@@ -1,9 +1,10 @@
-//! Has every copy of a volume scrubbed at one position, without holding anything up.
+//! Coordinates `emberfs fsck`: has every copy of a volume scrubbed at the same position, without
+//! pausing writes.
 //!
-//! The primary names the end of its log. That message travels on the connection that carries the
-//! records, so each replica hears of the position before it has any record beyond, and so before it
-//! could digest past it. Findings go to the node that was asked. Nothing is sent twice: if a message
-//! is lost, the operator's command asks again.
+//! The primary chooses the end of its log as the position. It sends the request on the connection
+//! that carries the records, so each replica learns the position before it has any later record,
+//! and cannot have digested past it. The copies send their findings to the node that the operator
+//! asked. Messages are not resent: if one is lost, the command starts again.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -1,7 +1,8 @@
-//! A clean stop, which costs nobody a call or a wait for a lease to run out.
+//! Graceful shutdown, in which no call fails and no node waits for a lease to expire.
 //!
-//! The node takes no more calls, finishes those that it has, and hands over the volumes that it leads.
-//! No promise rests on this: whatever is unfinished at the timeout is left as a crash would leave it.
+//! The node stops accepting calls, finishes those in progress, and hands over the volumes that it
+//! leads. Safety does not depend on this: any work that is unfinished at the timeout is left as a
+//! crash would leave it.
 
 use std::time::Duration;
 

@@ -1,15 +1,15 @@
-//! A shard: one engine, with the links and the library server through which it is reached.
+//! A shard: one engine, with its links to peers and its server for the client library.
 //!
-//! A turn gathers inputs, *then* reads the clock, and hands them in, so every lease is checked at a
-//! time after the call began (R10). The engine's outputs are taken in its order, but they take effect
-//! in order of how long others will spend on them: messages, the journal's flush, waking callers, and
-//! last the jobs for the store.
+//! Each turn gathers inputs, *then* reads the clock, and gives both to the engine. So every lease
+//! is checked at a time after the call began (R10). The engine's outputs are collected in order,
+//! and then carried out so that the slowest work starts first: messages to peers, the journal's
+//! flush, waking callers, and last the jobs for the store.
 //!
-//! The process logs are polled, not watched. What was in them when the clock was read is handed in
-//! first, so that every other input finds the writes that returned before it was sent (R2, R9).
+//! The shard polls the process logs. The records that were in them when the clock was read go to
+//! the engine first, so every other input sees the writes that returned before it was sent (R2,
+//! R9).
 //!
-//! Each source gives a bounded amount in a turn. The rest of a flood comes in the next turn, after
-//! the other sources have had theirs.
+//! Each source of input is limited per turn, so a flood from one source cannot starve the others.
 
 mod calls;
 mod volume_admin;

@@ -1,5 +1,5 @@
-//! What the page cache means for one request: it may rest on a stale `i_size`, and its reply may
-//! give the kernel a size or a page to keep.
+//! The page cache checks on one request. The request may depend on a stale `i_size`, and its reply
+//! may give the kernel a size or a page to cache.
 //!
 //! The session calls, in order: [`PageCache::track`], [`PageCache::check_call`],
 //! [`PageCache::check_answer`] and [`PageCache::before_reply`].

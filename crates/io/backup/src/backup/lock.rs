@@ -1,9 +1,11 @@
-//! A running backup's lock, which tells `prune` what the backup needs. It excludes nobody.
+//! The lock of a running backup, which tells `prune` which objects to keep. It does not exclude
+//! other backups.
 //!
-//! The lock names the backup and its parent. `prune` keeps the objects of both, until the backup has
-//! written nothing for so long that it seems dead, and then deletes the lock first. A backup counts
-//! only if its lock is still there after its manifest has been written. So a wrong guess, or a wrong
-//! clock, can make a backup fail, but cannot leave one that lacks objects.
+//! The lock names the backup and its parent, and `prune` keeps the objects of both. If the backup
+//! has written nothing for a long time, `prune` takes it for dead, and deletes its lock before its
+//! objects. A backup is valid only if its lock still exists after its manifest has been written. So
+//! a wrong guess, or a wrong clock, can make a backup fail, but cannot leave one that lacks
+//! objects.
 
 use chrono::{DateTime, TimeDelta, Utc};
 

@@ -1,14 +1,15 @@
-//! How connections come and go.
+//! Opening, accepting, replacing and closing connections.
 //!
-//! A link has one connection, used both ways so that TCP's acknowledgements ride on the answers.
-//! Whichever end first has something to say dials. It greets, and sends no message until it has
-//! been greeted back, so a connection that is turned down loses nothing.
+//! A link has one connection, used in both directions so that TCP's acknowledgements are
+//! piggybacked on replies. The end that first has a message to send dials. It sends its hello, and
+//! sends no message until it has the peer's hello, so a rejected connection loses nothing.
 //!
-//! A node listens on one port. Its first shard accepts each connection and checks the hello, and then
-//! hands the connection to the shard that the hello names.
+//! A node listens on one port. Its first shard accepts each connection and checks the hello, and
+//! then hands the connection to the shard that the hello names.
 //!
-//! A connection that arrives replaces the one that stands, since the peer evidently has lost that.
-//! The exception is when both ends dial at once: then the lower node's connection is kept.
+//! An incoming connection replaces the existing one, since the peer has evidently lost that. The
+//! exception is when both ends dial at once: then the connection from the node with the lower id is
+//! kept.
 
 use std::io::{self, ErrorKind};
 use std::mem;

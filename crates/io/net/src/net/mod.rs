@@ -1,5 +1,5 @@
-//! The links of one shard: queueing, writing and reading. How connections come and go is in
-//! [`lifecycle`].
+//! The links of one shard: queueing, writing and reading messages. [`lifecycle`] opens and closes
+//! their connections.
 
 mod lifecycle;
 
