@@ -155,7 +155,22 @@ fn check_the_lab_package(root: &Root, package: &str) {
     expect(root.dpkg().args(["--purge", "emberfs-lab"]), 0, &[]);
 }
 
+fn check_the_documents_links(root: &Root) {
+    let documents = root.join("usr/share/doc/emberfs");
+    for entry in fs::read_dir(&documents).unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|it| it == "md") {
+            for link in fs::read_to_string(&path).unwrap().split("](").skip(1) {
+                let target = link.split([')', '#']).next().unwrap();
+                let is_sound = target.starts_with("https:") || documents.join(target).exists();
+                assert!(is_sound, "{} links to {target}", path.display());
+            }
+        }
+    }
+}
+
 fn check_what_is_installed(root: &Root) {
+    check_the_documents_links(root);
     let units = ["emberfs.service", "emberfs-fsck.service", "emberfs-fsck.timer"].map(|name| {
         let unit = fs::read_to_string(root.join("lib/systemd/system").join(name)).unwrap();
         let program = root.join("usr/bin/emberfs");
