@@ -6,6 +6,7 @@
 use std::fmt;
 
 use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
+use emberfs_types::VolumeSpace;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text};
 use prometheus_client::metrics::MetricType;
@@ -69,6 +70,14 @@ const COPY: &[Family<VolumeStatus>] = &[
 ];
 
 #[rustfmt::skip]
+const SPACE: &[Family<VolumeSpace>] = &[
+    ("volume_used_bytes", "The bytes in a volume that this node leads.", |it| it.used.bytes as f64),
+    ("volume_used_files", "The files in a volume that this node leads.", |it| it.used.files as f64),
+    ("volume_quota_bytes", "The volume's quota of bytes. It is infinite if there is none.", |it| it.quota.bytes.map_or(f64::INFINITY, |limit| limit as f64)),
+    ("volume_quota_files", "The volume's quota of files. It is infinite if there is none.", |it| it.quota.files.map_or(f64::INFINITY, |limit| limit as f64)),
+];
+
+#[rustfmt::skip]
 const BACKUP: &[Family<VolumeBackup>] = &[
     ("volume_backup_age_seconds", "The age of the volume's last good backup. It is infinite if there is none.", |it| it.age_seconds.map_or(f64::INFINITY, |age| age as f64)),
     ("volume_backup_overdue", "Whether the volume has had no good backup for three intervals of the schedule.", |it| it.overdue.into()),
@@ -112,6 +121,7 @@ impl Collector for Status {
         encode(&mut page, EIO, &causes.collect::<Vec<_>>())?;
 
         let (mut copies, mut replicas, mut backups) = (Vec::new(), Vec::new(), Vec::new());
+        let mut spaces = Vec::new();
         for copy in &self.engine.replication.volumes {
             let path = self.path_of(copy.volume).to_owned();
             let labels = vec![("volume", copy.volume.to_string()), ("path", path)];
@@ -120,9 +130,12 @@ impl Collector for Status {
                 replicas.push(([labels.clone(), name].concat(), replica));
             }
             backups.extend(self.backup.of(copy.volume).map(|it| (labels.clone(), it)));
+            let space = self.engine.space.iter().find(|(volume, _)| *volume == copy.volume);
+            spaces.extend(space.map(|(_, space)| (labels.clone(), space)));
             copies.push((labels, copy));
         }
         encode(&mut page, COPY, &copies)?;
+        encode(&mut page, SPACE, &spaces)?;
         encode(&mut page, REPLICA, &replicas)?;
         encode(&mut page, BACKUP, &backups)?;
         let peers = self.peers.iter().map(|it| (vec![("peer", it.node.to_string())], it));

@@ -1,7 +1,8 @@
 //! A volume's quota stops a writer with `EDQUOT`, on every node and through both ways in.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::{self, ErrorKind, Write};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 
 use emberfs_harness::{Cluster, wait_for};
@@ -90,6 +91,23 @@ fn the_file_quota_counts_inodes_and_can_be_removed() {
     cluster.emberfs(&[&"volume", &"set", &user(1), &"--quota-files", &"0"]).unwrap();
     fs::write(user(3).join("c"), "c").unwrap();
     assert_eq!(used(&cluster, &user(1)), (3, 4));
+}
+
+#[test]
+fn a_new_volume_is_dated_now_and_its_primary_reports_its_usage() {
+    let (cluster, user) = with_quota("--quota-files", "10");
+    let age = fs::metadata(user(1)).unwrap().modified().unwrap().elapsed().unwrap_or_default();
+    assert!(age.as_secs() < 3600, "the new volume is {age:?} old");
+
+    fs::write(user(2).join("mail"), [7; 1234]).unwrap();
+    let primary = cluster.locate(&user(1)).unwrap().primary.0;
+    let mut http = TcpStream::connect(cluster.http(primary).unwrap()).unwrap();
+    http.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    let page = io::read_to_string(http).unwrap();
+    for (name, value) in [("used_bytes", 1234), ("used_files", 1), ("quota_files", 10)] {
+        let sample = format!("emberfs_volume_{name}{{volume=\"1\",path=\"/user\"}} {value}");
+        assert!(page.lines().any(|line| line.trim_end_matches(".0") == sample), "{sample}: {page}");
+    }
 }
 
 #[test]

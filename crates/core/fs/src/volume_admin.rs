@@ -43,6 +43,7 @@ impl<A: SharedArea> Transaction<'_, A> {
             AdminOp::Inherit { uid, gid, mode } => {
                 let top = self.change(dir);
                 (top.uid, top.gid, top.mode) = (uid, gid, mode & 0o7777);
+                (top.atime, top.mtime) = (top.ctime, top.ctime);
             }
             AdminOp::SetQuota { bytes, files } => {
                 let space = self.volume.space;
