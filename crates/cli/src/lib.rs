@@ -163,7 +163,9 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::ConfirmMap(confirm) => confirm.run()?,
         Command::GiveUp { node, mount } => {
             admin::ask(&mount, &Request::GiveUp(node))?;
-            println!("Recovery continues without node {node}. Follow it with `emberfs status`.");
+            print(&format!(
+                "Recovery continues without node {node}. Follow it with `emberfs status`."
+            ));
         }
     }
     Ok(ExitCode::SUCCESS)

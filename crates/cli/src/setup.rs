@@ -14,6 +14,7 @@ use crate::cluster::with_retries;
 use crate::cluster_spec::{self, ClusterSpec};
 use crate::files::{self, SECRET};
 use crate::node_id;
+use crate::print;
 
 const DEFAULT_PORT: u16 = 7400;
 
@@ -168,14 +169,14 @@ pub fn init(arguments: Init) -> Result<()> {
     files::make_dir(dir)?;
     cluster_spec.found(dir, &*cluster_spec.map.open()?, &racks)?;
 
-    println!(
+    print(&format!(
         "Founded the cluster {}. Keep {} secret.",
         cluster_spec.cluster,
         dir.join("ca.key").display()
-    );
-    println!("Next, prepare each node:");
+    ));
+    print("Next, prepare each node:");
     for (node, address) in &cluster_spec.nodes {
-        println!("  emberfs enroll {node} --dir {}    # {address}", dir.display());
+        print(&format!("  emberfs enroll {node} --dir {}    # {address}", dir.display()));
     }
     Ok(())
 }
@@ -222,13 +223,13 @@ pub fn enroll(arguments: Enroll) -> Result<()> {
     tuning.apply(&mut config);
     cluster_spec::equip(&dir, &config, &out)?;
 
-    println!(
+    print(&format!(
         "Copy {} to the server at {address}, say as /etc/emberfs, and run there:",
         out.display()
-    );
-    println!("  emberfs doctor");
-    println!(
-        "  systemctl enable --now emberfs    # or: emberfs node --config /etc/emberfs/config.toml"
+    ));
+    print("  emberfs doctor");
+    print(
+        "  systemctl enable --now emberfs    # or: emberfs node --config /etc/emberfs/config.toml",
     );
     Ok(())
 }

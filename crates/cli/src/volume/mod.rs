@@ -19,7 +19,7 @@ use emberfs_placement::Target;
 use emberfs_types::NodeId;
 
 use crate::cluster::{Cluster, wait_for};
-use crate::{list, node_id, print};
+use crate::{list, node_id, print, status};
 
 #[derive(Args)]
 pub struct Locate {
@@ -38,8 +38,8 @@ pub enum Command {
     Create(create::Create),
     /// List the volumes, with their primaries and replicas
     List {
-        /// A mount, or any path inside one
-        mount: PathBuf,
+        /// A mount, or any path inside one [default: this server's mount]
+        mount: Option<PathBuf>,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -101,7 +101,8 @@ pub fn run(command: Command) -> Result<()> {
         Command::Remove(remove) => remove.run()?,
         Command::SetTop(set_top) => set_top.run()?,
         Command::List { mount, json } => {
-            let placements = Cluster::behind(&mount)?.volumes()?;
+            let placements =
+                Cluster::behind(&status::or_only_mount(mount.as_deref())?)?.volumes()?;
             let rows: Vec<_> = placements.iter().map(Location::from).collect();
             print(&if json { serde_json::to_string(&rows)? } else { table(&rows) });
         }
