@@ -81,8 +81,8 @@ impl Cluster {
 
     /// Has the node put a step in a volume's stream.
     pub fn keep(&self, dir: FileId, step: AdminOp) -> Result<Answer> {
-        match admin::ask_at(&self.config.runtime_dir(), &Request::Keep(dir, step))? {
-            Response::Kept(answer) => Ok(answer),
+        match admin::ask_at(&self.config.runtime_dir(), &Request::VolumeAdmin(dir, step))? {
+            Response::VolumeAdmin(answer) => Ok(answer),
             other => bail!("the node answered {other:?}"),
         }
     }

@@ -154,7 +154,7 @@ impl Subject {
                 held.len()
             );
             if state == MemberState::Forgotten && !held.is_empty() {
-                admin::ask(&self.mount, &Request::RollCall(node))?;
+                admin::ask(&self.mount, &Request::CheckDown(node))?;
             }
             ensure!(
                 Fleet::new(&members).active().filter(|&other| other != node).count() >= COPIES,

@@ -20,7 +20,7 @@ use crate::{list, print, show, status};
 
 const POLL: Duration = Duration::from_millis(50);
 /// A copy that is being read says so twice a second.
-const SILENCE: Duration = Duration::from_secs(5);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A takeover or an import can spoil an attempt.
 const ATTEMPTS: usize = 2;
 const NAMED_MAX: usize = 10;
@@ -92,12 +92,14 @@ fn scrub(path: &Path, mb_per_second: u32) -> Result<(Placement, Findings)> {
     }
 }
 
-/// Waits until every copy has finished, or has fallen silent.
+/// Waits until every copy has finished, or has stopped reporting.
 fn follow(path: &Path, id: u64, placement: &Placement) -> Result<Findings> {
     let (mut known, mut changed) = (Findings::new(), Instant::now());
     let is_over =
         |known: &Findings, node| !matches!(known.get(node), None | Some(ScrubResult::Reading(_)));
-    while changed.elapsed() < SILENCE && !placement.copies.iter().all(|it| is_over(&known, it)) {
+    while changed.elapsed() < REPORT_TIMEOUT
+        && !placement.copies.iter().all(|it| is_over(&known, it))
+    {
         thread::sleep(POLL);
         let Response::Findings(findings) = admin::ask(path, &Request::Findings(id))? else {
             bail!("cannot parse the node's reply; is it another version of emberfs?");

@@ -347,7 +347,7 @@ fn a_removal_that_is_cut_short_outlasts_a_takeover_and_is_finished_by_repeating_
     let top = cluster.mount(2).join("a");
     run(&cluster, "volume create @1/a").unwrap();
     let volume = cluster.locate(&cluster.mount(1).join("a")).unwrap().volume;
-    let close = Request::Keep(FileId::root_of(volume), AdminOp::Close(volume));
+    let close = Request::VolumeAdmin(FileId::root_of(volume), AdminOp::Close(volume));
     admin::ask(&cluster.mount(1), &close).unwrap();
     cluster.kill(1).unwrap();
     wait_for("a takeover", || fs::metadata(&top).ok()).unwrap();

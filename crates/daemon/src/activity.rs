@@ -13,13 +13,13 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 const WINDOW: Duration = Duration::from_secs(1);
-/// How long after the last look the tables are kept up.
-const WATCH: Duration = Duration::from_secs(5);
-/// Further processes or files go uncounted for the rest of their second.
+/// How long calls are counted after the last request for the tables.
+const COUNT_FOR: Duration = Duration::from_secs(5);
+/// Beyond this many, further processes or files are not counted for the rest of that second.
 const TABLE_MAX: usize = 4096;
 const REPORTED: usize = 20;
 
-/// How many waits there have been of each length.
+/// A histogram of latencies.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Histogram {
     /// One count for each of [`Self::BOUNDS`], and one for what is longer.
@@ -68,8 +68,8 @@ impl Histogram {
         Self { counts, sum: self.sum.saturating_sub(earlier.sum) }
     }
 
-    /// The bound that this many in a hundred are within, if there are any. It is [`Duration::MAX`]
-    /// beyond the last bound.
+    /// The upper bound of the bucket that holds this percentile, or `None` if the histogram is
+    /// empty. It is [`Duration::MAX`] for the overflow bucket.
     pub fn percentile(&self, percent: u64) -> Option<Duration> {
         let (wanted, mut seen) = ((self.count() * percent).div_ceil(100).max(1), 0);
         let bucket = self.counts.iter().position(|count| {
@@ -80,7 +80,7 @@ impl Histogram {
     }
 }
 
-/// What one process did, or was done to one file, in a second.
+/// The calls of one process, or on one file, during one second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     /// Calls answered.
@@ -95,11 +95,11 @@ pub struct Usage {
     pub waited_for_locks: Duration,
     /// The last process to call.
     pub pid: u32,
-    /// Whether another did too.
+    /// Whether more than one process made calls.
     pub shared: bool,
 }
 
-/// The last whole second, if anybody was watching.
+/// The busiest processes and files of the last whole second, if calls were being counted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Busiest {
     /// The processes that made the most calls.
@@ -152,9 +152,9 @@ pub(crate) struct Activity {
     pub failed_fsyncs: u64,
     /// Every call is answered, so this is bounded as the calls are.
     waiting: FxHashMap<CallId, Waiting>,
-    /// When the core last read its inputs.
+    /// When the shard last read its inputs.
     now: Instant,
-    callbacks_until: Instant,
+    counting_until: Instant,
     window_ends: Instant,
     current: Window,
     last: Window,
@@ -179,7 +179,7 @@ impl Activity {
             Op::Write(write) => (write.sync, write.data.len() as u32),
             op => (matches!(op, Op::Sync), 0),
         };
-        if is_fsync || self.now < self.callbacks_until {
+        if is_fsync || self.now < self.counting_until {
             let is_lock =
                 matches!(&call.op, Op::Lock { lock, .. } if lock.mode != LockMode::Unlocked);
             let (since, file, pid) = (self.now, call.file, call.caller.process.pid);
@@ -195,15 +195,15 @@ impl Activity {
             self.fsyncs.record(wait);
             self.failed_fsyncs += u64::from(has_failed);
         }
-        if self.now < self.callbacks_until {
+        if self.now < self.counting_until {
             charge(&mut self.current.processes, call.pid, &call, wait);
             charge(&mut self.current.files, call.file, &call, wait);
         }
     }
 
-    /// Reports, and keeps watch for a while.
+    /// Returns the last second's counts, and keeps counting for [`COUNT_FOR`].
     pub fn look(&mut self) -> Window {
-        self.callbacks_until = self.now + WATCH;
+        self.counting_until = self.now + COUNT_FOR;
         self.last.clone()
     }
 }
@@ -280,6 +280,6 @@ mod tests {
         let (rows, Busiest { processes, files }) = second(&mut activity, START + WINDOW);
         assert_eq!((rows, processes[0].pid, processes[0].calls), (TABLE_MAX, 7, 2));
         assert!(files[0].0.number() == 1 && files[0].1.shared && !files[1].1.shared);
-        assert_eq!(second(&mut activity, START + 2 * WATCH).0, 0);
+        assert_eq!(second(&mut activity, START + 2 * COUNT_FOR).0, 0);
     }
 }

@@ -57,16 +57,16 @@ pub struct Config {
     /// The size of all caches together, in MiB.
     #[serde(default = "default_cache_mb")]
     pub cache_mb: usize,
-    /// For how many seconds a replica may be silent before its copy is rebuilt elsewhere.
+    /// For how many seconds a replica may be unreachable before its copy is rebuilt elsewhere.
     #[serde(default = "default_repair_after_s")]
     pub repair_after_s: u64,
-    /// Whether a change of names is durable when its call returns.
+    /// Whether directory changes are durable before their calls return.
     #[serde(default)]
     pub dirsync: bool,
     /// Allows read-only shared mappings of files, although they cannot be fenced (R10).
     #[serde(default)]
     pub shared_mappings: bool,
-    /// Programs that are killed in place of being given `EIO`, by how their paths begin.
+    /// The path prefixes of programs that are killed instead of getting `EIO`.
     #[serde(default)]
     pub fail_stop: Vec<String>,
     /// The names of files that are locks, and vanish when their holder exits or is fenced. One `*`
@@ -93,7 +93,7 @@ pub struct Config {
     /// Whether the admin socket may inject faults. For test clusters only.
     #[serde(default)]
     pub faults: bool,
-    /// Turns TLS off, so that whoever can reach `listen` is believed.
+    /// Turns TLS off, so that anyone who can reach `listen` is trusted.
     #[serde(default)]
     pub plaintext: bool,
     /// This node's credentials.
@@ -115,7 +115,8 @@ pub enum Polling {
     /// While there is traffic and the machine has cores to spare.
     #[default]
     Auto,
-    /// Even when idle, and the journal's flusher polls too: the node has two cores to itself.
+    /// Poll even when idle, and have the journal's flusher poll too. For a node with two dedicated
+    /// cores.
     Always,
     /// Never.
     Never,

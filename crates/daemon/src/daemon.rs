@@ -64,7 +64,7 @@ pub fn main(path: &Path, supervisor: Pid) -> ! {
         error!("{error}");
     }
     drop(log);
-    // Other threads still run, so no destructor of a library may.
+    // Other threads are still running, so no library's destructor may run.
     exit(outcome.map_or_else(|(code, _)| code, |()| Exit::Stopped) as i32)
 }
 
@@ -73,7 +73,8 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
     let config = config.map_err(|error| cannot_start(error.into()))?;
     let _span = tracing::info_span!("daemon", node = config.node.0).entered();
     let claim = dirs::claim_data(&config).map_err(cannot_start)?;
-    // The next daemon counts its predecessor as gone once it has the lock, so only death frees it.
+    // The next daemon assumes that this one is gone once it gets the lock, so only our exit may
+    // release it.
     std::mem::forget(claim);
     open(&config, path).map_err(cannot_start)?.run().map_err(|error| match error {
         Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
@@ -87,7 +88,8 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
 }
 
 fn open(config: &Config, path: &Path) -> Result<Core, Error> {
-    // Promises that an earlier daemon gave run out one term from here (R13), so this comes first.
+    // The lease promises of an earlier daemon expire one term after this moment (R13), so read the
+    // clock first.
     let started = now();
     let signals = StopSignals::catch()?;
     plant_bug();

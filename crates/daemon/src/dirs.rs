@@ -34,11 +34,11 @@ struct Versioned {
     version: u32,
 }
 
-/// The sole use of a directory, until this is dropped or the process ends.
+/// Exclusive use of a directory, until this is dropped or the process ends.
 pub struct Claim(#[expect(dead_code, reason = "it holds the lock")] File);
 
-/// Claims the data directory, and checks that it and the journal's are this node's. Empty ones
-/// become so. They hold everyone's mail, so both are closed to other users.
+/// Locks the data directory, and checks that it and the journal's directory belong to this node. An
+/// empty directory is marked as this node's. Both hold everyone's mail, so both are made private.
 pub fn claim_data(config: &Config) -> Result<Claim, Error> {
     make(&config.data_dir, 0o700)?;
     let claim = lock(&config.data_dir, &config.data_dir)?;
@@ -116,7 +116,8 @@ pub fn replace_file(path: &Path, contents: &str) -> io::Result<()> {
     fs::rename(draft, path)
 }
 
-/// Makes a directory and its parents, durably: a flush inside it is worth nothing if it is lost.
+/// Creates a directory and its parents durably. Otherwise a crash could lose it, with files that
+/// were flushed inside it.
 fn make(dir: &Path, mode: u32) -> Result<(), Error> {
     let Some(parent) = dir.parent().filter(|_| !dir.exists()) else { return Ok(()) };
     make(parent, 0o755)?;

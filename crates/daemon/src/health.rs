@@ -21,9 +21,9 @@ const UNREPAIRABLE: &str = "Some blocks are damaged on every copy that can be re
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
-    /// Nothing needs anybody.
+    /// Nothing needs attention.
     Healthy = 0,
-    /// Everything is served, but with less to spare than there should be.
+    /// Every volume is served, but with reduced redundancy or capacity.
     Degraded = 1,
     /// Some volume cannot be reached from this node.
     Unavailable = 2,
@@ -43,7 +43,7 @@ pub struct Problem {
 impl Status {
     /// Everything that is wrong, worst first.
     pub fn problems(&self) -> Vec<Problem> {
-        // One lost node troubles dozens of volumes in the same way, and should be named once.
+        // One lost node causes the same problem for many volumes, so report it once.
         let mut found = BTreeMap::<(Health, String), Vec<VolumeId>>::new();
         found.extend(self.own_problems().map(|problem| (problem, Vec::new())));
         for copy in &self.engine.replication.volumes {
@@ -234,7 +234,7 @@ impl Status {
     }
 }
 
-/// In order, so that volumes with the same trouble have the same words for it.
+/// Sorts the nodes, so that volumes with the same problem get the same message.
 fn list(nodes: impl Iterator<Item = NodeId>) -> String {
     let nodes: BTreeSet<_> = nodes.collect();
     nodes.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")

@@ -44,8 +44,8 @@ const BUFFER_MAX: usize = 16 << 10;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Accepting fails again at once while the process is out of descriptors.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
-/// How many requests of each kind the core is asked at once. `/locate` can wait for the map, so it
-/// has a limit of its own and never delays the probes.
+/// The limits on concurrent admin requests. `/locate` can wait for the map, so it has its own limit
+/// and never delays the health checks.
 const STATUS_REQUESTS_MAX: usize = 4;
 const LOCATE_REQUESTS_MAX: usize = 128;
 
@@ -147,7 +147,7 @@ async fn serve_events(listener: UnixListener, moves: Moves) {
 }
 
 impl Node {
-    /// Asks the core, so a core that is stuck fails every request.
+    /// Sends an admin request to the daemon, so every HTTP request fails if the daemon is stuck.
     async fn ask(&self, limit: &Semaphore, request: Request) -> Result<Response, Refusal> {
         let asked = async {
             let _turn = limit.acquire().await;

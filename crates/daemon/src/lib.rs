@@ -42,8 +42,8 @@ pub use error::Error;
 
 /// Runs a node until SIGINT or SIGTERM.
 ///
-/// The daemon is this same program, run again with the same arguments, so it must come here again.
-/// There this function does not return. So is the invalidator.
+/// The supervisor starts the daemon and the invalidator by running this same program with the same
+/// arguments, so those processes must also call this function. In the daemon it does not return.
 pub fn run(config: &Path) -> Result<(), Error> {
     match daemon::supervisor() {
         Some(supervisor) => daemon::main(config, supervisor),

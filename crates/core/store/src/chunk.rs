@@ -31,14 +31,15 @@ pub struct Body {
     pub since: Index,
     pub snapshot: Position,
     pub last: bool,
-    /// The checksum of the chunk before, so that one that is lost, repeated or from another export
-    /// does not fit.
+    /// The checksum of the previous chunk. It detects a chunk that is lost, repeated or from
+    /// another export.
     pub follows: Option<u32>,
-    /// In order of inode, and no two about the same one.
+    /// Ordered by inode, with at most one item for each.
     pub items: Vec<Item<Run>>,
-    /// Notes come after all inodes.
+    /// Metadata entries are sent after all inodes.
     pub metadata: Option<Page<MetaKey, Bytes>>,
-    /// The keys among those described whose rows the source has lost, and so may be left out wrongly.
+    /// The ranges of keys in this chunk whose rows the source has lost. A row's absence there means
+    /// nothing.
     pub lost: KeyRanges,
 }
 
@@ -69,7 +70,8 @@ impl Run {
     }
 }
 
-/// All the rows that there are from just after `after` to the last of `rows`, or to the very end.
+/// Every row after `after`, up to the last of `rows`, or up to the end of the table if `ends` is
+/// set.
 #[derive(Serialize, Deserialize)]
 pub struct Page<K, V> {
     pub after: Option<K>,
@@ -85,7 +87,7 @@ impl<K, V> Page<K, V> {
 }
 
 impl Body {
-    /// The chunk that carries this, and its checksum.
+    /// Encodes this body as a chunk, and returns the chunk with its checksum.
     pub fn seal(&self) -> (Chunk, u32) {
         let header = [[0; 4], FORMAT.to_le_bytes()].concat();
         let mut body = postcard::to_extend(self, header).expect("a vector grows");

@@ -15,7 +15,8 @@ use crate::{Batch, Rows, View, key};
 
 #[derive(Default)]
 pub struct Contents {
-    /// Where stored bytes must go, as start and end. The ranges neither overlap nor touch.
+    /// The ranges whose stored bytes must be removed, as start and end. They neither overlap nor
+    /// touch.
     cleared: BTreeMap<u64, u64>,
     /// New bytes, by offset. They do not overlap each other, nor any stored byte that stays.
     spans: BTreeMap<u64, Span>,
@@ -27,7 +28,7 @@ struct Span {
 }
 
 impl Contents {
-    /// Adds bytes where there are none.
+    /// Adds bytes to a range that holds no data.
     pub fn add(&mut self, offset: u64, stamp: Index, bytes: Bytes) {
         if !bytes.is_empty() {
             self.spans.insert(offset, Span { stamp, bytes });
@@ -68,8 +69,9 @@ impl Contents {
         }
     }
 
-    /// Joins neighbouring pieces under the later stamp. Stored extents are never joined, so a stamp
-    /// is late by at most one digest, and an export sends at most that much that it need not.
+    /// Merges adjacent spans, and gives the result the later stamp. Stored extents are never
+    /// merged, so a stamp is too late by at most one digest, and an export resends at most one
+    /// digest's data needlessly.
     pub fn coalesce(&mut self) {
         if self.spans.len() < 2 {
             return;

@@ -10,17 +10,17 @@ use crate::{Batch, View};
 
 pub struct Digest {
     volume: VolumeId,
-    rows: BTreeMap<Key, Fate>,
+    rows: BTreeMap<Key, RowChange>,
     files: BTreeMap<InodeId, Contents>,
     fragments: Fragments,
 }
 
-/// What becomes of an inode's, an entry's or a metadata entry's row.
-enum Fate {
+/// The net effect on the row of an inode, a directory entry or a metadata entry.
+enum RowChange {
     Put(Vec<u8>),
     Removed,
     /// Put and then removed, like a name in a Maildir's `tmp`. It was probably never stored.
-    Fleeting,
+    Transient,
 }
 
 impl Digest {
@@ -65,17 +65,17 @@ impl Digest {
     }
 
     pub fn apply(self, view: &impl View, batch: &mut impl Batch) -> Result<(), Damage> {
-        for (key, fate) in &self.rows {
+        for (key, change) in &self.rows {
             let stored = || view.get(key, |_| ()).map(|row| row.is_some());
-            let removes = match fate {
-                Fate::Put(_) => key::is_entry(key) && stored()?,
-                Fate::Removed => true,
-                Fate::Fleeting => stored()?,
+            let removes = match change {
+                RowChange::Put(_) => key::is_entry(key) && stored()?,
+                RowChange::Removed => true,
+                RowChange::Transient => stored()?,
             };
             if removes {
                 key::remove(batch, key);
             }
-            if let Fate::Put(value) = fate {
+            if let RowChange::Put(value) = change {
                 batch.put(key, value);
             }
         }
@@ -87,11 +87,14 @@ impl Digest {
     }
 
     fn put(&mut self, key: Key, value: Vec<u8>) {
-        self.rows.insert(key, Fate::Put(value));
+        self.rows.insert(key, RowChange::Put(value));
     }
 
     fn remove(&mut self, key: Key) {
-        self.rows.entry(key).and_modify(|fate| *fate = Fate::Fleeting).or_insert(Fate::Removed);
+        self.rows
+            .entry(key)
+            .and_modify(|change| *change = RowChange::Transient)
+            .or_insert(RowChange::Removed);
     }
 
     fn file(&mut self, inode: InodeId) -> &mut Contents {

@@ -18,7 +18,7 @@ use crate::key::{self, Key, Table, Versioned};
 use crate::lost::{CopyRow, KeyRanges};
 use crate::{Rows, View};
 
-/// What a chunk may spend: one for each byte that it carries, and [`ROW_COST`] for each row.
+/// The size limit of a chunk. Each byte counts as one, and each row as [`ROW_COST`].
 const CHUNK_BUDGET: usize = 1 << 20;
 const GENTLE_BUDGET: usize = 32 << 10;
 const ROW_COST: usize = 32;
@@ -39,12 +39,13 @@ impl<S: View> Default for Exports<S> {
 }
 
 impl<S: View> Exports<S> {
-    /// Makes chunks of about this size, so that a small volume can be cut off in mid-import.
+    /// Sets the approximate size of chunks, so that tests can interrupt the import of a small
+    /// volume.
     pub fn set_chunk_bytes(&mut self, bytes: usize) {
         self.budget = bytes.max(1);
     }
 
-    /// Starts an export. What is wrong with it, if anything, is reported by [`Self::next`].
+    /// Starts an export. Any error is reported by [`Self::next`].
     pub fn begin(&mut self, id: ExportId, snapshot: S, volume: VolumeId, wanted: Wanted) {
         let export = Export {
             snapshot,
@@ -52,14 +53,14 @@ impl<S: View> Exports<S> {
             budget: if wanted.is_gentle { self.budget.min(GENTLE_BUDGET) } else { self.budget },
             since: wanted.since,
             removals_only: wanted.removals_only,
-            place: Place::default(),
+            place: Cursor::default(),
             previous: None,
         };
         self.open.insert(id, export);
     }
 
-    /// Produces an export's next chunk. It fails if the copy is unreadable. Other damage is passed on
-    /// as damage, and reported here too.
+    /// Produces an export's next chunk. The export fails if the copy is unreadable. Other damage is
+    /// marked in the chunk, and also reported as an event.
     pub fn next(&mut self, id: ExportId) -> Vec<StoreEvent> {
         let next = |export: &mut Export<S>| export.next(Budget(export.budget));
         let chunk = self.open.get_mut(&id).map_or(Ok(None), next);
@@ -88,14 +89,14 @@ struct Export<S> {
     budget: usize,
     since: Index,
     removals_only: bool,
-    place: Place,
+    place: Cursor,
     /// The checksum of the last chunk.
     previous: Option<u32>,
 }
 
-/// Everything before this has been described.
+/// An export's cursor. Everything before it has been sent.
 #[derive(Default)]
-struct Place {
+struct Cursor {
     inode: InodeId,
     /// How far into that inode, if it is a file.
     offset: u64,
@@ -172,7 +173,8 @@ impl<S: View> Export<S> {
                 Item::Directory { id, .. } => {
                     among.extend(lost.within(&keys(Table::Entries, &(*id..id.next()))));
                 }
-                // Without its row, nobody knows whether an inode or anything in it has changed.
+                // If an inode's row is lost, we cannot know whether the inode or its contents have
+                // changed.
                 Item::Absent(inodes) => {
                     for rows in lost.within(&keys(Table::Inodes, inodes)) {
                         let first_from = |key: &Key| {
@@ -193,7 +195,7 @@ impl<S: View> Export<S> {
         Ok(among)
     }
 
-    fn inodes(&self, place: &mut Place, budget: &mut Budget) -> Result<Vec<Item<Run>>, Damage> {
+    fn inodes(&self, place: &mut Cursor, budget: &mut Budget) -> Result<Vec<Item<Run>>, Damage> {
         let keys = key::inode(self.volume, place.inode)..key::inode(self.volume, END);
         let mut rows = self.snapshot.scan(key::borrow(&keys));
         let mut items = Vec::new();
@@ -218,16 +220,16 @@ impl<S: View> Export<S> {
                     break;
                 }
             }
-            *place = Place { inode: id.next(), ..Place::default() };
+            *place = Cursor { inode: id.next(), ..Cursor::default() };
         }
         Ok(items)
     }
 
-    /// The next part of a file, and whether it is the last. Extents that the other copy has are not
-    /// even named: they are what lies between the holes and the extents that are sent.
+    /// Returns the next part of a file, and whether it is the last. Extents that the other copy
+    /// already has are omitted: they lie between the holes and the extents that are sent.
     fn file(
         &self,
-        place: &mut Place,
+        place: &mut Cursor,
         row: Versioned,
         budget: &mut Budget,
     ) -> Result<(Item<Run>, bool), Damage> {
@@ -261,7 +263,7 @@ impl<S: View> Export<S> {
     /// The next part of a directory, and whether it is the last.
     fn directory(
         &self,
-        place: &mut Place,
+        place: &mut Cursor,
         row: Versioned,
         budget: &mut Budget,
     ) -> Result<(Item<Run>, bool), Damage> {

@@ -96,8 +96,8 @@ impl<'a> Extent<'a> {
         Ok((start..end, extent))
     }
 
-    /// The keys of the extents that may overlap `bytes`. The bound keeps a scan from wading through
-    /// what was deleted further on.
+    /// The keys of the extents that may overlap `bytes`. The upper bound keeps a scan from stepping
+    /// over the tombstones that follow.
     pub fn keys(volume: VolumeId, inode: InodeId, bytes: &Range<u64>) -> Range<Key> {
         let after = |end| key::following(&key::extent(volume, inode, end));
         after(bytes.start)..after(bytes.end.saturating_add(EXTENT_MAX as u64))
@@ -120,7 +120,7 @@ impl<'a> Extent<'a> {
         }
     }
 
-    /// Gives up `bytes` of the window.
+    /// Marks `bytes` bytes of the window as no longer in use.
     pub fn free(&self, batch: &mut impl Batch, bytes: u64) {
         if let Some(address) = self.address() {
             batch.free(address, bytes as u32);
@@ -184,7 +184,7 @@ impl<'a> Extent<'a> {
         runs
     }
 
-    /// The same extent, but no longer matching its blob.
+    /// Returns the same extent with wrong checksums, so that it reads as damaged.
     pub fn spoiled(mut self) -> Self {
         self.checksums.iter_mut().for_each(|checksum| checksum[0] = checksum[0].wrapping_add(1));
         self

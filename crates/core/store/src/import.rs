@@ -61,7 +61,8 @@ pub fn metadata(
     replace(view, batch, key::meta_range(volume, page.after), &rows.collect(), page.ends)
 }
 
-/// Removes up to `limit` files from `first` on, and after the last the metadata entries. Returns the next file.
+/// Removes up to `limit` files, starting at `first`, and returns the next file. After the last
+/// file, it also removes the metadata entries.
 pub fn erase(
     view: &impl View,
     batch: &mut impl Batch,
@@ -106,8 +107,8 @@ fn remove(
     Ok(())
 }
 
-/// Makes `wanted` the only rows in `keys`: all the way if the page `ends`, else up to the last of
-/// them. Rows that are right already are left alone.
+/// Makes `wanted` the only rows in `keys`. Unless the page `ends`, the range stops at the last
+/// wanted row. Rows that are already correct are left alone.
 pub fn replace(
     view: &impl View,
     batch: &mut impl Batch,

@@ -23,13 +23,13 @@ use smallvec::SmallVec;
 
 use crate::{Batch, Rows, View};
 
-/// The rows of one file or directory agree in this many leading bytes, and most scans stay within
-/// such a group. A medium can use that to skip what holds nothing of it.
+/// The rows of one file or directory share a prefix of this length, and most scans stay within one
+/// such group. A medium can use it for prefix filters.
 pub const GROUP_PREFIX: usize = 14;
 
-/// Keys that start with this byte are left to the medium.
+/// Keys that start with this byte are reserved for the medium's own use.
 pub const MEDIUM_KEYS: u8 = b'm';
-/// So are these, which it may use to remember the owners of blobs.
+/// Keys that start with this byte are reserved for the medium's records of the owners of blobs.
 pub const SUMMARY_KEYS: u8 = b'o';
 
 pub const FORMAT: &[u8] = b"f";
@@ -201,14 +201,14 @@ pub fn decode<'a, T: Deserialize<'a>>(value: &'a [u8]) -> Result<T, Damage> {
     postcard::from_bytes(value).map_err(|_| Damage::Store)
 }
 
-/// Removes a row. Names pass through a Maildir without end, and its listing must not have to step
-/// over all that were ever there. So an entry is always retracted, even to be replaced.
+/// Removes a row. A Maildir creates and removes names endlessly, and its listing must not step over
+/// a tombstone for each. So a directory entry is always retracted, even when it is being replaced.
 pub fn remove(batch: &mut impl Batch, key: &[u8]) {
     if is_entry(key) { batch.retract(key) } else { batch.delete(key) }
 }
 
-/// Removes the rows with these keys, showing each to `each`, and says whether there were any.
-/// However many there are, the batch stays small.
+/// Removes the rows in `keys`, calls `each` on every one, and returns whether there were any. The
+/// batch stays small however many rows there are.
 pub fn clear<B: Batch>(
     view: &impl View,
     batch: &mut B,

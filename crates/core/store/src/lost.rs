@@ -100,8 +100,8 @@ impl CopyRow {
     }
 }
 
-/// The writer's lost ranges, for readers. A reader looks here before it takes its view, and the
-/// writer removes a range only after it has committed the rows.
+/// The lost ranges, which the writer shares with readers. A reader checks them before it takes its
+/// view, and the writer removes a range only after it has committed the repaired rows.
 #[derive(Default)]
 pub struct LostRows {
     /// Spares readers the lock on a node that has no damage.
@@ -195,7 +195,8 @@ fn covered_by(key: &[u8], value: &[u8]) -> Result<Range<Key>, Damage> {
     Ok(key::extent(key::volume_of(key)?, key::inode_of(key)?, span.start)..key.into())
 }
 
-/// Where a medium could not read its rows: between two that it could, or an end of the keys.
+/// A range in which a medium could not read its rows. It lies between two readable rows, or extends
+/// to an end of the key space.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Gap {
     /// The key of the row before.
@@ -238,8 +239,8 @@ pub fn record_gaps(medium: &impl Medium, gaps: &[Gap]) -> Result<(), Fault> {
     batch.commit()
 }
 
-/// The blobs that a row keeps in use, and for which bytes. A medium that has lost rows works out
-/// again from these how its space is used.
+/// The blobs that a row keeps in use, with their owners. A medium that has lost rows recomputes its
+/// space accounting from these.
 pub fn blobs_of(key: &[u8], value: &[u8]) -> Result<Vec<(Address, Owner)>, Damage> {
     let mut blobs = Vec::new();
     let mut add = |inode, end: u64, row: &[u8]| {

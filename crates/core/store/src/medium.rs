@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 /// Where a medium put a blob.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Address {
-    /// The unit in which the medium takes space back.
+    /// The unit in which the medium reclaims space.
     pub segment: u64,
     /// The blob's first byte there.
     pub offset: u64,
@@ -50,10 +50,10 @@ pub trait Medium: Clone {
     /// them may see different ones.
     fn view(&self) -> impl View;
 
-    /// As [`Self::view`], but it gives up rather than wait for a disk or take long.
+    /// Like [`Self::view`], but a read fails instead of waiting for the disk or taking long.
     fn try_read(&self) -> impl NonBlockingRead;
 
-    /// A view that never changes, for long walks. What it reads is not worth caching.
+    /// An immutable view, for long scans. Its reads are not worth caching.
     fn snapshot(&self) -> Self::Snapshot;
 
     /// Starts a batch. There is one at a time, and views do not see it until it is committed.
@@ -91,7 +91,7 @@ impl<V: View> View for &V {
 
 /// A view of what is in memory. A read that needs more fails as if it had met damage.
 pub trait NonBlockingRead: View {
-    /// Whether a read has failed for that reason, so that its failure means nothing.
+    /// Whether a read has failed because it would have blocked, and so does not indicate damage.
     fn gave_up(&self) -> bool;
 }
 
@@ -120,7 +120,7 @@ pub trait Batch {
     /// Adds a blob, all of whose bytes are in use. A medium that moves blobs remembers their owners.
     fn store(&mut self, blob: Bytes, owner: Owner) -> Address;
 
-    /// Says that this many more of a blob's bytes are out of use. When all are, it may go.
+    /// Marks this many more of a blob's bytes as unused. The blob may be deleted once all are.
     fn free(&mut self, address: Address, bytes: u32);
 
     /// Applies the batch.

@@ -25,13 +25,13 @@ struct Disk {
     durable: State,
 }
 
-/// All that a [`MemoryMedium`] held at one moment.
+/// The contents of a [`MemoryMedium`] at one moment.
 #[derive(Clone, Default)]
 pub struct State {
     rows: Map<Key, Bytes>,
     /// The rows that have been replaced, and so may not be retracted.
     replaced: Set<Key>,
-    /// Each blob is a segment of its own. Beside it are how many of its bytes are in use, and its owner.
+    /// Each blob is its own segment, and is stored with its number of live bytes and its owner.
     blobs: Map<u64, (Bytes, u32, Owner)>,
     blobs_made: u64,
     damaged: bool,

@@ -19,7 +19,7 @@ use crate::key::{self, Key};
 use crate::lost::{CopyRow, KeyRanges};
 use crate::{Batch, Rows, View, import};
 
-/// What a patch may spend: one for each byte that it carries, and [`ROW_COST`] for each row.
+/// The size limit of a patch. Each byte counts as one, and each row as [`ROW_COST`].
 const PATCH_BUDGET: usize = 1 << 20;
 const ROW_COST: usize = 32;
 
@@ -36,7 +36,8 @@ pub struct Body {
     extents: Parts<Vec<(InodeId, Run)>>,
 }
 
-/// Says what a copy still lacks. A suspect that reads correctly now, or no longer exists, is dropped.
+/// Reports what a copy still lacks. A suspect block is dropped if it now reads correctly or no
+/// longer exists.
 pub fn inspect(
     view: &impl View,
     volume: VolumeId,
@@ -168,7 +169,7 @@ impl Body {
         Ok(())
     }
 
-    /// Encodes it behind a checksum, since links without TLS have none that is as strong.
+    /// Encodes the patch with a checksum, which protects it from end to end.
     fn seal(&self) -> Bytes {
         let encoded = key::encode(self);
         [&crc_fast::crc32_iscsi(&encoded).to_le_bytes()[..], &encoded].concat().into()
@@ -211,8 +212,8 @@ fn keys_of(volume: VolumeId, &Block { inode, start, end }: &Block) -> Range<Key>
     key::extent(volume, inode, start)..key::extent(volume, inode, end)
 }
 
-/// Shows `visit` the extents of a range of bytes, each cut to fit and with its file and offset, for
-/// as long as it returns true.
+/// Calls `visit` with the file, offset and extent of each extent in `keys`, trimmed to that range,
+/// until it returns false.
 fn each_extent(
     view: &impl View,
     keys: &Range<Key>,

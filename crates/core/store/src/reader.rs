@@ -30,7 +30,7 @@ pub struct Reader<M>(M, Arc<LostRows>);
 impl<M: Medium> SharedArea for Reader<M> {
     fn peek(&self, volume: VolumeId, query: &Query) -> Option<Result<Reading, Damage>> {
         let (lost, try_read) = (self.1.get(volume), self.0.try_read());
-        let found = Of(Checked::new(&try_read, volume, lost), volume).answer(query);
+        let found = VolumeView(Checked::new(&try_read, volume, lost), volume).answer(query);
         (!try_read.gave_up()).then_some(found)
     }
 }
@@ -40,16 +40,16 @@ impl<M: Medium> Reader<M> {
         Self(medium, lost)
     }
 
-    fn of(&self, volume: VolumeId) -> Of<impl View> {
+    fn of(&self, volume: VolumeId) -> VolumeView<impl View> {
         let lost = self.1.get(volume);
-        Of(Checked::new(self.0.view(), volume, lost), volume)
+        VolumeView(Checked::new(self.0.view(), volume, lost), volume)
     }
 
     /// Does a [`StoreJob::Fetch`](emberfs_types::StoreJob::Fetch).
     pub fn fetch(&self, volume: VolumeId, query: &Query) -> Result<Reading, Damage> {
         let found = self.of(volume).answer(query)?;
         if let Reading::Entry(Some(entry)) = found {
-            // It is wanted next, and should then not cost a second fetch.
+            // The caller will need the inode next, so load it now to save a second fetch.
             self.inode(volume, entry.inode)?;
         }
         Ok(found)
@@ -66,8 +66,8 @@ impl<M: Medium> Reader<M> {
         Ok(())
     }
 
-    /// Reads a volume's names and inodes into the caches, a step at a time, for as long as `go_on`
-    /// says so when it is told the size of the last step.
+    /// Reads a volume's names and inodes into the caches, in steps. `go_on` gets the size of the
+    /// last step, and returns whether to continue.
     pub fn preload(
         &self,
         volume: VolumeId,
@@ -133,9 +133,9 @@ impl<M: Medium> Reader<M> {
 }
 
 /// A view of one volume.
-struct Of<V>(Checked<V>, VolumeId);
+struct VolumeView<V>(Checked<V>, VolumeId);
 
-impl<V: View> Of<V> {
+impl<V: View> VolumeView<V> {
     fn answer(&self, query: &Query) -> Result<Reading, Damage> {
         Ok(match *query {
             Query::Inode(inode) => Reading::Inode(self.inode(inode)?),
@@ -188,8 +188,8 @@ impl<V: View> Of<V> {
         Ok(bytes.into())
     }
 
-    /// Shows `copy` the extents of a range in order, each cut to fit and with its place in the
-    /// range. It returns the parts of the extent that are damaged.
+    /// Calls `copy` on each extent of a range in order, trimmed to the range and with its position
+    /// in it. `copy` returns the damaged parts of the extent.
     fn extents(
         &self,
         inode: InodeId,

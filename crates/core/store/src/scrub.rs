@@ -110,7 +110,7 @@ impl Scrub {
         differences
     }
 
-    /// Returns whether it was allowed to finish.
+    /// Returns false if `go_on` stopped it early.
     fn hash_contents(
         &mut self,
         snapshot: &impl View,
@@ -150,7 +150,7 @@ impl Scrub {
     }
 }
 
-/// Returns whether it was allowed to finish.
+/// Returns false if `go_on` stopped it early.
 fn hash_rows(
     mut rows: impl Rows,
     hash: &mut SipHasher13,

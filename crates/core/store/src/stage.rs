@@ -21,12 +21,12 @@ use crate::{Batch, Rows, View, import, key};
 /// Keeps a batch small even when every item removes a great deal.
 pub const ITEMS_PER_BATCH: usize = 256;
 
-/// As much of a chunk as is put in place in one batch.
+/// The part of a chunk that is applied in one batch.
 #[derive(Serialize, Deserialize)]
 pub enum StagedRows {
     Items(Vec<Item<Stored>>),
     Meta(Page<MetaKey, Bytes>),
-    /// As in [`Body`]. It goes before the items that rest on it.
+    /// See [`Body::lost`]. It is staged before the items that depend on it.
     Lost(KeyRanges),
 }
 
@@ -52,7 +52,8 @@ impl StagedRows {
         first + staged_batches.len() as u64
     }
 
-    /// Has `batch` remove the first staged batch from `first` on, and returns it with its number.
+    /// Adds to `batch` the removal of the first staged batch from `first` on, and returns that
+    /// batch with its number.
     pub fn take(
         view: &impl View,
         batch: &mut impl Batch,

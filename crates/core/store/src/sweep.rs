@@ -11,9 +11,9 @@ use crate::extent::Extent;
 use crate::key::{self, Key};
 use crate::{Address, Owner, Rows, View};
 
-/// The least that a row counts for, so that a step that loads nothing is bounded too.
+/// The minimum cost of a row, which bounds a step even if it loads no blobs.
 const ROW_COST: usize = 64;
-/// What finding the first row of a range counts for.
+/// The cost of seeking to the first row of a range.
 const SEEK_COST: usize = 1024;
 
 /// How far a walk has got.
@@ -78,8 +78,8 @@ impl Sweep {
 }
 
 impl Step {
-    /// Takes owners until about `budget` bytes have been read, and finds those of their extents
-    /// whose blobs are `leaving`.
+    /// Consumes `owners` until about `budget` bytes have been read, and collects those of their
+    /// extents whose blobs are `leaving`.
     pub fn gather(
         view: &impl View,
         owners: &mut impl Iterator<Item = Owner>,

@@ -19,7 +19,7 @@ pub struct Worker<M: Medium = MemoryMedium> {
 }
 
 impl<M: Medium> Worker<M> {
-    /// Takes charge of a medium, which may be empty.
+    /// Opens a medium, which may be empty.
     pub fn open(medium: M) -> Result<Self, OpenError> {
         let writer = Writer::open(medium.clone())?;
         Ok(Self { medium, writer, exports: Exports::default(), scrub: Sweep::default() })
@@ -35,12 +35,12 @@ impl<M: Medium> Worker<M> {
         self.writer.reader()
     }
 
-    /// What is held of each volume.
+    /// The state of each volume's copy.
     pub fn stored(&self) -> BTreeMap<VolumeId, StoredCopy> {
         self.writer.stored()
     }
 
-    /// Does a job, and returns what it has to report.
+    /// Runs a job, and returns its events.
     pub fn run(&mut self, job: StoreJob) -> Vec<StoreEvent> {
         match self.try_run(job) {
             Ok(events) => events,

@@ -46,18 +46,18 @@ pub struct Writer<M> {
     copies: BTreeMap<VolumeId, StoredCopy>,
     lost: Arc<LostRows>,
     imports: BTreeMap<VolumeId, Import>,
-    /// For each copy with something staged, a number before which it has no staged batch. Without this
-    /// every step would wade through what the steps before it had deleted.
+    /// For each copy with staged batches, a lower bound on their numbers. Without it, every step
+    /// would scan the tombstones of the steps before it.
     unstaged: BTreeMap<VolumeId, u64>,
-    /// Whether the medium says what format it has. It is told with the first batch, so that opening
-    /// needs no room.
+    /// Whether the medium has its format row. The row is written with the first batch, so that
+    /// opening needs no free space.
     labelled: bool,
     broken: bool,
 }
 
 /// What becomes of a staged batch.
 #[derive(Clone, Copy)]
-enum Fate {
+enum Disposal {
     Unpack,
     Discard,
 }
@@ -65,13 +65,13 @@ enum Fate {
 /// An import that is under way.
 #[derive(Clone, Copy)]
 struct Import {
-    /// Of its last chunk.
+    /// The checksum of its latest chunk.
     checksum: u32,
     staged_batches: u64,
 }
 
 impl<M: Medium> Writer<M> {
-    /// Takes charge of a medium, which may be empty.
+    /// Opens a medium, which may be empty.
     pub fn open(medium: M) -> Result<Self, OpenError> {
         let (mut copies, lost) = (BTreeMap::new(), Arc::<LostRows>::default());
         let view = medium.view();
@@ -94,12 +94,12 @@ impl<M: Medium> Writer<M> {
         Reader::new(self.medium.clone(), Arc::clone(&self.lost))
     }
 
-    /// What is held of each volume.
+    /// The state of each volume's copy.
     pub fn stored(&self) -> BTreeMap<VolumeId, StoredCopy> {
         self.copies.clone()
     }
 
-    /// The positions that are durable once the medium has next been made so.
+    /// The digested positions, which become durable with the medium's next flush.
     pub fn digested(&self) -> Vec<(VolumeId, Position)> {
         self.copies.iter().map(|(&volume, copy)| (volume, copy.digested)).collect()
     }
@@ -167,10 +167,13 @@ impl<M: Medium> Writer<M> {
         self.unless_broken(|this| {
             this.imports.remove(&volume);
             let copy = this.copy(volume);
-            let fate =
-                if copy.staged == Some(Staged::Whole) { Fate::Unpack } else { Fate::Discard };
+            let disposal = if copy.staged == Some(Staged::Whole) {
+                Disposal::Unpack
+            } else {
+                Disposal::Discard
+            };
             for _ in 0..BATCHES_PER_STEP {
-                if !this.take_staged_rows(volume, copy, fate)? {
+                if !this.take_staged_rows(volume, copy, disposal)? {
                     let medium = this.medium.clone();
                     this.commit(medium.batch(), volume, StoredCopy { staged: None, ..copy })?;
                     this.unstaged.remove(&volume);
@@ -189,7 +192,7 @@ impl<M: Medium> Writer<M> {
                 && this.imports.contains_key(&volume)
             {
                 let copy = StoredCopy { incomplete: Some(index), ..copy };
-                while this.take_staged_rows(volume, copy, Fate::Unpack)? {}
+                while this.take_staged_rows(volume, copy, Disposal::Unpack)? {}
             }
             Ok(())
         })
@@ -240,8 +243,8 @@ impl<M: Medium> Writer<M> {
         })
     }
 
-    /// Stores extents afresh, so that their old blobs can go. One that has changed since it was
-    /// found is left where it is.
+    /// Rewrites extents to new blobs, so that their old blobs can be deleted. An extent that has
+    /// changed since it was found is skipped.
     pub fn relocate(&mut self, moves: &[Move]) -> Result<(), Fault> {
         self.unless_broken(|this| {
             let (view, mut batch) = (this.medium.view(), this.medium.batch());
@@ -257,12 +260,13 @@ impl<M: Medium> Writer<M> {
         })
     }
 
-    /// Unpacks or discards the next staged batch, leaving the copy as `copy` says. False if there is none.
+    /// Unpacks or discards the next staged batch, and stores `copy` as the copy's state. Returns
+    /// false if there is no staged batch.
     fn take_staged_rows(
         &mut self,
         volume: VolumeId,
         copy: StoredCopy,
-        fate: Fate,
+        disposal: Disposal,
     ) -> Result<bool, Fault> {
         let medium = self.medium.clone();
         let (view, mut batch) = (medium.view(), medium.batch());
@@ -272,9 +276,9 @@ impl<M: Medium> Writer<M> {
             return Ok(false);
         };
         let mut lost = self.lost_ranges(volume);
-        match fate {
-            Fate::Unpack => staged_rows.unpack(&view, &mut batch, volume, &mut lost)?,
-            Fate::Discard => staged_rows.discard(&mut batch)?,
+        match disposal {
+            Disposal::Unpack => staged_rows.unpack(&view, &mut batch, volume, &mut lost)?,
+            Disposal::Discard => staged_rows.discard(&mut batch)?,
         }
         self.commit_row(batch, volume, CopyRow { stored: copy, lost })?;
         self.unstaged.insert(volume, number + 1);
@@ -285,8 +289,8 @@ impl<M: Medium> Writer<M> {
         self.copies.get(&volume).copied().unwrap_or_default()
     }
 
-    /// Whether the chunk comes next, and its import would leave the copy equal to the snapshot: the
-    /// copy must have all that the export leaves out, and nothing that the snapshot lacks.
+    /// Whether this is the next chunk, and importing it would make the copy equal to the snapshot.
+    /// The copy must have everything that the export omits, and nothing newer than the snapshot.
     fn fits(&self, volume: VolumeId, body: &Body) -> bool {
         let copy = self.copy(volume);
         let newest: Index = copy.digested.index.max(copy.incomplete.unwrap_or_default());

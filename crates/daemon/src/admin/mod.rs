@@ -22,25 +22,14 @@ use crate::{backup, mounts};
 pub use emberfs_rocks::{Difference, Scrub, ScrubResult};
 pub(crate) use server::{Progress, Server};
 
-/// Versioned memberships, which each copy persists so that a restored map cannot fork the stream.
-///
-/// Only a primary issues a membership, and it sends the membership ahead of its records. Every copy
-/// keeps the latest one in its journal, even after it has left, and includes it in each vote. A
-/// majority of the old copies persist a change before it takes effect (see `replace`). So a
-/// candidate that gathers a quorum of former copies learns from one of them that they have been
-/// replaced.
-///
-/// An *unclean election* is one held without a node that the operator declared lost. If that node
-/// returns with committed records that the new epoch lacks, its copy has *diverged*. A diverged
-/// copy takes no part in the protocol and is never erased, since it holds the only instance of
-/// those records.
+/// The daemon's admin socket, in the runtime directory.
 pub(crate) const DAEMON_SOCKET: &str = "admin.sock";
-/// The supervisor's.
+/// The supervisor's admin socket, in the runtime directory.
 pub(crate) const SUPERVISOR_SOCKET: &str = "supervisor.sock";
 /// A JSON list of [`Fault`]s in the runtime directory. If faults are allowed, a daemon starts with
 /// these in force.
 pub const FAULTS_FILE: &str = "faults.json";
-/// How long an asker waits for the node.
+/// How long a client waits for the node's response.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What can be asked of a node.
@@ -52,21 +41,21 @@ pub enum Request {
     /// Finds the volume of a path within the cluster's namespace, even if the map is down. Gives
     /// [`Response::Located`]. See also [`locate`].
     Locate(PathBuf),
-    /// Begins a step of a move. Any node passes this on to the primary, but it may be lost on the
-    /// way: the map shows when it has been taken.
+    /// Begins one step of a move. Any node forwards this to the primary. It may be lost on the way,
+    /// so the client must check the map for its effect.
     Step {
         /// The volume.
         volume: VolumeId,
         /// The node that leads it.
         primary: NodeId,
-        /// What that is to do.
+        /// The step that the primary is to take.
         step: Step,
     },
     /// Gives [`Response::Activity`], and has the node keep count for a few seconds more.
     Activity,
     /// Begins to have each copy of a volume scrubbed, at one position.
     Scrub {
-        /// Chosen at random, to ask for the findings by.
+        /// A random id, with which the client asks for the findings.
         id: u64,
         /// The volume.
         volume: VolumeId,
@@ -81,12 +70,14 @@ pub enum Request {
     Backup(NodeId, Box<backup::Message>),
     /// Gives [`Response::BackupReport`].
     BackupReport(u64),
-    /// Takes a step in making or removing a volume. Gives [`Response::Kept`].
-    Keep(FileId, AdminOp),
-    /// Is refused if this node can be heard, here or by any that shares a volume with it.
-    RollCall(NodeId),
-    /// Says that a node will never return (R13). If a roll call does not find it, this is passed
-    /// on to those who shared its volumes.
+    /// Takes one step in creating or removing a volume. Gives [`Response::VolumeAdmin`].
+    #[serde(rename = "keep")]
+    VolumeAdmin(FileId, AdminOp),
+    /// Checks that a node is down. It is refused if this node, or any that shares a volume with the
+    /// given one, is in contact with it.
+    CheckDown(NodeId),
+    /// Declares that a node will never return (R13). If a liveness probe does not find the node,
+    /// this is forwarded to the nodes that share its volumes.
     GiveUp(NodeId),
     /// Lets a volume whose copies have lost data go on without the writes after this position (R17).
     AcceptLoss(VolumeId, emberfs_types::Position),
@@ -108,9 +99,9 @@ pub enum Fault {
     Heal(Vec<NodeId>),
     /// Adds this much to every flush of the journal. Zero ends the fault.
     SlowDisk(Duration),
-    /// Holds digestion to so many bytes a second, or lets it go.
+    /// Limits digestion to this many bytes per second, or removes the limit.
     HoldDigestion(Option<u64>),
-    /// Has the shared area find no free space on its disk, or ends that.
+    /// Makes the shared area see no free space on its disk, or ends that fault.
     FullDisk(bool),
 }
 
@@ -120,17 +111,18 @@ pub enum Fault {
 pub enum Response {
     /// It has been done, or begun.
     Done,
-    /// How the node is.
+    /// The node's status.
     Status(Box<Status>),
     /// Where a path is kept.
     Located(Placement),
     /// The volume's answer.
-    Kept(Answer),
+    #[serde(rename = "kept")]
+    VolumeAdmin(Answer),
     /// Who was busiest in the last second.
     Activity(Busiest),
-    /// The latest that each copy has said of a scrub.
+    /// Each copy's latest report on a scrub.
     Findings(BTreeMap<NodeId, ScrubResult>),
-    /// The latest news of a backup order, unless there has been none for some seconds.
+    /// The latest report on a backup order, unless there has been none for some seconds.
     BackupReport(Option<Box<backup::Report>>),
 }
 
@@ -145,7 +137,7 @@ enum Verdict {
     Forbidden,
 }
 
-/// How a node is.
+/// A node's status.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     /// The cluster's name.
@@ -174,7 +166,7 @@ pub struct Status {
     pub failed_fsyncs: u64,
     /// How many calls this node has failed with `EIO`, by cause.
     pub eio: BTreeMap<EioCause, u64>,
-    /// The peers that the node has had reason to talk to.
+    /// The peers with which the node has exchanged messages, or tried to.
     pub peers: Vec<PeerStatus>,
     /// The node's view of the map, for the root and the volumes that it holds or uses.
     pub placements: Vec<Placement>,
@@ -188,12 +180,12 @@ pub struct Status {
     pub engine: emberfs_engine::Status,
 }
 
-/// How the links with one peer are.
+/// The state of the links to one peer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerStatus {
     /// The peer.
     pub node: NodeId,
-    /// Whether a connection to it stands.
+    /// Whether a connection to it is open.
     pub connected: bool,
     /// Whether an injected fault drops traffic, one way or both.
     pub cut: bool,
@@ -201,7 +193,7 @@ pub struct PeerStatus {
     pub sent_bytes: u64,
     /// Bytes of messages received from it.
     pub received_bytes: u64,
-    /// Messages to it that were dropped for want of a connection or of room.
+    /// Messages to it that were dropped because there was no connection, or the queue was full.
     pub dropped_messages: u64,
 }
 
@@ -220,10 +212,10 @@ pub enum Error {
     /// The node runs another version.
     #[error("the node seems to run another version; after an upgrade, `systemctl reload emberfs`")]
     Garbled(#[from] serde_json::Error),
-    /// The asker may only look.
+    /// The client may make only read-only requests.
     #[error("only root or the node's own user may change it: try sudo")]
     Forbidden,
-    /// The node said no, and why.
+    /// The node refused the request, for this reason.
     #[error("{0}")]
     Refused(String),
 }

@@ -46,7 +46,7 @@ enum Stage {
 /// What comes of a request.
 pub enum Progress {
     Done(Outcome),
-    /// Nothing wakes the server for this: see [`Server::is_waiting`].
+    /// The outcome will arrive here. That does not wake the server: see [`Server::is_waiting`].
     Begun(Receiver<Outcome>),
 }
 

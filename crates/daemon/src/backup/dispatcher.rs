@@ -59,7 +59,8 @@ impl Dispatcher<'_> {
                 self.refuse(&order, "too many backups are waiting");
             }
             Message::Run(order, position) => {
-                // An operator is waiting, and the schedule is not.
+                // An operator is waiting for a manual backup, so it goes ahead of the scheduled
+                // ones.
                 let scheduled = self.queue.iter().position(|(other, _)| other.scheduled);
                 let place = scheduled.filter(|_| !order.scheduled).unwrap_or(self.queue.len());
                 self.queue.insert(place, (order, position));
@@ -73,7 +74,8 @@ impl Dispatcher<'_> {
         }
     }
 
-    /// If this node is the primary: the node that is to take the backup, and the end of the log.
+    /// If this node is the primary, returns the node that should take the backup, and the end of
+    /// the log.
     fn choose_copy(&self, order: &Order) -> Option<(NodeId, Position)> {
         let status = self.context.node_status()?;
         let copy = status.engine.replication.volumes.iter().find(|it| it.volume == order.volume)?;

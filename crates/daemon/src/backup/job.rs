@@ -13,7 +13,7 @@ use super::settings::DEFAULT_RATE_MB;
 use super::{Context, Message, Order, Settings, Stage, state};
 use crate::mounts;
 
-/// The threads that a backup starts inherit this.
+/// The priority of a backup's thread. The threads that it starts inherit it.
 const NICE: i32 = 19;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(10);
@@ -26,7 +26,8 @@ pub fn run(context: &Context, order: &Order, position: Position, progress: &Prog
     let placement = context.node_status().and_then(|status| {
         status.placements.into_iter().find(|placement| placement.volume == order.volume)
     });
-    // A later epoch begins after all that was committed in this one, and its positions are greater.
+    // A later epoch includes everything that was committed in this one, and its positions are
+    // greater.
     let snapshot = || context.snapshots.take(order.volume).ok().flatten();
     let has_caught_up = || snapshot().is_some_and(|it| it.position() >= position);
     let Some(placement) = placement.filter(|_| wait_until(has_caught_up)) else {
@@ -100,7 +101,7 @@ fn access(order: &Order, settings: Option<&Settings>) -> Result<Access, Error> {
     let access = access.ok_or_else(|| {
         Error::Refused("it has no [backup] in its configuration. Give --repo and --key-file".into())
     })??;
-    // A daemon that waits for its own mount cannot even be killed.
+    // A daemon that blocks on its own mount deadlocks, and cannot even be killed.
     if matches!(mounts::containing(Path::new(&access.url)), Ok(Some(_))) {
         return Err(Error::Refused(format!("{} is inside an emberfs mount", access.url)));
     }

@@ -40,7 +40,7 @@ const INBOX_MAX: usize = 1024;
 /// A request to back up one volume.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
-    /// Chosen at random, to ask for reports by.
+    /// A random id, with which the client asks for reports.
     pub id: u64,
     /// The volume.
     pub volume: VolumeId,
@@ -69,7 +69,7 @@ pub enum Message {
     BackedUp(VolumeId, String, BackupId),
 }
 
-/// How an order is getting on.
+/// The progress of an order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// The node that says so.
@@ -87,7 +87,7 @@ pub enum Stage {
     Done(Summary),
     /// It was scheduled, but a recent backup exists.
     NotDue,
-    /// It has failed for a reason that another attempt, on another node, may not meet.
+    /// It has failed, but another attempt on another node may succeed.
     TryAgain(String),
     /// It has failed.
     Failed(String),

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Report, Settings, Stage};
 
 /// An order that is alive is reported twice a second.
-const SILENCE: Duration = Duration::from_secs(5);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the last report of an order is kept, and how many reports at most.
 const REPORT_KEPT: Duration = Duration::from_mins(10);
 const REPORTS_MAX: usize = 1024;
@@ -129,11 +129,11 @@ impl State {
         reports.insert(order, (report, Instant::now()));
     }
 
-    /// An order's last report, unless it is running and has fallen silent.
+    /// An order's last report, unless the order is running and that report is too old.
     pub fn report(&self, order: u64) -> Option<Report> {
         let (report, heard) = lock(&self.reports).get(&order)?.clone();
         let is_running = matches!(report.stage, Stage::Running(_));
-        (!is_running || heard.elapsed() < SILENCE).then_some(report)
+        (!is_running || heard.elapsed() < REPORT_TIMEOUT).then_some(report)
     }
 
     fn update(&self, volume: VolumeId, change: impl FnOnce(&mut Volume)) {

@@ -59,7 +59,8 @@ impl Completions {
 }
 
 impl Drop for Completions {
-    /// The next daemon would take a reply that was never delivered for a call in doubt.
+    /// Delivers the queued replies first. Otherwise the next daemon would treat those calls as in
+    /// doubt.
     fn drop(&mut self) {
         self.queue = None;
         for thread in self.threads.drain(..) {

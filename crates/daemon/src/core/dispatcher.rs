@@ -90,7 +90,8 @@ impl Dispatcher {
     }
 
     fn post_call(&self, id: CallId, call: Call) {
-        // The caller may have waited for a process whose lazy descriptors held the lock.
+        // Report exits first. The caller may have waited for the exit of a process that held this
+        // lock through a lazy descriptor.
         if let Op::Lock { lock, wait: false } | Op::TestLock(lock) = call.op
             && lock.mode != LockMode::Unlocked
         {

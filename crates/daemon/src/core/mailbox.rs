@@ -117,7 +117,7 @@ impl<T> AsFd for Inbox<T> {
     }
 }
 
-/// The way to every part of the core.
+/// The queues to every shard, every engine thread and the coordinator.
 pub struct Mailboxes {
     shards: Vec<Mailbox<Input>>,
     workers: Vec<Mailbox<Order>>,

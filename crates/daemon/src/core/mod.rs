@@ -50,7 +50,7 @@ use worker::{Order, Worker};
 
 type Engine = emberfs_engine::Engine<FileJournal, emberfs_rocks::Reader, MappedRecoveryTable>;
 
-/// What the core is made from.
+/// The components from which a [`Core`] is assembled.
 pub struct Parts {
     /// One for each shard, in order.
     pub engines: Vec<Engine>,
@@ -65,7 +65,7 @@ pub struct Parts {
     pub started: Instant,
 }
 
-/// What every thread of the core may use.
+/// The state that the engine threads and the coordinator share.
 struct Common {
     mailboxes: Mailboxes,
     mount: Mount,

@@ -22,7 +22,7 @@ pub mod token {
     pub const REQUESTS: u64 = 0;
     pub const EXITS: u64 = 1;
     pub const INVALIDATOR: u64 = 2;
-    /// The first that is free for others.
+    /// The first token that other modules may use.
     pub const OTHER: u64 = 3;
 }
 
@@ -44,7 +44,8 @@ impl Mount {
             Ok(invalidator) => watch(&epoll, invalidator, token::INVALIDATOR)?,
             Err(error) => warn!("pages may go stale until the supervisor is restarted: {error}"),
         }
-        // From now on replies are held for whoever takes them.
+        // The first call switches the session from delivering replies itself to queueing them for
+        // `take_replies`.
         session.take_replies().for_each(drop);
         let (session, processes) = (Mutex::new(session), Mutex::new(processes));
         Ok(Self { epoll, session, processes, handles: Handles::default() })
@@ -74,11 +75,11 @@ impl AsFd for Mount {
     }
 }
 
-/// Tells the shards which invalidations the kernel has taken in. Call it after beginning one, and
-/// after hearing from the invalidator.
+/// Tells the shards which invalidations have completed. Call it after starting one, and after
+/// receiving a message from the invalidator.
 pub fn report_invalidations(session: &mut Session, mailboxes: &Mailboxes) {
     while let Some(invalidation) = session.page_cache().pop_invalidated() {
-        mailboxes.owner_of(invalidation.file.volume).post(Input::Refreshed(invalidation));
+        mailboxes.owner_of(invalidation.file.volume).post(Input::Invalidated(invalidation));
     }
     while let Some(id) = session.page_cache().pop_raised() {
         mailboxes.shard(ShardId::of_number(id.0)).post(Input::Raised(id));

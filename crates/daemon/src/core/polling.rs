@@ -19,23 +19,26 @@ use rustix::thread::{sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 use crate::Polling;
 
-/// At 1,667 calls a second the mean gap is 0.6 ms, and about one in 600,000 is longer than this.
+/// How long a thread keeps polling after its last traffic. At 1,667 calls a second the mean gap is
+/// 0.6 ms, and about one gap in 600,000 is longer than this.
 const WINDOW: Duration = Duration::from_millis(8);
-/// The same in a convoy, where a node may have to sit out many turns of the others.
+/// The polling window during a convoy, in which a node may have to wait through many turns of other
+/// nodes.
 const CONVOY_WINDOW: Duration = Duration::from_millis(50);
 /// Traffic and contention are judged over periods of this length.
 const PERIOD: Duration = Duration::from_millis(100);
 /// With fewer turns of traffic in a period, the node counts as idle.
 const DENSE: u32 = 12;
-/// The scheduler can leave two busy threads on one core while others are idle. So after waiting for
-/// its core for more than one part in so many of a period, the thread moves to another.
+/// The scheduler can leave two busy threads on one core while other cores are idle. So a thread
+/// moves to another core if it has waited to run for more than `1 / PREEMPTED` of a period.
 const PREEMPTED: u32 = 100;
-/// Waiting for more than one part in so many, before and after a move, shows that none is spare.
+/// If it waits for more than `1 / CONTENDED` of a period both before and after a move, no core is
+/// spare.
 const CONTENDED: u32 = 10;
-/// A thread that yields also waits for others that only poll. It gives up only when it has had its
-/// core for less than one part in so many.
+/// A thread that yields also waits behind other polling threads. So it stops polling only if it has
+/// run for less than `1 / STARVED` of a period.
 const STARVED: u32 = 4;
-/// How long the core then sleeps between calls, before it tries polling again.
+/// How long a thread stops polling once no core is spare.
 const BACKOFF: Duration = Duration::from_secs(2);
 /// With fewer cores than this, one cannot be spared.
 const CORES_FOR_CORE: usize = 6;
@@ -53,13 +56,13 @@ pub fn waiters_poll_for(polling: Polling) -> Duration {
     if may { Duration::from_micros(300) } else { Duration::ZERO }
 }
 
-/// How long a process may poll without yielding. Others that wake on its processor wait for as long,
-/// so this covers a commit only if that needs no disk.
-pub const fn tight(is_volatile: bool) -> Duration {
+/// How long a process may busy-poll without yielding. Other threads that wake on its processor must
+/// wait that long, so the limit covers a whole commit only if the journal is in memory.
+pub const fn busy_poll_limit(is_volatile: bool) -> Duration {
     Duration::from_micros(if is_volatile { 1000 } else { 100 })
 }
 
-/// How many threads may help the core to wake processes.
+/// The number of completion threads.
 pub fn completion_threads(polling: Polling) -> usize {
     if helpers_may_poll(polling) { COMPLETION_THREADS } else { 0 }
 }
@@ -72,7 +75,7 @@ pub struct Poller {
     mode: Polling,
     is_polling: bool,
     policy: Policy,
-    /// The scheduler's account of this thread, if the kernel keeps one.
+    /// The scheduler's statistics for this thread, if the kernel keeps them.
     schedstat: Option<File>,
 }
 

@@ -22,9 +22,9 @@ pub enum Control {
     Step(VolumeId, Step),
     /// An operator's request, passed on to a node that it concerns.
     GiveUp(NodeId),
-    /// Asks whether the receiver hears this node, which may be about to be given up.
+    /// Asks whether the receiver is in contact with this node, which may be about to be given up.
     Missing(NodeId),
-    /// Answers that the sender does hear this node.
+    /// Replies that the sender is in contact with this node.
     Heard(NodeId),
     /// Asks a volume's primary to choose the position of a scrub.
     BeginScrub(ScrubRequest),

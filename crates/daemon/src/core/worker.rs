@@ -41,10 +41,10 @@ pub struct Worker {
     dispatcher: Option<Dispatcher>,
     /// Each shard, with how long its turns have taken in this period.
     shards: Vec<(Box<Shard>, Duration)>,
-    /// The same for the dispatcher.
+    /// How long the dispatcher has run in this period.
     dispatching: Duration,
     period_began: Instant,
-    /// How much the thread had used by then.
+    /// The thread's CPU time at the start of the period.
     cpu_time: Duration,
 }
 
@@ -145,7 +145,8 @@ impl Worker {
 
     fn end_period(&mut self, now: Instant) {
         let period = now - std::mem::replace(&mut self.period_began, now);
-        // Time in which the thread was preempted is no load: another thread would fare no better.
+        // Time in which the thread was preempted does not count as load, since another thread would
+        // do no better.
         let cpu_before = std::mem::replace(&mut self.cpu_time, thread_cpu_time());
         let busy = self.shards.iter().map(|&(_, spent)| spent).sum::<Duration>() + self.dispatching;
         let on_cpu = self.cpu_time.saturating_sub(cpu_before).div_duration_f64(busy).min(1.0);

@@ -257,8 +257,8 @@ fn wait_until_ready(layout: &Layout, nodes: &[NodeId]) -> Result<()> {
         // Only a new cluster's has never been changed.
         if fs::metadata(mount)?.ctime() == 0 {
             let open_up = AdminOp::Inherit { uid: 0, gid: 0, mode: 0o1777 };
-            let answer = admin::ask(mount, &Request::Keep(FileId::ROOT, open_up))?;
-            ensure!(matches!(answer, Response::Kept(Ok(_))), "the node answered {answer:?}");
+            let answer = admin::ask(mount, &Request::VolumeAdmin(FileId::ROOT, open_up))?;
+            ensure!(matches!(answer, Response::VolumeAdmin(Ok(_))), "the node answered {answer:?}");
         }
         Ok(())
     })?;

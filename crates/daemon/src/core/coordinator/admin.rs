@@ -21,10 +21,11 @@ use crate::core::Mailboxes;
 use crate::core::shard::Shard;
 use crate::core::wire::Control;
 
-/// How long the question of where a volume is waits for the map, before the cache answers it.
+/// How long a request to locate a volume waits for the map, before it is answered from the cache.
 const MAP_TIMEOUT: Duration = Duration::from_millis(400);
 
-/// Questions about volumes of which this node holds no copy, and so hears of no takeover.
+/// Requests to locate volumes that have no copy on this node. The node is not notified of their
+/// takeovers, so it must read the map.
 #[derive(Default)]
 pub struct Lookups(Vec<Lookup>);
 
@@ -57,10 +58,10 @@ impl Coordinator {
     pub(super) fn administer(&mut self, request: Request, reply: SyncSender<Outcome>) {
         let (me, mailboxes) = (self.about.config.node, &self.common.mailboxes);
         let outcome = match request {
-            Request::RollCall(node) => return self.begin_probe(node, false, reply),
+            Request::CheckDown(node) => return self.begin_probe(node, false, reply),
             Request::GiveUp(node) => return self.begin_probe(node, true, reply),
             Request::Locate(path) => return self.locate(&path, reply),
-            Request::Keep(file, op) => {
+            Request::VolumeAdmin(file, op) => {
                 let call = move |shard: &mut Shard| shard.administer_volume(file, op, reply);
                 return mailboxes.tell(ShardId::of(file.volume), call);
             }
@@ -102,7 +103,8 @@ impl Coordinator {
             }
             Request::Fault(fault) if self.about.config.faults => {
                 self.inject(fault);
-                // The asker counts on the fault being in force once it has the answer.
+                // Wait for every shard, because the client expects the fault to be in force once it
+                // has the reply.
                 mailboxes.ask_all(|_| ());
                 Ok(Response::Done)
             }

@@ -13,7 +13,7 @@ use tracing::{debug, info};
 use super::Coordinator;
 use crate::Config;
 
-/// What the node knows of the other nodes, and what it intends.
+/// The node's view of the other nodes, and its planner.
 pub struct Members {
     by_node: BTreeMap<NodeId, Member>,
     fleet: Fleet,
@@ -43,7 +43,8 @@ impl Coordinator {
                 if !configured.contains_key(&member.node) {
                     shard.net().introduce(member.node, &member.address);
                 }
-                // Its certificate cannot be taken back, and its disk may be in anybody's hands.
+                // A forgotten node is barred, because its certificate cannot be revoked and anyone
+                // may now have its disk.
                 shard.net().bar(member.node, member.state == MemberState::Forgotten, now());
             }
         });
@@ -55,7 +56,7 @@ impl Coordinator {
         for order in self.members.planner.decide(now, &self.members.fleet, &copies) {
             match order {
                 Order::GiveUp(node) => self.give_up_on(node),
-                // Whatever is refused is ordered again.
+                // If the step is refused, the planner orders it again.
                 Order::Step(volume, step) => _ = self.take_step(volume, step),
             }
         }

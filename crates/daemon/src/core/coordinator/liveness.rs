@@ -16,8 +16,8 @@ use super::Coordinator;
 use crate::admin::{Outcome, Response};
 use crate::core::wire::Control;
 
-/// Answers count from when a node that died just before the probe has fallen silent, and are
-/// awaited for long enough to connect to those who have them.
+/// A probe ignores replies until a node that died just before it would have timed out. It then
+/// waits long enough to connect to the peers that may reply.
 const LISTEN_FROM: Duration = Duration::from_millis(700);
 const LISTEN_UNTIL: Duration = Duration::from_secs(2);
 
@@ -75,7 +75,7 @@ impl Coordinator {
         }
     }
 
-    /// Asks again, and ends the probes that nobody has answered.
+    /// Resends the probes in progress, and ends those that have timed out without a sighting.
     pub(super) fn continue_probes(&mut self, now: Instant) {
         for probe in std::mem::take(&mut self.probes.0) {
             let (missing, is_over) = (probe.missing, now - probe.began >= LISTEN_UNTIL);

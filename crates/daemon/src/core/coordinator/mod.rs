@@ -55,7 +55,7 @@ pub enum Notice {
     /// A message from this node's coordinator, or from a peer's.
     Control(NodeId, Control),
     AskMap(MapRequest),
-    /// An entry to put back, should the map forget it.
+    /// An entry to write back if the map loses it.
     Remember(Box<Placement>),
     /// A peer's `host:port` is to be resolved.
     LookUp(NodeId, String),

@@ -20,9 +20,10 @@ const KEPT: usize = 8;
 
 #[derive(Default)]
 pub struct Scrubs {
-    /// Those that this node has been asked for, with the latest finding of each copy.
+    /// The scrubs that operators have requested from this node, with the latest finding of each
+    /// copy.
     asked: VecDeque<(u64, BTreeMap<NodeId, ScrubResult>)>,
-    /// Those that its own store takes, with the node that was asked.
+    /// The scrubs that this node's store is running, each with the node that gets the findings.
     taken: VecDeque<(u64, NodeId)>,
 }
 

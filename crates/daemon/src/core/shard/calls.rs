@@ -15,7 +15,8 @@ use crate::core::polling::Poller;
 use crate::core::{Engine, mount};
 
 impl Shard {
-    /// The library's probes are answered here, and never reach the engine.
+    /// Admits a call from the mount. The library's probes are answered here, and never reach the
+    /// engine.
     pub(super) fn hand_in_from_mount(&mut self, id: CallId, call: Call) {
         let owner = Server::shard_for(&call);
         if owner != self.id {
@@ -39,8 +40,8 @@ impl Shard {
         }
     }
 
-    /// Sees to a call that the engine has found to belong to another shard. Returns whether the
-    /// engine was handed anything as a result.
+    /// Redirects a call that the engine has found to belong to another shard. Returns whether that
+    /// gave the engine any new input.
     pub(super) fn forward(&mut self, id: CallId, call: Call, role: Role) -> bool {
         let owner = ShardId::of(call.file.volume);
         if VolumeAdmin::owns(id) || (Server::owns(id) && !self.library.redirect(id, owner)) {
@@ -96,14 +97,15 @@ impl Shard {
         }
         let mut session = self.common.mount.session();
         match session.role(id, call) {
-            // Each of the library's writes would have to be told to the kernel.
+            // With a callback, each of this process's writes through the library would need an
+            // invalidation.
             Role::Remember if self.library.serves(call.caller.process) => session.skip_callback(id),
             role => role,
         }
     }
 
-    /// Gives an answer to whoever made the call. Returns whether the engine was handed anything
-    /// as a result.
+    /// Sends an answer to the mount, the library or the admin client. Returns whether that gave the
+    /// engine any new input.
     pub(super) fn answer(&mut self, id: CallId, answer: Answer) -> bool {
         self.activity.end(id, answer.is_err(), now);
         if Server::owns(id) {
@@ -128,7 +130,8 @@ impl Shard {
         further.map(|call| self.hand_in_from_mount(id, call)).is_some()
     }
 
-    /// Begins to tell the kernel of a change. The engine hears when that has been done.
+    /// Starts invalidating the kernel's cache of a file. The engine is told when that has
+    /// completed.
     pub(super) fn invalidate(&mut self, invalidation: Invalidation, poller: &mut Poller) {
         if invalidation.foreign {
             poller.note_handoff(self.now);
@@ -167,7 +170,7 @@ impl Shard {
     }
 }
 
-/// The engine, as the mount sees it.
+/// The engine's callbacks, as the page cache module needs them.
 struct EngineCallbacks<'a>(&'a Engine, ShardId);
 
 impl CallbackView for EngineCallbacks<'_> {

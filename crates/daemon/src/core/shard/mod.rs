@@ -43,7 +43,7 @@ use volume_admin::VolumeAdmin;
 
 /// What a shard's epoll set reports. The network has all tokens from [`token::NET`] up.
 mod token {
-    /// Another thread has news. The turn finds it without being told which.
+    /// Another thread has posted input. The turn checks every source, so one token is enough.
     pub const WAKE: u64 = 0;
     pub const LIBRARY: u64 = 1;
     pub const NET: u64 = 2;
@@ -52,27 +52,28 @@ mod token {
 const SOURCES_PER_TURN: usize = 64;
 const INPUTS_PER_TURN: usize = 256;
 
-/// What other parts of the core post to a shard.
+/// What other threads post to a shard.
 pub enum Input {
     /// A call that has come through the mount.
     MountCall(CallId, Call),
-    /// Such a call, which another shard has found to lead into a volume of this one.
+    /// A call from the mount, which another shard has found to lead into one of this shard's
+    /// volumes.
     Forwarded(CallId, Call, Role),
     /// A connection that a peer has made to this shard.
     Connection(Accepted),
     /// A heartbeat or its answer, which has come from a peer by the first shard's link.
     Heartbeat(NodeId, Box<Message>),
-    /// One that the first shard is to send to a peer, on behalf of a shard.
+    /// A heartbeat that the first shard is to send to a peer, on behalf of another shard.
     SendHeartbeat(NodeId, ShardId, Box<Message>),
     /// A signal has reached the process that waits for this call.
     Interrupt(CallId),
     Exit(ProcessId),
     Event(Event),
-    /// The kernel has been told of this change.
-    Refreshed(Invalidation),
-    /// The kernel has been told where this append of the library's ended.
+    /// The kernel's cache has been invalidated for this change.
+    Invalidated(Invalidation),
+    /// The kernel's cached size now covers this append by the library.
     Raised(CallId),
-    /// Work for the coordinator.
+    /// A task that another thread wants run on the shard.
     Task(Box<dyn FnOnce(&mut Shard) + Send>),
     /// The mount has replies or page cache guards for this shard to attend to.
     TendMount,
@@ -126,7 +127,8 @@ impl Shard {
             Server::start(id, &runtime_dir, &config.mount, spin, config.fail_stop(), channels)?;
         engine.allow_caching(library.generations());
         if !spin.is_zero() {
-            library.allow_busy_polling(polling::tight(engine.journal_mut().is_volatile()));
+            library
+                .allow_busy_polling(polling::busy_poll_limit(engine.journal_mut().is_volatile()));
         }
         epoll::add(&epoll, &library, EventData::new_u64(token::LIBRARY), EventFlags::IN)?;
         for waker in [inbox.as_fd(), engine.journal_mut().wake_fd()] {
@@ -290,7 +292,7 @@ impl Shard {
                 self.engine.handle_exit(process);
             }
             Input::Event(event) => self.engine.handle_event(event),
-            Input::Refreshed(invalidation) => self.engine.handle_invalidated(&invalidation),
+            Input::Invalidated(invalidation) => self.engine.handle_invalidated(&invalidation),
             Input::Raised(id) => self.library.handle_raised(id),
             Input::Task(task) => task(self),
             Input::TendMount => self.tend_at = self.now,
@@ -313,7 +315,7 @@ impl Shard {
             self.deadline = self.engine.turn();
             again = self.take_outputs(poller)?;
             self.deadline = self.deadline.min(self.net.flush(self.now));
-            // On tmpfs the flush is over at once, and a replica acknowledges in this same turn.
+            // On tmpfs the flush completes at once, so a replica acknowledges in this same turn.
             self.engine.journal_mut().start_flush();
             again |= self.report_flush()?;
             self.deliver_replies(poller);
@@ -382,7 +384,7 @@ impl Shard {
         Ok(ended)
     }
 
-    /// Tells the engine how far the journal is durable, and returns whether that is news.
+    /// Tells the engine how far the journal is durable, and returns whether that has advanced.
     fn report_flush(&mut self) -> Result<bool, Error> {
         let mark = self.engine.journal_mut().flushed().map_err(Error::Flush)?;
         let is_news = std::mem::replace(&mut self.flushed, mark) != mark;

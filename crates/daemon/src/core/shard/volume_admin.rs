@@ -9,7 +9,8 @@ use emberfs_types::{AdminOp, Answer, Arrival, Call, CallId, Caller, FileId, Op, 
 use super::Shard;
 use crate::admin::{Outcome, Response};
 
-/// The library's calls have the bit above this one, and the kernel's have neither.
+/// The bit that marks an admin call's id. The library's calls have the next higher bit, and the
+/// kernel's have neither.
 const OURS: u64 = 1 << 62;
 
 /// The calls that await their answers.
@@ -34,7 +35,7 @@ impl VolumeAdmin {
     /// Passes an answer on, and returns the call's process, which the engine is to forget.
     pub fn finish(&mut self, id: CallId, answer: Answer) -> ProcessId {
         let reply = self.waiting.remove(&id).expect("a call is answered once");
-        _ = reply.send(Ok(Response::Kept(answer)));
+        _ = reply.send(Ok(Response::VolumeAdmin(answer)));
         process(id)
     }
 }
