@@ -145,6 +145,29 @@ fn a_volume_waits_for_data_directories_that_are_missing_at_boot() {
 }
 
 #[test]
+fn a_volume_waits_for_shared_areas_that_are_missing_while_their_journals_are_there() {
+    let cluster = small_cluster().start().unwrap();
+    let messages = [1, 2].map(|seed| mail(seed, 3000));
+    deliver(&cluster.mount(1).join("inbox"), &messages[0]).unwrap();
+    push_out_of_journals(&cluster, &[1, 2, 3]);
+    deliver(&cluster.mount(1).join("inbox"), &messages[1]).unwrap();
+    cluster.kill_together(&[1, 2, 3]).unwrap();
+    let stores: Vec<_> = cluster.nodes().map(|node| config(&cluster, node).store_dir()).collect();
+    stores.iter().for_each(|store| fs::rename(store, store.with_extension("away")).unwrap());
+    for _ in 0..2 {
+        cluster.nodes().for_each(|node| cluster.start(node).unwrap());
+        wait_for_loss(&cluster);
+        cluster.kill_together(&[1, 2, 3]).unwrap();
+    }
+    for (node, store) in cluster.nodes().zip(&stores) {
+        fs::remove_dir_all(store).unwrap();
+        fs::rename(store.with_extension("away"), store).unwrap();
+        cluster.start(node).unwrap();
+    }
+    assert_everywhere(&cluster, "inbox", &messages.concat());
+}
+
+#[test]
 fn only_the_operator_restarts_a_volume_from_a_copy_that_was_away() {
     let cluster = small_cluster().start().unwrap();
     let (mount, messages) = (cluster.mount(1), [1, 2].map(|seed| mail(seed, 3000)));

@@ -32,7 +32,7 @@ use crate::repair::Repairs;
 use crate::resync::export::Exports;
 use crate::resync::import::Imports;
 use crate::transitions::Logged;
-use crate::{Notice, Output, integrity};
+use crate::{Notice, Output};
 
 /// How often a write to a full journal is retried. Any volume may free space, and so may the
 /// journal itself.
@@ -50,6 +50,8 @@ pub(crate) struct VolumeCopy {
     pub volume: VolumeId,
     pub members: Members,
     pub integrity: Integrity,
+    /// At start the shared area held less than `integrity` says, and the copy has not caught up since.
+    pub has_lost_store: bool,
     /// The greatest epoch known to have been claimed.
     pub epoch: Epoch,
     /// The latest primary known to have won, and its epoch.
@@ -96,6 +98,7 @@ impl VolumeCopy {
             volume: placement.volume,
             members,
             integrity,
+            has_lost_store: stored.digested.index < integrity.checkpoint,
             epoch,
             last_primary: None,
             role: Role::Waiting,
@@ -120,7 +123,7 @@ impl VolumeCopy {
             is_dirty: false,
             deadline: now,
         };
-        copy.set_integrity(integrity::recover(integrity, &copy.log, stored));
+        copy.note_gap();
         copy
     }
 

@@ -8,13 +8,12 @@
 //! A copy with damaged records in its journal usually knows where its log ended. While there is no
 //! primary, the others send it the records that it lacks, so three damaged logs can yield a whole one.
 
-use emberfs_types::{Index, Integrity, NodeId, Position, Record, StoredCopy};
+use emberfs_types::{Index, Integrity, NodeId, Position, Record};
 use serde::{Deserialize, Serialize};
 
 use crate::commit::ship::BATCH;
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
-use crate::log::Log;
 use crate::message::{RecoveryState, Topic, VoterState};
 
 /// Too many copies have lost data for recovery to know that it has every confirmed write.
@@ -28,15 +27,20 @@ pub struct Loss {
     pub best: Position,
 }
 
-/// Corrects what the journal says by what the node has found on its disks.
-pub(crate) fn recover(mut integrity: Integrity, log: &Log, stored: StoredCopy) -> Integrity {
-    let has_lost_store = stored.digested.index < integrity.checkpoint;
-    let has_old_store = log.has_detached() && integrity.damaged_through.is_none();
-    integrity.is_complete &= !has_lost_store && !has_old_store;
-    integrity
-}
-
 impl VolumeCopy {
+    /// Notes where the log ended if it now has a gap, as it does after an older shared area.
+    ///
+    /// The mark stays, because the shared area may only be unmounted, and come back at the next start.
+    pub fn note_gap(&mut self) {
+        let damaged_through = self.integrity.damaged_through.max(self.log.last_detached());
+        self.set_integrity(Integrity { damaged_through, ..self.integrity });
+    }
+
+    /// Whether the copy has its mark, and a shared area that reaches the checkpoint noted there.
+    fn is_complete(&self) -> bool {
+        self.integrity.is_complete && !self.has_lost_store
+    }
+
     pub fn set_integrity(&mut self, integrity: Integrity) {
         if std::mem::replace(&mut self.integrity, integrity) != integrity {
             self.persist_metadata();
@@ -47,8 +51,8 @@ impl VolumeCopy {
     pub fn mark_complete(&mut self) {
         self.log.drop_detached();
         let durable = self.area.durable.min(self.area.digested);
-        let checkpoint =
-            if self.integrity.is_complete { self.integrity.checkpoint } else { durable };
+        let checkpoint = if self.is_complete() { self.integrity.checkpoint } else { durable };
+        self.has_lost_store = false;
         self.set_integrity(Integrity { is_complete: true, checkpoint, ..Integrity::default() });
     }
 
@@ -56,7 +60,7 @@ impl VolumeCopy {
     /// journal, a shared area that goes back shows as a gap before them, which saves a write here.
     pub fn note_checkpoint(&mut self, checkpoint: Index) {
         let is_needed = self.integrity.checkpoint == Index(0) || checkpoint >= self.log.written();
-        if is_needed && self.integrity.is_complete && checkpoint > self.integrity.checkpoint {
+        if is_needed && self.is_complete() && checkpoint > self.integrity.checkpoint {
             self.integrity.checkpoint = checkpoint;
             self.log.keep_unawaited(self.metadata());
         }
@@ -64,8 +68,8 @@ impl VolumeCopy {
 
     /// The last position that this copy may ever have acknowledged, if it can tell.
     pub fn high_water_mark(&self) -> Option<Position> {
-        let Integrity { is_complete, damaged_through, .. } = self.integrity;
-        is_complete.then(|| self.log.last().max(damaged_through.unwrap_or_default()))
+        let damaged_through = self.integrity.damaged_through.unwrap_or_default();
+        self.is_complete().then(|| self.log.last().max(damaged_through))
     }
 
     /// The loss that the operator would have to accept, if nothing else keeps the volume waiting.
@@ -89,7 +93,7 @@ impl VolumeCopy {
     /// Sends a copy that is looking for a primary the next records that it lacks, if either of the
     /// two has a damaged log. Any copy may be the one whose log can be completed.
     pub fn offer_records(&self, cx: &mut Cx<'_>, node: NodeId, state: &VoterState) {
-        if state.high_water_mark > Some(state.last) || self.log.has_detached() {
+        if state.high_water_mark > Some(state.last) || self.log.last_detached().is_some() {
             let records = self.log.continuation(state.last, &self.integrity, BATCH);
             if !records.is_empty() {
                 cx.send(node, self.volume, Topic::LostRecords(state.last, records));

@@ -134,9 +134,9 @@ impl Log {
         log
     }
 
-    /// Whether recovery found records beyond a gap, which no crash explains.
-    pub fn has_detached(&self) -> bool {
-        !self.detached.is_empty()
+    /// The last record that recovery found beyond a gap, which no crash explains.
+    pub fn last_detached(&self) -> Option<Position> {
+        self.detached.last().map(|record| record.position)
     }
 
     pub fn drop_detached(&mut self) {
