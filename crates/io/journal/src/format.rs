@@ -8,7 +8,9 @@
 //! ```
 //!
 //! The label identifies the file, and the two anchors are alternating superblocks that name the
-//! ring's tail. An *address* counts the bytes of the ring since it was created, over all laps. An
+//! ring's tail. Each anchor's page also holds a copy of the label.
+//!
+//! An *address* counts the bytes of the ring since it was created, over all laps. An
 //! entry is a header and a body. It starts at a multiple of 64, either just after the previous
 //! entry or on the next page, and its body may wrap around the end of the ring.
 //!
@@ -33,7 +35,7 @@ use crate::Medium;
 pub const PAGE: u64 = 4096;
 
 pub(crate) const MAGIC: [u8; 16] = *b"emberfs journal\n";
-pub(crate) const VERSION: u32 = 3;
+pub(crate) const VERSION: u32 = 4;
 pub(crate) const RING_START: u64 = 3 * PAGE;
 pub(crate) const HEADER: u64 = size_of::<Header>() as u64;
 
@@ -52,7 +54,10 @@ pub(crate) fn read<T: FromBytes + IntoBytes>(medium: &impl Medium, offset: u64) 
     value
 }
 
-/// Written once. Every version keeps the magic and both copies of its number where they are.
+/// Where the label and its two copies are. Without one of them, no entry can be verified.
+pub(crate) const LABELS: [u64; 3] = [0, PAGE + PAGE / 2, 2 * PAGE + PAGE / 2];
+
+/// Never changes. Every version keeps the magic and both copies of its number where they are.
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Label {

@@ -18,7 +18,7 @@ use emberfs_types::{
 };
 use zerocopy::IntoBytes;
 
-use crate::format::{self, Anchor, Cursor, HEADER, Header, Label, Ring, entry_size, kind};
+use crate::format::{self, Anchor, Cursor, HEADER, Header, LABELS, Label, Ring, entry_size, kind};
 use crate::live::Live;
 use crate::recover::{self, Start};
 use crate::{Damaged, Medium, OpenError, PAGE, Recovery};
@@ -69,6 +69,21 @@ impl Geometry {
 /// What copying `bytes` forward, a segment at a time, may lose by ending each batch mid-page.
 fn copy_padding(bytes: u64, segment: u64) -> u64 {
     (bytes / segment + 2) * PAGE
+}
+
+/// Writes each label that is missing or damaged, one at a time.
+fn write_labels(ring: &mut Ring<impl Medium>) -> io::Result<()> {
+    let (magic, version) = (format::MAGIC, format::VERSION.into());
+    let (size, salt) = (ring.medium.size().into(), ring.salt.into());
+    let label = Label { magic, version, size, salt, version_inverted: !version };
+    for offset in LABELS {
+        if format::read::<Label>(&ring.medium, offset).as_bytes() != label.as_bytes() {
+            ring.medium.write(offset, label.as_bytes());
+            let page = offset / PAGE * PAGE;
+            ring.medium.flush(page..page + PAGE)?;
+        }
+    }
+    Ok(())
 }
 
 /// How far the tail has got in moving. Each step waits for a mark to be flushed.
@@ -138,18 +153,9 @@ impl<M: Medium> Log<M> {
             let page = anchor.write_next(&mut ring);
             ring.medium.flush(page)?;
         }
-        if let Some(start) = blank {
-            let (magic, version) = (format::MAGIC, format::VERSION.into());
-            let label = Label {
-                magic,
-                version,
-                size: size.into(),
-                salt: salt.into(),
-                version_inverted: !version,
-            };
-            ring.medium.write(0, label.as_bytes());
-            ring.medium.flush(0..PAGE)?;
-            recovery.damage = matches!(start, Start::Unreadable).then_some(Damaged::Whole);
+        write_labels(&mut ring)?;
+        if matches!(blank, Some(Start::Unreadable)) {
+            recovery.damage = Some(Damaged::Whole);
         }
 
         let head = Cursor { address: end.address.next_multiple_of(PAGE), ..end };

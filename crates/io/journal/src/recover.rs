@@ -7,7 +7,7 @@ use std::io;
 use emberfs_types::{CopyMetadata, JournalCopy, RECORD_MAX, Record, VolumeId};
 use zerocopy::IntoBytes;
 
-use crate::format::{self, Anchor, Cursor, HEADER, Header, Label, MAGIC, Ring, VERSION};
+use crate::format::{self, Anchor, Cursor, HEADER, Header, LABELS, Label, MAGIC, Ring, VERSION};
 use crate::live::Live;
 use crate::salvage::salvage;
 use crate::{Medium, PAGE};
@@ -61,7 +61,16 @@ pub(crate) enum Start {
 }
 
 pub(crate) fn find_start(medium: &impl Medium) -> Result<Start, OpenError> {
-    let label: Label = format::read(medium, 0);
+    let first = read_label(medium, LABELS[0])?;
+    if matches!(first, Start::Anchored { .. }) {
+        return Ok(first);
+    }
+    let mut copies = LABELS[1..].iter().filter_map(|&offset| read_label(medium, offset).ok());
+    Ok(copies.find(|start| matches!(start, Start::Anchored { .. })).unwrap_or(first))
+}
+
+fn read_label(medium: &impl Medium, offset: u64) -> Result<Start, OpenError> {
+    let label: Label = format::read(medium, offset);
     if label.as_bytes().iter().all(|&byte| byte == 0) {
         return Ok(Start::Blank);
     }

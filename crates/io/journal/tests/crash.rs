@@ -19,6 +19,7 @@ use rand::{Rng, SeedableRng};
 
 const SIZE: u64 = 512 << 10;
 const RING_START: u64 = 3 * PAGE;
+const LABELS: [u64; 3] = [0, PAGE + PAGE / 2, 2 * PAGE + PAGE / 2];
 
 type Copies = BTreeMap<VolumeId, JournalCopy>;
 
@@ -213,10 +214,9 @@ fn a_crash_at_any_flush_point_leaves_a_prefix_with_all_that_was_flushed() {
 
 #[test]
 fn removing_any_kind_of_flush_is_caught() {
-    let kinds: [(&str, Skip); 4] = [
+    let kinds: [(&str, Skip); 3] = [
         ("entries", |pages| pages.start >= RING_START),
         ("anchors", |pages| (PAGE..RING_START).contains(&pages.start)),
-        ("the label", |pages| *pages == (0..PAGE)),
         ("what a killed daemon left", |pages| *pages == (0..SIZE)),
     ];
     for (kind, skip) in kinds {
@@ -355,6 +355,28 @@ fn damage_to_a_confirmed_entry_costs_only_that_entry_and_is_reported_once() {
 }
 
 #[test]
+fn any_one_of_the_three_labels_is_enough_and_restores_the_others() {
+    let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+    assert!(append(&mut log, 0, 1, 100));
+    settle(&mut log);
+    for seed in 0..120 {
+        let mut disk = log.medium().crashed(seed);
+        for round in 0..3 {
+            let sound = LABELS[(seed + round) as usize % 3];
+            for label in LABELS.into_iter().filter(|&label| label != sound) {
+                match round {
+                    1 => disk.write(label, &[0; 64]),
+                    _ => disk.damage(label + seed / 3),
+                }
+            }
+            let (log, found, damage) = open(disk, 2 + round);
+            assert_eq!((found, damage), (vec![1], None), "seed {seed}, round {round}");
+            disk = log.medium().crashed(seed);
+        }
+    }
+}
+
+#[test]
 fn a_copy_keeps_knowing_what_damage_may_have_cost_it() {
     let (mut log, ..) = open(SimMedium::new(SIZE), 1);
     for volume in [0, 1].map(VolumeId) {
@@ -387,7 +409,7 @@ fn a_copy_keeps_knowing_what_damage_may_have_cost_it() {
 #[test]
 fn an_unknown_version_is_refused() {
     let mut disk = open(SimMedium::new(SIZE), 1).0.medium().clone();
-    disk.write(16, &[9]);
+    LABELS.iter().for_each(|label| disk.write(label + 16, &[9]));
     assert_eq!(open(disk.clone(), 2).2, Some(Damaged::Whole), "one byte alone is damage");
     disk.write(36, &[!9]);
     assert!(matches!(Log::open(disk, 2), Err(OpenError::UnknownVersion(9))));
@@ -403,5 +425,5 @@ fn the_format_does_not_change_without_its_version() {
     }
     let mut bytes = vec![0; 4 * PAGE as usize];
     log.medium().read(0, &mut bytes);
-    assert_eq!(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &bytes), 3_029_793_018);
+    assert_eq!(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &bytes), 4_020_216_516);
 }
