@@ -25,6 +25,7 @@ use crate::config::{Config, Sizes, index_options};
 use crate::freeing::HeldTables;
 use crate::non_blocking::InMemory;
 use crate::segments::{Pin, Segments, Usage};
+use crate::spare_manifest::SpareManifest;
 use crate::{OpenError, lock, spare_tables, summary, sys};
 
 /// The directory of the index, within that of the store.
@@ -45,6 +46,7 @@ struct Open {
     segment_bytes: u64,
     table: Mutex<Table>,
     held_tables: Mutex<HeldTables>,
+    spare_manifest: Mutex<SpareManifest>,
     /// Set when a read has had to step over many tombstones.
     cluttered: AtomicBool,
 }
@@ -102,6 +104,7 @@ impl Disk {
             segment_bytes: sizes.segment,
             table,
             held_tables: Mutex::default(),
+            spare_manifest: Mutex::default(),
             cluttered: false.into(),
         })))
     }
@@ -126,11 +129,12 @@ impl Disk {
     }
 
     /// Brings the spare copies up to date after a flush or a compaction, as far as it can.
-    pub(crate) fn refresh_spare_tables(&self) {
+    pub(crate) fn refresh_spares(&self) {
         // 256 KiB, but for a very small disk.
         let bytes_min = self.0.segment_bytes as usize / 256;
-        if let Err(error) = spare_tables::refresh(&self.0.index, bytes_min) {
-            tracing::debug!(%error, "cannot copy a table of the index");
+        let manifest = lock(&self.0.spare_manifest).refresh(self.0.index.path());
+        if let Err(error) = spare_tables::refresh(&self.0.index, bytes_min).and(manifest) {
+            tracing::debug!(%error, "cannot copy a file of the index");
         }
     }
 
@@ -221,7 +225,7 @@ impl Medium for Disk {
         // one comes first, even if it is empty.
         self.0.write(summary::deletion(&self.0.index, &empty)?)?;
         self.0.index.flush().map_err(|error| fault(&error))?;
-        self.refresh_spare_tables();
+        self.refresh_spares();
         let mut table = lock(&self.0.table);
         let empty = empty.into_iter().filter_map(|id| table.usage.remove(&id).map(|_| id));
         self.0.segments.retire(empty.collect());

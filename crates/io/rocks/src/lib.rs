@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! index/       RocksDB: inodes, names, metadata entries and extent maps. No write-ahead log: the journal is that
-//! index/spare/ a second copy of the end of each of its tables
+//! index/spare/ a second copy of its manifest, and of the end of each of its tables
 //! segments/    the contents of files, appended once and never compacted with the index
 //! ballast      room held back for when the disk is full
 //! ```
@@ -22,6 +22,7 @@ mod segments;
 mod service;
 mod snapshots;
 mod space;
+mod spare_manifest;
 mod spare_tables;
 mod summary;
 mod sys;

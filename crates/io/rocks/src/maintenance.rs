@@ -58,7 +58,7 @@ pub fn keep_house(shared: &Shared) -> bool {
     let usage = disk.usage();
     let index = disk.figure(properties::TOTAL_SST_FILES_SIZE);
     if index != lock(&shared.counters).index_bytes {
-        disk.refresh_spare_tables();
+        disk.refresh_spares();
     }
     let cache =
         disk.figure(properties::BLOCK_CACHE_USAGE) + disk.figure(properties::SIZE_ALL_MEM_TABLES);

@@ -30,7 +30,9 @@ use crate::disk::INDEX;
 use crate::scrubs::{self, Awaited, ScrubRequest, ScrubResult};
 use crate::space::Gauge;
 use crate::workers::DigestJob;
-use crate::{Config, Disk, OpenError, Reader, Space, lock, maintenance, rebuild, workers};
+use crate::{
+    Config, Disk, OpenError, Reader, Space, lock, maintenance, rebuild, spare_manifest, workers,
+};
 
 /// How many reads the disk may be given at once.
 const FETCHERS: usize = 16;
@@ -120,6 +122,9 @@ impl Service {
         let mut gauge = Gauge::new(dir, &config)?;
         // Opening needs a little room too.
         gauge.look();
+        if let Err(error) = spare_manifest::restore(&dir.join(INDEX)) {
+            tracing::warn!(%error, "cannot restore the manifest of the index");
+        }
         let open = || {
             let disk = Disk::open(dir, INDEX, &config, gauge.sizes)?;
             Ok::<_, OpenError>((Writer::open(disk.clone())?, disk))
@@ -132,6 +137,7 @@ impl Service {
             Some(opened) => opened?,
         };
         disk.tidy()?;
+        disk.refresh_spares();
         let (reader, stored) = (writer.reader(), writer.stored());
 
         let (events, received) = mpsc::channel();

@@ -18,7 +18,9 @@ use std::path::Path;
 
 use rocksdb::DB;
 
-const SPARES: &str = "spare";
+use crate::spare_manifest::SPARE_MANIFEST;
+
+pub const SPARES: &str = "spare";
 
 /// A copy holds one part in so many of its table, which covers the filters.
 const SHARE: usize = 12;
@@ -33,7 +35,8 @@ pub fn refresh(index: &DB, bytes_min: usize) -> io::Result<()> {
         tables.iter().map(|table| (table.name.trim_start_matches('/'), table.size)).collect();
     for spare in fs::read_dir(&spares)? {
         let spare = spare?;
-        if spare.file_name().to_str().and_then(|name| missing.remove(name)).is_none() {
+        let name = spare.file_name();
+        if name != SPARE_MANIFEST && name.to_str().and_then(|it| missing.remove(it)).is_none() {
             fs::remove_file(spare.path())?;
         }
     }
@@ -55,14 +58,21 @@ pub fn restore(index: &Path) -> io::Result<()> {
     for spare in fs::read_dir(index.join(SPARES)).into_iter().flatten() {
         let spare = spare?;
         let contents = fs::read(spare.path()).unwrap_or_default();
-        let Some((offset, bytes)) = parse(&contents) else { continue };
-        let path = index.join(spare.file_name());
-        let table =
-            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        let mut found = vec![0; bytes.len()];
-        if table.read_exact_at(&mut found, offset).is_err() || found != bytes {
-            table.write_all_at(bytes, offset)?;
+        if let Some((offset, bytes)) = parse(&contents)
+            && spare.file_name() != SPARE_MANIFEST
+        {
+            overwrite(&index.join(spare.file_name()), offset, bytes)?;
         }
+    }
+    Ok(())
+}
+
+/// Makes a file hold `bytes` at `offset`, and creates it if need be.
+pub fn overwrite(path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    let mut found = vec![0; bytes.len()];
+    if file.read_exact_at(&mut found, offset).is_err() || found != bytes {
+        file.write_all_at(bytes, offset)?;
     }
     Ok(())
 }

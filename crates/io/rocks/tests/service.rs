@@ -393,6 +393,30 @@ fn a_small_table_is_restored_from_its_spare_copy() {
 }
 
 #[test]
+fn the_list_of_tables_is_restored_from_its_spare_copy() {
+    let len = |path: &Path| fs::metadata(path).unwrap().len();
+    let cut =
+        |path: &Path| fs::write(path, &fs::read(path).unwrap()[..len(path) as usize - 5]).unwrap();
+    let harms: [&dyn Fn(&Path); 4] =
+        [&|path| flip(path, 10), &|path| flip(path, len(path) - 2), &cut, &|path| {
+            fs::remove_file(path).unwrap()
+        }];
+    for name in ["MANIFEST", "CURRENT"] {
+        let (dir, history) = (tempfile::tempdir().unwrap(), mailboxes(3, 5000).0);
+        let mut store = Store::start(dir.path());
+        store.digest(&history);
+        store.checkpoint();
+        for harm in harms {
+            drop(store);
+            harm(&files(dir.path(), "index", name).pop().unwrap());
+            store = Store::start(dir.path());
+            assert_eq!(store.stored[&VOLUME].digested.index, history.end());
+            store.check(&history);
+        }
+    }
+}
+
+#[test]
 fn a_store_with_a_broken_skeleton_is_refused_and_can_be_set_aside() {
     let dir = tempfile::tempdir().unwrap();
     let find = |part| files(dir.path(), "index", part).pop().unwrap();
