@@ -93,3 +93,12 @@ fn a_volume_outlives_the_loss_of_one_disk_while_both_other_copies_are_importing(
 fn a_primary_that_has_not_heard_of_its_successor_confirms_nothing() {
     survives(200, &[], |scenario| *scenario = scenario.clone().with_unwitting_primary());
 }
+
+#[test]
+fn records_that_are_damaged_on_both_sides_of_a_change_of_epoch_are_repaired() {
+    let script = [
+        (4000, 100, Victim::Any, Trouble::PowerCut(Disk::Same)),
+        (7200, 0, Victim::Any, Trouble::DamagedJournals),
+    ];
+    survives(300, &script, |scenario| scenario.setup.plan.rest = Duration::from_secs(1));
+}
