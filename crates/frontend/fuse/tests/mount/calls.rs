@@ -211,7 +211,9 @@ fn what_is_not_offered_is_refused_plainly() {
     let machine = Machine::new();
     let file = File::create(machine.path("file")).unwrap();
     let labelled = rustix::fs::fsetxattr(&file, "security.a", b"", XattrFlags::empty());
-    assert!(matches!(labelled, Err(Os::NOTSUP | Os::PERM)), "{labelled:?}");
+    // The kernel refuses that name itself, unless root asks.
+    let is_root = rustix::process::geteuid().is_root();
+    assert_eq!(labelled, Err(if is_root { Os::NOTSUP } else { Os::PERM }));
     let collapse = rustix::fs::fallocate(&file, FallocateFlags::COLLAPSE_RANGE, 0, 4096);
     assert_eq!(collapse, Err(Os::NOTSUP));
     let unnamed = File::options().write(true).custom_flags(libc::O_TMPFILE).open(machine.path(""));
