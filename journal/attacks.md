@@ -366,3 +366,53 @@ but for the fourth, whose evidence is its figures.
 
 Not reached: trails across a takeover, a new volume or a mount, and a read at the end of a file whose write
 is then lost (all by reading only); the guesses of `stalls.rs` under two faults; and io_uring.
+
+# Attacking the rules for damage
+
+Someone who had not written R17 to R19 read them, and then damaged about fifty real clusters of three nodes.
+Most held 1,500 fsynced messages, of which the last 20 were only in the journals. The files were read back and
+compared, and `fsck` had to pass. No run gave a wrong byte, an absent file or a panic. Three kinds of damage
+left a volume unavailable although all of its data was there.
+
+## Found and fixed
+
+Each has a test that was seen to fail before its fix.
+
+1. **Data disks that were missing at one boot were never trusted again**, if the journals were on other devices.
+   The copy erased its mark when it found no shared area, so `accept-loss` was the only way on, even after
+   the disks had returned. The tests had always hidden the journal and the shared area together. Now the mark
+   stays, with the checkpoint and the end of the log in it, and each start compares those with what it finds.
+2. **One bad bit in a journal's label cost the whole journal**, since the label holds the salt of every
+   checksum. Two such bits stopped the volume. Each anchor's page now holds a copy of the label.
+3. **One bad bit in RocksDB's `MANIFEST` or `CURRENT` cost the whole store.** Three such bits left nothing
+   that emberfs could read. The manifest now has a spare copy, to which only its new bytes are appended. It is
+   restored before every start, because RocksDB opens a truncated manifest without an error and deletes the newer tables.
+
+## Open
+
+[Known issues](../docs/known-issues.md) lists these.
+
+- With one node dead, a bad bit in the primary's index stopped the volume until that node returned. The
+  same bit on the replica did not. The primary could hand over before it restarts, but the simulator never runs
+  an engine on a store that it knows to be damaged, so we did not add that path untested.
+- One block that was damaged on all three copies made every backup of the volume fail.
+- A node with a damaged journal and a full disk did not start, nor did one with a damaged `identity.toml`.
+- `fsck` passed over a bad bit in an index block that was still cached.
+- A data directory of mode 1777, which is the default for a tmpfs, is refused, because it may be `/tmp`.
+
+## Tried, and held
+
+| attack | what was seen |
+| --- | --- |
+| Bits flipped in the rows or the footer of tables, or a table deleted or cut short, on three copies; a bit on two copies without spares while the third was away | Every file was read. |
+| The same with a 6 MB table: bits on three copies, and the table deleted on two | Every file of a sample of 5,000 was read, and the directory listed them. |
+| Bits flipped in `OPTIONS` and `IDENTITY`, or in the newer anchor, on three copies | Nothing was lost. |
+| Segments deleted or cut in half on two copies; a bit in every megabyte on three, or on two with the third away | Every file was read. Repairing a whole 32 MB segment took about 20 s on a busy machine. |
+| The header or the body of a journal entry on three copies, or on two with the third away | Every file was read. |
+| 150 bits flipped in the three nodes' segments while six processes appended, fsynced and read | No call failed. |
+| One block damaged on two copies while the third was dead | That file gave `EIO` until the third returned, and then all three healed. |
+| One empty disk, and a different bad block on each other copy | Every file was read. |
+| Two or three data directories removed, and brought back after a start without them | `EIO` and a message from `status`, and then every file. |
+| A backup with a different bad block on each copy | The restored files were all correct. |
+| A primary's disk filled by another program, and the node restarted on it | No call failed. |
+| Two loops of `dd` over one 32 MiB file for 25 s, on disks of 1 GB | 274 passes, and no error. |

@@ -287,3 +287,37 @@ Nobody has checked these changes yet.
 | `losing_unflushed_pages_spares_all_that_was_reported_flushed` | It puts back the note of how far the journal was flushed, after the last batch has been written. | The flusher thread now confirms a batch by itself, so the test can no longer keep it from being confirmed by not asking. The assertions are the same. |
 | The other tests in `journal/tests/file.rs` | They run four ways: direct writes with and without polling, `msync`, and tmpfs. | Polling used to be switched for every other record. It is now fixed when the journal is opened. |
 | `a_failed_flush_is_never_confirmed_or_followed_by_another` | It uses two handles on a real journal, and counts the writes. | The flusher that it tested alone is now part of the shared journal. |
+
+# The check of the changes for damage, sick disks, local users and extended attributes
+
+Someone who wrote none of them read the changes that are listed above under R17 and R18, mappings, the mount
+point, HTTP, R19 and extended attributes.
+
+| test | verdict |
+| --- | --- |
+| `records_that_are_damaged_on_both_sides_of_a_change_of_epoch…` | **Restored.** It was added and then deleted without a note. It passes. |
+| `what_is_not_offered_is_refused_plainly` | **Restored.** It accepted either of two errors from anyone. It now demands `ENOTSUP` for root, and `EPERM` for others. |
+| `two_copies_that_are_importing…`, `a_repair_leaves_a_source…`, `LossAmidImports` | **Looser, because repairs no longer import.** Their limits and assertions are the same, but the two scenarios no longer have two staged imports at once, and neither asserts that a repair is still under way at the crash. Only the simulator can still reach that state, and it counts imports and repairs together. |
+| `a_repair_waits_for_room` | **Looser, narrowly.** It now runs without writes, so it does not show that a repair resumes under load. `emberfs check` and the simulator repair under load. |
+| Replication's random faults | **Looser, as R17 requires.** A volume that lost a disk before its third copy had caught up may wait for the operator. The 16 s and the oracle for lost records are the same. |
+| The scenarios that now give `accept-loss` | Stricter: each asserts that the volume was waiting for it, within the same total time. |
+| The journals that are laid down by hand | As strict. |
+| `a_copy_that_cannot_be_read_passes_on…` | As strict. Its wait follows from the fake disk's own delay, and the limits for the election and for identical copies are the same. |
+| `a_file_with_no_sound_copy_left…` | As strict under the new rule. It demands commits without a stall, and the new test beside it demands the later repair. |
+| The store's and RocksDB's tests of damage, and `a_damaged_file_is_named…` | Stricter. The two that first remove the spare copies reach the same state as before. |
+| `other_primaries_leave_a_slow_node_room…`, `a_primary_whose_disk_crawls…`, `rocks/tests/full.rs` | As strict, the second together with its new neighbour. |
+| `emberfs check` | As strict. `ENOSPC` is excused only within 5 s of a full disk and a fault on another node, which no earlier run had. |
+| The simulator's new faults | As strict, though one seed in twenty now has only sick disks. |
+| Writable shared mappings | Looser, because the feature was withdrawn. The tests demand the refusal and an unchanged file. |
+| `assert_refused`, and the attributes that `ls` asks for | Stricter. |
+| `a_move_is_told_by_http…` | Looser, narrowly: the order of the first two volumes is no longer promised, and this test no longer speaks HTTP/1.1. |
+
+# The journal's label is stored three times
+
+Nobody has checked these changes yet.
+
+| test | change | why |
+| --- | --- | --- |
+| `removing_any_kind_of_flush_is_caught` | It no longer removes the flush of the label. | The copies make one unflushed label harmless. `any_one_of_the_three_labels_is_enough…` needs each label alone after a crash, and fails if that flush is removed. |
+| `an_unknown_version_is_refused` | It damages the version in all three labels before it expects the journal to be lost. | One damaged label is now repaired. |
+| `the_format_does_not_change_without_its_version` | It has the checksum of version 4. | The format changed. |

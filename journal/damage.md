@@ -80,7 +80,8 @@ checkpoint on a quiet node makes a table of one or two blocks, whose rows run fr
 the node to the last, and a table's own index and footer cover all its keys. A test that flipped a byte
 near the end of a table lost the whole store. Such blocks cannot be repaired by range, so the last twelfth of
 each table, and at least 256 KiB, has a spare copy. The row that says how far a copy has digested is
-stored at both ends of the keys for the same reason.
+stored at both ends of the keys for the same reason. RocksDB's manifest and the journal's label have
+spare copies too, since [an attack](attacks.md#attacking-the-rules-for-damage) showed what one bad bit in them cost.
 
 ## Evidence
 
