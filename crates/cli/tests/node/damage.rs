@@ -153,7 +153,9 @@ fn a_volume_waits_for_shared_areas_that_are_missing_while_their_journals_are_the
     deliver(&cluster.mount(1).join("inbox"), &messages[1]).unwrap();
     cluster.kill_together(&[1, 2, 3]).unwrap();
     let stores: Vec<_> = cluster.nodes().map(|node| config(&cluster, node).store_dir()).collect();
-    stores.iter().for_each(|store| fs::rename(store, store.with_extension("away")).unwrap());
+    for store in &stores {
+        fs::rename(store, store.with_extension("away")).unwrap();
+    }
     for _ in 0..2 {
         cluster.nodes().for_each(|node| cluster.start(node).unwrap());
         wait_for_loss(&cluster);

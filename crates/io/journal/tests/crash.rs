@@ -409,7 +409,9 @@ fn a_copy_keeps_knowing_what_damage_may_have_cost_it() {
 #[test]
 fn an_unknown_version_is_refused() {
     let mut disk = open(SimMedium::new(SIZE), 1).0.medium().clone();
-    LABELS.iter().for_each(|label| disk.write(label + 16, &[9]));
+    for label in LABELS {
+        disk.write(label + 16, &[9]);
+    }
     assert_eq!(open(disk.clone(), 2).2, Some(Damaged::Whole), "one byte alone is damage");
     disk.write(36, &[!9]);
     assert!(matches!(Log::open(disk, 2), Err(OpenError::UnknownVersion(9))));

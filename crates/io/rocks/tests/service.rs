@@ -399,7 +399,7 @@ fn the_list_of_tables_is_restored_from_its_spare_copy() {
         |path: &Path| fs::write(path, &fs::read(path).unwrap()[..len(path) as usize - 5]).unwrap();
     let harms: [&dyn Fn(&Path); 4] =
         [&|path| flip(path, 10), &|path| flip(path, len(path) - 2), &cut, &|path| {
-            fs::remove_file(path).unwrap()
+            fs::remove_file(path).unwrap();
         }];
     for name in ["MANIFEST", "CURRENT"] {
         let (dir, history) = (tempfile::tempdir().unwrap(), mailboxes(3, 5000).0);
