@@ -372,7 +372,7 @@ is then lost (all by reading only); the guesses of `stalls.rs` under two faults;
 Someone who had not written R17 to R19 read them, and then damaged about fifty real clusters of three nodes.
 Most held 1,500 fsynced messages, of which the last 20 were only in the journals. The files were read back and
 compared, and `fsck` had to pass. No run gave a wrong byte, an absent file or a panic. Three kinds of damage
-left a volume unavailable although all of its data was there.
+left a volume unavailable although all of its data was there, and repair was far slower than it should be.
 
 ## Found and fixed
 
@@ -387,6 +387,10 @@ Each has a test that was seen to fail before its fix.
 3. **One bad bit in RocksDB's `MANIFEST` or `CURRENT` cost the whole store.** Three such bits left nothing
    that emberfs could read. The manifest now has a spare copy, to which only its new bytes are appended. It is
    restored before every start, because RocksDB opens a truncated manifest without an error and deletes the newer tables.
+4. **`fsck` had only 64 blocks of each copy repaired**, although it said that all were being repaired. It passed on
+   only the blocks that it named, and left the rest to the slow background scrub. `emberfs check --seed 1313`
+   found this: after about a thousand blocks had been damaged on each copy, a minute of `fsck` runs did not
+   repair them all. Now each block is reported as soon as it is found.
 
 ## Open
 

@@ -8,7 +8,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
-use emberfs_rocks::{ScrubRequest, ScrubResult, request_rebuild, set_aside};
+use emberfs_rocks::{Config, ScrubRequest, ScrubResult, Service, request_rebuild, set_aside};
 use emberfs_types::{
     Block, Change, Damage, Edit, Epoch, ExportId, Fetch, Index, InodeId, Kind, Position, Query,
     Record, SharedArea, Stage, StoreEvent, StoreJob, Wanted,
@@ -313,6 +313,27 @@ fn a_flipped_byte_in_a_segment_costs_one_block_until_it_is_repaired() {
     assert!(store.repair_from(&mut source, &[block]) < 5000);
     store.check(&history);
     eventually(|| !segment.exists());
+}
+
+#[test]
+fn fsck_has_every_damaged_block_repaired_and_not_only_those_that_it_names() {
+    let (dir, (history, boxes)) = (tempfile::tempdir().unwrap(), mailboxes(200, 4096));
+    let mut store = Store::start(dir.path());
+    store.digest(&history);
+    store.checkpoint();
+    drop(store);
+    let segment = files(dir.path(), "segments", "").remove(0);
+    (0..200).for_each(|block| flip(&segment, block * 4096));
+
+    let config = Config { scrub_bytes_per_second: 0, ..Config::default() };
+    let (_, service, _) = Service::start(&dir.path().join("shared"), config, || {}).unwrap();
+    service.scrub(ScrubRequest { id: 1, volume: VOLUME, at: history.end(), mb_per_second: 100 });
+    eventually(|| matches!(service.try_recv_scrub_result(), Some((_, ScrubResult::Done(_)))));
+    let reported = std::iter::from_fn(|| service.try_recv()).filter_map(|event| match event {
+        StoreEvent::Damaged(Damage::Block(_, block)) => Some(block.inode),
+        _ => None,
+    });
+    assert_eq!(reported.collect::<Vec<_>>(), boxes);
 }
 
 /// A closed store with one table, too large to have a spare copy of all of it, and that table.
