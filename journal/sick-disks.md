@@ -1,12 +1,12 @@
 # Full and slow disks: carry on without them
 
-**Problem.** One full replica gave `ENOSPC` on every volume that it held, although switching it off restored service. A primary with a
-crawling disk gave gaps of 10 s and `EIO` beside two sound replicas. Overwriting one small file could fill a disk with garbage.
-**Options.** Go on sending records to a full replica, erase its copy, or suspend it. Judge slowness against the other copies, or by fixed limits.
-**Decision** (R19). Each node judges its own disk by fixed limits. While two other copies are sound, a sick primary hands over, and a full
-replica is sent no records and imports only removals. As space gets tight, digestion is slowed, and the journal passes that on to writers.
-**Its number.** With the primary at 450 ms a flush and 1 MB/s of digestion, 40 writers on another node made 7,900 to 9,000 fsyncs in
-each of eight periods of 5 s, with no error (on a busy machine).
+> - **Problem.** One full replica gave `ENOSPC` on every volume that it held. A primary with a crawling
+>   disk gave gaps of 10 s and `EIO` beside two sound replicas. Overwriting one file could fill a disk.
+> - **Options.** Go on sending records to a full replica, erase its copy, or suspend it. Judge slowness
+>   against the other copies, or by fixed limits.
+> - **Decision** (R19). Each node judges its own disk by fixed limits. A sick primary hands over, and a
+>   full replica imports only removals. With the primary at 450 ms a flush, 40 writers made 7,900 to
+>   9,000 fsyncs in each of eight periods of 5 s, with no error (on a busy machine).
 
 An audit on five machines found all three faults. The options that we did not choose were weighed on paper, and not built.
 
