@@ -14,7 +14,7 @@
 | `primary/hot_files.rs` | all but five writes to one file, for each commit | other files are being written |
 | `primary/pacing.rs` | the answer to a write | the journal is over half full |
 
-The alternative was self-clocked fair queueing at the primary, in one file of about 210 lines. Each write costs its writer its bytes and
+The alternative was self-clocked fair queueing at the primary, in one file of 189 lines. Each write costs its writer its bytes and
 16 KB. A writer that uses less than its share passes the queue. Beside such writers, 128 KB of cost may be uncommitted, or else the queue is served at
 500 MB/s. That rate falls as the journal fills. Large writes enter in fragments, as they do now.
 
