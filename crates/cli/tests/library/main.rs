@@ -7,6 +7,7 @@
 #![allow(unsafe_code, clippy::undocumented_unsafe_blocks)]
 
 mod cache;
+mod corners;
 mod descriptors;
 mod faults;
 mod greedy;

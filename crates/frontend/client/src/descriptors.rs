@@ -80,12 +80,14 @@ pub fn forget(fd: RawFd) {
 
 /// Says that a number is about to be closed.
 pub fn closing(fd: RawFd) {
-    if let Some(process) = Process::get().filter(|_| fd >= 0)
-        && let Some(entry) = process.table.entry(fd).filter(|entry| !entry.is_placeholder())
-    {
-        process.locked.note_real_close(entry, sys::borrow(fd));
+    let Some(process) = Process::get().filter(|_| fd >= 0) else { return };
+    let Some(entry) = process.table.entry(fd) else { return };
+    match entry.lazy(process) {
+        None => process.locked.note_real_close(entry, sys::borrow(fd)),
+        // If the ring cannot take the request, the kernel's own close must drop the locks.
+        Some(lazy) => _ = locks::drop_at_close(&lazy).or_else(|| upgrade::upgrade(fd).ok()),
     }
-    forget(fd);
+    entry.detach(process);
 }
 
 /// Says that `close_range` is about to be called.
@@ -93,7 +95,7 @@ pub fn closing_range(range: RangeInclusive<u32>, flags: u32) {
     let Some(process) = Process::get() else { return };
     let is_closed = |fd: &RawFd| range.contains(&fd.cast_unsigned());
     match flags {
-        0 => process.table.candidates().filter(is_closed).for_each(forget),
+        0 => process.table.candidates().filter(is_closed).for_each(closing),
         libc::CLOSE_RANGE_CLOEXEC => {}
         // The thread will have descriptors of its own, and can be told by its lacking the template.
         libc::CLOSE_RANGE_UNSHARE
@@ -128,13 +130,16 @@ pub fn duplicate(old: RawFd, target: Option<RawFd>, copy: impl FnOnce() -> RawFd
     let Some(process) = Process::get().filter(|_| old >= 0 && target != Some(old)) else {
         return copy();
     };
-    let source = lazy(old);
-    if let Some(target) = target.filter(|&target| target >= 0)
-        && lazy(target).is_some()
-        && fcntl_getfd(sys::borrow(old)).is_ok()
-    {
-        forget(target);
+    let is_open = |fd: RawFd| fd >= 0 && fcntl_getfd(sys::borrow(fd)).is_ok();
+    if let Some(target) = target.filter(|&target| is_open(target) && is_open(old)) {
+        if process.has_threads.load(SeqCst) {
+            leave_replacement_to_kernel(process, old, target);
+        }
+        if lazy(target).is_some() {
+            closing(target);
+        }
     }
+    let source = lazy(old);
     let new = copy();
     forget(new);
     match (source, process.table.entry(old)) {
@@ -147,6 +152,16 @@ pub fn duplicate(old: RawFd, target: Option<RawFd>, copy: impl FnOnce() -> RawFd
         _ => {}
     }
     new
+}
+
+/// Readies a `dup2` onto a descriptor that other threads may be using. Each of their calls must see
+/// wholly the old file or wholly the new one, and only the kernel can replace a descriptor so.
+fn leave_replacement_to_kernel(process: &Process, old: RawFd, target: RawFd) {
+    let _ = (upgrade::upgrade(old), upgrade::upgrade(target));
+    if let Some(entry) = process.table.entry(target) {
+        entry.set_foreign();
+        entry.wait_for_offset_users();
+    }
 }
 
 /// Makes `new`, which is a copy of the placeholder `old`, stand for the same file.

@@ -67,8 +67,8 @@ fn first_entry(entries: &[u8]) -> Option<(usize, u64)> {
 pub fn change_directory(at: At) -> Served<()> {
     let place = Place::of(at, true).filter(|_| !settings::wants_real_descriptors())?;
     let process = place.process;
-    let entry =
-        process.table.entry(libc::AT_FDCWD).filter(|_| !process.has_threads.load(SeqCst))?;
+    let may_be_lazy = !process.needs_real_working_directory.load(SeqCst);
+    let entry = process.table.entry(libc::AT_FDCWD).filter(|_| may_be_lazy)?;
     let lazy = match place.open(PathCall::Enter, |opened| Lazy::new(process, opened, 0, 0))? {
         Ok(lazy) => lazy,
         Err(errno) => return Some(Err(errno)),

@@ -13,6 +13,7 @@ use rustix::process::{Resource, getrlimit};
 use crate::connection::{conclude, done};
 use crate::descriptors::lazy;
 use crate::open_file::{Backing, OpenFile, look, serve};
+use crate::process::Process;
 use crate::{Served, Stat};
 
 /// Where a write goes, and whether it must be committed before it returns.
@@ -279,6 +280,17 @@ pub(crate) const fn errno(error: rustix::io::Errno) -> Errno {
     Errno(error.raw_os_error())
 }
 
+/// Serves a read or a write. Without an offset it takes several steps, which a `dup2` must not come
+/// between.
+fn serve_at(
+    fd: BorrowedFd,
+    offset: Option<u64>,
+    call: impl FnOnce(&OpenFile) -> Served<usize>,
+) -> Served<usize> {
+    let entry = Process::get()?.table.entry(fd.as_raw_fd()).filter(|entry| !entry.is_foreign())?;
+    if offset.is_some() { serve(fd, call) } else { entry.using_offset(|| serve(fd, call)) }
+}
+
 /// `writev`, or with an offset `pwritev`.
 pub fn write(fd: BorrowedFd, data: &[IoSlice], offset: Option<u64>) -> Served<usize> {
     write_as(fd, data, offset, 0)
@@ -291,7 +303,7 @@ pub fn write_as(
     offset: Option<u64>,
     extra: i32,
 ) -> Served<usize> {
-    serve(fd, |open| {
+    serve_at(fd, offset, |open| {
         let flags = open.flags_for(OFlags::WRONLY)?.bits().cast_signed() | extra;
         // `O_SYNC` includes the bit of `O_DSYNC`.
         let (appends, sync) = (flags & libc::O_APPEND != 0, flags & libc::O_DSYNC != 0);
@@ -310,7 +322,7 @@ pub fn write_as(
 
 /// `readv`, or with an offset `preadv`.
 pub fn read(fd: BorrowedFd, buffers: &mut [IoSliceMut], offset: Option<u64>) -> Served<usize> {
-    serve(fd, |open| {
+    serve_at(fd, offset, |open| {
         let len = open.flags_for(OFlags::RDONLY).and(total(buffers))?;
         match offset {
             Some(offset) => open.read_at(buffers, offset, len),

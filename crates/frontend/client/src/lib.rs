@@ -57,7 +57,7 @@ pub mod calls {
     pub use crate::io::{
         allocate, fstat, is_on_mount, offset, read, refresh, seek, sync, truncate, write, write_as,
     };
-    pub use crate::locks::{Conflict, flock, lock, test_lock};
+    pub use crate::locks::{Conflict, flock, lock, note_kernel_lock, test_lock};
     pub use crate::paths::{
         At, access, is_mount, link, mkdir, open, readlink, remove, rename, set_attributes, stat,
         symlink,
@@ -66,8 +66,8 @@ pub mod calls {
         credentials_changed, leave_paths_to_kernel, umask_changed, use_real_descriptors,
     };
     pub use crate::upgrade::{
-        before_thread, before_vfork, has_lazy_files, upgrade, upgrade_all, upgrade_directories,
-        upgrade_path,
+        before_thread, before_vfork, has_lazy_files, keep_working_directory_real, placeholders_end,
+        upgrade, upgrade_all, upgrade_directories, upgrade_path,
     };
 }
 

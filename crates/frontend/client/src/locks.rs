@@ -13,7 +13,7 @@ use emberfs_types::{Errno, FileId, Lock, LockMode};
 
 use crate::Served;
 use crate::connection::{Retry, conclude, done};
-use crate::open_file::{Backing, OpenFile, serve};
+use crate::open_file::{Backing, OpenFile, look, serve};
 use crate::table::{Entry, Lazy};
 
 const LOCKED_MAX: usize = 64;
@@ -71,18 +71,19 @@ impl LockedFiles {
         let number = entry.last_real().0.number();
         if number != 0
             && self.files.iter().any(|it| it.0.load(SeqCst) == number)
-            && let Some((_, mount, cached)) = crate::open_file::look(fd)
+            && let Some((_, mount, cached)) = look(fd)
         {
             self.remove(FileId::from_number(cached.stx_ino), mount.device);
         }
     }
 }
 
-/// Drops the process's `fcntl` locks on a file of which it is closing a lazy descriptor.
-pub fn drop_at_close(lazy: &Lazy) {
+/// Drops the process's `fcntl` locks on a file of which it is closing a lazy descriptor. `None`
+/// if the node could not be asked.
+pub fn drop_at_close(lazy: &Lazy) -> Option<()> {
     let (process, key, file) = (lazy.process, lazy.key(), lazy.file());
     if lazy.is_directory() || !process.locked.remove(file, key.mount.device) {
-        return;
+        return Some(());
     }
     let call = FileCall::Lock { mode: LockMode::Unlocked, start: 0, end: Lock::END, wait: false };
     let request = Request::File { file, open: lazy.open(), call };
@@ -93,7 +94,14 @@ pub fn drop_at_close(lazy: &Lazy) {
             ask()?;
         }
         Some(())
-    });
+    })
+}
+
+/// Says that the kernel has been given a call that may take an `fcntl` lock.
+pub fn note_kernel_lock(fd: BorrowedFd) {
+    if let Some((process, mount, cached)) = look(fd) {
+        process.locked.insert(FileId::from_number(cached.stx_ino), mount.device);
+    }
 }
 
 impl OpenFile<'_> {

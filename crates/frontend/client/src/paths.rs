@@ -3,6 +3,7 @@
 use std::io::IoSlice;
 use std::ops::ControlFlow;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::Ordering::Relaxed;
 
 use emberfs_shm::{Attributes, Outcome, PathCall, Probe, Request, Start};
 use emberfs_types::{FileId, Kind, ShardId};
@@ -262,20 +263,32 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     // An open that changes anything must not then find that it has no descriptor.
     let mut placeholder =
         if has(libc::O_CREAT | libc::O_TRUNC) { Some(new_placeholder()?) } else { None };
+    // The C library's own stdio would not see through a placeholder.
+    let must_be_real =
+        |fd: &OwnedFd| settings::wants_real_descriptors() || fd.as_raw_fd() <= libc::STDERR_FILENO;
+    if placeholder.as_ref().is_some_and(|(_, fd)| must_be_real(fd)) {
+        // The upgrade will need a second one.
+        descriptors::new_placeholder(true)?;
+    }
     let lazy = place.open(PathCall::Open { flags, mode: mode as u16 }, |opened| {
         placeholder = placeholder.take().or_else(new_placeholder);
         let hint = placeholder.as_ref()?.1.as_raw_fd();
         Lazy::new(process, opened, flags & KEPT_FLAGS | LARGE_FILE, hint)
     })?;
-    Some(lazy.and_then(|lazy| {
-        let (entry, fd) = placeholder.expect("a lazy file has a placeholder");
-        entry.attach(&lazy);
-        // The C library's own stdio would not see through a placeholder.
-        if settings::wants_real_descriptors() || fd.as_raw_fd() <= libc::STDERR_FILENO {
-            upgrade::upgrade_file(&lazy).inspect_err(|_| drop(entry.detach(process)))?;
-        }
-        Ok(fd)
-    }))
+    let lazy = match lazy {
+        Ok(lazy) => lazy,
+        Err(errno) => return Some(Err(errno)),
+    };
+    let (entry, fd) = placeholder.expect("a lazy file has a placeholder");
+    entry.attach(&lazy);
+    if must_be_real(&fd)
+        && let Err(errno) = upgrade::upgrade_file(&lazy)
+    {
+        entry.detach(process);
+        // The kernel may well succeed, since it needs no path from the top of the mount.
+        return lazy.created.load(Relaxed).then_some(Err(errno));
+    }
+    Some(Ok(fd))
 }
 
 /// `fchmodat`, `fchownat` and `utimensat`. An empty path means the lazy descriptor itself.

@@ -1,8 +1,8 @@
 //! The descriptor table: the kind of each descriptor, and the lazy files behind the placeholders.
 //!
 //! The table takes no lock, so a signal handler can use it in the middle of another call. A thread
-//! waits only for another thread's upgrade, which runs with signals blocked. Zeroed memory is a
-//! valid empty table.
+//! waits without limit only for another thread's upgrade, which runs with signals blocked. Zeroed
+//! memory is a valid empty table.
 
 use std::ops::Deref;
 use std::os::fd::RawFd;
@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use emberfs_shm::{Generation, OpenId, WriteToken};
+use emberfs_shm::{Generation, OpenId, WriteToken, now};
 use emberfs_types::FileId;
 use rustix::thread::nanosleep;
 
@@ -39,6 +39,8 @@ const UPGRADED: u8 = 2;
 /// The offset of a file whose upgrade has given its offset to the kernel.
 const IN_KERNEL: u64 = u64::MAX;
 
+const OFFSET_WAIT_MAX: Duration = Duration::from_secs(1);
+
 pub struct Table {
     /// How many lazy files there are, and one more than the highest number that has been one.
     lazy_count: AtomicUsize,
@@ -51,6 +53,8 @@ pub struct Table {
 /// One descriptor number, or the working directory.
 pub struct Entry {
     state: AtomicU32,
+    /// How many calls are reading or writing at the descriptor's own offset.
+    offset_users: AtomicU32,
     /// For a real descriptor: its [`FileId::number`] when last seen, and its [`OpenId`] or zero.
     file: AtomicU64,
     open: AtomicU64,
@@ -129,17 +133,30 @@ impl Entry {
         }
     }
 
-    pub fn is_placeholder(&self) -> bool {
-        self.state.load(Relaxed) & PLACEHOLDER != 0
-    }
-
     pub fn is_foreign(&self) -> bool {
-        self.state.load(Relaxed) == FOREIGN
+        self.state.load(SeqCst) == FOREIGN
     }
 
     /// Leaves a descriptor to the kernel, unless it is a placeholder.
     pub fn set_foreign(&self) {
         let _ = self.state.compare_exchange(UNKNOWN, FOREIGN, SeqCst, Relaxed);
+    }
+
+    /// Makes a call that takes a range from the descriptor's offset, and then reads or writes there.
+    pub fn using_offset<T>(&self, call: impl FnOnce() -> T) -> T {
+        self.offset_users.fetch_add(1, SeqCst);
+        let result = call();
+        self.offset_users.fetch_sub(1, SeqCst);
+        result
+    }
+
+    /// Waits until no such call is under way. The wait is limited, because the caller may be a signal
+    /// handler that has interrupted one.
+    pub fn wait_for_offset_users(&self) {
+        let until = now() + OFFSET_WAIT_MAX;
+        while self.offset_users.load(SeqCst) > 0 && now() < until {
+            pause();
+        }
     }
 
     /// The id of a real descriptor that is now on `file`, if it has one.

@@ -27,6 +27,11 @@ pub fn has_lazy_files() -> bool {
     Process::get().is_some_and(|process| process.table.has_lazy_files())
 }
 
+/// A number that is above every placeholder, and within the kernel's table of descriptors.
+pub fn placeholders_end() -> RawFd {
+    Process::get().map_or(0, |process| process.table.candidates().end)
+}
+
 /// Makes a descriptor real if it is lazy. `AT_FDCWD` stands for the working directory.
 pub fn upgrade(fd: RawFd) -> Result<(), Errno> {
     match lazy(fd) {
@@ -186,6 +191,14 @@ fn upgrade_working_directory(lazy: &Lazy) -> Result<(), Errno> {
 pub fn before_thread() {
     if let Some(process) = Process::get() {
         process.has_threads.store(true, SeqCst);
+    }
+    keep_working_directory_real();
+}
+
+/// Upgrades the working directory, and leaves every later change of it to the kernel.
+pub fn keep_working_directory_real() {
+    if let Some(process) = Process::get() {
+        process.needs_real_working_directory.store(true, SeqCst);
         let _ = upgrade(libc::AT_FDCWD);
     }
 }

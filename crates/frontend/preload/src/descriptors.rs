@@ -7,7 +7,7 @@ use emberfs_client::calls;
 use libc::{AT_FDCWD, mode_t};
 
 use crate::hook::{at, descriptor, fail, hook, status};
-use crate::locks::lock_range;
+use crate::locks::{lock_range, lock_through_kernel};
 
 const F_CREATED_QUERY: c_int = 1028;
 
@@ -95,7 +95,7 @@ hook!(fcntl | fcntl64(fd: c_int, command: c_int, argument: *mut libc::flock) -> 
         F_CREATED_QUERY => calls::was_created(fd.max(-1)).map_or_else(next, c_int::from),
         libc::F_SETFL => set_flags(fd, argument.addr().cast_signed() as c_int, next),
         libc::F_SETLK | libc::F_SETLKW | libc::F_GETLK => {
-            status(|| lock_range(fd, command, argument), || upgraded(fd, next))
+            status(|| lock_range(fd, command, argument), || lock_through_kernel(fd, || upgraded(fd, next)))
         }
         // Whoever holds a lease must see every access.
         libc::F_SETLEASE => upgraded(fd, || {

@@ -48,6 +48,8 @@ forward!(descriptor::<0>;
     fdopen dprintf vdprintf __dprintf_chk __vdprintf_chk fstatfs fstatfs64 fstatvfs fstatvfs64
     fgetxattr fsetxattr flistxattr fremovexattr syncfs sync_file_range readahead getdirentries
     getdirentries64);
+// These fail on a file in any case, but programs tell files from sockets and terminals by the error.
+forward!(descriptor::<0>; send recv getsockopt getsockname getpeername tcgetattr);
 forward!(descriptor::<1>; backtrace_symbols_fd);
 forward!(descriptor::<2>; epoll_ctl);
 
@@ -55,13 +57,16 @@ forward!(path::<0>;
     fopen fopen64 truncate truncate64 statfs statfs64 statvfs statvfs64 mknod mkfifo realpath
     __realpath_chk canonicalize_file_name setxattr lsetxattr
     removexattr lremovexattr mkstemp mkstemp64 mkostemp mkostemp64 mkstemps mkstemps64 mkostemps
-    mkostemps64 mkdtemp mktemp ftok glob glob64 ftw ftw64 nftw nftw64 setmntent catopen swapon
+    mkostemps64 mkdtemp mktemp ftok glob glob64 ftw ftw64 setmntent catopen swapon
     swapoff acct utmpname utmpxname updwtmp updwtmpx);
 forward!(path::<1>; inotify_add_watch __xmknod);
 forward!(path_at; mknodat mkfifoat name_to_handle_at open_tree fspick futimesat scandirat scandirat64);
 // `dlopen` goes by its caller's address, which the trampoline keeps.
-forward!(working_directory;
-    getwd fts_open fts64_open dlopen dlmopen tempnam bindtextdomain);
+forward!(working_directory; getwd dlopen dlmopen tempnam bindtextdomain);
+// These change the kernel's working directory unseen, in between calls of the program's.
+forward!(|_| calls::keep_working_directory_real(); fts_open fts64_open);
+forward!(|arguments| { calls::keep_working_directory_real(); unsafe { path::<0>(arguments) } };
+    nftw nftw64);
 
 forward!(everything;
     _Fork execve execv execvp execvpe execl execlp execle fexecve execveat posix_spawn posix_spawnp
@@ -75,27 +80,28 @@ forward!(|_| calls::use_real_descriptors();
     aio_read aio_read64 aio_write aio_write64 aio_fsync aio_fsync64 lio_listio lio_listio64);
 
 /// The address of a Unix socket may be a relative path.
-unsafe fn socket_address(arguments: &Arguments) {
-    let address = pointer::<libc::sockaddr_un>(arguments[1]);
-    if calls::has_lazy_files() && is_plausible(address, 3) && integer(arguments[2]) > 2 {
+unsafe fn socket_address(address: *const libc::sockaddr_un, len: usize) {
+    if calls::has_lazy_files() && is_plausible(address, 3) && integer(len) > 2 {
         let (family, first) = unsafe {
             ((*address).sun_family, (&raw const (*address).sun_path).cast::<u8>().read())
         };
         if c_int::from(family) == libc::AF_UNIX && !matches!(first, b'/' | 0) {
-            working_directory(arguments);
+            let _ = calls::upgrade(AT_FDCWD);
         }
     }
 }
 
-forward!(socket_address; bind connect);
+forward!(|arguments| unsafe { socket_address(pointer(arguments[1]), arguments[2]) }; bind connect);
+forward!(|arguments| unsafe { socket_address(pointer(arguments[4]), arguments[5]) }; sendto);
 
-/// The descriptors that a message passes to another process.
+/// The address of a message, and the descriptors that it passes to another process.
 unsafe fn passed_descriptors(arguments: &Arguments) {
     let message = pointer::<libc::msghdr>(arguments[1]);
     if !calls::has_lazy_files() || !is_plausible(message, size_of::<libc::msghdr>()) {
         return;
     }
     unsafe {
+        socket_address((*message).msg_name.cast(), (*message).msg_namelen as usize);
         let mut next = libc::CMSG_FIRSTHDR(message);
         while let Some(header) = next.as_ref() {
             if (header.cmsg_level, header.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_RIGHTS) {
@@ -130,7 +136,9 @@ unsafe fn selected_descriptors(arguments: &Arguments) {
             let bit = fd.cast_unsigned() as usize;
             unsafe { set.add(bit / 64).read() >> (bit % 64) & 1 != 0 }
         };
-        (0..integer(arguments[0])).filter(is_set).for_each(|fd| _ = calls::upgrade(fd));
+        // The kernel reads no further than its table goes, so a set may be shorter than the count.
+        let end = integer(arguments[0]).min(calls::placeholders_end());
+        (0..end).filter(is_set).for_each(|fd| _ = calls::upgrade(fd));
     }
 }
 

@@ -41,6 +41,13 @@ pub unsafe fn lock_range(fd: c_int, command: c_int, lock: *mut libc::flock) -> S
     }))
 }
 
+/// Leaves a lock to the kernel. Closing a lazy descriptor of the same file must still drop it.
+pub fn lock_through_kernel(fd: c_int, next: impl FnOnce() -> c_int) -> c_int {
+    let result = next();
+    descriptor(fd).filter(|_| result == 0).map(calls::note_kernel_lock);
+    result
+}
+
 fn lock_from_here(fd: c_int, command: c_int, len: off_t) -> Served<()> {
     let mode = match command {
         libc::F_LOCK | libc::F_TLOCK => LockMode::Exclusive,
@@ -52,7 +59,7 @@ fn lock_from_here(fd: c_int, command: c_int, len: off_t) -> Served<()> {
 }
 
 hook!(lockf | lockf64(fd: c_int, command: c_int, len: off_t) -> c_int, needs [fd],
-    |next| status(|| lock_from_here(fd, command, len), next));
+    |next| status(|| lock_from_here(fd, command, len), || lock_through_kernel(fd, next)));
 
 fn lock_whole(fd: c_int, operation: c_int) -> Served<()> {
     let mode = match operation & !libc::LOCK_NB {

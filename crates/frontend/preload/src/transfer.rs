@@ -119,7 +119,8 @@ unsafe fn copy(from: End, to: End, mut len: usize, waits: bool) -> Served<usize>
     Some(Ok(done))
 }
 
-/// Both ends, if the transfer concerns a mount and the target can be written where it is told to.
+/// Both ends, if the transfer concerns a mount, the source can be read, and the target can be written
+/// where it is told to.
 unsafe fn ends(from: (c_int, *mut off_t), to: (c_int, *mut off_t)) -> Option<(End, End)> {
     let (from, to) = unsafe { (End::new(from.0, from.1)?, End::new(to.0, to.1)?) };
     let is_ours =
@@ -129,7 +130,8 @@ unsafe fn ends(from: (c_int, *mut off_t), to: (c_int, *mut off_t)) -> Option<(En
             && (!flags.contains(OFlags::APPEND)
                 || descriptor(to.fd).and_then(kind) == Some(FileType::Fifo))
     };
-    (is_ours && is_writable(to.flags())).then_some((from, to))
+    let is_readable = || from.flags() & OFlags::ACCMODE != OFlags::WRONLY;
+    (is_ours && is_readable() && is_writable(to.flags())).then_some((from, to))
 }
 
 fn kinds(from: End, to: End) -> Option<[FileType; 2]> {
@@ -170,6 +172,10 @@ hook!(splice(
 
 unsafe fn copy_range((from, to): (End, End), len: usize) -> Served<usize> {
     (kinds(from, to)? == [FileType::RegularFile; 2]).then_some(())?;
+    // As in the kernel. The size of a file elsewhere, as in `/proc`, may not say what it holds.
+    if !calls::is_on_mount(descriptor(from.fd)?) || !calls::is_on_mount(descriptor(to.fd)?) {
+        return Some(Err(Errno::EXDEV));
+    }
     let describe = |end: End| unsafe {
         let mut stat = MaybeUninit::<libc::stat>::uninit();
         (libc::fstat(end.fd, stat.as_mut_ptr()) == 0).then(|| stat.assume_init())

@@ -1,0 +1,215 @@
+//! Uses of libc in which the library once behaved differently from the mount (R15).
+
+use std::ffi::{CString, c_char, c_int, c_void};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::net::UnixDatagram;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::{env, mem, ptr, thread};
+
+use emberfs_harness::wait_for;
+use rustix::fs::{FlockOperation, OFlags, fcntl_lock};
+use rustix::process::{Resource, Rlimit, setrlimit};
+
+use crate::{
+    LAZY, NOBODY, check_with, chmod, create, errno, in_child, is_root, raw_contents, raw_open,
+    wait_until_served,
+};
+
+fn connect(dir: &Path) {
+    wait_until_served(dir, || drop(fs::metadata(dir)));
+}
+
+/// Runs a test in a process that has one thread, and so can have a lazy working directory.
+fn check(test: impl FnOnce(&Path, &Path)) {
+    crate::check(|dir, other| {
+        in_child(|| {
+            connect(dir);
+            test(dir, other);
+        });
+    });
+}
+
+fn failure(result: impl TryInto<usize>) -> Option<i32> {
+    result.try_into().err().and_then(|_| io::Error::last_os_error().raw_os_error())
+}
+
+/// Whether a file is locked, as another node sees it.
+fn is_locked(path: &Path) -> bool {
+    fcntl_lock(raw_open(path, OFlags::RDWR), FlockOperation::NonBlockingLockExclusive).is_err()
+}
+
+#[test]
+fn a_walk_that_changes_directory_removes_the_files_that_it_names() {
+    const FTW_CHDIR: c_int = 4;
+    type Visit = extern "C" fn(*const c_char, *const c_void, c_int, *const c_void) -> c_int;
+    unsafe extern "C" {
+        fn nftw(top: *const c_char, visit: Visit, descriptors: c_int, flags: c_int) -> c_int;
+    }
+    extern "C" fn visit(_: *const c_char, _: *const c_void, _: c_int, _: *const c_void) -> c_int {
+        let _ = fs::remove_file("letter");
+        env::set_current_dir(".").is_err().into()
+    }
+    check(|dir, _| {
+        let letters = ["inbox", "trash/a", "trash/b"].map(|name| dir.join(name).join("letter"));
+        for letter in &letters {
+            fs::create_dir_all(letter.parent().unwrap()).unwrap();
+            create(letter);
+        }
+        env::set_current_dir(dir.join("inbox")).unwrap();
+        let trash = CString::new(dir.join("trash").as_os_str().as_bytes()).unwrap();
+        assert_eq!(unsafe { nftw(trash.as_ptr(), visit, 8, FTW_CHDIR) }, 0);
+        assert_eq!(letters.map(|letter| letter.exists()), [true, false, false]);
+    });
+}
+
+#[test]
+fn threads_lose_and_misplace_no_write_while_dup2_rotates_their_file() {
+    const LINE: &[u8] = b"a line\n";
+    check(|dir, _| {
+        let paths: Vec<_> = (0..200).map(|number| dir.join(number.to_string())).collect();
+        let (log, is_done) = (create(&paths[0]), AtomicBool::new(false));
+        let write = || {
+            let mut lines = 0;
+            while !is_done.load(SeqCst) {
+                assert_eq!((&log).write(LINE).unwrap(), LINE.len());
+                lines += 1;
+            }
+            lines
+        };
+        let lines: usize = thread::scope(|scope| {
+            let writers = [(); 3].map(|()| scope.spawn(write));
+            let rotate =
+                |path| failure(unsafe { libc::dup2(create(path).as_raw_fd(), log.as_raw_fd()) });
+            let error = paths[1..].iter().map(AsRef::as_ref).find_map(rotate);
+            is_done.store(true, SeqCst);
+            assert_eq!(error, None);
+            writers.map(|writer| writer.join().unwrap()).iter().sum()
+        });
+        let written: Vec<_> = paths.iter().flat_map(|path| raw_contents(path)).collect();
+        assert!(written == LINE.repeat(lines), "{} bytes for {lines} lines", written.len());
+    });
+}
+
+#[test]
+fn a_close_drops_a_lock_that_was_left_to_the_kernel() {
+    check(|dir, other| {
+        let file = create(&dir.join("file"));
+        let mut lock: libc::flock = unsafe { mem::zeroed() };
+        (lock.l_type, lock.l_whence) = (libc::F_WRLCK as i16, libc::SEEK_END as i16);
+        assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLK, &raw const lock) }, 0);
+        assert!(is_locked(&other.join("file")));
+        File::open(dir.join("file")).unwrap();
+        assert!(!is_locked(&other.join("file")));
+    });
+}
+
+#[test]
+fn a_close_drops_a_lock_while_waiting_threads_fill_the_ring() {
+    check_with(LAZY, |dir, other| {
+        connect(dir);
+        let (file, gate) = (create(&dir.join("file")), create(&dir.join("gate")));
+        let second = File::open(dir.join("file")).unwrap();
+        assert_eq!(unsafe { libc::lockf(file.as_raw_fd(), libc::F_TLOCK, 0) }, 0);
+        gate.lock().unwrap();
+        let waiters = [(); emberfs_shm::SLOTS].map(|()| File::open(dir.join("gate")).unwrap());
+        let is_waiting = |task: &io::Result<fs::DirEntry>| {
+            let call = fs::read_to_string(task.as_ref().unwrap().path().join("syscall")).unwrap();
+            call.starts_with(&format!("{} ", libc::SYS_futex_waitv))
+        };
+        let was_kept = thread::scope(|scope| {
+            for (before, waiter) in waiters.iter().enumerate() {
+                scope.spawn(|| waiter.lock_shared().unwrap());
+                let waiting =
+                    || fs::read_dir("/proc/self/task").unwrap().filter(is_waiting).count();
+                let _ = wait_for("a waiter", || (waiting() > before).then_some(()));
+            }
+            drop(second);
+            let was_kept = is_locked(&other.join("file"));
+            gate.unlock().unwrap();
+            was_kept
+        });
+        assert!(!was_kept);
+    });
+}
+
+#[test]
+fn select_reads_no_more_of_a_set_than_the_kernel_does() {
+    check(|dir, _| unsafe {
+        let _lazy = create(&dir.join("file"));
+        let (half, flags) = (64 << 10, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+        let set = libc::mmap(ptr::null_mut(), 2 * half, libc::PROT_NONE, flags, -1, 0);
+        assert_eq!(libc::mprotect(set, half, libc::PROT_READ | libc::PROT_WRITE), 0);
+        let (none, mut now) = (ptr::null_mut(), mem::zeroed());
+        assert_eq!(libc::select(1 << 20, set.cast(), none, none, &raw mut now), 0);
+    });
+}
+
+#[test]
+fn a_file_is_told_from_a_socket_and_a_socket_is_found_by_a_relative_path() {
+    check(|dir, _| {
+        let [first, second] = ["first", "second"].map(|name| create(&dir.join(name)));
+        let sent = unsafe { libc::send(first.as_raw_fd(), c"".as_ptr().cast(), 1, 0) };
+        assert_eq!(failure(sent), Some(libc::ENOTSOCK));
+        let settings = unsafe { libc::tcgetattr(second.as_raw_fd(), &mut mem::zeroed()) };
+        assert_eq!(failure(settings), Some(libc::ENOTTY));
+
+        env::set_current_dir(dir).unwrap();
+        let socket = UnixDatagram::bind("socket").unwrap();
+        env::set_current_dir(dir).unwrap();
+        socket.send_to(b"hello", "socket").unwrap();
+    });
+}
+
+#[test]
+fn a_copy_from_a_file_without_a_size_is_refused_and_not_empty() {
+    check(|dir, _| {
+        let (from, to) = (File::open("/proc/version").unwrap(), create(&dir.join("copy")));
+        let (from, to, here) = (from.as_raw_fd(), to.as_raw_fd(), ptr::null_mut());
+        let copied = unsafe { libc::copy_file_range(from, here, to, here, 4096, 0) };
+        assert_eq!(failure(copied), Some(libc::EXDEV));
+    });
+}
+
+#[test]
+fn an_open_succeeds_with_the_last_descriptor() {
+    check(|dir, _| {
+        create(&dir.join("first"));
+        setrlimit(Resource::Nofile, Rlimit { current: Some(700), maximum: Some(700) }).unwrap();
+        let mut all: Vec<_> = std::iter::from_fn(|| File::open("/dev/null").ok()).collect();
+        assert_eq!(errno(File::open("/dev/null")), libc::EMFILE);
+        all.pop();
+        create(&dir.join("file"));
+    });
+}
+
+#[test]
+fn a_directory_can_be_opened_beneath_one_that_is_closed() {
+    check(|dir, _| {
+        if is_root() {
+            fs::create_dir_all(dir.join("vault/home/mail")).unwrap();
+            chmod(&dir.join("vault"), 0o700);
+            env::set_current_dir(dir.join("vault/home")).unwrap();
+            assert_eq!(unsafe { libc::setuid(NOBODY) }, 0);
+            assert_eq!(fs::read_dir("mail").unwrap().count(), 0);
+        }
+    });
+}
+
+#[test]
+fn a_placeholder_that_is_replaced_behind_the_library_means_its_new_file() {
+    check(|dir, _| {
+        let mut file = create(&dir.join("first"));
+        file.write_all(b"first").unwrap();
+        let mut fd = OwnedFd::from(file);
+        let second = raw_open(&dir.join("second"), OFlags::WRONLY | OFlags::CREATE);
+        rustix::io::dup2(second, &mut fd).unwrap();
+        File::from(fd).write_all(b"second").unwrap();
+        for name in ["first", "second"] {
+            assert_eq!(raw_contents(&dir.join(name)), name.as_bytes());
+        }
+    });
+}
