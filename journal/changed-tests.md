@@ -249,7 +249,7 @@ Recovery after two copies have lost data now waits for the operator, and damage 
 
 ## Lazy descriptors
 
-The library's tests now run twice, with lazy and with real descriptors. Nobody has checked these changes yet.
+The library's tests now run twice, with lazy and with real descriptors. The check is [below](#the-check-of-the-librarys-the-mappings-and-the-shards-tests).
 
 | test | change | why |
 | --- | --- | --- |
@@ -260,8 +260,6 @@ The library's tests now run twice, with lazy and with real descriptors. Nobody h
 | `node/fuzz`, `node/local_users` | They use the new reserved names. | The names changed. |
 
 ## The cache in the process
-
-Nobody has checked these changes yet.
 
 | test | change | why |
 | --- | --- | --- |
@@ -278,8 +276,6 @@ Nobody has checked these changes yet.
 | `the_extended_attributes_that_ls_asks_for…` | It compares the result of `llistxattr` with the kernel's, and no longer only the error. | The call now succeeds. |
 
 ## Shards
-
-Nobody has checked these changes yet.
 
 | test | change | why |
 | --- | --- | --- |
@@ -321,3 +317,25 @@ Nobody has checked these changes yet.
 | `removing_any_kind_of_flush_is_caught` | It no longer removes the flush of the label. | The copies make one unflushed label harmless. `any_one_of_the_three_labels_is_enough…` needs each label alone after a crash, and fails if that flush is removed. |
 | `an_unknown_version_is_refused` | It damages the version in all three labels before it expects the journal to be lost. | One damaged label is now repaired. |
 | `the_format_does_not_change_without_its_version` | It has the checksum of version 4. | The format changed. |
+
+# The check of the library's, the mappings' and the shards' tests
+
+Someone who wrote none of these changes compared each test with its form at 36a99df. The verdicts come from
+reading, and from running the library's tests. No bug was planted to try them.
+
+| test | verdict |
+| --- | --- |
+| `long_appends…`, `more_threads_than_slots…`, `appending_can_be_turned_on_later…`, `a_single_write_can_ask_to_append` | **Strictness was lost, and has been restored.** They ran only with real descriptors, and no other test made long appends from many threads, `F_SETFL` appends or `RWF_APPEND` on the default kind. They run both ways again. Where a raw call fails on a placeholder they use libc, and on a real descriptor they make the same calls as before. |
+| `a_number_that_is_reused_behind_the_library…` | **Lost, and restored.** Nothing replaced a placeholder behind the library's back. `a_placeholder_that_is_replaced…` does. |
+| The other tests that run only with real descriptors | As strict for those, since their bodies are the same. **Looser** for the default kind, because R15 and R16 no longer promise anything to a program that bypasses libc. `library/lazy` and the second fence test have the libc forms. |
+| `library/upgraded` | As strict. Its helper now asserts that exactly one upgrade took place. The removed read-ahead test opened files in a way that no longer exists. |
+| `library/hostile` | As strict, or stricter. Each attack on an open token has a counterpart, and the random requests include the new calls. The program that may only be run is now refused at `open`. All its attacks are on one shard. |
+| `waits_in_kernel` | As strict. Only a wait for a lock uses `futex_waitv`. |
+| `a_frozen_daemon_answers_nothing…`, `a_fail_stop_program_is_killed…` | **Looser**, by design: a cached name is answered until the lease ends. The tests in `library/cache` beside a frozen daemon cover that time. |
+| `the_library_starts_no_thread_and_maps_little` | **Looser**, by the size of the cache. It uses one shard, so nothing tests the cost of nine. |
+| `fsx_passes_with_mapped_reads`, `a_store_through_a_shared_mapping…` | **Looser**, because writable mappings were withdrawn. The refusal is asserted exactly: `EIO`, and an unchanged file on another node. |
+| `losing_unflushed_pages_spares…`, the rest of `journal/tests/file.rs` | As strict. The bounds are the same, some pages must still be lost, and there are four media where there were two. No run switches polling midway, since the journal no longer can. |
+| `a_failed_flush_is_never_confirmed…` | Stricter. The disk now fails only once, and a second write would be counted. |
+
+The changes to the simulator for shards, to `every_planted_bug_is_caught`, to `a_shared_mapping_follows…` and to
+`a_write_that_rests_on…` were not part of this check. Nobody else has checked the changes in its first two rows.

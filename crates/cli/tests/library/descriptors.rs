@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{IoSlice, IoSliceMut, Read, Write};
+use std::io::{IoSlice, IoSliceMut, Read, Seek, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, IntoRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
@@ -23,6 +23,18 @@ use crate::{Child, check, check_raw, create, errno, in_child, raw_contents, raw_
 
 fn put(mut file: &File, text: &str) {
     file.write_all(text.as_bytes()).unwrap();
+}
+
+/// Sets `O_APPEND` behind the library's back, or through libc if the descriptor is lazy.
+fn start_appending(file: &File) {
+    if fcntl_setfl(file, OFlags::APPEND) == Err(Errno::BADF) {
+        assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETFL, libc::O_APPEND) }, 0);
+    }
+}
+
+/// The offset that the kernel has, or that the library has if the descriptor is lazy.
+fn offset(mut file: &File) -> u64 {
+    tell(file).unwrap_or_else(|_| file.stream_position().unwrap())
 }
 
 fn lockf(file: &File, command: i32) -> i32 {
@@ -54,10 +66,10 @@ fn calls_on_an_open_file_ask_the_kernel_nothing() {
 #[test]
 fn long_appends_ask_the_kernel_nothing_and_are_whole_however_many_threads_make_them() {
     const LEN: usize = 900_001;
-    check_raw(|dir, other| {
+    check(|dir, other| {
         let message = |mark: u8| (0..LEN).map(|at| mark ^ (at % 251) as u8).collect::<Vec<_>>();
         let file = create(&dir.join("file"));
-        fcntl_setfl(&file, OFlags::APPEND).unwrap();
+        start_appending(&file);
         let append = |mark| {
             let message = message(mark);
             let buffers = [&message[..100], &message[100..]].map(IoSlice::new);
@@ -167,7 +179,7 @@ fn processes_that_share_an_offset_never_write_or_read_the_same_bytes() {
 
 #[test]
 fn more_threads_than_slots_keep_their_order_across_both_ways() {
-    check_raw(|dir, _| {
+    check(|dir, _| {
         let file = File::options().append(true).create(true).open(dir.join("file")).unwrap();
         thread::scope(|scope| {
             for writer in 0..20 {
@@ -176,7 +188,9 @@ fn more_threads_than_slots_keep_their_order_across_both_ways() {
                     for number in 0..300 {
                         let line = format!("{writer} {number}\n");
                         match number % 7 {
-                            0 => drop(rustix::io::write(file, line.as_bytes()).unwrap()),
+                            0 if tell(file).is_ok() => {
+                                rustix::io::write(file, line.as_bytes()).unwrap();
+                            }
                             1 => (put(file, &line), file.sync_all().unwrap()).1,
                             _ => put(file, &line),
                         }
@@ -216,31 +230,31 @@ fn a_write_that_has_returned_is_never_overtaken_by_another_process() {
 
 #[test]
 fn appending_can_be_turned_on_later_and_leaves_the_offset_at_the_true_end() {
-    check_raw(|dir, other| {
+    check(|dir, other| {
         let file = create(&dir.join("file"));
         put(&file, "a");
         put(&file, "b");
         put(&File::options().append(true).open(other.join("file")).unwrap(), "far");
-        fcntl_setfl(&file, OFlags::APPEND).unwrap();
+        start_appending(&file);
         served(dir, || put(&file, "c"));
-        assert_eq!(tell(&file), Ok(6));
+        assert_eq!(offset(&file), 6);
         // This one is too long for the log.
         put(&file, &"x".repeat(100_000));
-        assert_eq!(tell(&file), Ok(100_006));
+        assert_eq!(offset(&file), 100_006);
         assert!(raw_contents(&dir.join("file")).starts_with(b"abfarcx"));
     });
 }
 
 #[test]
 fn a_single_write_can_ask_to_append() {
-    check_raw(|dir, other| {
+    check(|dir, other| {
         let file = create(&dir.join("file"));
         put(&File::options().append(true).open(other.join("file")).unwrap(), "far");
         let data = IoSlice::new(b"near");
         let written = unsafe {
             libc::pwritev2(file.as_raw_fd(), (&raw const data).cast(), 1, 0, libc::RWF_APPEND)
         };
-        assert_eq!((written, tell(&file)), (4, Ok(0)));
+        assert_eq!((written, offset(&file)), (4, 0));
         assert_eq!(raw_contents(&dir.join("file")), b"farnear");
     });
 }
