@@ -404,6 +404,45 @@ Each has a test that was seen to fail before its fix.
 - `fsck` passed over a bad bit in an index block that was still cached.
 - A data directory of mode 1777, which is the default for a tmpfs, is refused, because it may be `/tmp`.
 
+# Attacking lazy descriptors, the cache in the process and the routes to shards
+
+Someone who wrote none of them read the library and its server, and compared small programs on ext4, on the
+mount and under the library. The cluster had three nodes and ten volumes. Every fault was in the library's
+handling of libc. None was found in the cache or in the routes.
+
+## Found and fixed
+
+Each has a test in `library/corners`, which fails without its fix.
+
+1. **`nftw` with `FTW_CHDIR` sent relative paths to the wrong directory.** libc changed the kernel's working
+   directory, and the library kept its lazy one. A callback that removed a file by its name removed the file of that
+   name in the directory where the program had been. After `nftw` or `fts_open` the working directory now stays real.
+2. **`dup2` onto a descriptor that other threads were writing**, as in log rotation, gave them `EBADF`, and left
+   holes: a write took its offset from one file and went to the other. In a process with threads, both descriptors
+   are now upgraded, new calls go to the kernel, and calls under way are waited for.
+3. **A close kept an `fcntl` lock** that had been left to the kernel, such as one counted from `SEEK_END`.
+4. **A close kept an `fcntl` lock while eight waiting threads held the ring's slots.** The descriptor is now upgraded,
+   so that the kernel's close drops the lock.
+5. **A pending `pthread_cancel` aborted the process** in an upgrade, which closes a descriptor through libc.
+6. **`select` crashed** when its count was larger than its sets, as with `getdtablesize()`. The kernel allows that.
+7. **`copy_file_range` from a file in `/proc` copied nothing, and gave no error.** Between a mount and another
+   file system it now gives `EXDEV`, as the kernel does.
+8. **`send`, `getsockopt`, `tcgetattr` and others met the placeholder**, and `sendto` missed the lazy working directory.
+9. **With real descriptors, `open` failed where the kernel's succeeds**: on the last free descriptor, after creating
+   the file, and on a directory beneath a closed one or deeper than `PATH_MAX`.
+
+## Open
+
+[known-issues.md](../docs/known-issues.md) and [semantics.md](../docs/semantics.md#lazy-descriptors) have those that matter.
+
+- `splice` from a pipe loses what it cannot write: 3 of 5 bytes under `RLIMIT_FSIZE`.
+- A write by root through a lazy descriptor clears set-id bits that were set after the `open`.
+- In a lazy working directory that has been removed, `..` gives `ENOENT`, and a child starts in `/proc/tty/ldisc`.
+- `F_GETFL` on an upgraded descriptor can lack `O_NOFOLLOW`, or show `O_DIRECTORY` unasked.
+- Where two errors apply, `rename` and `sendfile` may give the other one. `sendfile` from a file to itself can copy less.
+- By reading: a `dup2` in a signal handler that interrupts a write on its target, an upgrade after `setuid` when the
+  mount point's path is closed, and the limit of 1,280 channels, which now counts each shard of a process.
+
 ## Tried, and held
 
 | attack | what was seen |
@@ -420,3 +459,15 @@ Each has a test that was seen to fail before its fix.
 | A backup with a different bad block on each copy | The restored files were all correct. |
 | A primary's disk filled by another program, and the node restarted on it | No call failed. |
 | Two loops of `dd` over one 32 MiB file for 25 s, on disks of 1 GB | 274 passes, and no error. |
+
+| 18,000 random calls on paths and descriptors in four volumes, with symbolic links and `..` between them, two users, and all three kinds of descriptor, compared with the mount | Three differences, all listed above. |
+| `cp -a`, `tar`, `rsync`, `find -L`, `git`, `make`, three SQLite writers on two nodes, Perl and Python, in bash and dash with redirections | The right results. |
+| Readers on three nodes checked bytes, sizes, names and listings against the last fsync, through pauses, restarts, a cut and takeovers | Nothing stale in 535,000 rounds. |
+| Six processes opened, unlinked, forked and counted under a lock, through six daemon restarts and two pauses | No wrong byte, and no count given twice in 2,246. Only `EIO`. |
+| Twelve threads on their own descriptors, under a signal every 0.5 ms of CPU time whose handler opens and writes, beside `fork`, `vfork` and `posix_spawn` | No wrong offset, no error and no hang. |
+| Volumes created and removed on another node, beside cached lookups; lazy working directories in fixed directories | The same answers as the mount. |
+| `link`, `chmod`, `chown` and times on another user's file; `lchmod` on a symbolic link | The same as ext4. |
+| `emberfs check --way library --volumes 10`, once each with lazy, real and mixed descriptors | Every promise held. |
+
+Not reached: new attacks by a hostile process (the existing ones pass, but use one shard), a whole machine paused
+(the existing test passes), and io_uring.

@@ -336,6 +336,7 @@ reading, and from running the library's tests. No bug was planted to try them.
 | `fsx_passes_with_mapped_reads`, `a_store_through_a_shared_mapping…` | **Looser**, because writable mappings were withdrawn. The refusal is asserted exactly: `EIO`, and an unchanged file on another node. |
 | `losing_unflushed_pages_spares…`, the rest of `journal/tests/file.rs` | As strict. The bounds are the same, some pages must still be lost, and there are four media where there were two. No run switches polling midway, since the journal no longer can. |
 | `a_failed_flush_is_never_confirmed…` | Stricter. The disk now fails only once, and a second write would be counted. |
+| `a_shared_mapping_follows…`, `a_write_that_rests_on…` | As strict about what is left. Only the store and the writeback are gone, and the first gained an assertion. |
+| The simulator, for shards | Its faults and phases changed only in how they reach an engine, and no check or limit was touched. But every seed now gives another history, so a seed that was kept for an old bug may no longer reach it. That was not tried. |
 
-The changes to the simulator for shards, to `every_planted_bug_is_caught`, to `a_shared_mapping_follows…` and to
-`a_write_that_rests_on…` were not part of this check. Nobody else has checked the changes in its first two rows.
+Nobody else has checked the changes in the first two rows.

@@ -213,3 +213,14 @@ fn a_placeholder_that_is_replaced_behind_the_library_means_its_new_file() {
         }
     });
 }
+
+#[test]
+fn a_pending_cancellation_does_not_strike_inside_an_upgrade() {
+    check(|dir, _| unsafe {
+        let file = create(&dir.join("file"));
+        libc::pthread_cancel(libc::pthread_self());
+        let (access, flags) = (libc::PROT_READ, libc::MAP_PRIVATE);
+        let mapped = libc::mmap(ptr::null_mut(), 1, access, flags, file.as_raw_fd(), 0);
+        libc::_exit((mapped == libc::MAP_FAILED).into());
+    });
+}

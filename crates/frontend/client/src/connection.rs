@@ -183,6 +183,7 @@ impl Process {
     #[cold]
     #[inline(never)]
     fn reconnect(&self, key: ChannelKey) -> Option<()> {
+        let _cancellation = sys::NoCancellation::new();
         let slot = &self.channels[key.index()];
         // A child that was made without the C library may be running in this memory.
         if now() < Instant(slot.retry_at.load(Relaxed)) || self.pid != rustix::process::getpid() {

@@ -22,6 +22,7 @@ use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::connection::Retry;
+use crate::sys::NoCancellation;
 
 /// A process that uses more mounts than this uses the rest through the kernel.
 pub const MOUNTS_MAX: usize = 8;
@@ -227,6 +228,7 @@ impl Mounts {
     #[cold]
     #[inline(never)]
     fn scan_for(&self, wanted: Clue) -> bool {
+        let _cancellation = NoCancellation::new();
         let Ok(mut table) = self.table.try_write() else { return false };
         let file = open(c"/proc/self/mountinfo", OFlags::CLOEXEC, Mode::empty());
         self.fresh_until.store(seconds() + FRESH_FOR, Relaxed);

@@ -194,6 +194,7 @@ impl Connection {
     /// Has the kernel tell the node its token for this process as an owner of locks.
     #[cold]
     pub fn probe_lock_owner(&self, process: &Process) -> Option<()> {
+        let _cancellation = sys::NoCancellation::new();
         let names = [Probe::Directory, Probe::LockOwner { channel: self.channel }];
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         process.mounts.open_probe(self.key.mount, &names, flags).ok().map(drop)

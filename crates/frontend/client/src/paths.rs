@@ -14,6 +14,7 @@ use crate::connection::{ChannelKey, Connection, Reply, Retry, conclude, done};
 use crate::open_file::look;
 use crate::process::Process;
 use crate::shard_hints::HintKey;
+use crate::sys::NoCancellation;
 use crate::table::{Lazy, Opened};
 use crate::{Served, Stat, descriptors, settings, upgrade};
 
@@ -166,6 +167,7 @@ impl<'a> Place<'a> {
 
     #[cold]
     fn authenticate(&self, connection: &Connection) -> Option<()> {
+        let _cancellation = NoCancellation::new();
         let (mounts, mount) = (&self.process.mounts, self.key.mount);
         let known = mounts.point(mount)?;
         // The path was judged by the old table, so go on only if the mount is where it was.

@@ -53,6 +53,31 @@ pub fn put_aside(fd: OwnedFd) -> Option<OwnedFd> {
     fcntl_dupfd_cloexec(&fd, HIDDEN_FROM.min(limit / 4 * 3) as i32).ok()
 }
 
+/// Keeps this thread from being cancelled until it is dropped. The library closes descriptors of its
+/// own through the C library, whose `close` is a cancellation point.
+pub struct NoCancellation(c_int);
+
+unsafe extern "C" {
+    fn pthread_setcancelstate(state: c_int, before: *mut c_int) -> c_int;
+}
+
+impl NoCancellation {
+    pub fn new() -> Self {
+        const PTHREAD_CANCEL_DISABLE: c_int = 1;
+        let mut before = 0;
+        // SAFETY: the call gets a pointer to this local.
+        unsafe { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &raw mut before) };
+        Self(before)
+    }
+}
+
+impl Drop for NoCancellation {
+    fn drop(&mut self) {
+        // SAFETY: the state is one that the C library gave, and the pointer is to a field.
+        unsafe { pthread_setcancelstate(self.0, &raw mut self.0) };
+    }
+}
+
 /// Keeps signals from this thread, and its `errno` as it was, until it is dropped.
 pub struct BlockedSignals(libc::sigset_t, c_int);
 

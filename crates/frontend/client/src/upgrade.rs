@@ -19,7 +19,7 @@ use crate::connection::{Retry, conclude};
 use crate::descriptors::{is_placeholder, lazy, replace};
 use crate::paths::At;
 use crate::process::Process;
-use crate::sys::{self, BlockedSignals};
+use crate::sys::{self, BlockedSignals, NoCancellation};
 use crate::table::{Lazy, LazyFile};
 
 /// Whether the process has anything to upgrade.
@@ -76,7 +76,7 @@ fn upgrade_those(is_wanted: impl Fn(&LazyFile) -> bool) {
 
 #[cold]
 pub fn upgrade_file(lazy: &Lazy) -> Result<(), Errno> {
-    let _signals = BlockedSignals::new();
+    let _guards = (BlockedSignals::new(), NoCancellation::new());
     if !lazy.begin_upgrade() {
         return Ok(());
     }
@@ -180,7 +180,7 @@ fn is_on(fd: BorrowedFd, device: u64, inode: u64) -> bool {
 
 #[cold]
 fn upgrade_working_directory(lazy: &Lazy) -> Result<(), Errno> {
-    let _signals = BlockedSignals::new();
+    let _guards = (BlockedSignals::new(), NoCancellation::new());
     let real = open_directory(lazy, false, OFlags::PATH | OFlags::DIRECTORY)?;
     rustix::process::fchdir(real).map_err(crate::io::errno)?;
     lazy.process.table.entry(CWD.as_raw_fd()).map(|entry| entry.detach(lazy.process));
