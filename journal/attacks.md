@@ -404,6 +404,23 @@ Each has a test that was seen to fail before its fix.
 - `fsck` passed over a bad bit in an index block that was still cached.
 - A data directory of mode 1777, which is the default for a tmpfs, is refused, because it may be `/tmp`.
 
+## Tried, and held
+
+| attack | what was seen |
+| --- | --- |
+| Bits flipped in the rows or the footer of tables, or a table deleted or cut short, on three copies; a bit on two copies without spares while the third was away | Every file was read. |
+| The same with a 6 MB table: bits on three copies, and the table deleted on two | Every file of a sample of 5,000 was read, and the directory listed them. |
+| Bits flipped in `OPTIONS` and `IDENTITY`, or in the newer anchor, on three copies | Nothing was lost. |
+| Segments deleted or cut in half on two copies; a bit in every megabyte on three, or on two with the third away | Every file was read. Repairing a whole 32 MB segment took about 20 s on a busy machine. |
+| The header or the body of a journal entry on three copies, or on two with the third away | Every file was read. |
+| 150 bits flipped in the three nodes' segments while six processes appended, fsynced and read | No call failed. |
+| One block damaged on two copies while the third was dead | That file gave `EIO` until the third returned, and then all three healed. |
+| One empty disk, and a different bad block on each other copy | Every file was read. |
+| Two or three data directories removed, and brought back after a start without them | `EIO` and a message from `status`, and then every file. |
+| A backup with a different bad block on each copy | The restored files were all correct. |
+| A primary's disk filled by another program, and the node restarted on it | No call failed. |
+| Two loops of `dd` over one 32 MiB file for 25 s, on disks of 1 GB | 274 passes, and no error. |
+
 # Attacking lazy descriptors, the cache in the process and the routes to shards
 
 Someone who wrote none of them read the library and its server, and compared small programs on ext4, on the
@@ -447,19 +464,6 @@ Each has a test in `library/corners`, which fails without its fix.
 
 | attack | what was seen |
 | --- | --- |
-| Bits flipped in the rows or the footer of tables, or a table deleted or cut short, on three copies; a bit on two copies without spares while the third was away | Every file was read. |
-| The same with a 6 MB table: bits on three copies, and the table deleted on two | Every file of a sample of 5,000 was read, and the directory listed them. |
-| Bits flipped in `OPTIONS` and `IDENTITY`, or in the newer anchor, on three copies | Nothing was lost. |
-| Segments deleted or cut in half on two copies; a bit in every megabyte on three, or on two with the third away | Every file was read. Repairing a whole 32 MB segment took about 20 s on a busy machine. |
-| The header or the body of a journal entry on three copies, or on two with the third away | Every file was read. |
-| 150 bits flipped in the three nodes' segments while six processes appended, fsynced and read | No call failed. |
-| One block damaged on two copies while the third was dead | That file gave `EIO` until the third returned, and then all three healed. |
-| One empty disk, and a different bad block on each other copy | Every file was read. |
-| Two or three data directories removed, and brought back after a start without them | `EIO` and a message from `status`, and then every file. |
-| A backup with a different bad block on each copy | The restored files were all correct. |
-| A primary's disk filled by another program, and the node restarted on it | No call failed. |
-| Two loops of `dd` over one 32 MiB file for 25 s, on disks of 1 GB | 274 passes, and no error. |
-
 | 18,000 random calls on paths and descriptors in four volumes, with symbolic links and `..` between them, two users, and all three kinds of descriptor, compared with the mount | Three differences, all listed above. |
 | `cp -a`, `tar`, `rsync`, `find -L`, `git`, `make`, three SQLite writers on two nodes, Perl and Python, in bash and dash with redirections | The right results. |
 | Readers on three nodes checked bytes, sizes, names and listings against the last fsync, through pauses, restarts, a cut and takeovers | Nothing stale in 535,000 rounds. |
