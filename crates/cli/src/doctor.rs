@@ -144,7 +144,7 @@ fn fuse() -> Result<Found> {
     Ok(fine_unless(!rustix::process::geteuid().is_root(), "/dev/fuse opens".into(), advice))
 }
 
-/// The core reads the clock on every turn.
+/// An engine thread reads the clock on every turn.
 fn clock() -> Found {
     let source = "/sys/devices/system/clocksource/clocksource0/current_clocksource";
     let source = fs::read_to_string(source).unwrap_or_else(|_| "unknown".into());

@@ -24,7 +24,8 @@ pub fn block(point: &Path, runtime_dir: &Path) {
     }
 }
 
-/// The same, but only over an empty directory, and for a node whose runtime directory is not known.
+/// Like [`block`], for a node whose runtime directory is not known. It covers only an empty
+/// directory.
 pub fn block_if_empty(point: &Path) {
     if is_bare_and_empty(point) {
         block(point, Path::new("unavailable"));

@@ -54,7 +54,8 @@ impl StopSignals {
         for signal in [SIGINT, SIGTERM] {
             signal_hook::low_level::pipe::register(signal, writer.try_clone()?)?;
         }
-        // There is nothing to reload, and by default a stray one would take the mount away.
+        // Ignore SIGHUP. There is nothing to reload, and by default a stray one would end the
+        // mount.
         signal_hook::flag::register(SIGHUP, Arc::default())?;
         Ok(Self(reader))
     }

@@ -40,7 +40,8 @@ const STEADY: Duration = Duration::from_secs(10);
 /// Runs a node. If that fails, its mount point is left giving errors.
 pub fn main(path: &Path) -> Result<(), Error> {
     let config = Config::load(path).inspect_err(|_| {
-        // The setting may itself be the mistake, so nothing that has contents is hidden.
+        // The `mount` setting may itself be the mistake, so a directory that has contents is not
+        // covered.
         if let Some(point) = Config::mount_named_in(path) {
             mount_point::block_if_empty(&point);
         }
@@ -58,8 +59,9 @@ fn claim_and_supervise(config: &Config) -> Result<(), Error> {
     let signals = StopSignals::catch()?;
     let _runtime = dirs::claim_runtime(config)?;
     let outcome = mount_and_supervise(config, &signals);
-    // One that the operator chose may hold files that are not ours. After a daemon's death, a process
-    // log may hold a write that is lost.
+    // Only the default runtime directory is removed, since one that the operator chose may hold
+    // other files. It is kept after a daemon has died, because a process log may then hold a lost
+    // write.
     let is_orderly = !matches!(outcome, Err(Error::DaemonFailed(_) | Error::Invalidator(_)));
     if config.runtime_dir.is_none() && is_orderly && !keep_recovery_table(config) {
         _ = fs::remove_dir_all(config.runtime_dir());
@@ -67,15 +69,16 @@ fn claim_and_supervise(config: &Config) -> Result<(), Error> {
     outcome
 }
 
-/// The invalidator's process. Signals to stop are for the supervisor, which it must outlast.
+/// The main function of the invalidator process. It ignores stop signals, because it must outlive
+/// the supervisor.
 pub fn invalidator(config: &Config) -> Result<(), Error> {
     let _log = start_logging(config.log_format);
     let _signals = StopSignals::catch()?;
     emberfs_fuse::run_invalidator(&config.mount, &config.runtime_dir()).map_err(Error::Invalidator)
 }
 
-/// Readies the recovery table for another mount. Returns whether that needs it: processes outlive mounts, and
-/// one that has lost a write must still be told (R6).
+/// Prepares the recovery table for the next mount, and returns whether that mount needs it.
+/// Processes outlive mounts, and one that has lost a write must still get its error (R6).
 fn keep_recovery_table(config: &Config) -> bool {
     let (Ok(mut recovery_table), Ok(mut processes)) =
         (MappedRecoveryTable::open(&config.runtime_dir()), Processes::new())
@@ -101,7 +104,8 @@ fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Err
     let source = config.runtime_dir().to_string_lossy().into_owned();
     let program = env::current_exe()?;
     let options = Options { source, shared_mappings: config.shared_mappings };
-    // Its supervisor is gone. If its invalidator was killed in a wait, it would hang whoever touched it.
+    // Remove any mount that an earlier supervisor left. If its invalidator was killed while
+    // blocked, any process that touched that mount would hang.
     if let Some(old) = mounts::all()?.iter().find(|it| it.runtime_dir == config.runtime_dir()) {
         _ = emberfs_fuse::unmount(&old.point);
     }
@@ -119,7 +123,8 @@ fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Err
         Supervisor { config, program, device, invalidator, state, starts: 0, deaths: 0 };
     let outcome = supervisor.run(signals, &mut server);
     let stopped = supervisor.stop();
-    // After a fault the dead mount stays, or the bare directory would pass for an empty file system.
+    // After a failure the disconnected mount stays, so that the mount point does not look like an
+    // empty file system.
     if outcome.is_ok()
         && let Err(error) = emberfs_fuse::unmount(&config.mount)
     {
@@ -136,7 +141,7 @@ struct Supervisor<'a> {
     invalidator: InvalidatorProcess,
     state: State,
     starts: u64,
-    /// How many daemons in a row have died young.
+    /// How many daemons in a row have exited within [`STEADY`] of starting.
     deaths: usize,
 }
 
@@ -152,7 +157,8 @@ impl Supervisor<'_> {
             if signals.take() {
                 return Ok(());
             }
-            // Only it knew which files have pages, so none of them could be trusted again (R10).
+            // Only the invalidator knew which files have cached pages, so the mount is unsafe
+            // without it (R10).
             if wait_until(
                 &mut [PollFd::new(&self.invalidator, PollFlags::IN)],
                 Some(Instant::now()),
@@ -186,7 +192,7 @@ impl Supervisor<'_> {
                 if now - *since > STEADY {
                     self.deaths = 0;
                 }
-                self.mourn(status)
+                self.handle_exit(status)
             }
             State::Down { restart: Some(restart), .. } if now >= *restart => self.start(),
             State::Down { outage: Some(outage), .. } => Ok(outage.refuse()?),
@@ -199,7 +205,7 @@ impl Supervisor<'_> {
         }
     }
 
-    fn mourn(&mut self, status: ExitStatus) -> Result<(), Error> {
+    fn handle_exit(&mut self, status: ExitStatus) -> Result<(), Error> {
         let now = Instant::now();
         let has = |exit: Exit| status.code() == Some(exit as i32);
         let pause = BACKOFF[self.deaths.min(BACKOFF.len() - 1)];
@@ -256,7 +262,7 @@ impl Supervisor<'_> {
 
     fn stop(&mut self) -> Result<(), Error> {
         if let State::Up { child, pidfd, .. } = &mut self.state {
-            // One that is paused must wake to hear it.
+            // A paused daemon must be resumed before it can handle SIGTERM.
             for signal in [Signal::TERM, Signal::CONT] {
                 _ = pidfd_send_signal(&pidfd, signal);
             }

@@ -1,10 +1,11 @@
-//! The client processes of one machine: starts them, and now and then kills, freezes or replaces one.
+//! The client processes of one machine. It starts them, and occasionally kills, freezes or replaces
+//! one.
 //!
-//! Within milliseconds of a fault most of them are stuck in a call, just when there are wrong answers
-//! to be had. So *short-lived clients* keep arriving as well, as deliveries would.
+//! Within milliseconds of a fault, most clients are blocked in a call, just when wrong answers are
+//! most likely. So new short-lived clients keep arriving as well, as deliveries would.
 //!
-//! No step waits for a process, except when all are dismissed: one whose daemon is frozen cannot
-//! even die.
+//! No step waits for a process to exit until the run ends, because a process whose daemon is frozen
+//! cannot exit.
 
 use std::mem;
 use std::ops::AddAssign;

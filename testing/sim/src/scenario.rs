@@ -42,7 +42,7 @@ pub struct Setup {
     pub history_bytes: Option<usize>,
     /// The size of each engine's caches.
     pub cache_bytes: usize,
-    /// The share of the core's reads that the shared area has in memory.
+    /// The share of the engine's reads that the shared area has in memory.
     pub resident: f64,
     /// The size of a chunk of a snapshot.
     pub chunk_bytes: usize,

@@ -67,6 +67,6 @@ fn the_mounts_of_a_namespace_that_anyone_can_make_are_not_read() {
         });
         // To read the table after each change would take 35 MB.
         let read = bytes_read() - before;
-        assert!(read < 1 << 20, "the core read {read} bytes");
+        assert!(read < 1 << 20, "the daemon read {read} bytes");
     });
 }

@@ -28,7 +28,7 @@ const SHARE: usize = 64 << 10;
 /// About as long as a light write takes to commit, if its way is clear and the journal is in memory.
 const PAUSE: Duration = Duration::from_micros(100);
 
-/// The core can put out shares faster than a link and a replica take them, and mail would wait behind
+/// The engine can produce shares faster than a link and a replica take them, and mail would wait behind
 /// the difference. So for this long after a light write, only so many may be uncommitted.
 const CARE: Duration = Duration::from_millis(100);
 const SHARES_IN_FLIGHT: usize = 2;

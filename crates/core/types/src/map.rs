@@ -119,7 +119,7 @@ pub enum MemberState {
     Forgotten,
 }
 
-/// A request from the core to the map. The daemon answers each with one [`MapEvent`], in any order.
+/// A request from the engine to the map. The daemon answers each with one [`MapEvent`], in any order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum MapRequest {
     /// A linearizable read.

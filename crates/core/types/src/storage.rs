@@ -1,8 +1,8 @@
 //! The interfaces between the pure core and its storage: the journal, the shared area and the
 //! recovery table.
 //!
-//! An operation that only copies memory is a trait method that the core calls. An operation that
-//! waits for a disk is a job that the core emits, and its result comes back as an event.
+//! An operation that only copies memory is a trait method that the engine calls. An operation that
+//! waits for a disk is a job that the engine emits, and its result comes back as an event.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -219,7 +219,7 @@ pub enum Reading {
     Meta(Vec<(MetaKey, Bytes)>),
 }
 
-/// The shared area as the core may use it: without ever waiting for a disk.
+/// The shared area as the engine may use it: without ever waiting for a disk.
 pub trait SharedArea {
     /// Answers a query if that is quick, and all that it needs is in memory. Otherwise it is for
     /// a [`StoreJob::Fetch`].
@@ -373,7 +373,7 @@ impl StoreEvent {
     }
 }
 
-/// An event from the disks or from the map, which the daemon passes to the core.
+/// An event from the disks or from the map, which the daemon passes to the engine.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
     /// The journal is durable up to here.

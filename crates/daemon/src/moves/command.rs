@@ -50,7 +50,7 @@ fn run(config: &Config, placement: &Placement, leads: bool) -> io::Result<()> {
         .env("EMBERFS_PRIMARY", placement.primary.to_string())
         .env("EMBERFS_EPOCH", placement.epoch.to_string())
         .env_remove(SUPERVISOR_VARIABLE)
-        // The daemon's own is the mount's device.
+        // The daemon's own standard input is `/dev/fuse`, which the command must not inherit.
         .stdin(Stdio::null())
         .spawn()?;
     let deadline = Instant::now() + COMMAND_TIMEOUT;

@@ -26,7 +26,7 @@ pub const SOCKET: &str = "events.sock";
 /// How many changes a subscriber is given at once. This bounds the memory that a slow one holds.
 const BATCH: usize = 64;
 
-/// A placement as people and scripts see it. They rely on the names.
+/// A placement as it is shown to operators and scripts, which rely on the field names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Location {
     /// The volume.
@@ -57,11 +57,12 @@ impl Location {
     }
 }
 
-/// The core's end, which never waits. It holds no more than the map has just sent.
+/// The coordinator's end of the feed. It never blocks, and queues only what the map has just sent.
 pub(crate) struct MoveFeed(mpsc::Sender<Placement>);
 
 impl MoveFeed {
-    /// Only the watch is passed on, since it alone gives one volume's changes in order.
+    /// Forwards only the events of the map's watch, since only those give a volume's changes in
+    /// order.
     pub fn note(&self, event: &MapEvent) {
         if let MapEvent::Seen(placement) = event {
             _ = self.0.send(placement.clone());
@@ -69,7 +70,7 @@ impl MoveFeed {
     }
 }
 
-/// The end of those who ask.
+/// The subscribers' end of the feed.
 #[derive(Clone)]
 pub(crate) struct Moves(Arc<Shared>);
 
@@ -115,7 +116,7 @@ impl Moves {
 
     /// A line of JSON for each volume, and then one for each move, without end.
     pub fn feed(self) -> impl Stream<Item = Vec<u8>> {
-        self.0.scope.arouse();
+        self.0.scope.watch_all();
         stream::unfold((self, 0), async |(moves, mut version)| {
             let batch = loop {
                 let changed = moves.0.changed_async.notified();
@@ -134,7 +135,7 @@ impl Moves {
         let mut known = self.known();
         let is_news = match known.versions.get(&placement.volume).map(|it| &known.by_version[it]) {
             Some(old) => old.epoch <= placement.epoch && *old != placement,
-            None => placement.copies.contains(&node) || self.0.scope.is_aroused(),
+            None => placement.copies.contains(&node) || self.0.scope.is_watching_all(),
         };
         if is_news {
             let version = known.version() + 1;

@@ -14,7 +14,7 @@ use crate::opening::Opening;
 
 /// The bytes that a listing's entry is expected to take. A wrong guess costs only time.
 const DIRENT_GUESS: u32 = 48;
-/// The most names asked for at once, so that one listing does not hold up the core for long.
+/// The most names asked for at once, so that one listing does not block the engine for long.
 const LIST_MAX: u32 = 512;
 
 /// A request that the engine must answer.
@@ -51,8 +51,8 @@ impl<'a> Arguments<'a> {
     }
 }
 
-/// Decodes a request about `file`. What emberfs does not offer gives `ENOSYS`, upon which the
-/// kernel falls back or refuses by itself, and does not ask again.
+/// Decodes a request about `file`. An unsupported opcode gives `ENOSYS`. The kernel then falls back
+/// or fails the call itself, and does not send that opcode again.
 pub fn decode(
     opcode: u32,
     file: FileId,
@@ -229,7 +229,7 @@ fn rename(dir: FileId, to_dir: u64, flags: u32, mut args: Arguments) -> Result<O
 
 fn write(request: &abi::IoIn, data: &[u8]) -> Result<Write, Errno> {
     let data = data.get(..request.size as usize).ok_or(Errno::EINVAL)?;
-    // The kernel offers its own idea of the file's end, which another machine may have outdated.
+    // For an append, ignore the kernel's offset. It comes from the cached size, which may be stale.
     let append = request.flags & libc::O_APPEND != 0;
     Ok(Write {
         offset: (!append).then_some(request.offset),

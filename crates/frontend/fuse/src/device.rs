@@ -57,7 +57,7 @@ impl Device {
         Ok(Self(fd.into()))
     }
 
-    /// Room for the longest request, without which the kernel gives none.
+    /// A buffer for the longest request. The kernel refuses to read into a smaller one.
     pub fn buffer() -> Box<[u8]> {
         vec![0; IO_MAX + 4096].into()
     }
@@ -89,12 +89,13 @@ impl Device {
         }
     }
 
-    /// What [`Self::reply`] would do, for later.
+    /// Prepares what [`Self::reply`] would send, for later delivery.
     pub fn wrap(&self, unique: u64, body: Result<&[u8], Errno>) -> PendingReply {
         PendingReply { device: self.clone(), unique, body: body.map(<[u8]>::to_vec) }
     }
 
-    /// Has the kernel queue again whatever was read and not answered. False if it is too old to.
+    /// Asks the kernel to requeue the requests that were read but not answered. Returns false if
+    /// the kernel is too old for that.
     pub fn resend(&self) -> io::Result<bool> {
         match self.send(0, abi::NOTIFY_RESEND, &[]) {
             Ok(()) => Ok(true),
@@ -103,11 +104,11 @@ impl Device {
         }
     }
 
-    /// Has the kernel believe that a file is at least this long. Waits for the daemon, if the page
-    /// that holds its last byte is being read.
+    /// Raises the kernel's cached size of a file to at least `size`. It blocks on the daemon if the
+    /// page that holds the last byte is being read.
     ///
-    /// The kernel makes room for what it is told to store before it copies that. So it is told to
-    /// store the last byte, from an address that cannot be read.
+    /// On `FUSE_NOTIFY_STORE`, the kernel extends the size before it copies the data. So we ask it
+    /// to store the last byte from an unreadable address: the size changes, and the copy fails.
     pub fn raise_size(&self, node: u64, size: u64) {
         let bytes = size.saturating_sub(1)..size;
         let size = (bytes.end - bytes.start) as u32;

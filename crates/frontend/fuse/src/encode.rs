@@ -24,7 +24,7 @@ pub enum ReplyKind {
     },
     Conflict,
     Offset,
-    /// A value or a list of names, or only its length if there is no room at all.
+    /// A value or a list of names, or only its length if the caller's buffer has size zero.
     Xattr {
         room: u32,
     },

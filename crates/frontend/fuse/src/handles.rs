@@ -8,11 +8,11 @@ use emberfs_types::Handle;
 
 use crate::sys::now;
 
-/// Gives out the handles of one machine, for both ways in.
+/// Allocates one machine's handles, for both the mount and the library.
 ///
 /// A handle is the time of the open, in nanoseconds since boot. Open files outlive the daemon but
-/// not the machine, so a new daemon can go on without knowing what the last one gave out. Clones
-/// share one sequence.
+/// not the machine, so a new daemon needs no record of the handles that the last one allocated.
+/// Clones share one sequence.
 #[derive(Clone, Debug, Default)]
 pub struct Handles {
     last: Arc<AtomicU64>,

@@ -47,7 +47,7 @@ pub enum MountError {
     /// The kernel lacks a feature.
     #[error("{what} needs Linux {version} or later")]
     OldKernel {
-        /// What cannot be had.
+        /// The feature that is missing.
         what: &'static str,
         /// The first version that has it.
         version: &'static str,
@@ -152,7 +152,7 @@ fn run_helper(command: &mut Command) -> io::Result<()> {
     }
 }
 
-/// Answers the kernel's first request. The inner error says that the kernel will not do.
+/// Answers `FUSE_INIT`. The inner error means that the kernel is too old.
 fn handshake(device: &OwnedFd, options: &Options) -> io::Result<Result<(), MountError>> {
     let (device, mut buffer) = (Device::new(device.try_clone()?)?, Device::buffer());
     rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&device, PollFlags::IN)], None))?;
@@ -180,8 +180,8 @@ fn handshake(device: &OwnedFd, options: &Options) -> io::Result<Result<(), Mount
         max_readahead: offer.max_readahead,
         flags: features as u32,
         flags2: (features >> 32) as u32,
-        // A release is a background request. Held back, it would be overtaken by later calls of
-        // the same process, which would then meet the locks that it should have ended.
+        // A release is a background request. If the kernel throttled it, later calls of the same
+        // process would overtake it, and would conflict with the locks that it should have dropped.
         max_background: u16::MAX,
         congestion_threshold: u16::MAX,
         max_write: IO_MAX as u32,

@@ -115,7 +115,7 @@ impl Opening {
         self.flags & libc::O_ACCMODE != libc::O_WRONLY
     }
 
-    /// Has the open give the kernel a handle that the engine already has.
+    /// Makes the open return a handle that the engine already has.
     pub const fn adopt(&mut self, handle: Handle) {
         self.handle = handle;
     }

@@ -13,11 +13,11 @@ use crate::device::{Device, DeviceError};
 /// How many requests are refused at a time, so that a flood cannot keep the supervisor here.
 const BATCH: usize = 256;
 
-/// Fails every call with `EIO`. It must not exist at the same time as a [`crate::Session`]. As a
-/// descriptor, it is readable while requests are waiting.
+/// Fails every call with `EIO`. It must not exist at the same time as a [`crate::Session`]. Its
+/// descriptor is readable while requests are waiting.
 ///
-/// Nobody waits for a release, and it ends locks, so it is left for the next daemon if the kernel
-/// can send it again.
+/// A release drops locks, and no process waits for its reply. So it is left for the next daemon, if
+/// the kernel can resend it.
 #[derive(Debug)]
 pub struct Outage {
     device: Device,

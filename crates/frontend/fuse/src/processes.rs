@@ -36,7 +36,7 @@ pub struct Processes {
     capacity: usize,
     /// The last known process of threads other than main threads.
     pid_of_thread: FxHashMap<u32, u32>,
-    /// Found dead on the way, and not yet reported.
+    /// Processes that a lookup found dead, and that have not been reported yet.
     ended: Vec<ProcessId>,
 }
 
@@ -84,7 +84,7 @@ impl Processes {
 
     /// Watches a process that an earlier daemon knew. False if it has ended.
     pub fn watch(&mut self, process: ProcessId) -> bool {
-        // One that there is no room to watch is not thereby dead.
+        // If the table is full, assume that the process is alive.
         process == Self::UNKNOWN
             || self.by_main_thread(process.pid).map_or(true, |found| found == Some(process))
     }

@@ -25,7 +25,7 @@ use crate::opening::Opening;
 use crate::page_cache::{CallbackView, Next, PageCache, Tracked};
 use crate::{FailStop, Handles, Processes, capabilities, sys};
 
-/// How many requests [`Session::receive`] settles by itself before it lets the core go on.
+/// The most requests that one call of [`Session::receive`] handles without returning one.
 const SETTLED_MAX: usize = 64;
 
 /// A longer reply is sent at once, since copying it would cost more than waking its caller.
@@ -34,7 +34,7 @@ const PENDING_MAX: usize = 16 << 10;
 /// How often a deferred answer is looked at again.
 const RETRY_DEFERRED: Duration = Duration::from_millis(5);
 
-/// What the kernel wants. The top bit of a [`CallId`] from here is always clear.
+/// A request from the kernel. The top bit of its [`CallId`] is always clear.
 #[derive(Debug)]
 pub enum Request {
     /// To be answered with [`Session::answer`].
@@ -134,7 +134,8 @@ impl Session {
         Self { fail_stop, ..self }
     }
 
-    /// The way to tell the kernel of changes that did not come through it.
+    /// The page cache workarounds, through which the daemon invalidates changes that bypassed the
+    /// kernel.
     pub const fn page_cache(&mut self) -> &mut PageCache {
         &mut self.page_cache
     }
@@ -166,7 +167,8 @@ impl Session {
         }
     }
 
-    /// Spares a call its watch, if it opens a file only to write it. Gives its role.
+    /// Exempts an open from registering a callback, if it opens the file only for writing. Returns
+    /// the call's role.
     pub fn skip_callback(&mut self, id: CallId) -> Role {
         let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
         if matches!(&request.awaits, Awaits::Step(opening, _) if !opening.reads()) {
@@ -206,21 +208,22 @@ impl Session {
         Ok(None)
     }
 
-    /// Must be shown each call before the engine is. Gives the call to make, unless it has been
-    /// refused or will come from [`Self::poll_invalidator`].
+    /// Checks a call against the page cache. Every call must pass through here before it goes to
+    /// the engine. Returns `None` if the call has been refused, or will come back from
+    /// [`Self::poll_invalidator`].
     pub fn check_call(
         &mut self,
         id: CallId,
         call: Call,
-        watches: &impl CallbackView,
+        callbacks: &impl CallbackView,
     ) -> Option<Call> {
         let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
-        let next = self.page_cache.check_call(id, &mut request.tracked, call, watches);
+        let next = self.page_cache.check_call(id, &mut request.tracked, call, callbacks);
         self.proceed(id, next)
     }
 
-    /// Answers a call. If the request needs a further call, gives that instead: it goes by the same
-    /// id, and its answer comes here too.
+    /// Answers a call. If the request needs a further call, returns that call instead. It has the
+    /// same id, and its answer must come here too.
     #[must_use = "the caller waits for ever unless the further call is made"]
     pub fn answer(&mut self, id: CallId, answer: Answer) -> Option<Call> {
         let request = self.unanswered.get_mut(&id).expect("a request is answered once");
@@ -245,12 +248,12 @@ impl Session {
     pub fn tick(
         &mut self,
         now: Instant,
-        watches: &impl CallbackView,
+        callbacks: &impl CallbackView,
     ) -> (Instant, Vec<(CallId, Call)>) {
         let files: Vec<_> =
             self.deferred.iter().map(|it| self.unanswered[&it.0].tracked.file).collect();
-        let watches = &WithRequests(watches, &self.unanswered);
-        let (mut due, mut again) = (self.page_cache.tick(now, &files, watches), Vec::new());
+        let callbacks = &WithRequests(callbacks, &self.unanswered);
+        let (mut due, mut again) = (self.page_cache.tick(now, &files, callbacks), Vec::new());
         for (id, answer, until) in std::mem::take(&mut self.deferred) {
             let next = self.page_cache.retry(&self.unanswered[&id].tracked, answer, until, now);
             match next {
@@ -336,8 +339,8 @@ impl Session {
     }
 }
 
-/// A shard's watches, and the files of unanswered requests. A request that begins a watch may still
-/// be on its way to the shard, and its file must stay tracked meanwhile.
+/// A shard's callbacks, plus the files of unanswered requests. A request that registers a callback
+/// may still be on its way to the shard, and its file must stay tracked meanwhile.
 struct WithRequests<'a, W>(&'a W, &'a Table);
 
 impl<W: CallbackView> CallbackView for WithRequests<'_, W> {
@@ -360,7 +363,7 @@ impl AsFd for Session {
     }
 }
 
-/// Takes on the request that has just been read. An error is its answer.
+/// Decodes and records the request that has just been read. An error is the reply to send.
 fn admit(
     unanswered: &mut Table,
     page_cache: &mut PageCache,

@@ -62,7 +62,8 @@ impl Server {
         if !channel.demand.note_reply(only_looks) {
             return;
         }
-        // Without one, the job was the node's own, and may have gone where the process may not.
+        // A job without an identity was the node's own, and may have reached files that the process
+        // may not.
         let identity @ Some(_) = credentials.identity() else { return };
         let loggers = &self.open_files.loggers;
         let mut batch = Batch::new(source, loggers, &credentials.caller, identity, READ_MAX);

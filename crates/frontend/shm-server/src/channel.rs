@@ -29,7 +29,7 @@ impl ChannelId {
         Ok(Self(u32::from_le_bytes(bytes)))
     }
 
-    /// The next id by which a probe finds this shard.
+    /// The next id that routes a probe to this shard.
     pub fn next_of(self, shard: ShardId) -> Self {
         Self(shard.number_after(self.0.into()).try_into().unwrap_or(shard.index() as u32))
     }
@@ -59,7 +59,7 @@ pub struct Channel {
     pub lock_owner: Option<LockOwner>,
     /// Without one, no call on a path is served.
     pub authenticator: Option<Authenticator>,
-    /// A call on a path has the cache for as long as it runs.
+    /// A call on a path takes this cache, and returns it when the call ends.
     pub dentries: Dentries,
     pub stat_ahead: StatAhead,
     pub demand: Demand,
@@ -104,7 +104,7 @@ impl Channel {
         Some(record)
     }
 
-    /// Tries to stop being polled.
+    /// Marks the channel idle if possible, so that it is no longer polled.
     pub fn go_idle(&mut self) -> bool {
         (self.staged, self.unread) = Default::default();
         let receiver = &self.log.receiver;

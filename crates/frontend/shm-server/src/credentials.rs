@@ -31,7 +31,7 @@ use crate::channel::ChannelId;
 use crate::shares::{Shares, Tenant};
 use crate::sys::{self, Ids};
 
-/// A process that sees this many mounts is declined: reading its table would hold up the core.
+/// A process that sees this many mounts is declined: reading its table would block the engine.
 const MOUNTS_MAX: usize = 512;
 
 /// The longest that a change which bypasses the C library can go unnoticed.
@@ -42,18 +42,19 @@ const PROBED_MAX: usize = 64;
 const FS_UID: usize = 3;
 const FS_GID: usize = 7;
 
-/// What user 0 is assumed to have by the checks that are made in place of the kernel's.
+/// The capabilities that our own permission checks assume user 0 to have.
 const ROOT_CAPABILITIES: CapabilitySet = CapabilitySet::DAC_OVERRIDE
     .union(CapabilitySet::CHOWN)
     .union(CapabilitySet::FOWNER)
     .union(CapabilitySet::FSETID);
 
-/// What the node compares a process's view with, and what it may spend on looking.
+/// The node's own mount and user namespace, to compare a process's with, and the per-user time
+/// budgets.
 pub struct Host {
     /// The `st_dev` of the mount. Its name would not do: anyone can give a mount any name.
     device: u64,
-    user_namespace: Option<Spot>,
-    /// Keeps the kernel from making the namespace's inode afresh for every look at it.
+    user_namespace: Option<FileLocation>,
+    /// Holds the namespace open, so that the kernel does not recreate its inode for every `statx`.
     _held: Option<OwnedFd>,
     pub shares: Shares,
 }
@@ -62,30 +63,31 @@ impl Host {
     pub fn of(mount: &Path) -> io::Result<Self> {
         let namespace = "/proc/self/ns/user";
         Ok(Self {
-            device: Spot::of(CWD, mount)?.device,
-            user_namespace: Spot::of(CWD, namespace).ok(),
+            device: FileLocation::of(CWD, mount)?.device,
+            user_namespace: FileLocation::of(CWD, namespace).ok(),
             _held: open(namespace, OFlags::CLOEXEC, Mode::empty()).ok(),
             shares: Shares::default(),
         })
     }
 
-    /// Whom a process counts against, if it has connected as `uid`.
+    /// The tenant that is charged for a process that has connected as `uid`.
     pub fn tenant(&self, process: ProcessId, uid: u32) -> Tenant {
-        let namespace = Spot::of(CWD, format!("/proc/{}/ns/user", process.pid)).ok();
+        let namespace = FileLocation::of(CWD, format!("/proc/{}/ns/user", process.pid)).ok();
         if namespace == self.user_namespace { Tenant::User(uid) } else { Tenant::Contained }
     }
 }
 
 /// A file on a mount.
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct Spot {
+struct FileLocation {
     mount: u64,
     device: u64,
     inode: u64,
 }
 
-impl Spot {
-    /// Asks no file system anything: this very thread may be the one that would have to answer.
+impl FileLocation {
+    /// Uses only cached attributes. A request to the file system could deadlock, since this thread
+    /// may be the one that serves it.
     fn of(dir: impl AsFd, path: impl rustix::path::Arg) -> rustix::io::Result<Self> {
         let wanted = StatxFlags::INO | StatxFlags::MNT_ID;
         let found = statx(dir, path, AtFlags::STATX_DONT_SYNC, wanted)?;
@@ -105,11 +107,11 @@ struct Identity {
 /// The mount, as the process sees it.
 #[derive(PartialEq, Eq)]
 struct View {
-    root: Spot,
-    /// The places where the whole mount appears. Empty if one of them is restricted or has another
-    /// mount on it, as a probe does not say through which it came.
+    root: FileLocation,
+    /// The ids of the mounts that show the whole file system. Empty if any is restricted or has
+    /// another mount on top, because a probe does not show which one it came through.
     mounts: Vec<u64>,
-    /// The path of the only one.
+    /// The mount point, if there is exactly one.
     point: Option<Arc<[u8]>>,
     /// The mounts on the way to them.
     above: Vec<u64>,
@@ -135,7 +137,7 @@ pub struct Credentials {
 struct Probed {
     identity: Identity,
     umask: u16,
-    /// The [`Hints::version`] at the last look at `/proc`, and until when that look holds.
+    /// The [`Hints::version`] when `/proc` was last read, and when that reading expires.
     version: u32,
     until: Instant,
 }
@@ -218,7 +220,8 @@ impl Authenticator {
         self.update_view(host);
         // In a user namespace of its own, a process's ids and capabilities mean something else.
         let status = self.read_status().filter(|_| self.view.is_some() && self.is_native(host));
-        // An `exec` deletes the cookie before it changes the ids, so it is looked for after them.
+        // An `exec` deletes the cookie before it changes the ids, so check the cookie after reading
+        // the ids.
         let status = status.filter(|_| ExecCookie::is_among(self.timers.as_fd(), self.channel.0));
         let Some((identity, umask)) = status else {
             self.probed.clear();
@@ -235,29 +238,32 @@ impl Authenticator {
         let (spot, claimed) = match start {
             Start::Mount => return Some(FileId::ROOT),
             Start::Open(..) => return None,
-            Start::WorkingDirectory(file) => (Spot::of(&self.dir, c"cwd").ok()?, file),
-            Start::Descriptor(fd, file) => (Spot::of(&self.dir, format!("fd/{fd}")).ok()?, file),
+            Start::WorkingDirectory(file) => (FileLocation::of(&self.dir, c"cwd").ok()?, file),
+            Start::Descriptor(fd, file) => {
+                (FileLocation::of(&self.dir, format!("fd/{fd}")).ok()?, file)
+            }
         };
         let ours = spot.device == host.device && self.view.as_ref()?.0.mounts.contains(&spot.mount);
         (ours && FileId::from_number(spot.inode) == claimed).then_some(claimed)
     }
 
     fn is_native(&self, host: &Host) -> bool {
-        Spot::of(&self.dir, c"ns/user").ok() == host.user_namespace
+        FileLocation::of(&self.dir, c"ns/user").ok() == host.user_namespace
     }
 
     /// Forgets all probes if the view has changed. Mounts that come and go elsewhere do not change it.
     fn update_view(&mut self, host: &mut Host) {
         let is_current = |(view, table): &(View, OwnedFd)| {
             poll(&mut [PollFd::new(table, PollFlags::PRI)], Some(&Timespec::default())) == Ok(0)
-                && Spot::of(&self.dir, c"root") == Ok(view.root)
+                && FileLocation::of(&self.dir, c"root") == Ok(view.root)
         };
         if self.view.as_ref().is_some_and(is_current) {
             return;
         }
         let old = self.view.take();
         let table = openat(&self.dir, "mountinfo", OFlags::CLOEXEC, Mode::empty());
-        // Anyone can fill the table of a namespace of their own, with lines of any length.
+        // Any user can fill the mount table of their own namespace with long lines, so reading it
+        // is charged to the tenant.
         if let Some(table) = table.ok().filter(|_| self.is_native(host)) {
             let device = host.device;
             self.view = host.shares.spend(self.tenant, || self.look(table, device)).flatten();
@@ -269,7 +275,7 @@ impl Authenticator {
 
     /// The kernel lists only the mounts that are beneath the process's root directory.
     fn look(&self, table: OwnedFd, device: u64) -> Option<(View, OwnedFd)> {
-        let root = Spot::of(&self.dir, "root").ok()?;
+        let root = FileLocation::of(&self.dir, "root").ok()?;
         let (mut ours, mut all, mut plain) = (Vec::new(), Vec::new(), true);
         let mut allowance = MOUNTS_MAX;
         let visit = |line: mount_table::Line| {

@@ -10,10 +10,10 @@ use emberfs_types::{Caller, FileId, Name, VolumeId};
 /// Beyond this depth, names are looked up every time.
 const STEPS_MAX: usize = 16;
 
-/// What the engine says of the directories, after the calls at hand began.
+/// The engine's view of the directory tree, taken after the current calls began.
 #[derive(Clone, Copy)]
 pub struct Tree<'a> {
-    /// Changes whenever a path may come to lead elsewhere, or to be closed to someone.
+    /// Changes whenever a path may have come to name another file, or to deny access to some user.
     pub dentry_generation: u64,
     /// Whether this node is a volume's primary, so that no such change is made without it.
     pub leads: &'a dyn Fn(VolumeId) -> bool,
@@ -30,7 +30,7 @@ pub struct Dentries {
 }
 
 impl Dentries {
-    /// Forgets the steps unless they still hold, and readies the cache for a walk that begins now.
+    /// Clears the cache unless it is still valid, and prepares it for a walk that begins now.
     pub fn renewed(mut self, caller: &Caller, tree: Tree) -> Self {
         let is_led = self.steps.last().is_some_and(|(.., end)| (tree.leads)(end.volume));
         if !is_led || self.dentry_generation != tree.dentry_generation || self.caller != *caller {
@@ -40,7 +40,7 @@ impl Dentries {
         self
     }
 
-    /// Where a name leads that is so many steps from the start.
+    /// Looks up `name` in `dir`, which is `depth` steps from the start of the path.
     pub fn follow(&self, depth: usize, dir: FileId, name: &[u8]) -> Option<FileId> {
         let (from, known, to) = self.steps.get(depth)?;
         (*from == dir && known.as_bytes() == name).then_some(*to)

@@ -37,8 +37,8 @@ pub const fn checked(process: ProcessId) -> Caller {
     Caller { process, uid: u32::MAX, gid: u32::MAX, groups: None }
 }
 
-/// Nobody keeps a file's set-id bits this way. The library leaves such files to the kernel, which
-/// knows who may.
+/// A write through the library always clears the set-id bits. The library leaves set-id files to
+/// the kernel, which knows who may keep those bits.
 const fn write(offset: Option<u64>, data: Bytes, sync: bool) -> Op {
     Op::Write(Write { offset, data, sync, drop_setid: true })
 }
@@ -73,9 +73,9 @@ impl Server {
         self.logs.write_token(process, file)
     }
 
-    /// Begins a write that the process believes to be done. If the file is no longer open, the write
-    /// is lost: it goes to the engine under an epoch that never had a primary, to be refused, which
-    /// fences the process and the file (R6).
+    /// Submits a logged write, which has already returned in the process. If the file is no longer
+    /// open, the write is lost. It is then submitted under an epoch that never had a primary, so
+    /// that the engine refuses it and fences the process and the file (R6).
     pub(crate) fn begin_logged_write(
         &mut self,
         (id, place): (ChannelId, u64),
@@ -115,7 +115,8 @@ impl Server {
         self.submit(Awaited::Nobody, call);
     }
 
-    /// Hands a call to the engine. An error is the outcome of a call that needs no engine.
+    /// Submits a call to the engine. `Err` carries the outcome of a call that does not need the
+    /// engine.
     pub(crate) fn begin_file_call(
         &mut self,
         request: FileRequest,
@@ -203,7 +204,8 @@ impl Server {
             (Ok(Reply::Data(data)), _) => return self.reply_with_data(id, slot, data),
             (Ok(Reply::Written { end }), _) => {
                 let outcome = Outcome::Written { end, token: token.unwrap_or_default() };
-                // The kernel counts the offset after a raw append from the size that it knows (R15).
+                // The kernel computes the offset after a raw append from its cached size, so raise
+                // that size first (R15).
                 if matches!(call, FileCall::Write { offset: None, .. })
                     && !self.open_file(id, (file, open), 0).is_some_and(|entry| entry.is_lazy())
                 {
@@ -217,8 +219,9 @@ impl Server {
                 Outcome::Conflict { mode, start, end, pid }
             }
             (Ok(_), _) => Outcome::Done,
-            // The kernel may cut short a write that is too far out. And an interrupted wait is either
-            // the process's own doing, or must go on through the mount because the channel is closing.
+            // Leave both cases to the kernel. It may shorten a write that passes the size limit.
+            // And a wait is interrupted either by the process itself, or because the channel is
+            // closing and the wait must continue through the mount.
             (Err(Errno::EFBIG | Errno::EINTR), _) => Outcome::Declined,
             (Err(Errno::EAGAIN), _) => Outcome::Failed(Errno::EAGAIN),
             (Err(errno), _) => {

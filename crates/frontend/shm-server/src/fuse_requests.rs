@@ -19,7 +19,7 @@ use crate::Server;
 use crate::channel::{Channel, ChannelId};
 use crate::open_files::{OpenFile, State};
 
-/// A process's upgrades that have begun beyond this many are forgotten, oldest first.
+/// The limit on one process's pending upgrades. Beyond it, the oldest is forgotten.
 const UPGRADES_MAX: usize = 64;
 /// Set in the inode of a lock owner probe, whose other bits are its channel. Without it the inode is
 /// a pseudo directory: one for each pid, since the kernel locks a directory while it creates a file.
@@ -39,7 +39,8 @@ pub enum Intercepted {
 /// The upgrades that are under way.
 #[derive(Default)]
 pub struct Upgrades {
-    /// The files whose open is to come: from a given thread, or for a directory from any.
+    /// The files whose upgrade we expect an open for: from a given thread, or from any thread for a
+    /// directory.
     expected: FxHashMap<ProcessId, Vec<(OpenId, Option<u32>)>>,
     /// The opens that the engine has yet to answer.
     opening: FxHashMap<CallId, (ProcessId, OpenId)>,
@@ -99,8 +100,8 @@ impl Server {
         }
     }
 
-    /// Must be shown every call through the mount, after the records that came before it have been
-    /// handed to the engine.
+    /// Inspects a call from the mount. Every such call must pass through here, after the earlier
+    /// records of the process logs have been given to the engine.
     pub fn intercept(&mut self, id: CallId, call: &mut Call, origin: Origin) -> Intercepted {
         let process = call.caller.process;
         // The kernel sends a release in the background, some time after the close that is counted.
@@ -144,7 +145,8 @@ impl Server {
         answer.map_or(Intercepted::Passed, Intercepted::Answered)
     }
 
-    /// Must be shown the engine's answer to each call through the mount, before the kernel is.
+    /// Inspects the engine's answer to a call from the mount. Every such answer must pass through
+    /// here before the kernel gets it.
     pub fn observe(&mut self, id: CallId, answer: &Answer) {
         if let Ok(Reply::Found(dir, Inode { kind: Kind::Directory, .. })) = answer {
             self.directories.note_shown_to_kernel(*dir);
@@ -184,7 +186,8 @@ impl Server {
                     authenticator.handle_probe(&call.caller, &mut self.host);
                 }
             }
-            // A directory that is found under a second name moves there in the kernel's tree.
+            // Directories are excluded, because the kernel would move a directory to the reserved
+            // name in its dentry tree.
             Probe::Upgrade { file, open } => {
                 if self.lazy_file(process, file, open).is_some_and(|it| !it.is_directory) {
                     self.upgrades.expect(process, open, Some(origin.thread));
@@ -267,8 +270,9 @@ impl Server {
         self.open_files.add_real(probe.open_id(), open).then_some(Reply::Done).ok_or(Errno::ENOLCK)
     }
 
-    /// Takes from a process what it has closed. The release would come too late if another process
-    /// shares the open file, as the parent of one that drops its privileges does.
+    /// Revokes a process's access to a descriptor that it has closed. Waiting for the release would
+    /// be too late if another process shares the open file, such as the parent of a child that
+    /// drops its privileges.
     fn handle_close(&mut self, process: ProcessId, handle: Handle) -> Option<Answer> {
         for open in self.open_files.sharing(handle, process) {
             let entry = self.open_files.get(process, open).expect("it was just listed");

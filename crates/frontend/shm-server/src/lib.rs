@@ -62,16 +62,17 @@ use status::Programs;
 pub use status::{Counts, ProcessStatus, Status};
 use walk::Job;
 
-/// Set in the id of every call from here.
+/// The bit that marks the id of every call from the library.
 const OURS: u64 = 1 << 63;
 
 /// A log that has been empty for this long is no longer polled, so idle processes cost nothing.
 const IDLE_AFTER: Duration = Duration::from_secs(2);
-/// How often logs are looked over for idleness and for removal.
+/// How often logs are checked for idleness and for removal.
 const TIDY_EVERY: Duration = Duration::from_millis(50);
 
-/// While no more calls than this are waiting, their processes poll this many times as long. That
-/// covers a flush to disk, and cannot push the node's own threads off their cores.
+/// While at most `FEW_WAITING` calls are waiting, their processes poll `FEW_WAITING_FACTOR` times
+/// as long. That covers a flush to disk, and so few cannot push the node's own threads off their
+/// cores.
 const FEW_WAITING: usize = 4;
 const FEW_WAITING_FACTOR: u32 = 5;
 
@@ -125,13 +126,14 @@ pub struct Server {
     now: Instant,
     tidy_at: Instant,
     asleep: bool,
-    /// Of the channels that are gone.
+    /// The counts of the channels that have been removed.
     past: Programs,
 }
 
 impl Server {
-    /// Starts to serve the processes that use `mount`. They poll for an answer for `spin` before
-    /// they sleep. The first calls fence whoever logged a write that the last daemon did not make.
+    /// Starts to serve the processes that use `mount`. A process polls for its reply for `spin`
+    /// before it sleeps. The server's first calls fence any process that logged a write which the
+    /// previous daemon did not apply.
     pub fn start(
         shard: ShardId,
         runtime_dir: &Path,
@@ -176,7 +178,7 @@ impl Server {
             past: Programs::default(),
         };
         for (process, log) in server.logs.leftovers()? {
-            // What it logged is refused, and what it waits for is declined.
+            // Its logged writes will be refused, and its waiting calls declined.
             let id = server.next_channel();
             server.add(id, Channel::new(process, log, None, server.now));
             server.close(id);
@@ -190,7 +192,7 @@ impl Server {
         self.generations.clone()
     }
 
-    /// Lets processes poll for so long without yielding. At first they may not.
+    /// Lets processes busy-poll for this long without yielding. The default is zero.
     pub const fn allow_busy_polling(&mut self, busy_poll: Duration) {
         self.busy_poll = busy_poll;
     }
@@ -211,14 +213,15 @@ impl Server {
             || self.awake.iter().any(|id| self.channels[id].log.receiver.has_more())
     }
 
-    /// Whether the core may sleep. If so, processes ring the doorbell until [`Self::woke`].
+    /// Whether the engine thread may sleep. If so, processes ring the doorbell until
+    /// [`Self::woke`].
     pub fn may_sleep(&mut self) -> bool {
         self.asleep = true;
         self.control.set_asleep(true);
         !self.has_records()
     }
 
-    /// Says that the core is polling.
+    /// Tells processes that the engine thread is polling, so that they need not ring the doorbell.
     pub fn woke(&mut self) {
         self.control.set_processor();
         if std::mem::take(&mut self.asleep) {
@@ -226,10 +229,10 @@ impl Server {
         }
     }
 
-    /// Takes every record that was stamped by `now`. Returns whether there were any.
+    /// Takes every record whose timestamp is at most `now`. Returns whether there were any.
     ///
-    /// A later record must be left even if it is there already: one that came before it, in a log
-    /// that has just been passed, would be missed.
+    /// A later record must be left even if it is already there. Otherwise we could miss an earlier
+    /// record, published in a log that we have just scanned.
     pub fn gather(&mut self, now: Instant, handles: &mut Handles, tree: Tree) -> bool {
         self.now = now;
         self.control.set_heartbeat(now);
@@ -319,13 +322,13 @@ impl Server {
         self.calls.pop_front()
     }
 
-    /// The next append that has been made, with an inode of the kernel's and the size that it must be
-    /// told.
+    /// The next append whose end must be published as the kernel's cached size, with its file and
+    /// that size.
     pub fn next_raise(&mut self) -> Option<(CallId, FileId, u64)> {
         self.raises.pop_front()
     }
 
-    /// Answers such an append, now that the kernel has been told.
+    /// Replies to an append from [`Self::next_raise`], now that the kernel's size has been raised.
     pub fn handle_raised(&mut self, call: CallId) {
         let (id, slot, outcome) = self.raising.remove(&call).expect("a size is raised once");
         self.reply(id, slot, &outcome, &[]);
@@ -337,7 +340,8 @@ impl Server {
             Awaited::Logged(id, place) => {
                 let receiver = &mut self.channel(id).log.receiver;
                 receiver.settle(place);
-                // The engine has fenced the process, which must now be made to hear of it.
+                // The engine has fenced the process. Revoke its logging, so that its next write
+                // gets the error.
                 if answer.is_err() {
                     receiver.revoke();
                 }
@@ -359,19 +363,20 @@ impl Server {
         is_step
     }
 
-    /// The processes that have been answered in their sleep, and must be woken.
+    /// The sleeping processes that have a reply, and must be woken.
     pub fn wakeups(&mut self) -> impl Iterator<Item = Wakeup> {
         self.wakeups.drain(..)
     }
 
-    /// Ends a turn: shows processes the engine's permits, and looks over the logs.
+    /// Ends a turn: publishes the engine's permits, and removes finished logs or marks them idle.
     pub fn turn(&mut self, permit: impl Fn(VolumeId) -> Option<(Epoch, Instant)>) {
         if self.permits.refresh(&self.control, self.now, permit) {
             self.channels.values().for_each(|channel| channel.log.receiver.revoke());
         }
         let factor = if self.awaited.len() <= FEW_WAITING { FEW_WAITING_FACTOR } else { 1 };
         self.control.set_spin(self.spin * factor);
-        // The page cache invalidator may have been woken on the very processor of whoever waits for it.
+        // No busy-polling while a size is being raised, because the invalidator may need the
+        // waiting process's processor.
         self.control.set_busy_poll(if self.raising.is_empty() {
             self.busy_poll
         } else {

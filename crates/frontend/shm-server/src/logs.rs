@@ -47,7 +47,7 @@ impl Logs {
             getrandom(&mut key, GetRandomFlags::empty())?;
             fs::write(dir.join(KEY), key)?;
         }
-        // Freeing a file takes as long as its process cares to make it, so the core does not.
+        // A process can make its log arbitrarily slow to delete, so another thread does that.
         let (remover, discarded) = sync_channel::<Log>(CHANNELS_MAX);
         thread::Builder::new().name("remover".into()).spawn(move || {
             for log in discarded {

@@ -60,7 +60,8 @@ pub enum State {
     Upgraded,
     Real,
     /// The process has closed a descriptor of the file. It may have another, but must register that
-    /// anew. Only the writes count that it had logged by then, before these places in its logs.
+    /// one again. Only the writes that it had logged by then are valid, which are those before
+    /// these positions in its logs.
     Closed(Vec<(ChannelId, u64)>),
 }
 
@@ -151,7 +152,8 @@ impl OpenFiles {
 
     /// Registers a kernel descriptor, or adds to the access of one. Returns whether there was room.
     pub fn add_real(&mut self, id: OpenId, open: OpenFile) -> bool {
-        // The writes that were logged before a close have been taken by the time of a later probe.
+        // By the time of a later probe, the writes that were logged before a close have all been
+        // taken.
         for closed in self.sharing(open.handle, open.process) {
             if matches!(self.entries[&closed].state, State::Closed(_)) {
                 self.remove(closed);

@@ -82,7 +82,8 @@ impl Server {
         let (answer, source) = answer.unzip();
         let (process, exited) = (self.channel(id).process, self.channel(id).exited);
         let conclusion = match job.advance(answer) {
-            // The engine has forgotten the process, and would never forget it a second time.
+            // The engine has already handled the process's exit, and would never free the state of
+            // a further call.
             _ if exited => Conclusion::Outcome(Outcome::Declined),
             // A search through a huge directory must not keep the shard from other calls.
             Progress::Ask(call) if matches!(call.op, Op::List { .. }) => {
@@ -117,7 +118,8 @@ impl Server {
                 let is_directory = inode.kind == Kind::Directory;
                 let open = OpenFile { process, file, handle, access, is_directory };
                 let open = self.open_files.add_lazy(open);
-                // The creation has shown that no fence awaits the process's next change (R6).
+                // The successful create shows that the process has no pending fence, so it may log
+                // writes (R6).
                 let token = (created && access & WRITE != 0).then(|| {
                     self.permits.want(file.volume, self.now);
                     self.allow_logging(id, file, open)

@@ -9,7 +9,7 @@ use std::time::Duration;
 use emberfs_shm::ControlPage;
 use emberfs_types::{Epoch, Instant, LEASE_TERM, VolumeId};
 
-/// A volume keeps its place for this long after a write to it that waited and need not have.
+/// A volume keeps its permit slot for this long after a write that could have been logged.
 const KEPT_FOR: Duration = LEASE_TERM.saturating_mul(4);
 
 struct Shown {
@@ -37,8 +37,8 @@ impl Permits {
         }
     }
 
-    /// Returns whether the engine has taken a permit back. A process may have read it just before,
-    /// so every log's generation must then move on (R9).
+    /// Publishes the current permits, and returns whether any has been revoked. A process may have
+    /// read it just before, so every log's generation must then be advanced (R9).
     pub fn refresh(
         &mut self,
         control: &ControlPage,

@@ -12,15 +12,16 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// Processes beyond this many use the mount. Their logs take 650 MiB between them.
 pub const CHANNELS_MAX: usize = 1280;
-/// A user may hold this many channels for each that is still free. Often all the mail is one
-/// user's, who so gets 1,120. A second then gets 140, and a third 18.
+/// A user may hold this many channels for each one that is still free. Often one user owns all the
+/// mail, and so gets 1,120 channels. A second user then gets 140, and a third 18.
 const HELD_PER_FREE: usize = 7;
-/// Accepting a user's processes and reading their mounts may take one part in so many of the core.
+/// Accepting a user's processes and reading their mounts may take `1 / TIME_SHARE` of a shard's
+/// time.
 const TIME_SHARE: u32 = 10;
-/// It may use its share of this much time at once, as when a mail server starts.
+/// A user may spend its share of this much time in one burst, as when a mail server starts.
 const BURST: Duration = Duration::from_secs(10);
 
-/// Whom a process's costs count against.
+/// The account to which a process's costs are charged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Tenant {
     User(u32),
@@ -57,7 +58,7 @@ impl ChannelQuota {
 /// What tenants have used of one shard's time.
 #[derive(Default)]
 pub struct Shares {
-    /// When each one's share will have covered all the time that it has used.
+    /// The time by which each tenant's share will have paid for all the time that it has used.
     paid_by: HashMap<Tenant, Instant>,
 }
 
@@ -66,7 +67,7 @@ impl Shares {
     pub fn spend<T>(&mut self, tenant: Tenant, work: impl FnOnce() -> T) -> Option<T> {
         let now = emberfs_shm::now();
         self.has_time(tenant, now).then(|| {
-            // By the clock on the wall, it would also pay for every thread that had this one's core.
+            // Use CPU time, so that the tenant is not charged while this thread is preempted.
             let (before, result) = (thread_time(), work());
             self.charge(tenant, now, thread_time().saturating_sub(before));
             result
@@ -82,7 +83,7 @@ impl Shares {
         *paid_by = now.max(*paid_by) + used * TIME_SHARE;
     }
 
-    /// Forgets those who owe nothing.
+    /// Forgets the tenants whose use has been paid for.
     pub fn tidy(&mut self, now: Instant) {
         self.paid_by.retain(|_, paid_by| *paid_by > now);
     }

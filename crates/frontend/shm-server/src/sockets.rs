@@ -22,7 +22,8 @@ use crate::channel::{Channel, ChannelId};
 use crate::credentials::Authenticator;
 use crate::status::program_name;
 
-/// A process has one for each copy of the library in it, and for a moment those of its last `exec`.
+/// The limit on one process's channels. It needs one for each copy of the library, and briefly
+/// still has those from before its last `exec`.
 const PER_PROCESS_MAX: usize = 8;
 
 const LISTENER: u64 = u64::MAX;

@@ -21,7 +21,7 @@ use crate::directories::Directories;
 
 /// The kernel's limit on the symbolic links in one path.
 const LINKS_MAX: u32 = 40;
-/// A walk of more steps than this is the kernel's, which takes turns with others.
+/// A longer walk is left to the kernel, whose requests do not keep others waiting.
 const STEPS_MAX: u32 = 128;
 pub const STICKY: u16 = 0o1000;
 
@@ -40,7 +40,7 @@ pub enum Conclusion {
 /// Why it ends early.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stop {
-    /// Nothing has been changed, and the kernel is to decide.
+    /// Nothing has been changed, and the process should make the call through the kernel.
     Decline,
     Fail(Errno),
 }
@@ -169,7 +169,8 @@ impl Walker {
         self.state.lock().expect("a panic ends the daemon")
     }
 
-    /// A change must be a job's last call, as a job that has made one cannot decline.
+    /// Makes one call to the engine. A change must be a job's last call, because a job cannot
+    /// decline after it has changed something.
     pub async fn ask(&self, file: FileId, op: Op) -> Result<Reply, Stop> {
         self.state().steps += 1;
         decline_unless(self.state().steps <= STEPS_MAX)?;

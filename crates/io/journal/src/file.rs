@@ -20,7 +20,7 @@ use crate::recover::{self, Start};
 use crate::{Damaged, FileJournal, Flush, Log, Medium, OpenError, PAGE, Recovery};
 
 pub(crate) const JOURNAL: &str = "journal";
-/// A journal that is not yet fit to take the place of [`JOURNAL`].
+/// A new journal that is still being written, and will then replace [`JOURNAL`].
 const DRAFT: &str = "journal.new";
 /// The address up to which the journal is flushed, for [`lose_unflushed`] alone.
 const FLUSHED: &str = "journal.flushed";
@@ -100,7 +100,7 @@ impl FileJournal {
             file.write_all_at(&log.confirmed().to_le_bytes(), 0)?;
             Some(Mapping::volatile(file)?)
         } else {
-            // One left by an earlier run would pass confirmed entries off as unflushed.
+            // A marker from an earlier run would make confirmed entries look unflushed.
             remove_if_present(&dir.join(FLUSHED))?;
             None
         };
@@ -137,7 +137,7 @@ pub(crate) fn remove_if_present(path: &Path) -> io::Result<()> {
     }
 }
 
-/// Makes a journal that holds `recovery`, and only then puts it in the place of any other.
+/// Creates a journal that holds `recovery`, and only then replaces any existing journal with it.
 fn rewrite(
     dir: &Path,
     size: u64,
@@ -167,8 +167,8 @@ fn fill_draft(
     Log::create(medium, rand::random(), recovery)
 }
 
-/// Does to a dead daemon's journal what a loss of power might have: ruins some of the sectors that
-/// it had not seen flushed. Returns how many. The daemon must have run with [`Options::faults`].
+/// Simulates a power loss on a dead daemon's journal, by corrupting some of its unflushed sectors.
+/// Returns how many. The daemon must have run with [`Options::faults`].
 pub fn lose_unflushed(dir: &Path, seed: u64) -> Result<usize, OpenError> {
     let _lock = lock(File::open(dir)?)?;
     let marker = Mapping::volatile(read_write().open(dir.join(FLUSHED))?)?;

@@ -65,11 +65,13 @@ pub(crate) struct Label {
     pub version: U32,
     pub size: U64,
     pub salt: U64,
-    /// The version with every bit inverted, which tells another release's from a damaged one.
+    /// The version with every bit inverted. It distinguishes another release's version from a
+    /// damaged one.
     pub version_inverted: U32,
 }
 
-/// Says where recovery begins. The two are written in turn, so that a torn one leaves the other.
+/// A superblock that says where recovery begins. The two anchors are written alternately, so a torn
+/// write leaves the other intact.
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Anchor {
@@ -78,7 +80,8 @@ pub(crate) struct Anchor {
     /// Where the oldest entry that matters is, and the checksum of the one before it.
     pub tail: U64,
     pub tail_previous: U64,
-    /// The latest run, and where it took over. No other run's entry counts from there on.
+    /// The id of the daemon's latest run, and the address at which it resumed. From that address
+    /// on, only that run's entries are valid.
     pub run: U32,
     pub resumed: U64,
 }
@@ -97,7 +100,8 @@ impl Anchor {
         Cursor { address: self.tail.get(), previous: self.tail_previous.get() }
     }
 
-    /// False for an entry that an earlier run left behind where the latest has taken over.
+    /// False for an entry that an earlier run left beyond the address at which the latest run
+    /// resumed.
     pub fn admits(&self, header: &Header) -> bool {
         header.address < self.resumed || header.run == self.run
     }
@@ -126,7 +130,7 @@ pub(crate) mod kind {
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Header {
-    /// Of the salt, the rest of the header and the body.
+    /// Covers the salt, the rest of the header and the body.
     pub checksum: U64,
     pub previous: U64,
     pub address: U64,
@@ -183,7 +187,7 @@ pub(crate) struct Cursor {
     pub previous: u64,
 }
 
-/// A medium, seen by address.
+/// A medium, accessed by ring address.
 #[derive(Clone, Debug)]
 pub(crate) struct Ring<M> {
     pub medium: M,

@@ -47,15 +47,16 @@ impl Flush {
 struct Geometry {
     segment: u64,
     body_max: u64,
-    /// What only copies may use.
+    /// The space that is reserved for copying live entries forward.
     copy_reserve: u64,
-    /// What records may not use.
+    /// The space that ordinary records may not use.
     reserve: u64,
 }
 
 impl Geometry {
     fn new(size: u64, capacity: u64) -> Self {
-        // Longer segments need more room to copy one, and shorter ones more for padding.
+        // A longer segment needs a larger reserve to copy it, and shorter segments waste more on
+        // padding.
         let segment = 1 << (size * PAGE).isqrt().ilog2();
         let body_max = (size / 8).min(RECORD_MAX as u64);
         let copy_padding = copy_padding(capacity, segment);
@@ -127,12 +128,12 @@ impl<M: Medium> Log<M> {
         if size < SIZE_MIN {
             return Err(OpenError::TooSmall(size));
         }
-        let (salt, mut anchor, blank) = match recover::find_start(&medium)? {
+        let (salt, mut anchor, fresh) = match recover::find_start(&medium)? {
             Start::Anchored { salt, anchor } => (salt, anchor, None),
             start => (seed, Anchor::default(), Some(start)),
         };
-        if blank.is_some() {
-            // Whatever the ring holds is cut off by a chain that starts from a new number.
+        if fresh.is_some() {
+            // Start the chain from a new checksum, so that no old entry in the ring links to it.
             anchor.tail_previous = format::checksum(seed, &[]).into();
         } else {
             // If only the daemon died, what is about to be recovered may not be on the disk yet.
@@ -141,7 +142,7 @@ impl<M: Medium> Log<M> {
         let mut ring = Ring::new(medium, salt);
         let geometry = Geometry::new(size, ring.capacity);
         let mut live = Live::new(geometry.segment, anchor.tail());
-        let (end, mut recovery) = match blank {
+        let (end, mut recovery) = match fresh {
             None => recover::replay(&ring, anchor, &mut live)?,
             Some(_) => (anchor.tail(), Recovery::default()),
         };
@@ -233,7 +234,7 @@ impl<M: Medium> Log<M> {
         Ok(())
     }
 
-    /// Takes note that this batch and all before it are durable.
+    /// Records that this batch and all earlier ones are durable.
     pub(crate) fn confirm(&mut self, flush: &Flush) {
         assert!(flush.mark > self.flushed, "batches complete in order");
         self.flushed = flush.mark;
@@ -303,8 +304,9 @@ impl<M: Medium> Log<M> {
         }
     }
 
-    /// Records that are merely waiting for digestion are not worth copying: they are about to be
-    /// released. What gives a stuck volume away is the dead space that piles up behind it.
+    /// Whether to reclaim the oldest segment. Records that are only waiting for digestion are not
+    /// worth copying, since they are about to be released. A stuck volume shows itself by the dead
+    /// space that piles up behind its records.
     fn should_drop_oldest(&self) -> bool {
         let Some(cost) = self.live.oldest_bytes() else { return false };
         let Geometry { segment, reserve, .. } = self.geometry;
@@ -333,7 +335,8 @@ impl<M: Medium> Log<M> {
     }
 }
 
-/// The head may come up to the page that holds a durable anchor's tail.
+/// The address up to which the head may write: the page that holds a durable anchor's tail, one lap
+/// on.
 fn limit<M>(ring: &Ring<M>, anchor: &Anchor) -> u64 {
     anchor.tail.get() / PAGE * PAGE + ring.capacity
 }

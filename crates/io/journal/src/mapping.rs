@@ -47,7 +47,7 @@ impl Pages {
         self.memory.as_mut_ptr().wrapping_add(offset as usize)
     }
 
-    /// Polls for the disk if it is given the means.
+    /// Makes `pages` durable. With `aio`, it polls for completion instead of sleeping.
     pub fn flush(&self, mut pages: Range<u64>, mut aio: Option<&mut Aio>) -> io::Result<()> {
         if self.method == Some(FlushMethod::Msync) {
             return self
@@ -159,7 +159,8 @@ impl Medium for Mapping {
         let to = self.0.pointer(offset, bytes.len());
         // SAFETY: as in `read`.
         unsafe { to.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) }
-        // A process that is killed leaves its stores in the order in which it was compiled.
+        // Keep the compiler from reordering stores, so that a killed process leaves a prefix of its
+        // writes.
         std::sync::atomic::compiler_fence(std::sync::atomic::Ordering::SeqCst);
     }
 

@@ -16,7 +16,7 @@ pub trait Medium {
     /// How many bytes there are: a whole number of pages.
     fn size(&self) -> u64;
 
-    /// Whether a flush has nothing to do, because what is written is as safe as it will ever be.
+    /// Whether flushing is a no-op, as on tmpfs.
     fn is_volatile(&self) -> bool;
 
     /// Copies out the bytes from `offset` on.

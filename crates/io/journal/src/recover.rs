@@ -22,7 +22,7 @@ pub struct Recovery {
     pub damage: Option<Damaged>,
 }
 
-/// Harm to a journal that no crash explains.
+/// Damage to a journal that a crash cannot explain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Damaged {
     /// Nothing could be read, and the journal has been made anew.
@@ -92,10 +92,10 @@ fn read_label(medium: &impl Medium, offset: u64) -> Result<Start, OpenError> {
     Ok(newest.map_or(Start::Unreadable, |anchor| Start::Anchored { salt, anchor }))
 }
 
-/// The header that claims to follow on from `cursor`.
+/// The header that claims to follow `cursor`.
 ///
 /// The next page is tried first. If both places hold a successor, the nearer one was torn by a
-/// crash and given up, and the bytes that were later written over its end happen to complete it.
+/// crash and abandoned, and later writes over its end happen to complete it.
 pub(crate) fn successor(ring: &Ring<impl Medium>, cursor: Cursor) -> Option<Header> {
     [cursor.address.next_multiple_of(PAGE), cursor.address]
         .into_iter()
@@ -120,7 +120,7 @@ pub(crate) fn chain(
 /// The entries that have been read back.
 pub(crate) struct Replay<'a> {
     pub live: &'a mut Live,
-    /// By address. A record stands in for copy metadata too.
+    /// The entries' bodies by address. Copy metadata is stored here as a record too.
     pub bodies: BTreeMap<u64, Record>,
     pub end: Cursor,
 }
@@ -134,7 +134,7 @@ impl Replay<'_> {
         self.bodies.extend(body.map(|body| (header.address.get(), record(body))));
     }
 
-    /// The live entries of each volume, but for the damaged ones.
+    /// The live entries of each volume, except the damaged ones.
     pub fn into_copies(self) -> BTreeMap<VolumeId, JournalCopy> {
         let Self { live, mut bodies, .. } = self;
         let copies = live.volumes().map(|(volume, sealed, addresses)| {
@@ -167,7 +167,8 @@ pub(crate) fn replay(
 
 /// How far the journal had been flushed, going by the anchor and by good entries beyond `end`.
 fn confirmed(ring: &Ring<impl Medium>, anchor: Anchor, end: u64) -> u64 {
-    // Close by, every place is tried. Further on it is enough to try where a batch would start.
+    // Near the end, try every possible offset. Further on, it is enough to try the pages at which a
+    // batch would start.
     let far = (end + ring.capacity.min(2 * RECORD_MAX as u64)).next_multiple_of(PAGE);
     let near = (end / HEADER..far / HEADER).map(|n| n * HEADER);
     let further = (far / PAGE..(end + 2 * ring.capacity) / PAGE).map(|n| n * PAGE);

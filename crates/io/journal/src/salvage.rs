@@ -35,7 +35,8 @@ pub(crate) fn salvage(
     let mut damaged = BTreeMap::new();
     // After an unknown entry has been lost, the volumes that have had a record since.
     let mut resumed: Option<BTreeSet<VolumeId>> = None;
-    // The first such records. The lost entry may have replaced the ones before them.
+    // The first record of each of those volumes. The lost entry may have replaced the records
+    // before it.
     let mut first_records = Vec::new();
     while replay.end.address < confirmed {
         places += 1;

@@ -60,7 +60,8 @@ struct State {
     delay: Duration,
 }
 
-/// The flusher pays for waking a shard only if the shard has said that it sleeps.
+/// Wakes a shard after a flush. The flusher makes the system call only if the shard has said that
+/// it will sleep.
 #[derive(Debug)]
 struct Waker {
     is_armed: AtomicBool,
@@ -135,7 +136,8 @@ impl FileJournal {
             if let Some(flush) = state.log.begin_flush() {
                 self.shared.confirm(&mut state, &flush);
             }
-            // Another shard whose entries this has covered finds out when it starts its own flush.
+            // If this flush has covered another shard's entries, that shard finds out when it
+            // starts its own flush.
             self.has_changes = state.log.has_work();
         } else if state.log.has_work() {
             state.is_flusher_busy = true;
@@ -155,8 +157,8 @@ impl FileJournal {
         Ok(self.reported)
     }
 
-    /// Call before sleeping. If true, [`Self::wake_fd`] is written to when there is news. If false,
-    /// there is news or work already.
+    /// Call this before sleeping. If it returns true, [`Self::wake_fd`] is signalled when a flush
+    /// completes. If false, there is already a result to collect or work to do.
     pub fn may_sleep(&self) -> bool {
         let is_waiting = self.reported < self.appended;
         self.waker.is_armed.store(is_waiting, SeqCst);

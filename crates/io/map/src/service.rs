@@ -45,12 +45,12 @@ pub struct WatchScope(Arc<AtomicBool>);
 
 impl WatchScope {
     /// Turns it on, for good. The whole map is then reported afresh.
-    pub fn arouse(&self) {
+    pub fn watch_all(&self) {
         self.0.store(true, Relaxed);
     }
 
     /// Whether it is on.
-    pub fn is_aroused(&self) -> bool {
+    pub fn is_watching_all(&self) -> bool {
         self.0.load(Relaxed)
     }
 }
@@ -268,7 +268,7 @@ impl Shared {
 
     /// Passes on what a watch reports, until it fails or is no longer the one wanted.
     fn relay_news(&self, last: &mut Option<Box<dyn Watch>>) -> Result<(), Error> {
-        let is_curious = self.scope.is_aroused();
+        let is_curious = self.scope.is_watching_all();
         if is_curious || !last.as_mut().map_or(Ok(false), |watch| watch.resume())? {
             *last = None;
         }
@@ -281,7 +281,7 @@ impl Shared {
         if self.is_down.swap(false, Relaxed) {
             info!("the map answers again");
         }
-        while !self.lock().stopped && self.scope.is_aroused() == is_curious {
+        while !self.lock().stopped && self.scope.is_watching_all() == is_curious {
             self.relay(watch.next(WATCH_SLICE)?);
         }
         Ok(())

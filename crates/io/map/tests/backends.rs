@@ -229,7 +229,7 @@ fn in_etcd_a_node_hears_of_other_nodes_volumes_only_if_curious() {
 
     let curious = Service::start(map.clone(), NodeId(9), KnownEntries::default(), || ()).unwrap();
     wait_to_see(&curious, &moved);
-    curious.scope().arouse();
+    curious.scope().watch_all();
     wait_to_see(&curious, &moved);
     let again = claim(&moved).1;
     map.swap(&moved, &again).unwrap();

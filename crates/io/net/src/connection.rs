@@ -27,8 +27,8 @@ const WRITE_MAX: usize = 256 << 10;
 pub enum Closed {
     #[error("the other end closed it")]
     Hangup,
-    #[error("the other end is silent")]
-    Silent,
+    #[error("the other end does not respond")]
+    TimedOut,
     #[error("another connection takes its place")]
     Superseded,
     #[error(transparent)]
@@ -42,8 +42,8 @@ pub enum Closed {
 }
 
 impl Closed {
-    /// Whether somebody is misconfigured or hostile, as opposed to merely away.
-    pub const fn is_misconduct(&self) -> bool {
+    /// Whether the peer is misconfigured or hostile, and not just unreachable.
+    pub const fn is_peer_at_fault(&self) -> bool {
         matches!(self, Self::Tls(_) | Self::Refused(_) | Self::Frame(_))
     }
 }
@@ -61,7 +61,7 @@ pub enum Phase {
 pub struct Connection {
     pub stream: Stream,
     pub phase: Phase,
-    /// Whom it leads to. An accepted connection has no link until its hello has been believed.
+    /// The peer and the lane. An accepted connection has none until its hello has been verified.
     pub link: Option<(NodeId, Lane)>,
     pub dialed: bool,
     pub address: SocketAddr,
@@ -86,7 +86,7 @@ pub fn dial(address: SocketAddr) -> io::Result<TcpStream> {
 pub struct Stream {
     pub socket: TcpStream,
     pub tls: Option<Session>,
-    /// Started by the first bulk.
+    /// Started by the first large batch.
     worker: Option<SendWorker>,
 }
 

@@ -37,14 +37,14 @@ fn checksum(checked: bool, body: &[u8]) -> u32 {
 
 /// Messages that wait to be sent.
 ///
-/// Encoding bulk is a large copy, so it is put off for whichever thread does the sending.
+/// Encoding a large message is a large copy, so it is deferred to the thread that sends it.
 #[derive(Default)]
 pub struct Outbox {
     bytes: Vec<u8>,
     sent: usize,
     /// What comes after `bytes`, and the size that it will have.
-    put_off: Vec<Encoder>,
-    put_off_len: usize,
+    deferred: Vec<Encoder>,
+    deferred_len: usize,
 }
 
 type Encoder = Box<dyn FnOnce(&mut Vec<u8>) + Send>;
@@ -69,18 +69,18 @@ impl Outbox {
         if length > FRAME_MAX {
             return Err(BadFrame::Oversized(length));
         }
-        if self.put_off.is_empty() && length < BULK {
+        if self.deferred.is_empty() && length < BULK {
             encode(&message, checked, &mut self.bytes);
         } else {
-            self.put_off.push(Box::new(move |bytes| encode(&message, checked, bytes)));
-            self.put_off_len += HEADER + length;
+            self.deferred.push(Box::new(move |bytes| encode(&message, checked, bytes)));
+            self.deferred_len += HEADER + length;
         }
         Ok(HEADER + length)
     }
 
     /// How many bytes are waiting.
     pub const fn len(&self) -> usize {
-        self.bytes.len() - self.sent + self.put_off_len
+        self.bytes.len() - self.sent + self.deferred_len
     }
 
     pub const fn is_empty(&self) -> bool {
@@ -89,8 +89,8 @@ impl Outbox {
 
     /// The bytes that are waiting.
     pub fn pending(&mut self) -> &[u8] {
-        self.put_off.drain(..).for_each(|encode| encode(&mut self.bytes));
-        self.put_off_len = 0;
+        self.deferred.drain(..).for_each(|encode| encode(&mut self.bytes));
+        self.deferred_len = 0;
         &self.bytes[self.sent..]
     }
 
@@ -109,8 +109,8 @@ impl Outbox {
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.bytes.shrink_to(BUFFER_KEPT);
-        self.put_off.clear();
-        (self.sent, self.put_off_len) = (0, 0);
+        self.deferred.clear();
+        (self.sent, self.deferred_len) = (0, 0);
     }
 }
 

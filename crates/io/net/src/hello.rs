@@ -35,7 +35,7 @@ struct Layout {
 /// The size of a hello.
 pub const HELLO_BYTES: usize = size_of::<Layout>();
 
-/// Why the other end is not one to talk to.
+/// Why a peer's hello is refused.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     #[error("it does not speak emberfs, or only one side uses TLS")]
@@ -74,8 +74,8 @@ impl Identity {
         })
     }
 
-    /// Who the other end says it is, or `None` while `heard` is too short to tell.
-    pub fn judge(&self, heard: &[u8]) -> Result<Option<(NodeId, ShardId, Lane)>, Refusal> {
+    /// The node, shard and lane that the peer claims, or `None` while `heard` is incomplete.
+    pub fn check_hello(&self, heard: &[u8]) -> Result<Option<(NodeId, ShardId, Lane)>, Refusal> {
         if heard.iter().zip(MAGIC).any(|(&byte, magic)| byte != magic) {
             return Err(Refusal::Protocol);
         }
@@ -116,20 +116,20 @@ mod tests {
 
     #[test]
     fn an_unknown_version_is_refused_before_the_rest_arrives() {
-        assert_eq!(node("a", 1).judge(b"emberfs\0\x09\0\0\0"), Err(Refusal::Version(9)));
+        assert_eq!(node("a", 1).check_hello(b"emberfs\0\x09\0\0\0"), Err(Refusal::Version(9)));
     }
 
     #[test]
     fn no_changed_hello_passes_for_the_original() {
         let (me, hello) = (node("a", 1), node("a", 2).hello(NodeId(1), Lane::Data));
         let verdict = Ok(Some((NodeId(2), ShardId::FIRST, Lane::Data)));
-        assert_eq!(me.judge(&hello), verdict);
+        assert_eq!(me.check_hello(&hello), verdict);
         for at in 0..HELLO_BYTES {
-            assert_eq!(me.judge(&hello[..at]), Ok(None));
+            assert_eq!(me.check_hello(&hello[..at]), Ok(None));
             for flip in 1..=u8::MAX {
                 let mut changed = hello;
                 changed[at] ^= flip;
-                assert_ne!(me.judge(&changed), verdict);
+                assert_ne!(me.check_hello(&changed), verdict);
             }
         }
     }

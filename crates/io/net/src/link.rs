@@ -13,9 +13,9 @@ const LOOKUP_EVERY: Duration = Duration::from_secs(1);
 /// Each peer has a connection for each lane, so that a heartbeat never queues behind data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// Everything else.
+    /// Every message that is not a heartbeat.
     Data,
-    /// What keeps leases alive.
+    /// The heartbeats, which renew leases.
     Heartbeat,
 }
 
@@ -66,7 +66,7 @@ pub struct Peer {
     pub links: [Link; 2],
     pub traffic: Traffic,
     pub address: Address,
-    /// Until when it counts as sending bulk.
+    /// Until this time, the peer is considered to be sending large batches.
     pub bulk_until: Instant,
 }
 

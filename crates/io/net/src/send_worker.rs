@@ -22,9 +22,10 @@ use crate::tls::Session;
 
 /// A batch of this size takes longer to send than a send worker takes to wake.
 pub const BULK: usize = 32 << 10;
-/// While bulk keeps the send worker awake, so does a batch of more than one message of mail.
+/// A lower threshold, which applies while the send worker is already awake. It is just over one
+/// mail message.
 pub const BULK_CONTINUED: usize = 9 << 10;
-/// With this much in hand a send worker takes no more, and the rest waits in the outbox.
+/// With this many bytes queued, a send worker accepts no more, and the rest waits in the outbox.
 const LOAD_MAX: usize = 4 << 20;
 /// How much is encrypted at a time. The caller's thread needs the session too, to read.
 const PIECE: usize = 64 << 10;
@@ -52,7 +53,8 @@ impl SendWorker {
         Ok(Self { socket, batches, spares, load, last_batch: Instant::now() })
     }
 
-    /// Whether a batch of this size is for the send worker. While it is busy, the socket is its to write.
+    /// Whether a batch of this size should go to the send worker. While the worker is busy, only it
+    /// may write the socket.
     pub fn wants(&self, len: usize) -> bool {
         self.load.load(Acquire) > 0
             || len >= BULK

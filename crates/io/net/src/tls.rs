@@ -114,7 +114,8 @@ fn server_name(cluster: &str, node: NodeId) -> Result<ServerName<'static>, rustl
 pub struct Session(Arc<Mutex<rustls::Connection>>);
 
 impl Session {
-    /// It is held for microseconds, and sleeping for it would cost ten times that.
+    /// How often to spin for the lock. It is held for microseconds, and sleeping would cost ten
+    /// times that.
     const SPINS: u32 = 2000;
 
     pub fn new(connection: rustls::Connection) -> Self {

@@ -92,7 +92,7 @@ fn main() {
     println!("opened again in {:.0?}", started.elapsed());
 }
 
-/// Stands in for the core: keeps a journal's worth of records in flight, and asks for checkpoints.
+/// Stands in for the engine: keeps a journal's worth of records in flight, and asks for checkpoints.
 struct Node {
     service: Service,
     reader: Reader,

@@ -14,17 +14,17 @@ use emberfs_store::{Address, Medium, Move, Owner, Step};
 use emberfs_types::StoreEvent;
 
 use crate::lock;
-use crate::maintenance::{STEP, TICK, keep_house, report, succeeded};
+use crate::maintenance::{STEP, TICK, housekeeping, report, succeeded};
 use crate::segments::Usage;
 use crate::service::Shared;
 
-/// A segment is worth cleaning if one part in so many of it is garbage: usually, and while space is
-/// tight.
+/// A segment is worth cleaning if at least `1 / GARBAGE_SHARE` of it is garbage, or `1 /
+/// TIGHT_GARBAGE_SHARE` while space is tight.
 const GARBAGE_SHARE: u64 = 4;
 pub const TIGHT_GARBAGE_SHARE: u64 = 16;
 
-/// How long a segment is passed over after it could not be emptied, as when it holds a damaged file
-/// or what an import has staged.
+/// How long a segment is skipped after it could not be emptied, as when it holds a damaged file or
+/// a staged import.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -76,7 +76,7 @@ fn candidates(
 
 /// Moves the owners' extents out of a segment, a step at a time, unless a step fails.
 fn relocate(shared: &Shared, segment: u64, owners: Vec<Owner>, mut is_tight: bool) {
-    let (mut owners, mut kept_house) = (owners.into_iter(), Instant::now());
+    let (mut owners, mut last_housekeeping) = (owners.into_iter(), Instant::now());
     let leaving = |address: Address| address.segment == segment;
     loop {
         let started = Instant::now();
@@ -92,10 +92,10 @@ fn relocate(shared: &Shared, segment: u64, owners: Vec<Owner>, mut is_tight: boo
         counters.relocated_bytes += step.moves.iter().map(Move::bytes).sum::<u64>();
         counters.cleaner_read_bytes += step.bytes as u64;
         drop(counters);
-        if kept_house.elapsed() >= TICK {
-            (is_tight, kept_house) = (keep_house(shared), Instant::now());
+        if last_housekeeping.elapsed() >= TICK {
+            (is_tight, last_housekeeping) = (housekeeping(shared), Instant::now());
         }
-        // Half of the time is left to others, unless they are waiting for the space.
+        // The cleaner sleeps for half of the time, unless space is tight.
         if step.ended || !shared.rest(if is_tight { Duration::ZERO } else { started.elapsed() }) {
             return;
         }

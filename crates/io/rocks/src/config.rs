@@ -44,13 +44,13 @@ pub struct Sizes {
     pub ballast: u64,
     /// With less than this available, space is tight.
     pub tight: u64,
-    /// The fewest bytes a second to which digestion is then slowed.
+    /// The lowest rate, in bytes per second, to which digestion is slowed while space is tight.
     pub trickle: u64,
     /// With less than this, the disk is full.
     pub full: u64,
     /// With less than this, space is low.
     pub low: u64,
-    /// With more than this, it no longer is.
+    /// With more than this, space is no longer low.
     pub ample: u64,
     /// The most that may have been flushed and not yet compacted.
     pub backlog: u64,
@@ -58,7 +58,8 @@ pub struct Sizes {
 
 impl Sizes {
     pub fn new(config: &Config, disk: u64) -> Self {
-        // For compacting and cleaning, and for what arrives before the primaries have heard.
+        // Space for compaction and cleaning, and for the records that arrive before the primaries
+        // learn that the disk is full.
         let slack = (disk / 16).min(1024 * MIB);
         let low = (config.log_bytes as u64 + slack).min(disk / 2);
         Self {
@@ -76,7 +77,8 @@ impl Sizes {
 
 /// RocksDB's options for the index.
 pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::Error> {
-    // Closing is no different from crashing, and nothing is allocated on a disk that may be full.
+    // Closing need not flush, since it is treated like a crash. And nothing is preallocated, since
+    // the disk may be full.
     let mut options = Options::default()
         .get_options_from_string("avoid_flush_during_shutdown=true;allow_fallocate=false")?;
     options.set_compression_type(DBCompressionType::None);
@@ -127,12 +129,13 @@ pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::
     options.set_bytes_per_sync(crate::writeback::STEP);
     options.set_avoid_unnecessary_blocking_io(true);
 
-    // Compaction gives way, but only so far: if it starves, tables pile up until digestion stops.
-    // RocksDB's own setting is the lowest priority or none, but its threads inherit their maker's.
+    // Compaction runs at a slightly lower priority. If it starved, tables would pile up until
+    // digestion stopped. RocksDB offers only the lowest priority or the normal one, but its threads
+    // inherit their creator's, so we create them from a thread of the priority that we want.
     let mut env = Env::new()?;
     thread::scope(|scope| {
         scope.spawn(|| {
-            crate::give_way(5);
+            crate::lower_priority(5);
             env.set_low_priority_background_threads(3);
         });
     });

@@ -31,7 +31,7 @@ use crate::{OpenError, lock, spare_tables, summary, sys};
 /// The directory of the index, within that of the store.
 pub const INDEX: &str = "index";
 
-/// So many tombstones cost a scan some hundreds of microseconds.
+/// Stepping over this many tombstones costs a scan some hundreds of microseconds.
 const CLUTTER: u64 = 1024;
 
 /// A handle on an open store. The store closes when the last one is dropped.
@@ -40,7 +40,7 @@ pub struct Disk(Arc<Open>);
 
 struct Open {
     index: DB,
-    /// Opening the index for writing needs a little room, and there was none.
+    /// Set if the disk was too full to open the index for writing.
     is_read_only: bool,
     segments: Segments,
     segment_bytes: u64,
@@ -109,7 +109,8 @@ impl Disk {
         })))
     }
 
-    /// Gives back what a crash left behind. Only for a store whose format is known.
+    /// Reclaims the space that a crash left unreferenced. Call it only after checking the store's
+    /// format.
     pub(crate) fn tidy(&self) -> io::Result<()> {
         let (found, table) = (self.0.segments.list()?, lock(&self.0.table));
         let unused: Vec<_> =
@@ -220,9 +221,9 @@ impl Medium for Disk {
     fn make_durable(&self) -> Result<(), Fault> {
         let closed = self.closed_segments().into_iter();
         let empty: Vec<_> = closed.filter(|(_, usage)| usage.used == 0).map(|(id, _)| id).collect();
-        // After a full disk has stopped RocksDB, it spends a second on refusing each flush that was
-        // asked of it, and resumes only when there are none. A write is refused at no cost, so this
-        // one comes first, even if it is empty.
+        // Once a full disk has stopped RocksDB, it takes a second to refuse each requested flush,
+        // and resumes only when none is pending. It refuses a write at once. So this write comes
+        // first, even if it is empty.
         self.0.write(summary::deletion(&self.0.index, &empty)?)?;
         self.0.index.flush().map_err(|error| fault(&error))?;
         self.refresh_spares();
@@ -429,7 +430,7 @@ impl Draft<'_> {
         let file = lock(&self.open.table).file.clone();
         let file = file.map_or_else(|| segments.create(self.start.segment), Ok)?;
         lock(&self.open.table).file = Some(Arc::clone(&file));
-        // Half a batch is of no use, and on a full disk the index needs the room more.
+        // Truncate a partly written batch, because on a full disk the index needs the space more.
         let give_back = |_: &io::Error| drop(file.set_len(self.start.offset));
         segments.write(&file, self.start, &self.blobs).inspect_err(give_back)
     }
@@ -452,7 +453,7 @@ impl Draft<'_> {
     }
 }
 
-/// RocksDB tells the causes of an I/O error apart only in words.
+/// RocksDB distinguishes the causes of an I/O error only in its message.
 fn says(error: &rocksdb::Error, phrases: [&str; 2]) -> bool {
     phrases.iter().any(|phrase| error.as_ref().contains(phrase))
 }
@@ -479,7 +480,7 @@ pub fn damage(error: &rocksdb::Error) -> Damage {
     Damage::Store
 }
 
-/// Damage costs the node a restart, so a mere shortage must not be taken for it.
+/// Damage makes the node restart, so a shortage of resources must not be mistaken for it.
 fn fault(error: &rocksdb::Error) -> Fault {
     if is_full(error) {
         return Fault::Full;

@@ -75,9 +75,9 @@ impl From<emberfs_store::OpenError> for OpenError {
     }
 }
 
-/// Moves a damaged store, which must be closed, out of the way, and returns where it now is.
+/// Moves a damaged store aside, and returns its new path. The store must be closed.
 ///
-/// It is not deleted, since it may be the last trace of something: that is for the operator to do.
+/// It is left for the operator to delete, since it may hold the last copy of some data.
 pub fn set_aside(dir: &Path) -> io::Result<PathBuf> {
     let aside = next_aside(dir);
     space::release_ballast(dir);
@@ -97,8 +97,8 @@ fn sync_parent(path: &Path) -> io::Result<()> {
     fs::File::open(path.join(".."))?.sync_all()
 }
 
-/// Lowers this thread's priority. If that is refused, its work is no less right.
-fn give_way(nice: i32) {
+/// Lowers this thread's priority. A failure affects only speed, so it is ignored.
+fn lower_priority(nice: i32) {
     let _ = rustix::process::nice(nice);
 }
 

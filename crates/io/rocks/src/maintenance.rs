@@ -25,11 +25,11 @@ const CHECKPOINT_WAIT: Duration = Duration::from_secs(2);
 /// How much a walk reads at a time.
 pub const STEP: usize = 256 << 10;
 
-/// Keeps the figures fresh and gives space back, until the service stops.
+/// Updates the space figures and reclaims space, until the service stops.
 pub fn clean(shared: &Shared) {
     let (mut cleaner, mut next_flush) = (Cleaner::default(), Instant::now());
     loop {
-        let tight = keep_house(shared);
+        let tight = housekeeping(shared);
         let has_cleaned = cleaner.clean_one(shared, tight);
 
         let emptied = shared.disk.closed_segments().iter().any(|(_, usage)| usage.used == 0);
@@ -38,7 +38,7 @@ pub fn clean(shared: &Shared) {
         }
         if emptied && (tight || Instant::now() >= next_flush) || shared.disk.is_cluttered() {
             succeeded(shared, shared.disk.make_durable());
-            keep_house(shared);
+            housekeeping(shared);
         }
         let pause = if tight || shared.disk.segments().retired() > 0 { REAP_EVERY } else { TICK };
         if !shared.rest(if has_cleaned { Duration::ZERO } else { pause }) {
@@ -47,8 +47,8 @@ pub fn clean(shared: &Shared) {
     }
 }
 
-/// Deletes what can be deleted, takes the figures, and says whether space is tight.
-pub fn keep_house(shared: &Shared) -> bool {
+/// Deletes unused segments and tables, updates the counters, and returns whether space is tight.
+pub fn housekeeping(shared: &Shared) -> bool {
     let disk = &shared.disk;
     count_reclaimable(shared);
     let tight = lock(&shared.gauge).is_tight();

@@ -1,8 +1,9 @@
-//! The engine thread's reads, which give up rather than keep every other caller waiting.
+//! Non-blocking reads for the engine threads. A read that would need the disk fails instead,
+//! because every other call would wait behind it.
 //!
-//! Rows come from the memtables and the block cache, and blobs from the kernel's page cache. RocksDB
-//! and the kernel are each told to refuse whatever would need the disk. Even in memory only so much
-//! is read: the rest is as well done by a thread that nobody else is waiting for.
+//! Rows come from the memtables and the block cache, and blobs from the kernel's page cache.
+//! RocksDB and the kernel are each told to refuse a read that needs I/O. Even reads from memory are
+//! limited in size, since a large read is better done by a fetch thread.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -15,10 +16,10 @@ use crate::disk::{Scan, damage};
 use crate::segments::{Pin, Segments};
 
 /// The work that one non-blocking read may do, counted in bytes copied. It is a few times what handing it to
-/// another thread would cost the core.
+/// another thread would cost the engine thread.
 const EFFORT: usize = 256 << 10;
 
-/// What a row counts for, and a system call.
+/// The cost of a row, and of loading a blob with a system call.
 const ROW: usize = 1 << 10;
 const LOAD: usize = 4 << 10;
 

@@ -41,7 +41,7 @@ pub enum ScrubResult {
     Reading(u64),
     /// It is done.
     Done(Scrub),
-    /// The copy was incomplete, or never stood at that position.
+    /// The copy was incomplete, or had already digested past that position.
     Missed,
     /// Another scrub has taken its place.
     Superseded,
@@ -66,8 +66,9 @@ impl Awaited {
         }
     }
 
-    /// The first of these records, if the awaited position is among them and is not the last. No copy
-    /// ever stands amid the pieces of a write, so there all go on to the first place where they can.
+    /// Returns the records up to the awaited position, if it is among them and is not the last. No
+    /// copy ever stops between the fragments of a write, so in that case every copy moves the
+    /// position to the end of that write.
     pub fn prefix<'a>(&mut self, volume: VolumeId, records: &'a [Record]) -> Option<&'a [Record]> {
         let order = self.order.as_mut().filter(|order| order.volume == volume)?;
         let named = records.iter().position(|record| record.position.index == order.at)?;

@@ -36,24 +36,26 @@ const REAP_MAX: u64 = 64 << 20;
 
 /// About how much is written at a time, which takes some 70 µs.
 const PIECE: usize = 128 << 10;
-/// A job may take this much longer than double, so that one wait early in it does not end its manners.
+/// Extra time that a job may spend yielding, so that one early wait does not stop it from yielding
+/// again.
 const GRACE: Duration = Duration::from_millis(2);
 
-/// Lets whoever waits for this thread's core have it, between pieces of a long job.
+/// Yields the processor between the steps of a long job.
 ///
-/// The scheduler often queues a mail process behind digestion although other cores are idle. But on
-/// a busy machine each such favour costs a time slice, so they stop once they have doubled the job.
-struct IoLimits {
+/// The scheduler often queues a mail process behind digestion, although other cores are idle. But
+/// on a busy machine each yield costs a time slice, so yielding stops once it has doubled the job's
+/// duration.
+struct Yielder {
     began: Instant,
     given: Duration,
 }
 
-impl IoLimits {
+impl Yielder {
     fn new() -> Self {
         Self { began: Instant::now(), given: Duration::ZERO }
     }
 
-    fn give_way(&mut self) {
+    fn maybe_yield(&mut self) {
         let now = Instant::now();
         if 2 * self.given <= now - self.began + GRACE {
             std::thread::yield_now();
@@ -109,7 +111,7 @@ impl Segments {
         Ok(segments)
     }
 
-    /// Gives back what was written after the index was last made durable.
+    /// Reclaims the space that was written after the index was last made durable.
     pub fn trim(&self, found: &[u64], usage: &BTreeMap<u64, Usage>) -> io::Result<()> {
         self.retire(found.iter().copied().filter(|id| !usage.contains_key(id)).collect());
         if let Some((&last, usage)) = usage.last_key_value()
@@ -148,7 +150,7 @@ impl Segments {
 
     /// Writes blobs one after another, starting `at` the end of what is in use.
     pub fn write(&self, file: &Arc<File>, at: Address, blobs: &[Bytes]) -> io::Result<()> {
-        let (mut end, mut limits, mut blobs) = (at.offset, IoLimits::new(), blobs);
+        let (mut end, mut yielder, mut blobs) = (at.offset, Yielder::new(), blobs);
         while !blobs.is_empty() {
             let mut bytes = 0;
             let mut slices = Vec::new();
@@ -160,7 +162,7 @@ impl Segments {
                 }
             }
             let mut left = &mut slices[..];
-            limits.give_way();
+            yielder.maybe_yield();
             while !left.is_empty() {
                 let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, left, end))?;
                 IoSlice::advance_slices(&mut left, written);
@@ -218,8 +220,8 @@ fn remove(path: &Path, at_once: bool) -> io::Result<()> {
     if at_once { Ok(()) } else { free_gradually(&file) }
 }
 
-/// To note the time of a read, the kernel may wait for its own journal. Only a file's owner may
-/// turn that off, and for anyone else reads are no less right.
+/// Turns off atime updates, for which the kernel may wait for its own journal. Only a file's owner
+/// may do that, and a failure affects only speed.
 fn for_reading(file: File) -> Arc<File> {
     let _ = fcntl_setfl(&file, OFlags::NOATIME);
     Arc::new(file)

@@ -65,7 +65,7 @@ pub struct Counters {
     pub waits_for_room: u64,
     /// Contents in segments.
     pub content_bytes: u64,
-    /// What segments hold besides.
+    /// Dead bytes in segments.
     pub garbage_bytes: u64,
     /// The index on the disk.
     pub index_bytes: u64,
@@ -201,11 +201,11 @@ impl Service {
         nice: i32,
         work: impl FnOnce(&Shared) + Send + 'static,
     ) -> io::Result<()> {
-        let watched = Watched(Arc::clone(&self.shared));
+        let guard = PanicGuard(Arc::clone(&self.shared));
         self.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
-            crate::give_way(nice);
-            work(&watched.0);
-            drop(watched);
+            crate::lower_priority(nice);
+            work(&guard.0);
+            drop(guard);
         })?);
         Ok(())
     }
@@ -221,7 +221,7 @@ impl Service {
         }
     }
 
-    /// Queues a scrub, behind the jobs that have been. It ends any that is under way.
+    /// Queues a scrub behind the jobs that have been submitted. It cancels any scrub in progress.
     pub fn scrub(&self, order: ScrubRequest) {
         let Queues { jobs, .. } = self.queues.as_ref().expect("the service is running");
         drop(jobs.send(DigestJob::Scrub(order)));
@@ -339,9 +339,9 @@ impl Shared {
 }
 
 /// Makes sure that a thread does not die unnoticed.
-struct Watched(Arc<Shared>);
+struct PanicGuard(Arc<Shared>);
 
-impl Drop for Watched {
+impl Drop for PanicGuard {
     fn drop(&mut self) {
         if thread::panicking() {
             self.0.panicked.store(true, Relaxed);

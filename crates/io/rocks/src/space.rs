@@ -73,7 +73,7 @@ impl Gauge {
         })
     }
 
-    /// Measures the disk, and takes on or lets go of the ballast.
+    /// Measures the free space, and allocates or releases the ballast.
     pub fn look(&mut self) -> Space {
         let Sizes { ballast, full, low, ample, .. } = self.sizes;
         self.measure();
@@ -82,7 +82,7 @@ impl Gauge {
         } else if !self.ballasted && self.free > ample + ballast {
             self.take_on_ballast();
         }
-        // A level is left only with some room to spare, so that the disk does not flap between two.
+        // Each level has some hysteresis, so that the disk does not flap between two.
         let spare = self.spare();
         let full = if self.level == SpaceLevel::Full { full.midpoint(low) } else { full };
         let wanted = if self.level == SpaceLevel::Ample { low } else { ample };
@@ -96,7 +96,8 @@ impl Gauge {
         Space { total: self.total, available, low: is_low, level: self.level }
     }
 
-    /// The ballast's room is not the clients' to fill, even while it is lent out.
+    /// The free space for clients. It excludes the ballast's space, even while the ballast is
+    /// released.
     fn spare(&self) -> u64 {
         self.free.saturating_sub(if self.ballasted { 0 } else { self.sizes.ballast })
     }

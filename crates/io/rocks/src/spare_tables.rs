@@ -22,7 +22,7 @@ use crate::spare_manifest::SPARE_MANIFEST;
 
 pub const SPARES: &str = "spare";
 
-/// A copy holds one part in so many of its table, which covers the filters.
+/// A spare copy holds the last `1 / SHARE` of its table, which covers the filters.
 const SHARE: usize = 12;
 
 /// Copies at least `bytes_min` of each table that is new, and deletes the copies of those that have gone. The copies are

@@ -32,19 +32,20 @@ const REDIAL: Duration = Duration::from_millis(20);
 /// The wait after a dial that has had no answer. The kernel would take a second to repeat it, so we
 /// dial again beside it, and take whichever connects first.
 const REDIAL_UNANSWERED: Duration = Duration::from_millis(100);
-/// The wait after a refusal, which a person must put right.
+/// The wait after a refusal, which only an operator can fix.
 const REDIAL_REFUSED: Duration = Duration::from_millis(500);
 /// How long a connection may take to open.
 const OPENING_MAX: Duration = Duration::from_secs(2);
-/// The same once the peer's kernel has taken a dial. The peer is then busy or paused, and to start
-/// again would only give it more to do.
+/// How long it may take once the peer's kernel has accepted the connection. The peer is then busy
+/// or paused, and dialling again would only add to its load.
 const GREETING_MAX: Duration = Duration::from_secs(10);
-/// Dials this close together are taken to have crossed.
+/// Dials from both ends within this time are considered simultaneous.
 const CROSSING: Duration = Duration::from_millis(250);
 /// How long messages wait for a connection. By then they have been sent again or are stale.
 const WAITING_MAX: Duration = Duration::from_millis(500);
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
-/// The most accepted connections that have yet to prove who they are. The oldest makes way.
+/// The limit on accepted connections that are not yet authenticated. Beyond it, the oldest is
+/// closed.
 const UNAUTHENTICATED_MAX: usize = 128;
 const ACCEPTS_PER_TURN: usize = 8;
 
@@ -107,7 +108,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 Err(error) => {
                     // Out of descriptors, most likely. Rest until the sweep rather than spin.
-                    self.complaints.log(now, format_args!("cannot accept a connection: {error}"));
+                    self.warnings.log(now, format_args!("cannot accept a connection: {error}"));
                     self.watch_listener(EventFlags::empty());
                     self.next_sweep = self.next_sweep.min(now + SWEEP_EVERY);
                     return;
@@ -122,7 +123,8 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         }
     }
 
-    /// Reads a connection that is not yet open, and opens it once its hello is whole and true.
+    /// Reads a connection that is not yet open, and opens it once its hello is complete and
+    /// verified.
     pub(super) fn greet(
         &mut self,
         token: u64,
@@ -138,20 +140,20 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             heard.extend_from_slice(bytes);
             Ok(())
         })?;
-        let (peer, shard, lane) = match self.identity.judge(&heard[..heard.len().min(HELLO_BYTES)])
-        {
-            Ok(Some(claim)) => claim,
-            Ok(None) => return Ok(()),
-            Err(refusal) => {
-                if !*dialed && refusal != Refusal::Protocol {
-                    // Our hello lets the other end log what is wrong as plainly as we do.
-                    self.say_hello(token, NodeId(0), Lane::Data)?;
+        let (peer, shard, lane) =
+            match self.identity.check_hello(&heard[..heard.len().min(HELLO_BYTES)]) {
+                Ok(Some(claim)) => claim,
+                Ok(None) => return Ok(()),
+                Err(refusal) => {
+                    if !*dialed && refusal != Refusal::Protocol {
+                        // Our hello lets the other end log what is wrong as plainly as we do.
+                        self.say_hello(token, NodeId(0), Lane::Data)?;
+                    }
+                    return Err(refusal.into());
                 }
-                return Err(refusal.into());
-            }
-        };
+            };
         let (mut heard, dialed) = (mem::take(heard), *dialed);
-        self.believe(token, peer, lane)?;
+        self.verify_peer(token, peer, lane)?;
         if shard != self.identity.shard && dialed {
             return Err(Refusal::Protocol.into());
         } else if shard != self.identity.shard {
@@ -204,7 +206,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         self.next_sweep = if opening.is_empty() { Instant::NEVER } else { now + SWEEP_EVERY };
         for (token, deadline) in opening {
             if now > deadline {
-                self.close(token, &Closed::Silent, now);
+                self.close(token, &Closed::TimedOut, now);
             }
         }
     }
@@ -212,17 +214,17 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
     pub(super) fn close(&mut self, token: u64, why: &Closed, now: Instant) {
         let mut connection = self.connections.remove(&token).expect("it is closed only once");
         let (address, was_open) = (connection.address, matches!(connection.phase, Phase::Open(_)));
-        if why.is_misconduct() {
+        if why.is_peer_at_fault() {
             // TLS may have an alert that tells the other end why.
             _ = connection.stream.write(&[]);
-            self.complaints.log(now, format_args!("refused the connection with {address}: {why}"));
+            self.warnings.log(now, format_args!("refused the connection with {address}: {why}"));
         }
         // Closing is not enough if a child that is between fork and exec shares the socket.
         _ = epoll::delete(&self.epoll, &connection.stream.socket);
         let Some((peer, lane)) = connection.link else { return };
         let link = self.peer(peer).link(lane);
         link.connection.take_if(|current| *current == token);
-        link.next_dial = now + if why.is_misconduct() { REDIAL_REFUSED } else { REDIAL };
+        link.next_dial = now + if why.is_peer_at_fault() { REDIAL_REFUSED } else { REDIAL };
         if was_open {
             // The first frame may be half sent.
             link.outbox.clear();
@@ -262,13 +264,13 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         let hello = self.identity.hello(to, lane);
         // Nothing was written before it, so a healthy socket has room.
         if self.connection(token).stream.write(&hello)? < hello.len() {
-            return Err(Closed::Silent);
+            return Err(Closed::TimedOut);
         }
         Ok(())
     }
 
-    /// Checks that a connection may speak for the node that its hello names.
-    fn believe(&self, token: u64, peer: NodeId, lane: Lane) -> Result<(), Refusal> {
+    /// Checks that a connection really comes from the node that its hello names.
+    fn verify_peer(&self, token: u64, peer: NodeId, lane: Lane) -> Result<(), Refusal> {
         let connection = &self.connections[&token];
         if connection.link.is_some_and(|dialed| dialed != (peer, lane)) {
             return Err(Refusal::Unexpected(peer));
@@ -283,7 +285,8 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         }
     }
 
-    /// Makes an accepted connection its link's, unless it has crossed with a dial that wins.
+    /// Makes an accepted connection the link's connection, unless a simultaneous dial from this
+    /// node takes precedence.
     fn install(
         &mut self,
         token: u64,
@@ -320,25 +323,26 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
     }
 }
 
-/// Keeps whoever can reach the port from flooding the log.
+/// Rate-limits the warnings about bad connections, so that nobody can flood the log through the
+/// port.
 #[derive(Default)]
-pub struct Complaints {
+pub struct WarningLimiter {
     window_ends: Instant,
     in_window: u32,
     unlogged: u64,
 }
 
-impl Complaints {
+impl WarningLimiter {
     const WINDOW: Duration = Duration::from_secs(10);
     const PER_WINDOW: u32 = 10;
 
-    fn log(&mut self, now: Instant, complaint: std::fmt::Arguments) {
+    fn log(&mut self, now: Instant, warning: std::fmt::Arguments) {
         if now >= self.window_ends {
             (self.window_ends, self.in_window) = (now + Self::WINDOW, 0);
         }
         if self.in_window < Self::PER_WINDOW {
             self.in_window += 1;
-            tracing::warn!(unlogged = mem::take(&mut self.unlogged), "{complaint}");
+            tracing::warn!(unlogged = mem::take(&mut self.unlogged), "{warning}");
         } else {
             self.unlogged += 1;
         }

@@ -72,7 +72,7 @@ pub struct Net<M> {
     for_other_shards: Vec<(ShardId, Accepted)>,
     /// When connections that are not yet open are next looked over.
     next_sweep: Instant,
-    complaints: lifecycle::Complaints,
+    warnings: lifecycle::WarningLimiter,
     scratch: Box<[u8]>,
     message: PhantomData<fn(M) -> M>,
 }
@@ -107,7 +107,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             lookups: Vec::new(),
             for_other_shards: Vec::new(),
             next_sweep: Instant::NEVER,
-            complaints: lifecycle::Complaints::default(),
+            warnings: lifecycle::WarningLimiter::default(),
             scratch: vec![0; READ_MAX].into(),
             message: PhantomData,
         })
@@ -183,9 +183,9 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         }
     }
 
-    /// Whether a peer has lately sent bulk. Its send worker then has the data connection, and it would
-    /// have to wait for that to read a reply. Otherwise a reply is cheapest on that connection,
-    /// where it carries TCP's own acknowledgement.
+    /// Whether a peer has recently sent large batches. Its send worker then holds the data
+    /// connection, which would delay the peer in reading a reply there. Otherwise a reply is
+    /// cheapest on that connection, where it also carries TCP's acknowledgement.
     pub fn is_receiving_bulk(&self, from: NodeId, now: Instant) -> bool {
         self.peers.get(&from).is_some_and(|peer| now < peer.bulk_until)
     }
@@ -223,7 +223,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         self.peer(peer).traffic.cut_from = cut;
     }
 
-    /// The peers that this node has had to do with.
+    /// The traffic with each peer that this shard has contacted or heard from.
     pub fn traffic(&self) -> BTreeMap<NodeId, Traffic> {
         let is_open = |token| matches!(self.connections[&token].phase, Phase::Open(_));
         let traffic = |peer: &Peer| Traffic {
