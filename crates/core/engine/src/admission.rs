@@ -25,20 +25,22 @@ use rustc_hash::FxHashMap;
 /// A share ends with the write, or the fragment, that takes it to this size.
 const SHARE: usize = 64 << 10;
 
-/// About as long as a light write takes to commit, if its way is clear and the journal is in memory.
+/// The pause after a small write. It is about the time that such a write takes to commit, with
+/// nothing ahead of it and the journal in memory.
 const PAUSE: Duration = Duration::from_micros(100);
 
-/// The engine can produce shares faster than a link and a replica take them, and mail would wait behind
-/// the difference. So for this long after a light write, only so many may be uncommitted.
-const CARE: Duration = Duration::from_millis(100);
+/// The engine can produce shares faster than a link and a replica can take them, and mail would
+/// wait behind the queue that results. So for this long after a small write, at most
+/// [`SHARES_IN_FLIGHT`] shares may be uncommitted.
+const THROTTLE_FOR: Duration = Duration::from_millis(100);
 const SHARES_IN_FLIGHT: usize = 2;
 
-/// That alone would tie the rate to the round trip. So a byte may enter every so often, which is
-/// 500 MB/s, however slow commits are.
+/// That limit alone would tie throughput to the round trip. So shares may always enter at this
+/// rate, which is 500 MB/s, however slow commits are.
 const ENTRY_PER_BYTE: Duration = Duration::from_nanos(2);
 
-/// A process is heavy while it is half a share ahead of a byte every so often, which is 2 MB/s: ten
-/// times what a mailbox process writes.
+/// The refill rate of each process's token bucket: 2 MB/s, or ten times what a mailbox process
+/// writes. A process is a *heavy* writer while it is more than half a share ahead of that rate.
 const LIGHT_PER_BYTE: Duration = Duration::from_nanos(500);
 
 /// What is to be handed to the engine next.
@@ -68,15 +70,15 @@ struct Held {
 /// Where heavy writes wait.
 pub struct Admission {
     share: usize,
-    /// When each process that has written will have paid for it.
+    /// For each process that has written, the time at which its token bucket will be full again.
     paid: FxHashMap<ProcessId, Instant>,
     /// Bounded by the threads that wait in the kernel and in the library.
     held: VecDeque<Held>,
     admitted: VecDeque<Admitted>,
     /// The end of the pause, if there has been one since the last share.
     pause_ends: Option<Instant>,
-    care_ends: Instant,
-    /// When the last share counts as out of the way, even if it is not committed.
+    throttle_ends: Instant,
+    /// When the last share stops delaying the next one, even if it has not committed.
     share_ends: Instant,
 }
 
@@ -87,10 +89,10 @@ impl Default for Admission {
 }
 
 impl Admission {
-    /// With shares of another size than the usual, so that small writes can stand for large ones.
+    /// Uses another share size, so that tests can treat small writes as large ones.
     pub fn with_share(share: usize) -> Self {
-        let (paid, held, admitted, pause_ends, care_ends, share_ends) = Default::default();
-        Self { share, paid, held, admitted, pause_ends, care_ends, share_ends }
+        let (paid, held, admitted, pause_ends, throttle_ends, share_ends) = Default::default();
+        Self { share, paid, held, admitted, pause_ends, throttle_ends, share_ends }
     }
 
     /// Takes a call, which comes out of [`Self::pop`] now or after [`Self::admit_share`].
@@ -105,7 +107,7 @@ impl Admission {
             let owed = *paid - now + LIGHT_PER_BYTE * write.data.len() as u32;
             *paid = now + owed.min(4 * allowance);
             if owed < allowance {
-                self.care_ends = now + CARE;
+                self.throttle_ends = now + THROTTLE_FOR;
                 if self.held.is_empty() || self.pause_ends.is_none() {
                     self.pause_ends = Some(now + PAUSE);
                 }
@@ -116,7 +118,8 @@ impl Admission {
         self.admitted.push_back(Admitted::Call(id, call));
     }
 
-    /// Admits what a process that has exited left here. The engine must have that before the news.
+    /// Admits the held writes of a process that has exited. The engine must get them before it
+    /// learns of the exit.
     pub fn handle_exit(&mut self, process: ProcessId) {
         self.paid.remove(&process);
         self.admit_all(|held| held.caller.process == process);
@@ -128,7 +131,8 @@ impl Admission {
         }
     }
 
-    /// Brings the next share forward if the way is clear. `uncommitted` is asked only if one waits.
+    /// Makes the next share due now, if few enough bytes are uncommitted. `uncommitted` is called
+    /// only if a write is held.
     pub fn look_ahead(&mut self, uncommitted: impl FnOnce() -> usize) {
         if !self.held.is_empty() && uncommitted() < SHARES_IN_FLIGHT * self.share {
             self.share_ends = Instant::default();
@@ -165,7 +169,7 @@ impl Admission {
             }
         }
         self.pause_ends = None;
-        if now < self.care_ends {
+        if now < self.throttle_ends {
             self.share_ends = now + ENTRY_PER_BYTE * bytes as u32;
         }
     }
@@ -248,7 +252,7 @@ mod tests {
         assert_eq!(turn(admission, START, []), [FRAGMENT]);
         assert_eq!(turn(admission, START, [write(3, LIGHT)]), [3]);
         assert_eq!(turn(admission, START + PAUSE, []), [1]);
-        assert_eq!(turn(admission, START + CARE, []), [2]);
+        assert_eq!(turn(admission, START + THROTTLE_FOR, []), [2]);
     }
 
     #[test]

@@ -113,8 +113,8 @@ pub(crate) fn permit_xattr(
     permit(caller, inode, wanted)
 }
 
-/// Whether changing a file's contents costs it its set-id bits. Only the kernel is believed when it
-/// says that it does not.
+/// Whether changing a file's contents must clear its set-id bits. Only the kernel is trusted to say
+/// that it need not.
 pub(crate) fn must_drop_setid(caller: &Caller, asked: bool) -> bool {
     asked || !is_exempt(caller)
 }

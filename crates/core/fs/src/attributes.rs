@@ -7,7 +7,8 @@ use crate::contents::require_regular;
 use crate::transaction::{File, Outcome, Transaction, require};
 
 impl<A: SharedArea> Transaction<'_, A> {
-    /// The only check of the right to read, write or list: those calls come through a handle.
+    /// Checks the right to read, write or list. Those calls come through a handle, and are not
+    /// checked again.
     pub fn open(&mut self, file: &File, wanted: u8) -> Outcome<Reply> {
         require(!file.is_directory() || wanted & WRITE == 0, Errno::EISDIR)?;
         access::permit(self.caller(), &file.inode, wanted)?;

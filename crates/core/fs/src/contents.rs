@@ -28,8 +28,8 @@ impl<A: SharedArea> Transaction<'_, A> {
             require_regular(file)?;
         }
         require(len as usize <= IO_MAX, Errno::EINVAL)?;
-        // Bytes wait for their commit even if they are the reader's own. To learn that there are no
-        // more is to learn the size, as `fstat` does.
+        // A read of data waits for its commit, even if the data is the reader's own. A read at the
+        // end of the file reveals only the size, so it waits like `fstat`.
         if offset == 0 || offset < file.inode.size {
             self.commit_dependency = self.volume.last_change(file.id);
         }
@@ -48,7 +48,8 @@ impl<A: SharedArea> Transaction<'_, A> {
         }
         let mut buffer = Vec::new();
         if !tail.holds_all_of(file.id) && !extents.is_some_and(|extents| extents.cover(range)) {
-            // Not cut to the file's size, or each append would make it another query to wait for.
+            // The length is not clipped to the file's size. Otherwise each append would change the
+            // query, and the call would wait for another fetch.
             let query = Query::Bytes { inode: file.id, offset, len: asked };
             let Reading::Bytes(stored) = self.volume.read(self.area, query)? else {
                 unreachable!()
@@ -73,7 +74,8 @@ impl<A: SharedArea> Transaction<'_, A> {
             self.store(file, offset, write.data.clone());
             self.drop_setid(file, write.drop_setid);
         }
-        // If what lies beneath the write is lost then so is the write, and its author is fenced.
+        // A write has no commit dependency. If an earlier record is lost, this write is lost too,
+        // and its author is fenced.
         self.commit_dependency = Index(0);
         Ok(Reply::Written { end })
     }

@@ -12,8 +12,8 @@ use std::collections::hash_map::Entry;
 use emberfs_types::{Damage, Index, Query, Reading};
 use rustc_hash::FxHashMap;
 
-/// A fetch lapses once records of this size have been applied since it began, so that the tail
-/// stays bounded. If it is still wanted, it is made again.
+/// A fetch expires once this many bytes of records have been applied since it began, so that the
+/// tail stays bounded. If it is still needed, it is repeated.
 const HELD_BACK_MAX: u64 = 64 << 20;
 
 /// Why a plan could not be made.
@@ -48,7 +48,8 @@ pub(crate) struct Fetches {
 }
 
 impl Fetches {
-    /// Says whether the query is new. If not, one fetch serves all who want it.
+    /// Registers a fetch, and returns whether the query is new. If not, the existing fetch serves
+    /// all its callers.
     pub fn begin(&mut self, query: &Query, digested: Index) -> bool {
         let Entry::Vacant(vacant) = self.all.entry(query.clone()) else { return false };
         let lapses_at = self.applied + HELD_BACK_MAX;
@@ -56,7 +57,7 @@ impl Fetches {
         true
     }
 
-    /// Says whether what was found is of use.
+    /// Stores a fetch's result, and returns whether it is still valid.
     pub fn end(&mut self, query: &Query, found: Result<Reading, Damage>) -> bool {
         match self.all.get_mut(query) {
             Some(fetch) if fetch.since.is_some() => fetch.found = Some(found),
@@ -79,8 +80,8 @@ impl Fetches {
         }
     }
 
-    /// Forgets what was found and has not been used since the last time, or everything found.
-    /// Damage is always forgotten, since it may be repaired at any time.
+    /// Drops the results that have not been used since the last sweep, or all results unless
+    /// `keep_used`. Damage is always dropped, since it may be repaired at any time.
     pub fn sweep(&mut self, keep_used: bool) {
         self.all.retain(|_, fetch| {
             let is_wanted = fetch.used.take() && keep_used;
@@ -92,7 +93,7 @@ impl Fetches {
         self.applied += bytes as u64;
     }
 
-    /// How far the tail may retire.
+    /// The index up to which the tail may drop changes.
     pub fn allow(&mut self, digested: Index) -> Index {
         self.all.retain(|_, fetch| {
             fetch.since.take_if(|_| self.applied > fetch.lapses_at);

@@ -9,17 +9,17 @@ use emberfs_types::{Change, Epoch, Index, InodeId, MetaKey};
 
 const STRIDE: u64 = 1 << 20;
 
-/// The count of one volume.
+/// The inode number allocator of one volume.
 #[derive(Debug)]
 pub(crate) struct InodeNumbers {
     epoch: Epoch,
     /// As in [`MetaKey::NextInode`]: the next number, had the epoch stayed the same.
-    noted: (Epoch, InodeId),
+    recorded: (Epoch, InodeId),
 }
 
 impl Default for InodeNumbers {
     fn default() -> Self {
-        Self { epoch: Epoch(0), noted: (Epoch(0), InodeId::ROOT.next()) }
+        Self { epoch: Epoch(0), recorded: (Epoch(0), InodeId::ROOT.next()) }
     }
 }
 
@@ -29,26 +29,27 @@ impl InodeNumbers {
         self.epoch = self.epoch.max(epoch);
     }
 
-    /// Takes in a metadata entry made by [`Self::next`].
-    pub fn restore(&mut self, noted: (Epoch, InodeId)) {
-        self.enter(noted.0);
-        self.noted = noted;
+    /// Restores the counter from a metadata entry that [`Self::next`] made.
+    pub fn restore(&mut self, recorded: (Epoch, InodeId)) {
+        self.enter(recorded.0);
+        self.recorded = recorded;
     }
 
     /// No record so far mentions this number or a greater one.
     pub fn first_unused(&self) -> InodeId {
-        self.noted.1
+        self.recorded.1
     }
 
     /// The number for a new file and the metadata entry that uses it up, unless there are none left.
     pub fn next(&self) -> Option<(InodeId, Change)> {
-        let (epoch, next) = self.noted;
+        let (epoch, next) = self.recorded;
         let inode = InodeId((self.epoch.0 - epoch.0).checked_mul(STRIDE)?.checked_add(next.0)?);
         (inode.0 < 1 << InodeId::BITS)
             .then(|| (inode, Change::put_meta(MetaKey::NextInode, &(self.epoch, inode.next()))))
     }
 
-    /// What must commit before the number given out by the record at `index` is shown.
+    /// The index that must be committed before the number allocated by the record at `index` may be
+    /// returned.
     pub fn safe_after(index: Index) -> Index {
         Index(index.0.saturating_sub(STRIDE))
     }

@@ -82,7 +82,7 @@ impl Context<'_> {
     }
 }
 
-/// What a call would do. It holds until the next [`Volume::apply`].
+/// The result and the effect that a call would have. It is valid until the next [`Volume::apply`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Plan {
     /// What to tell the caller.

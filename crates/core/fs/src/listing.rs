@@ -16,7 +16,7 @@ const BATCH_MIN: usize = 32;
 impl<A: SharedArea> Transaction<'_, A> {
     pub fn list(&mut self, dir: &File, after: Cookie, limit: usize) -> Outcome<Reply> {
         self.require_open_directory(dir)?;
-        self.reveal(dir);
+        self.depend_on_all_of(dir);
         let limit = limit.min(PAGE_MAX);
         let batch_len = limit.max(BATCH_MIN);
         let tail = &self.volume.tail;

@@ -198,7 +198,7 @@ impl<A: SharedArea> Transaction<'_, A> {
     fn attach(&mut self, dir: &File, name: &Name, file: &File) -> Result<(), Errno> {
         let parent = self.modify(dir);
         let Some(links) = parent.links.checked_add(file.is_directory().into()) else {
-            self.reveal(dir);
+            self.depend_on_all_of(dir);
             return Err(Errno::EMLINK);
         };
         parent.links = links;
@@ -222,7 +222,7 @@ impl<A: SharedArea> Transaction<'_, A> {
     /// Accounts for a name that `file` has lost for good.
     fn unlink(&mut self, file: &File) -> Result<(), Errno> {
         let links = if file.is_directory() {
-            self.reveal(file);
+            self.depend_on_all_of(file);
             require(file.inode.size == 0, Errno::ENOTEMPTY)?;
             0
         } else {

@@ -20,21 +20,21 @@ use crate::extents::Extents;
 /// How many changes an idle tail keeps room for.
 const ROOM_KEPT: usize = 256;
 
-/// A name in a directory. Places sort as listings do.
+/// A name in a directory. It sorts in the order of a listing.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Place {
+pub(crate) struct NameKey {
     pub dir: InodeId,
     pub cookie: Cookie,
     pub name: Name,
 }
 
-impl Place {
+impl NameKey {
     pub fn new(dir: InodeId, name: &Name) -> Self {
         Self { dir, cookie: name.cookie(), name: name.clone() }
     }
 }
 
-/// Enough of a value's history to tell any process the last change that was not its own.
+/// Enough of a value's history to find, for any process, the last change that another process made.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct History {
     last: Index,
@@ -68,8 +68,8 @@ pub(crate) struct TailFile {
     pub inode: Option<Inode>,
     /// Every change.
     pub whole: History,
-    /// Every change but the coming and going of names in a directory. A call about one name depends
-    /// on this, so that it need not wait for the others.
+    /// Every change except the adding and removing of a directory's names. A call about one name
+    /// depends on this history, so that it need not wait for changes to other names.
     pub itself: History,
     pub extents: Extents,
     /// The record that created it, or 0 if that was not in the tail.
@@ -88,7 +88,7 @@ pub(crate) struct TailName {
 #[derive(Debug)]
 enum Key {
     Inode(InodeId),
-    Name(Place),
+    Name(NameKey),
     Bytes(InodeId, Range<u64>),
 }
 
@@ -96,7 +96,7 @@ enum Key {
 #[derive(Debug, Default)]
 pub(crate) struct Tail {
     files: FxHashMap<InodeId, TailFile>,
-    names: BTreeMap<Place, TailName>,
+    names: BTreeMap<NameKey, TailName>,
     /// In the order of the stream, which is the order in which they retire.
     changes: VecDeque<(Index, Key)>,
     digested: Index,
@@ -107,10 +107,11 @@ impl Tail {
         self.files.get(&inode)
     }
 
-    /// A directory is here for as long as any of its names is, and most on a path are not.
+    /// The tail's value for a name. A directory stays in the tail as long as any of its names does,
+    /// so checking the directory first rules out most lookups cheaply.
     pub fn name(&self, dir: InodeId, name: &Name) -> Option<&TailName> {
         self.file(dir)?;
-        self.names.get(&Place::new(dir, name))
+        self.names.get(&NameKey::new(dir, name))
     }
 
     /// The changed names of a directory whose cookies are greater than `after`, in order.
@@ -118,16 +119,17 @@ impl Tail {
         &self,
         dir: InodeId,
         after: Cookie,
-    ) -> impl Iterator<Item = (&Place, Option<Entry>)> {
+    ) -> impl Iterator<Item = (&NameKey, Option<Entry>)> {
         let least = Bytes::from_static(b"\x01").try_into().expect("it is a name");
         self.names
-            .range(Place { dir, cookie: after, name: least }..)
+            .range(NameKey { dir, cookie: after, name: least }..)
             .take_while(move |(place, _)| place.dir == dir)
             .skip_while(move |(place, _)| place.cookie == after)
             .map(|(place, name)| (place, name.entry))
     }
 
-    /// Whether the inode's whole life is here, so that the area can add nothing about it.
+    /// Whether the inode was created after the last digest, so that the shared area has nothing
+    /// about it.
     pub fn holds_all_of(&self, inode: InodeId) -> bool {
         self.file(inode).is_some_and(|file| file.born > self.digested)
     }
@@ -161,10 +163,10 @@ impl Tail {
                     Key::Inode(*inode)
                 }
                 Change::PutEntry { dir, name, entry } => {
-                    self.set_name(Place::new(*dir, name), Some(*entry), index, author)
+                    self.set_name(NameKey::new(*dir, name), Some(*entry), index, author)
                 }
                 Change::RemoveEntry { dir, name } => {
-                    self.set_name(Place::new(*dir, name), None, index, author)
+                    self.set_name(NameKey::new(*dir, name), None, index, author)
                 }
                 &Change::Write { inode, mut offset, .. } => {
                     for data in ahead.iter().chain([&edit.data]) {
@@ -200,7 +202,7 @@ impl Tail {
 
     fn set_name(
         &mut self,
-        place: Place,
+        place: NameKey,
         entry: Option<Entry>,
         index: Index,
         author: Option<Author>,
@@ -227,7 +229,7 @@ impl Tail {
         self.digested = self.digested.max(index);
     }
 
-    /// Lets go of about `budget` digested changes, in whole records, and says whether more are left.
+    /// Drops about `budget` digested changes, in whole records, and returns whether more are left.
     pub fn retire(&mut self, budget: usize, cache: &Section) -> bool {
         let upto = self.changes.get(budget).map_or(self.digested, |&(index, _)| index);
         let upto = upto.min(self.digested);
@@ -237,7 +239,7 @@ impl Tail {
         self.changes.front().is_some_and(|(index, _)| *index <= self.digested)
     }
 
-    /// Gives back the room that a burst took, once little of it is in use.
+    /// Frees the capacity that a burst allocated, once little of it is in use.
     pub fn shrink(&mut self) {
         let wanted = self.changes.len().max(ROOM_KEPT);
         if self.changes.capacity() > 8 * wanted {
@@ -246,7 +248,8 @@ impl Tail {
         }
     }
 
-    /// A value that a later record has replaced stays, and leaves with that record.
+    /// Drops one change. A value that a later record has replaced stays until that record is
+    /// dropped.
     fn retire_change(&mut self, index: Index, key: Key, cache: &Section) {
         match key {
             Key::Inode(id) => {

@@ -99,7 +99,7 @@ impl<'a, A: SharedArea> Transaction<'a, A> {
     }
 
     /// Reads an inode. The answer now depends on it, but not on the names that it holds, nor on the
-    /// size, link count and times that follow from those: for that, see [`Self::reveal`].
+    /// size, link count and times that follow from those: for that, see [`Self::depend_on_all_of`].
     pub fn file(&mut self, id: InodeId) -> Outcome<File> {
         if !self.seen.contains(&id) {
             self.seen.push(id);
@@ -140,8 +140,8 @@ impl<'a, A: SharedArea> Transaction<'a, A> {
         entry.map(|entry| self.file(entry.inode)).transpose()
     }
 
-    /// The answer depends on everything about a file, and on all the names in it.
-    pub fn reveal(&mut self, file: &File) {
+    /// Makes the answer depend on every change to a file, and to all the names in it.
+    pub fn depend_on_all_of(&mut self, file: &File) {
         if let Some(changed) = self.volume.tail.file(file.id) {
             self.depend_on(changed.whole);
         }
@@ -154,7 +154,7 @@ impl<'a, A: SharedArea> Transaction<'a, A> {
 
     /// The reply that shows a file's attributes, as they will be after the call.
     pub fn found(&mut self, file: &File) -> Reply {
-        self.reveal(file);
+        self.depend_on_all_of(file);
         let inode = self.staged(file.id).map_or(file.inode, |staged| *staged);
         Reply::Found(FileId { volume: self.volume.id, inode: file.id }, inode)
     }

@@ -44,11 +44,11 @@ pub struct Volume {
 }
 
 impl Volume {
-    /// Takes up a volume, and gives all its metadata entries as of the end of `tail`.
+    /// Loads a volume, and returns it with all its metadata entries as of the end of `tail`.
     ///
-    /// `tail` runs without a gap to the end of the stream, from no later than the first record that
-    /// the shared area lacked when it gave `notes`. None of it counts as committed or digested until
-    /// the volume is told so.
+    /// `tail` must run without a gap to the end of the stream, starting no later than the first
+    /// record that the shared area lacked when it gave `metadata`. None of it counts as committed
+    /// or digested until the volume is told so.
     pub fn load(
         id: VolumeId,
         metadata: Vec<(MetaKey, Bytes)>,
@@ -74,7 +74,7 @@ impl Volume {
         }
         let mut fragments = Fragments::default();
         for record in tail {
-            // Joining them would make a takeover as long as a copy of the journal.
+            // Do not join the fragments, or a takeover would take as long as copying the journal.
             let (ahead, edit) = fragments.decode_in_place(record);
             volume.numbers.enter(record.position.epoch);
             volume.apply_fragments(record.position.index, &ahead, &edit, None);
@@ -146,7 +146,8 @@ impl Volume {
                 _ => {}
             }
         }
-        // Retiring faster than changes arrive keeps the tail bounded, whoever else tidies.
+        // Drop old changes faster than new ones arrive, so that the tail is bounded even if `tidy`
+        // is never called.
         self.tail.retire(2 * edit.changes.len(), &self.cache);
         changes_directory
     }
@@ -190,8 +191,8 @@ impl Volume {
         more
     }
 
-    /// Says whether to have the query of a [`Miss::Cold`] fetched. If so, [`Self::end_fetch`] must
-    /// follow; if not, that is under way already.
+    /// Returns whether the query of a [`Miss::Cold`] must be fetched. If so, [`Self::end_fetch`]
+    /// must follow. If not, a fetch is already in progress.
     pub fn begin_fetch(&mut self, query: &Query) -> bool {
         self.fetches.begin(query, self.digested)
     }
@@ -216,7 +217,7 @@ impl Volume {
         self.tail.digested(self.fetches.allow(self.digested));
     }
 
-    /// What the shared area has. It is the present truth only where the tail knows nothing.
+    /// Reads the shared area. The result is current only for items that are not in the tail.
     pub(crate) fn read(&self, area: &impl SharedArea, query: Query) -> Result<Reading, Miss> {
         match self.fetches.get(&query) {
             Some(fetched) => fetched,

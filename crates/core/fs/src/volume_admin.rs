@@ -13,7 +13,8 @@ use emberfs_types::{
 
 use crate::transaction::{File, Outcome, Transaction, require};
 
-/// A volume's number fills the bits of an inode number that the inode leaves. The last is not given.
+/// A volume's id takes the bits of `st_ino` that the inode number leaves free. The last id is
+/// reserved.
 const VOLUMES_MAX: u32 = VolumeId::RESERVED.0;
 
 impl<A: SharedArea> Transaction<'_, A> {
@@ -30,7 +31,7 @@ impl<A: SharedArea> Transaction<'_, A> {
                 return Ok(Reply::Numbered(first));
             }
             AdminOp::Close(volume) if dir.inode.closed_for().is_none() => {
-                self.reveal(dir);
+                self.depend_on_all_of(dir);
                 require(dir.inode.links > 0, Errno::ENOENT)?;
                 require(dir.inode.size == 0, Errno::ENOTEMPTY)?;
                 self.change(dir).device = volume.0;

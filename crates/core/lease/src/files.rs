@@ -25,15 +25,15 @@ pub struct GrantNumber(u64);
 /// What a call does to a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
-    /// Looks at it, which only another session's write lease stands in the way of.
+    /// Reads the file. This conflicts only with another session's write lease.
     Read,
-    /// Writes under the session's own lease, which every other lease stands in the way of.
+    /// Writes under the session's own lease. This conflicts with every other session's lease.
     LeasedWrite,
-    /// Changes it, which every lease stands in the way of, even the session's own.
+    /// Changes the file. This conflicts with every lease, even the session's own.
     Change,
 }
 
-/// What a session has just done that a lease would help it to go on with.
+/// The reason to grant a session a lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GrantReason {
     /// It has read the file, and may get a read lease.
@@ -96,7 +96,7 @@ impl LeaseTable {
         !self.recalled.is_empty()
     }
 
-    /// Whether a call may go ahead. If not, the leases in its way are recalled.
+    /// Whether a call may proceed. If not, the conflicting leases are recalled.
     pub fn clear(&mut self, now: Instant, inode: InodeId, by: SessionId, access: Access) -> bool {
         let mut clear = true;
         let mut contended = self.hot.get_mut(&inode).is_some_and(|contention| {
@@ -125,9 +125,9 @@ impl LeaseTable {
         clear
     }
 
-    /// Grants or prolongs a lease, if it is likely to stay put and nobody else's stands in the way.
-    /// A write lease stays one when its holder reads. Returns the grant's number, and whether it is
-    /// to write.
+    /// Grants or renews a lease, unless the file is hot or another session's lease conflicts. A
+    /// write lease stays a write lease when its holder reads. Returns the grant's number, and
+    /// whether it is a write lease.
     pub fn grant(
         &mut self,
         now: Instant,
@@ -202,7 +202,7 @@ impl LeaseTable {
         recalls
     }
 
-    /// Forgets the files that have cooled.
+    /// Forgets the files that are no longer hot.
     pub fn cool(&mut self, now: Instant) {
         self.hot.retain(|_, contention| now < contention.until);
     }

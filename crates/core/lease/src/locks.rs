@@ -49,18 +49,18 @@ type Owner = (SessionId, LockOwner);
 
 /// A lock that is held or wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Claim {
+struct OwnedLock {
     holder: Holder,
     lock: Lock,
     /// A held `flock` whose owner waits to convert it. Linux drops such a lock at once, so that two
-    /// readers can both upgrade. Here it goes when somebody takes its place.
+    /// readers can both upgrade. Here it is dropped when a conflicting lock is granted.
     #[serde(skip)]
     forfeit: bool,
     /// If it is a next holder's, the number by which its session knows the call.
     next_holder: Option<u64>,
 }
 
-impl Claim {
+impl OwnedLock {
     fn new(holder: Holder, mut lock: Lock) -> Result<Self, Errno> {
         if is_flock(lock.owner) {
             (lock.start, lock.end) = (0, Lock::END);
@@ -92,7 +92,7 @@ fn is_flock(owner: LockOwner) -> bool {
 
 #[derive(Debug)]
 struct Waiter<W> {
-    claim: Claim,
+    claim: OwnedLock,
     request_id: u64,
     token: W,
 }
@@ -101,13 +101,13 @@ struct Waiter<W> {
 #[derive(Debug)]
 pub struct LockTable<W> {
     /// Each file's locks, by owner and then by start. Never empty.
-    held: BTreeMap<InodeId, Vec<Claim>>,
+    held: BTreeMap<InodeId, Vec<OwnedLock>>,
     /// Each file's waiters, oldest first. Never empty.
     queues: BTreeMap<InodeId, VecDeque<Waiter<W>>>,
     /// How many of `held` each process took.
     counts: BTreeMap<Holder, usize>,
     /// `queues` again, by owner and request id, for following who waits for whom.
-    waits: BTreeMap<(Owner, u64), (InodeId, Claim)>,
+    waits: BTreeMap<(Owner, u64), (InodeId, OwnedLock)>,
     request_ids: u64,
 }
 
@@ -153,8 +153,8 @@ impl<W: Clone + Eq> LockTable<W> {
         (claim.next_holder.is_none() && claim.lock.mode == LockMode::Exclusive).then_some(token)
     }
 
-    /// Makes the [candidate](Self::candidate) the next holder. The file's metadata entry has then changed, as it has
-    /// again when the next holder stops waiting.
+    /// Makes the [candidate](Self::candidate) the next holder. This changes the file's metadata
+    /// entry, and so does the end of the next holder's wait.
     pub fn name_next_holder(&mut self, inode: InodeId, call: u64) {
         self.queues.get_mut(&inode).expect("there is a candidate")[0].claim.next_holder =
             Some(call);
@@ -169,21 +169,22 @@ impl<W: Clone + Eq> LockTable<W> {
         })
     }
 
-    /// Takes a session's word on which of its calls are still `waiting`. Its restored next holder loses the
-    /// lock if it is among them, and otherwise holds it. Says whether the file's metadata entry has changed.
+    /// Resolves a session's restored next holder, given the session's calls that are still
+    /// `waiting`. The next holder loses the lock if its call is among them, and otherwise holds it.
+    /// Returns whether the file's metadata entry has changed.
     pub fn resolve_next_holders(
         &mut self,
         inode: InodeId,
         session: SessionId,
         waiting: &[u64],
     ) -> bool {
-        let (next_holders, mut held): (Vec<Claim>, _) = (self.held(inode).iter())
+        let (next_holders, mut held): (Vec<OwnedLock>, _) = (self.held(inode).iter())
             .partition(|claim| claim.next_holder.is_some() && claim.holder.session == session);
         for next_holder in next_holders
             .iter()
             .filter(|it| it.next_holder.is_some_and(|call| !waiting.contains(&call)))
         {
-            held = with_claim(&held, Claim { next_holder: None, ..*next_holder });
+            held = with_claim(&held, OwnedLock { next_holder: None, ..*next_holder });
         }
         self.replace(inode, held);
         !next_holders.is_empty()
@@ -191,7 +192,8 @@ impl<W: Clone + Eq> LockTable<W> {
 
     /// A held lock that stands in the way of `lock`, as for `F_GETLK`.
     pub fn test(&self, inode: InodeId, session: SessionId, lock: &Lock) -> Option<Lock> {
-        let claim = Claim::new(Holder { session, process: ProcessId::default() }, *lock).ok()?;
+        let claim =
+            OwnedLock::new(Holder { session, process: ProcessId::default() }, *lock).ok()?;
         blockers(self.held(inode), &claim).next().map(|blocker| blocker.lock)
     }
 
@@ -202,7 +204,8 @@ impl<W: Clone + Eq> LockTable<W> {
 
     /// Whether a process has taken an exclusive lock on any of the file.
     pub fn excludes_others(&self, inode: InodeId, holder: Holder) -> bool {
-        let is_its = |held: &Claim| held.holder == holder && held.lock.mode == LockMode::Exclusive;
+        let is_its =
+            |held: &OwnedLock| held.holder == holder && held.lock.mode == LockMode::Exclusive;
         self.held(inode).iter().any(is_its)
     }
 
@@ -217,7 +220,7 @@ impl<W: Clone + Eq> LockTable<W> {
     ///
     /// Fails with `EAGAIN` if it would have to wait, and with `ENOLCK` beyond [`HELD_MAX`].
     pub fn set(&mut self, inode: InodeId, holder: Holder, lock: Lock) -> Result<bool, Errno> {
-        let claim = Claim::new(holder, lock)?;
+        let claim = OwnedLock::new(holder, lock)?;
         let held = self.held(inode);
         if !self.admits(held, &claim, self.queues.get(&inode).into_iter().flatten()) {
             return Err(Errno::EAGAIN);
@@ -238,7 +241,7 @@ impl<W: Clone + Eq> LockTable<W> {
         lock: Lock,
         token: W,
     ) -> Result<(), Errno> {
-        let claim = Claim::new(holder, lock)?;
+        let claim = OwnedLock::new(holder, lock)?;
         if !is_flock(lock.owner) && self.would_deadlock(inode, claim) {
             return Err(Errno::EDEADLK);
         }
@@ -267,7 +270,7 @@ impl<W: Clone + Eq> LockTable<W> {
             .enumerate()
             .filter(|(place, waiter)| self.admits(held, &waiter.claim, queue.range(..place)))
             .map(|(place, waiter)| {
-                (place, with_claim(held, Claim { next_holder: None, ..waiter.claim }))
+                (place, with_claim(held, OwnedLock { next_holder: None, ..waiter.claim }))
             })
             .find_map(|(place, after)| Some((place, within_limit(after)?)))?;
         self.replace(inode, after);
@@ -282,7 +285,7 @@ impl<W: Clone + Eq> LockTable<W> {
 
     /// As [`Self::end_session`], for every session that `keep` does not accept.
     pub fn retain_sessions(&mut self, keep: impl Fn(SessionId) -> bool) -> Vec<InodeId> {
-        let ends = |claim: &Claim| !keep(claim.holder.session);
+        let ends = |claim: &OwnedLock| !keep(claim.holder.session);
         let locked = self.held.iter().filter(|(_, held)| held.iter().any(ends));
         let awaited = self.waits.extract_if(.., |_, (_, claim)| ends(claim));
         let mut inodes: Vec<_> =
@@ -299,15 +302,15 @@ impl<W: Clone + Eq> LockTable<W> {
         inodes
     }
 
-    fn held(&self, inode: InodeId) -> &[Claim] {
+    fn held(&self, inode: InodeId) -> &[OwnedLock] {
         self.held.get(&inode).map_or(&[], Vec::as_slice)
     }
 
     /// Whether a claim can be granted now, with these waiters ahead of it.
     fn admits<'a>(
         &'a self,
-        held: &[Claim],
-        claim: &Claim,
+        held: &[OwnedLock],
+        claim: &OwnedLock,
         mut ahead: impl Iterator<Item = &'a Waiter<W>>,
     ) -> bool {
         let may_overtake = || {
@@ -315,7 +318,7 @@ impl<W: Clone + Eq> LockTable<W> {
                 || held.iter().any(|held| held.owner() == claim.owner())
         };
         // Not even a restored next holder stands in the way of a downgrade.
-        let is_spanned_by = |held: &Claim| {
+        let is_spanned_by = |held: &OwnedLock| {
             held.owner() == claim.owner()
                 && held.lock.mode == LockMode::Exclusive
                 && held.lock.start <= claim.lock.start
@@ -328,11 +331,11 @@ impl<W: Clone + Eq> LockTable<W> {
     }
 
     /// Whether a chain of owners, each waiting for the next one's lock, leads back to the claim's.
-    fn would_deadlock(&self, inode: InodeId, claim: Claim) -> bool {
+    fn would_deadlock(&self, inode: InodeId, claim: OwnedLock) -> bool {
         let mut visited = Vec::new();
         let mut pending = vec![(inode, claim)];
         while let Some((inode, waiting)) = pending.pop() {
-            for owner in blockers(self.held(inode), &waiting).map(Claim::owner) {
+            for owner in blockers(self.held(inode), &waiting).map(OwnedLock::owner) {
                 if owner == claim.owner() {
                     return true;
                 }
@@ -356,14 +359,14 @@ impl<W: Clone + Eq> LockTable<W> {
         waiter
     }
 
-    fn set_forfeit(&mut self, inode: InodeId, waiting: &Claim, forfeit: bool) {
+    fn set_forfeit(&mut self, inode: InodeId, waiting: &OwnedLock, forfeit: bool) {
         if is_flock(waiting.lock.owner) {
             let held = self.held.get_mut(&inode).into_iter().flatten();
             held.filter(|held| held.owner() == waiting.owner()).for_each(|c| c.forfeit = forfeit);
         }
     }
 
-    fn replace(&mut self, inode: InodeId, held: Vec<Claim>) {
+    fn replace(&mut self, inode: InodeId, held: Vec<OwnedLock>) {
         for claim in &held {
             *self.counts.entry(claim.holder).or_default() += 1;
         }
@@ -380,17 +383,20 @@ impl<W: Clone + Eq> LockTable<W> {
     }
 }
 
-fn blockers<'a>(held: &'a [Claim], claim: &'a Claim) -> impl Iterator<Item = &'a Claim> {
+fn blockers<'a>(
+    held: &'a [OwnedLock],
+    claim: &'a OwnedLock,
+) -> impl Iterator<Item = &'a OwnedLock> {
     held.iter().filter(|held| !held.forfeit && held.conflicts(claim))
 }
 
-fn within_limit(held: Vec<Claim>) -> Option<Vec<Claim>> {
+fn within_limit(held: Vec<OwnedLock>) -> Option<Vec<OwnedLock>> {
     (held.len() <= HELD_MAX).then_some(held)
 }
 
-/// A file's locks once an admitted claim is granted. The owner's locks of the same mode merge with
-/// it where they touch, and its others make way.
-fn with_claim(held: &[Claim], mut claim: Claim) -> Vec<Claim> {
+/// A file's locks after a request has been granted. The owner's adjacent or overlapping locks of
+/// the same mode merge with the new one, and its locks of another mode are trimmed.
+fn with_claim(held: &[OwnedLock], mut claim: OwnedLock) -> Vec<OwnedLock> {
     let asked = claim;
     let Lock { start, end, mode, .. } = asked.lock;
     let mut after = Vec::with_capacity(held.len() + 2);
@@ -403,10 +409,10 @@ fn with_claim(held: &[Claim], mut claim: Claim) -> Vec<Claim> {
             claim.lock.end = claim.lock.end.max(lock.end);
         } else {
             if lock.start < start {
-                after.push(Claim { lock: Lock { end: start - 1, ..lock }, ..old });
+                after.push(OwnedLock { lock: Lock { end: start - 1, ..lock }, ..old });
             }
             if lock.end > end {
-                after.push(Claim { lock: Lock { start: end + 1, ..lock }, ..old });
+                after.push(OwnedLock { lock: Lock { start: end + 1, ..lock }, ..old });
             }
         }
     }

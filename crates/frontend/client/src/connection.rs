@@ -31,12 +31,12 @@ use crate::process::Process;
 use crate::sys::{self, Hidden, put_aside};
 
 /// A call fails when its node has not run for this long (R11).
-const SILENCE_MAX: Duration = WAIT_MAX;
+const NODE_TIMEOUT: Duration = WAIT_MAX;
 /// How often a sleeping waiter makes sure that its node is still there.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
-/// A waiter that lets another thread have its core may not get it back for milliseconds. So a process
-/// polls without doing that for up to one part in so many of its time, and saves up no more than
-/// this. That covers all the waits of one that delivers mail, and few of one that is flat out.
+/// A waiter that yields its core may not get it back for milliseconds. So a process may busy-poll
+/// for up to `1 / BUSY_POLL_SHARE` of its time, and can save up at most [`BUSY_POLL_MAX`]. That
+/// covers every wait of a process that delivers mail, but few waits of one that runs at full speed.
 const BUSY_POLL_SHARE: u32 = 10;
 const BUSY_POLL_MAX: Duration = Duration::from_millis(1);
 /// A call is slow if it takes this many times as long as a waiter polls.
@@ -44,9 +44,9 @@ const SLOW: u32 = 3;
 const HANDSHAKE_MAX: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// How long the kernel is used after a failure to connect.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
-const LAST_WORDS: &[u8] = b"emberfs: killed in place of getting EIO, as `fail_stop` asks\n";
-/// How long [`Retry::Briefly`] waits. It cannot wait for good: the thread that keeps the ring busy may
-/// be the very one whose signal handler is asking.
+const FAIL_STOP_MESSAGE: &[u8] = b"emberfs: killed in place of getting EIO, as `fail_stop` asks\n";
+/// How long [`Retry::Briefly`] waits. It cannot wait indefinitely, because the caller may be a
+/// signal handler that has interrupted the thread which holds the ring.
 const BUSY_MAX: Duration = Duration::from_millis(50);
 
 pub const CHANNELS_MAX: usize = MOUNTS_MAX * ShardId::COUNT;
@@ -94,11 +94,11 @@ pub struct Connection {
     socket: Hidden,
     /// Without one, the node takes no call on a path.
     _cookie: Option<ExecCookie>,
-    /// The node keeps one staged write.
+    /// Held while staging a write, because the node keeps only one staged write per channel.
     pub staging: Mutex<()>,
-    /// Whether the last fsync, the last wait for a lock, and the last other call outlasted polling by
-    /// far. The next is then likely to, and hundreds of processes that poll in vain take every core
-    /// from the rest.
+    /// Whether the last fsync, the last wait for a lock, and the last other call each took much
+    /// longer than the polling time. If so, the next such call sleeps at once, because hundreds of
+    /// processes that poll in vain would take every core.
     was_slow: [AtomicBool; 3],
     /// The time up to which it has used its share of busy polling.
     busy_poll_used: AtomicU64,
@@ -152,7 +152,7 @@ impl Process {
         let slot = &self.channels[key.index()];
         let read = || slot.connection.try_read().ok();
         let mut guard = read()?;
-        if !guard.as_ref().is_some_and(|it| it.key == key && it.can_be_heard()) {
+        if !guard.as_ref().is_some_and(|it| it.key == key && it.is_usable()) {
             drop(guard);
             self.reconnect(key)?;
             guard = read()?;
@@ -173,7 +173,7 @@ impl Process {
     pub fn count<T>(&self, connection: &Connection, served: Served<T>) -> Served<T> {
         if connection.fail_stop && matches!(served, Some(Err(Errno::EIO))) {
             // Dovecot logs what its workers print.
-            let _ = rustix::io::write(rustix::stdio::stderr(), LAST_WORDS);
+            let _ = rustix::io::write(rustix::stdio::stderr(), FAIL_STOP_MESSAGE);
             let _ = kill_process(self.pid, Signal::KILL);
         }
         connection.sender.count(if served.is_some() { Counter::Served } else { Counter::Passed });
@@ -212,7 +212,8 @@ impl Connection {
             put_aside(socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None).ok()?)?;
         let before = now();
         connect(&socket, &SocketAddrUnix::new(path).ok()?).ok()?;
-        // Any user can make a mount, and could then stop this process by truncating its log.
+        // Trust only a node that runs as root or as this user. Any user can make a mount, and could
+        // then crash this process by truncating its log.
         sys::peer_uid(socket.as_fd()).filter(|&uid| uid == 0 || uid == geteuid().as_raw())?;
         retry_on_intr(|| poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&HANDSHAKE_MAX)))
             .ok()?;
@@ -284,7 +285,7 @@ impl Connection {
 
     /// Whether the log is open. Closes it if the daemon is dead, or if the doorbell is needed and the
     /// program has closed the socket.
-    fn can_be_heard(&self) -> bool {
+    fn is_usable(&self) -> bool {
         let needs_doorbell = self.control.is_asleep() || self.sender.is_idle();
         if self.control.is_dead() || (needs_doorbell && self.socket.get().is_none()) {
             self.sender.close();
@@ -339,8 +340,7 @@ impl Connection {
                 None => break woken,
             }
         };
-        while self.tell(&Request::Cancel { slot: waiter.slot() }).is_none() && self.can_be_heard() {
-        }
+        while self.tell(&Request::Cancel { slot: waiter.slot() }).is_none() && self.is_usable() {}
         // The lock may have been granted meanwhile.
         match self.sleep(waiter, request) {
             Outcome::Declined if woken == Woken::Interrupted => Outcome::Failed(Errno::EINTR),
@@ -349,8 +349,9 @@ impl Connection {
     }
 
     fn sleep(&self, waiter: &Waiter, request: &Request) -> Outcome {
-        // Silence is counted in checks, so that the time this process spends frozen is left out.
-        let (mut heartbeat, mut silence, mut check_at) =
+        // The timeout counts checks, not clock time, so that it excludes any time that this process
+        // spends frozen.
+        let (mut heartbeat, mut stalled_for, mut check_at) =
             (None, Duration::ZERO, now() + CHECK_EVERY);
         loop {
             waiter.sleep(check_at - now());
@@ -368,8 +369,8 @@ impl Connection {
                 return waiter.outcome().unwrap_or(verdict);
             }
             let last = heartbeat.replace(self.control.heartbeat());
-            silence = if last == heartbeat { silence + CHECK_EVERY } else { CHECK_EVERY };
-            if silence >= SILENCE_MAX {
+            stalled_for = if last == heartbeat { stalled_for + CHECK_EVERY } else { CHECK_EVERY };
+            if stalled_for >= NODE_TIMEOUT {
                 self.sender.close();
                 return Outcome::Failed(Errno::EIO);
             }
@@ -388,7 +389,8 @@ pub extern "C" fn close_sockets() {
     SOCKETS.iter().for_each(close_socket);
 }
 
-/// The result of a call, given how to read the outcome that means success.
+/// Converts an outcome into a call's result. `success` extracts the value from a successful
+/// outcome.
 pub fn conclude<T>(outcome: Outcome, success: impl FnOnce(Outcome) -> Option<T>) -> Served<T> {
     match outcome {
         Outcome::Declined

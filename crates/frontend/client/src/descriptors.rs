@@ -69,7 +69,8 @@ pub fn is_lazy_directory(fd: RawFd) -> Option<bool> {
     lazy(fd).map(|lazy| lazy.is_directory())
 }
 
-/// Says that the kernel has opened a number, whatever the library took it for.
+/// Tells the library that the kernel has opened this descriptor, which clears any earlier state for
+/// that number.
 pub fn forget(fd: RawFd) {
     if let Some(process) = Process::get().filter(|_| fd >= 0)
         && let Some(lazy) = process.table.entry(fd).and_then(|entry| entry.detach(process))
@@ -78,7 +79,7 @@ pub fn forget(fd: RawFd) {
     }
 }
 
-/// Says that a number is about to be closed.
+/// Tells the library that this descriptor is about to be closed.
 pub fn closing(fd: RawFd) {
     let Some(process) = Process::get().filter(|_| fd >= 0) else { return };
     let Some(entry) = process.table.entry(fd) else { return };
@@ -97,7 +98,8 @@ pub fn closing_range(range: RangeInclusive<u32>, flags: u32) {
     match flags {
         0 => process.table.candidates().filter(is_closed).for_each(closing),
         libc::CLOSE_RANGE_CLOEXEC => {}
-        // The thread will have descriptors of its own, and can be told by its lacking the template.
+        // The thread will have its own descriptor table. We can recognise it later, because it will
+        // lack the template.
         libc::CLOSE_RANGE_UNSHARE
             if template().or_else(new_template).is_some_and(|it| is_closed(&it.as_raw_fd())) =>
         {
@@ -154,8 +156,9 @@ pub fn duplicate(old: RawFd, target: Option<RawFd>, copy: impl FnOnce() -> RawFd
     new
 }
 
-/// Readies a `dup2` onto a descriptor that other threads may be using. Each of their calls must see
-/// wholly the old file or wholly the new one, and only the kernel can replace a descriptor so.
+/// Prepares a `dup2` onto a descriptor that other threads may be using. Each of their calls must
+/// see either the old file or the new one throughout, and only the kernel can replace a descriptor
+/// atomically.
 fn leave_replacement_to_kernel(process: &Process, old: RawFd, target: RawFd) {
     let _ = (upgrade::upgrade(old), upgrade::upgrade(target));
     if let Some(entry) = process.table.entry(target) {
@@ -168,11 +171,11 @@ fn leave_replacement_to_kernel(process: &Process, old: RawFd, target: RawFd) {
 fn share(lazy: &Lazy, old: RawFd, new: RawFd) {
     let entry = lazy.process.table.placeholder_entry(new);
     entry.inspect(|entry| entry.attach(lazy));
-    // The C library's own stdio would not see through a placeholder.
+    // The C library's stdio bypasses our hooks, so the standard descriptors must be real.
     if entry.is_none() || new <= libc::STDERR_FILENO {
         let _ = upgrade::upgrade_file(lazy);
     }
-    // An upgrade may have passed the new number before it was attached.
+    // A concurrent upgrade may have skipped the new descriptor, because it was not attached yet.
     if lazy.is_upgraded() && is_placeholder(sys::borrow(new)) {
         entry.map(|entry| entry.detach(lazy.process));
         replace(sys::borrow(old), new);

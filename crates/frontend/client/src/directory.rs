@@ -11,7 +11,7 @@ use rustix::fs::SeekFrom;
 
 use crate::connection::conclude;
 use crate::open_file::{Backing, serve};
-use crate::paths::{At, Place};
+use crate::paths::{At, MountPath};
 use crate::process::Process;
 use crate::sys::BlockedSignals;
 use crate::table::Lazy;
@@ -65,7 +65,7 @@ fn first_entry(entries: &[u8]) -> Option<(usize, u64)> {
 /// Threads share their working directory, and one could fork or use a relative path while another
 /// changes it. So only a process with a single thread gets a lazy one.
 pub fn change_directory(at: At) -> Served<()> {
-    let place = Place::of(at, true).filter(|_| !settings::wants_real_descriptors())?;
+    let place = MountPath::of(at, true).filter(|_| !settings::wants_real_descriptors())?;
     let process = place.process;
     let may_be_lazy = !process.needs_real_working_directory.load(SeqCst);
     let entry = process.table.entry(libc::AT_FDCWD).filter(|_| may_be_lazy)?;

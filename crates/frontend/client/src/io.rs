@@ -26,7 +26,8 @@ struct Target {
 }
 
 impl OpenFile<'_> {
-    /// Whether a change that ends at `end` raises no question that only the kernel can answer.
+    /// Whether the library may make a change that ends at `end`. The kernel must handle it if it
+    /// could exceed `RLIMIT_FSIZE`, or if the file has set-id bits.
     fn is_plain(&self, end: impl FnOnce() -> Option<u64>) -> bool {
         let limit = getrlimit(Resource::Fsize).current;
         match self.backing {
@@ -94,7 +95,8 @@ impl OpenFile<'_> {
         let reply = self.ask(FileCall::Write { offset, sync }, payload)?;
         conclude(reply.outcome, |outcome| {
             let Outcome::Written { end, token } = outcome else { return None };
-            // The file is not fenced, so until the node says otherwise the next write need not wait.
+            // The write succeeded, so the file is not fenced. Later writes may be logged until the
+            // node revokes that.
             self.grant().set(self.connection.serial, reply.waiter.published.generation, token);
             Some(end)
         })
@@ -119,7 +121,8 @@ impl OpenFile<'_> {
         Some(self.write_and_wait(data, len, Some(offset), sync)?.map(|_| len))
     }
 
-    /// Writes through the kernel, for a call that has gone too far to be left to its caller.
+    /// Writes through the kernel, for a call that has already had effects and so cannot be
+    /// declined.
     fn write_through_kernel(&self, data: &[IoSlice], target: Target) -> Result<usize, Errno> {
         let mut flags = ReadWriteFlags::empty();
         flags.set(ReadWriteFlags::DSYNC, target.sync);
@@ -152,7 +155,7 @@ impl OpenFile<'_> {
         }
         let end = self.seek(SeekFrom::Current(len.try_into().ok()?))?;
         let offset = end - len as u64;
-        // Others may have taken the ranges after this one by now.
+        // Other threads may have reserved later ranges by now, so we must write this one ourselves.
         let written = self.write_at(data, len, offset, sync).unwrap_or_else(|| {
             self.write_through_kernel(data, Target { offset: Some(offset), ..target })
         });
@@ -190,7 +193,8 @@ impl OpenFile<'_> {
                 into.copy_from_slice(&data[at..][..into.len()]);
             });
         };
-        // A real descriptor that the node has not been shown may not be open for reading.
+        // Use the cache only for a registered descriptor, since any other may not be open for
+        // reading.
         if let Some(found) =
             self.id().and_then(|_| self.connection.cached_read(self.file, (offset, len), copy))
         {
@@ -248,7 +252,8 @@ impl OpenFile<'_> {
         Some(found)
     }
 
-    /// Moves the offset back over what was taken from it and not used, unless it has moved on since.
+    /// Moves the offset back over a reserved range that was not used, unless another call has moved
+    /// it since.
     fn give_back(&self, used: u64, taken: u64) {
         if used < taken && self.tell() == Some(taken) {
             self.seek(SeekFrom::Start(used));
@@ -391,12 +396,11 @@ pub fn allocate(fd: BorrowedFd, mode: i32, offset: u64, len: u64) -> Served<()> 
     })
 }
 
-/// Brings the kernel's idea of a file up to date, for a call on a real descriptor that relies on it
-/// without asking the node: `mmap`, and the offset after an append. Returns whether the file is on a
-/// mount.
+/// Refreshes the kernel's cached attributes of a file. `mmap` and the offset after an append use
+/// those without asking the node. Returns whether the file is on a mount.
 pub fn refresh(fd: BorrowedFd) -> bool {
-    // The kernel passes an answer on without keeping it if it took in another meanwhile, even an
-    // older one. That other was then asked for before ours, so few such can be left.
+    // The kernel returns our result without caching it if it has cached another reply meanwhile,
+    // even an older one. That other request was sent before ours, so only a few can be outstanding.
     const TRIES: usize = 16;
     let remembered = || look(fd).map(|(.., cached)| cached.stx_size);
     if remembered().is_none() {

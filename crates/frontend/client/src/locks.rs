@@ -18,9 +18,9 @@ use crate::table::{Entry, Lazy};
 
 const LOCKED_MAX: usize = 64;
 
-/// A lock in the way may belong to a process that has exited or to a file that has been closed, of
-/// which the node has yet to hear. It looks for such news between any two of its turns, and the third
-/// request in a row always comes a whole turn after the first.
+/// A conflicting lock may belong to a process that has exited, or a file that has been closed,
+/// before the node has noticed. The node checks for such events between any two of its turns, and
+/// the third request in a row always comes a whole turn after the first.
 const TRIES_ON_CONFLICT: usize = 3;
 
 /// The files on which the process may hold an `fcntl` lock.
@@ -106,7 +106,7 @@ pub fn note_kernel_lock(fd: BorrowedFd) {
 
 impl OpenFile<'_> {
     fn ask_for_lock(&self, call: FileCall) -> Option<Outcome> {
-        // The kernel keeps a directory's locks to itself.
+        // The kernel handles a directory's locks locally, and never sends them to us.
         (!self.is_directory()).then_some(())?;
         let mut outcome = Outcome::Declined;
         for _ in 0..TRIES_ON_CONFLICT {

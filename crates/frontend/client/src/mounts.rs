@@ -69,15 +69,15 @@ struct Mount {
     point: Option<ShortPath<255>>,
 }
 
-/// What a mount is looked for by.
+/// The key by which a mount is looked up.
 #[derive(Clone, Copy)]
-enum Clue<'a> {
+enum MountKey<'a> {
     Device(u64),
     Path(&'a [u8]),
     None,
 }
 
-impl Clue<'_> {
+impl MountKey<'_> {
     fn fits(self, mount: &Mount) -> bool {
         match self {
             Self::Device(device) => device == mount.device,
@@ -125,7 +125,7 @@ impl Table {
         self.place(|mount| mount.is_none())
     }
 
-    fn add(&mut self, mut new: Mount, wanted: Clue) {
+    fn add(&mut self, mut new: Mount, wanted: MountKey) {
         let known = self.place(|mount| mount.is_some_and(|mount| mount.device == new.device));
         if let Some(index) = known.or_else(|| self.vacancy().filter(|_| wanted.fits(&new))) {
             new.point = self.used[index].as_ref().and_then(|old| old.point).or(new.point);
@@ -149,12 +149,12 @@ pub struct Mounts {
 impl Mounts {
     /// The mount whose files have this `st_dev`.
     pub fn by_device(&self, device: u64) -> Option<MountId> {
-        self.find(Clue::Device(device)).map(|(id, _)| id)
+        self.find(MountKey::Device(device)).map(|(id, _)| id)
     }
 
-    /// The mount that an absolute path leads into by its spelling, and the rest of the path.
+    /// The mount whose mount point is a prefix of an absolute path, and the rest of the path.
     pub fn by_path<'a>(&self, path: &'a [u8]) -> Option<(MountId, &'a [u8])> {
-        self.find(Clue::Path(path)).map(|(id, len)| (id, &path[len..]))
+        self.find(MountKey::Path(path)).map(|(id, len)| (id, &path[len..]))
     }
 
     /// Whether there is any mount at all.
@@ -196,9 +196,9 @@ impl Mounts {
     }
 
     /// The mount, and the length of its path.
-    fn find(&self, clue: Clue) -> Option<(MountId, usize)> {
+    fn find(&self, key: MountKey) -> Option<(MountId, usize)> {
         let search = |table: &Table| {
-            let index = table.place(|mount| mount.is_some_and(|mount| clue.fits(mount)))?;
+            let index = table.place(|mount| mount.is_some_and(|mount| key.fits(mount)))?;
             let mount = table.used[index].as_ref()?;
             Some((
                 MountId { index, device: mount.device },
@@ -209,9 +209,9 @@ impl Mounts {
         if let found @ Some(_) = search(&table) {
             return found;
         }
-        let is_likely = table.hashed > 0 && clue.may_fit_one_of(&table.hashes[..table.hashed]);
+        let is_likely = table.hashed > 0 && key.may_fit_one_of(&table.hashes[..table.hashed]);
         drop(table);
-        ((is_likely || self.is_stale()) && self.scan_for(clue)).then_some(())?;
+        ((is_likely || self.is_stale()) && self.scan_for(key)).then_some(())?;
         search(&*self.table.try_read().ok()?)
     }
 
@@ -222,12 +222,12 @@ impl Mounts {
     /// Reads the kernel's table again, unless another call is using this one. Mounts keep their
     /// places.
     pub fn scan(&self) -> bool {
-        self.scan_for(Clue::None)
+        self.scan_for(MountKey::None)
     }
 
     #[cold]
     #[inline(never)]
-    fn scan_for(&self, wanted: Clue) -> bool {
+    fn scan_for(&self, wanted: MountKey) -> bool {
         let _cancellation = NoCancellation::new();
         let Ok(mut table) = self.table.try_write() else { return false };
         let file = open(c"/proc/self/mountinfo", OFlags::CLOEXEC, Mode::empty());

@@ -91,7 +91,8 @@ impl OpenFile<'_> {
         }
     }
 
-    /// A lazy descriptor waits a little for a busy ring, since its way out is an upgrade.
+    /// A lazy descriptor waits briefly for a busy ring, because its only fallback is a costly
+    /// upgrade.
     pub const fn retry(&self) -> Retry {
         if matches!(self.backing, Backing::Lazy(_)) { Retry::Briefly } else { Retry::Never }
     }
@@ -168,8 +169,8 @@ impl OpenFile<'_> {
         ask(self.register()?)
     }
 
-    /// Shows the node a real descriptor, with one lock probe for each kind of access that it has.
-    /// The kernel keeps a directory's locks to itself, so a directory cannot be registered.
+    /// Registers a real descriptor with the node, with one lock probe for each kind of access that
+    /// it has. A directory cannot be registered, because the kernel handles its locks locally.
     #[cold]
     fn register(&self) -> Option<OpenId> {
         static LAST: AtomicU32 = AtomicU32::new(0);

@@ -41,7 +41,7 @@ pub fn is_mount(device: u64) -> bool {
 pub struct At<'a>(pub BorrowedFd<'a>, pub &'a [u8]);
 
 /// A path within a mount.
-pub struct Place<'a> {
+pub struct MountPath<'a> {
     pub process: &'static Process,
     /// The channel of the directory at which the path starts.
     key: ChannelKey,
@@ -53,7 +53,7 @@ pub struct Place<'a> {
     lazy: Option<Lazy>,
 }
 
-impl<'a> Place<'a> {
+impl<'a> MountPath<'a> {
     /// An empty path is allowed only if `may_be_empty`, and then only at a lazy descriptor.
     pub fn of(At(dir, path): At<'a>, may_be_empty: bool) -> Option<Self> {
         let fits = path.len() < libc::PATH_MAX as usize && (may_be_empty || !path.is_empty());
@@ -212,8 +212,8 @@ impl<'a> Place<'a> {
 }
 
 impl<'a> At<'a> {
-    fn place(self) -> Option<Place<'a>> {
-        Place::of(self, false)
+    fn place(self) -> Option<MountPath<'a>> {
+        MountPath::of(self, false)
     }
 }
 
@@ -262,10 +262,11 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
         let fd = descriptors::new_placeholder(has(libc::O_CLOEXEC))?;
         Some((process.table.placeholder_entry(fd.as_raw_fd())?, fd))
     };
-    // An open that changes anything must not then find that it has no descriptor.
+    // Reserve the descriptor first if the open changes anything, so that it cannot fail with
+    // `EMFILE` afterwards.
     let mut placeholder =
         if has(libc::O_CREAT | libc::O_TRUNC) { Some(new_placeholder()?) } else { None };
-    // The C library's own stdio would not see through a placeholder.
+    // The C library's stdio bypasses our hooks, so the standard descriptors must be real.
     let must_be_real =
         |fd: &OwnedFd| settings::wants_real_descriptors() || fd.as_raw_fd() <= libc::STDERR_FILENO;
     if placeholder.as_ref().is_some_and(|(_, fd)| must_be_real(fd)) {
@@ -295,7 +296,7 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
 
 /// `fchmodat`, `fchownat` and `utimensat`. An empty path means the lazy descriptor itself.
 pub fn set_attributes(at: At, attributes: Attributes, follow: bool) -> Served<()> {
-    Place::of(at, true)?.change(PathCall::SetAttributes { attributes, follow }, b"")
+    MountPath::of(at, true)?.change(PathCall::SetAttributes { attributes, follow }, b"")
 }
 
 /// `mkdirat`.

@@ -35,7 +35,7 @@ pub fn wants_real_descriptors() -> bool {
     IS_REAL.load(SeqCst)
 }
 
-/// Whether this call is to upgrade its descriptor without need.
+/// Whether this call should upgrade its descriptor, to test upgrades in `mixed` mode.
 pub fn is_upgrade_due() -> bool {
     static CALLS: AtomicU32 = AtomicU32::new(1);
     IS_MIXED.load(Relaxed) && CALLS.fetch_add(1, Relaxed).is_multiple_of(MIXED_PERIOD)
@@ -49,8 +49,8 @@ pub fn use_real_descriptors() {
     }
 }
 
-/// Leaves all further calls on paths to the kernel. It is for a process whose threads are about to
-/// differ in who they are: the node sees only the main one.
+/// Leaves all further calls on paths to the kernel. This is for a process whose threads are about
+/// to have different credentials, since the node sees only the main thread's.
 pub fn leave_paths_to_kernel() {
     LEAVES_PATHS.store(true, Relaxed);
 }

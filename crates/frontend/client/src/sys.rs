@@ -152,8 +152,9 @@ static ON_LOAD: extern "C" fn() = {
     on_load
 };
 
-/// A descriptor of the library's own, which the program knows nothing of and so may have closed,
-/// and its number used again. It is known by its inode, and used only while that still matches.
+/// A descriptor that belongs to the library. The program does not know of it, so it may have closed
+/// it and reused the number. The library identifies it by its inode, and uses it only while that
+/// matches.
 #[derive(Clone, Copy, Debug)]
 pub struct Hidden {
     number: RawFd,

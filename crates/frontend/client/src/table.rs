@@ -61,7 +61,7 @@ pub struct Entry {
     pub grant: Grant,
 }
 
-/// The node's leave to log writes to a file without waiting.
+/// The node's permission to log writes to a file without waiting.
 pub struct Grant {
     /// Zero, or the serial number of the connection that it holds for.
     connection: AtomicU32,

@@ -126,7 +126,8 @@ pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Err
     .map_err(failure)
 }
 
-/// Opens a lazy directory by the path that it has now. The kernel must have it in its true place.
+/// Opens a lazy directory by its current path, so that the kernel's dentry tree has it in the right
+/// place.
 #[inline(never)]
 fn open_directory(lazy: &Lazy, upgrade: bool, flags: OFlags) -> Result<OwnedFd, Errno> {
     /// How often the directory may move between being located and being opened.

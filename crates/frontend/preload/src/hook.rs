@@ -10,11 +10,7 @@ use emberfs_client::Served;
 use emberfs_client::calls::{self, At};
 use emberfs_types::Errno;
 
-/// Defines C functions that have one signature and one body. In the body, `$next()` upgrades all that
-/// the function `needs`, and makes the call through the C library. A need is a descriptor, or a
-/// directory and a path.
-///
-/// They may unwind because a thread that is cancelled inside `$next()` does.
+/// Tells the library that this descriptor is about to be closed.
 macro_rules! hook {
     ($name:ident $(| $alias:ident)+ ($($parameters:tt)*) -> $result:ty, $($rest:tt)*) => {
         hook!($name($($parameters)*) -> $result, $($rest)*);

@@ -99,13 +99,14 @@ impl ControlPage {
     }
 
     fn update(&self, word: usize, value: u32) {
-        // Every caller reads this line, and a store would take it out of their caches.
+        // Every process reads this cache line, so avoid a store that would invalidate it
+        // needlessly.
         if self.memory.u32(word).load(Relaxed) != value {
             self.memory.u32(word).store(value, Relaxed);
         }
     }
 
-    /// Volumes with the same place cannot have permits at the same time.
+    /// The permit slot of a volume. Volumes that share a slot cannot have permits at the same time.
     pub const fn place(volume: VolumeId) -> usize {
         volume.0 as usize % PERMITS
     }

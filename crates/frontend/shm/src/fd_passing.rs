@@ -41,10 +41,11 @@ pub fn receive<const BYTES: usize, const N: usize>(
     is_whole.then(|| (bytes, [(); N].map(|()| files.next().expect("they were counted"))))
 }
 
-/// Lets nobody send a descriptor to a socket, or to those that it accepts. Needs Linux 6.16.
+/// Prevents any peer from sending a descriptor to a socket, or to the sockets that it accepts.
+/// Needs Linux 6.16.
 ///
-/// Whoever reads past one closes it, and that takes as long as the sender likes if it is a socket
-/// with `SO_LINGER`.
+/// Reading a message that carries a descriptor closes that descriptor. If it is a socket with
+/// `SO_LINGER`, the close blocks for as long as the sender likes.
 #[allow(unsafe_code)]
 pub fn refuse_descriptors(socket: BorrowedFd) -> io::Result<()> {
     const SO_PASSRIGHTS: libc::c_int = 83;

@@ -21,7 +21,8 @@ const VERSION: u16 = 7;
 pub struct Handshake {
     /// The node's name for the channel.
     pub channel: u32,
-    /// The process is to kill itself in place of returning `EIO`. A frozen node could not do it.
+    /// The process must kill itself instead of returning `EIO`, because a frozen node could not
+    /// kill it.
     pub fail_stop: bool,
     /// The node's clock, by which a process can tell that it is in another time namespace.
     pub now: Instant,

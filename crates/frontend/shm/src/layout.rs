@@ -105,7 +105,7 @@ impl Slot {
     }
 }
 
-/// Counts the times that the node has taken back its leave to log writes without waiting.
+/// Counts the times that the node has revoked the permission to log writes without waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Generation(pub u64);
 
@@ -125,7 +125,8 @@ impl Tail {
     pub const IDLE: u64 = 1 << 48;
     /// Nothing more can be added.
     pub const CLOSED: u64 = 1 << 49;
-    /// Added just after each step of the [`Generation`], to fail a swap that checked the old one.
+    /// Added just after each increment of the [`Generation`], so that a compare-and-swap that
+    /// checked the old generation fails.
     pub const REVOKED: u64 = 1 << 50;
 
     pub const fn place(self) -> u64 {

@@ -31,8 +31,8 @@ impl OpenId {
     }
 }
 
-/// Proves to any daemon of a node that one of them let this process write this file. It outlives the
-/// [`OpenId`], so that a lost write can be held against its file without trusting the log.
+/// Proves to any daemon of a node that this process was allowed to write this file. It outlives the
+/// [`OpenId`], so that a lost write can fence its file although the log is not trusted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteToken(pub u64);
 
@@ -52,7 +52,7 @@ pub enum Request {
     Cancel { slot: Slot },
 }
 
-/// What the calling thread says of itself. None of it can give the caller a right.
+/// What the calling thread reports about itself. None of it can give the caller any permission.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hints {
     /// The thread's effective user. The node declines if the process's is another.

@@ -17,11 +17,12 @@ use crate::layout::{
 use crate::memory::Memory;
 use crate::{ControlView, Outcome, Request, liveness};
 
-/// Logged writes leave room for one that waits. That is how a writer is held to the node's pace.
+/// Logged writes must leave space for one waiting write. A process that outruns the node then
+/// waits, which provides backpressure.
 const RESERVE: u64 = WRITE_MAX as u64 + 4096;
 
-/// How often to try for a turn at publishing. It cannot be waited for: the thread that has it may
-/// be the very one whose signal handler is asking.
+/// How often to try the publishing lock. We cannot block on it, because the caller may be a signal
+/// handler that has interrupted its holder.
 const TURN_TRIES: u32 = 200;
 
 /// Why a record was not published.
@@ -31,7 +32,7 @@ pub enum Refusal {
     #[error("the log is busy")]
     Busy,
     /// The write must wait for its answer after all.
-    #[error("the leave to log writes was taken back")]
+    #[error("the permission to log writes was revoked")]
     Revoked,
     /// This log takes no more records.
     #[error("the log is closed")]
@@ -88,7 +89,7 @@ impl Sender {
     pub fn ask(&self, request: &Request, payload: &[IoSlice]) -> Result<Waiter<'_>, Refusal> {
         let claim = |used: u8| (used != u8::MAX).then(|| used | 1 << used.trailing_ones());
         let used = self.slots.fetch_update(Acquire, Relaxed, claim).map_err(|_| Refusal::Busy)?;
-        let claim = Claim { sender: self, slot: Slot(used.trailing_ones() as u8) };
+        let claim = SlotGuard { sender: self, slot: Slot(used.trailing_ones() as u8) };
         claim.state().store(Slot::WAITING, Relaxed);
         let published = self.publish(request, payload, Some(claim.slot), |_, _| true)?;
         Ok(Waiter { claim, published })
@@ -173,18 +174,18 @@ impl Sender {
 }
 
 #[derive(Debug)]
-struct Claim<'a> {
+struct SlotGuard<'a> {
     sender: &'a Sender,
     slot: Slot,
 }
 
-impl Claim<'_> {
+impl SlotGuard<'_> {
     fn state(&self) -> &AtomicU32 {
         self.sender.memory.u32(self.slot.state())
     }
 }
 
-impl Drop for Claim<'_> {
+impl Drop for SlotGuard<'_> {
     fn drop(&mut self) {
         self.sender.slots.fetch_and(!(1 << self.slot.0), Release);
     }
@@ -194,7 +195,7 @@ impl Drop for Claim<'_> {
 /// close the log, or it could be taken for the answer to a later request.
 #[derive(Debug)]
 pub struct Waiter<'a> {
-    claim: Claim<'a>,
+    claim: SlotGuard<'a>,
     /// The request's record.
     pub published: Published,
 }

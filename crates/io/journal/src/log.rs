@@ -155,7 +155,7 @@ impl<M: Medium> Log<M> {
             ring.medium.flush(page)?;
         }
         write_labels(&mut ring)?;
-        if matches!(blank, Some(Start::Unreadable)) {
+        if matches!(fresh, Some(Start::Unreadable)) {
             recovery.damage = Some(Damaged::Whole);
         }
 

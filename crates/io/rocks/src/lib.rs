@@ -1,14 +1,15 @@
 //! The shared area on disk, and the threads that work on it. Its logic is in `emberfs-store`.
 //!
 //! ```text
-//! index/       RocksDB: inodes, names, metadata entries and extent maps. No write-ahead log: the journal is that
+//! index/       RocksDB: inodes, names, metadata entries and extent maps
 //! index/spare/ a second copy of its manifest, and of the end of each of its tables
 //! segments/    the contents of files, appended once and never compacted with the index
-//! ballast      room held back for when the disk is full
+//! ballast      space that is reserved for when the disk is full
 //! ```
 //!
-//! This is the only crate that knows of RocksDB. The engine thread only ever peeks through a [`Reader`]
-//! and uses the queues of a [`Service`], and so never waits for the disk.
+//! RocksDB's write-ahead log is off, because the journal serves that purpose. This is the only
+//! crate that uses RocksDB. An engine thread makes only non-blocking reads through a [`Reader`],
+//! and submits other work to a [`Service`], so it never waits for the disk.
 
 mod cleaner;
 mod config;

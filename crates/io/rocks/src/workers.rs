@@ -55,7 +55,8 @@ pub fn digest(
                 let digest = |records: &[Record]| {
                     with_room(shared, blobs, || lock(&shared.writer).digest(volume, records))
                 };
-                // The whole batch skips this part, and reports any damage that was met in it.
+                // The digest of the whole batch, below, skips these records, and reports any damage
+                // that they hit.
                 if let Some(prefix) = scrub.prefix(volume, &records) {
                     drop(digest(prefix)?);
                     scrub.look(shared);

@@ -1,12 +1,13 @@
-//! Keeps a crowd on one file from delaying the mail around it.
+//! Throttles a file that many processes write at once, so that it does not delay the mail in other
+//! files.
 //!
-//! Hundreds of processes that append flat out fill the core, and every commit then sets off a
-//! stampede that anybody else's call must wait through. So while other files are being written, a
-//! crowd gets only a [`SHARE`] of each commit, and the rest of it waits here, in order, at no cost.
-//! Left alone, it goes as fast as it can.
+//! Hundreds of processes that append at full speed saturate the engine, and each commit then
+//! releases a thundering herd that every other call must wait behind. So while other files are
+//! being written, only [`SHARE`] of a contended file's writers are admitted per commit, and the
+//! rest wait here in order. If no other file is being written, the file is not throttled.
 //!
-//! Only a write whose process is waiting is kept here, so this changes no order (R2). If the process
-//! is killed, its write still goes before the unlock that its death causes.
+//! A write is held only while its process is waiting for it, so holding it reorders nothing (R2).
+//! If the process is killed, its write still goes before the unlock that its death causes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -20,20 +21,21 @@ use crate::Shared;
 /// How many processes may write one file for each commit.
 const SHARE: usize = 5;
 
-/// A write that has waited this long goes with the next commit. On slow disks the turn of the last
-/// in a large crowd would otherwise come after its deadline, which costs its node the session.
+/// A write that has waited this long goes with the next commit. On slow disks, the last write of a
+/// long queue would otherwise miss its deadline, which costs its node the session.
 const HOLD_MAX: Duration = Duration::from_millis(500);
 
-/// How long after the last sign of them a crowd, or those around it, are taken to be there.
+/// How long a file counts as contended, or other mail as active, after the last write that showed
+/// it.
 const MEMORY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct HotFiles {
-    /// For files that have been written again since the last commit: by whom last, and how often
-    /// that has changed.
+    /// For each file that has been written again since the last commit: its last writer, and how
+    /// often the writer has changed.
     writers: FxHashMap<InodeId, (ProcessId, usize)>,
-    /// The crowded files, each with when it last was, and the writes that wait. A session's calls
-    /// in hand bound those.
+    /// The contended files, each with the time when it was last contended, and its waiting writes.
+    /// The sessions' limits on outstanding calls bound these queues.
     queues: BTreeMap<InodeId, (Instant, VecDeque<Job>)>,
 }
 
@@ -52,7 +54,7 @@ impl HotFiles {
 }
 
 impl Primary {
-    /// Gives a new call back, unless it must wait its turn in a crowd.
+    /// Returns a new call, unless it must wait in a contended file's queue.
     pub(super) fn throttle_hot_file<J: Journal, S: SharedArea>(
         &mut self,
         job: Job,
@@ -74,7 +76,7 @@ impl Primary {
         if job.request.acknowledged || !self.hot_files.count(&job) {
             return Some(job);
         }
-        let is_held = self.holds_crowds_back(env.shared);
+        let is_held = self.is_throttling(env.shared);
         let (is_hot, queue) = self.hot_files.queues.entry(inode).or_default();
         *is_hot = now;
         if queue.is_empty() && !is_held {
@@ -84,7 +86,7 @@ impl Primary {
         None
     }
 
-    /// Gives each crowd its share of the next commit.
+    /// Admits each contended file's share of the next commit.
     pub(super) fn admit_hot_files<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         let now = env.shared.now;
         self.hot_files.writers.clear();
@@ -95,7 +97,7 @@ impl Primary {
             let mut count = 0;
             while (count < SHARE
                 || self.hot_files.is_overdue(inode, now)
-                || !self.holds_crowds_back(env.shared))
+                || !self.is_throttling(env.shared))
                 && self.admit_next(inode, env)
             {
                 count += 1;
@@ -104,8 +106,9 @@ impl Primary {
         }
     }
 
-    /// Without a commit to come, nothing would let them go.
-    fn holds_crowds_back(&self, shared: &Shared) -> bool {
+    /// Whether contended files are throttled now. They are not unless a commit is pending, because
+    /// only a commit releases the held writes.
+    fn is_throttling(&self, shared: &Shared) -> bool {
         shared.now < shared.mail_until && self.commits.committed() < self.commits.last()
     }
 

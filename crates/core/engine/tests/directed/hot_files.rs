@@ -13,13 +13,13 @@ fn finish_all(rig: &mut Rig, calls: &[CallId]) {
     }
 }
 
-/// Whether a delivery that comes just behind a crowd's writes ends before the last of them.
-fn delivery_overtakes_crowd(is_mail_about: bool) -> bool {
+/// Whether a delivery that comes just behind the writes to a hot file ends before the last of them.
+fn delivery_overtakes_hot_file(is_mail_about: bool) -> bool {
     let mut rig = Rig::new();
     let (hot, mailbox) = (rig.create(A).file, rig.create(A));
     let appenders: Vec<_> = [B, C].repeat(20).into_iter().map(|node| rig.open(node, hot)).collect();
     let mut writes = Vec::new();
-    // Long enough for the crowd's own first write, which looked like mail, to be forgotten.
+    // Long enough for the hot file's own first write, which looked like mail, to be forgotten.
     for _ in 0..40 {
         finish_all(&mut rig, &writes);
         if is_mail_about {
@@ -37,13 +37,13 @@ fn delivery_overtakes_crowd(is_mail_about: bool) -> bool {
 }
 
 #[test]
-fn a_crowd_makes_way_for_mail_and_is_not_held_back_without_it() {
-    assert!(delivery_overtakes_crowd(true));
-    assert!(!delivery_overtakes_crowd(false));
+fn a_hot_file_makes_way_for_mail_and_is_not_held_back_without_it() {
+    assert!(delivery_overtakes_hot_file(true));
+    assert!(!delivery_overtakes_hot_file(false));
 }
 
 #[test]
-fn a_large_crowd_on_slow_disks_meets_no_deadline() {
+fn many_writers_of_one_file_on_slow_disks_miss_no_deadline() {
     let mut rig = Rig::new();
     let hot = rig.create(A).file;
     let mailboxes: Vec<_> = (0..50).map(|_| rig.create(A)).collect();
@@ -63,7 +63,7 @@ fn a_large_crowd_on_slow_disks_meets_no_deadline() {
 }
 
 #[test]
-fn a_write_in_a_crowd_does_not_outlast_the_lock_on_another_file_that_it_was_made_under() {
+fn a_write_to_a_hot_file_does_not_outlast_the_lock_on_another_file_that_it_was_made_under() {
     let mut rig = Rig::new();
     let (hot, guard, mailbox) = (rig.create(A).file, rig.create(A), rig.create(A));
     let appenders: Vec<_> = (0..40).map(|_| rig.open(A, hot)).collect();
