@@ -261,23 +261,23 @@ fn peers(config: &Config, members: &[Member]) -> Found {
         addresses.any(|it| TcpStream::connect_timeout(&it, CONNECT_TIMEOUT).is_ok())
     };
     let others: Vec<_> = members.iter().filter(|member| member.node != config.node).collect();
-    let mut silent = Vec::new();
+    let mut unreachable = Vec::new();
     for some in others.chunks(DIALLED_AT_ONCE) {
         thread::scope(|scope| {
             let dials: Vec<_> = some.iter().map(|it| (it, scope.spawn(|| answers(it)))).collect();
             for (Member { node, address, .. }, dial) in dials {
                 if !dial.join().unwrap_or(false) {
-                    silent.push(format!("node {node} at {address}"));
+                    unreachable.push(format!("node {node} at {address}"));
                 }
             }
         });
     }
-    if silent.is_empty() {
+    if unreachable.is_empty() {
         return Found::Fine(format!("all {} can be reached", others.len()));
     }
     Found::Warning(format!(
         "cannot reach {}: start them, or check names and firewalls",
-        list(silent)
+        list(unreachable)
     ))
 }
 

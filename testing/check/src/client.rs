@@ -52,7 +52,7 @@ pub enum Workload {
     Contender,
 }
 
-/// All that a process is told.
+/// The arguments of a client process.
 #[derive(Serialize, Deserialize)]
 pub struct Orders {
     pub role: Role,
@@ -190,8 +190,9 @@ impl Files<'_> {
     }
 }
 
-/// Makes one read, and reads on if that ends just where the kernel cuts a long one, since it then
-/// hides the next piece's error. Any other short read is left to be judged as the end of the file.
+/// Makes one read, and continues if it ends exactly where the kernel splits a long read, because
+/// the kernel then hides the next part's error. Any other short read is judged as the end of the
+/// file.
 fn read_pieces(
     bytes: &mut [u8],
     mut read: impl FnMut(&mut [u8], usize) -> io::Result<usize>,

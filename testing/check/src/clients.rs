@@ -157,7 +157,7 @@ impl Machine {
     }
 
     /// Runs a preparer or an auditor, and returns whether none of its calls failed. The timeout is
-    /// renewed while it gets answers, but not beyond `until`.
+    /// renewed while the process makes progress, but not beyond `until`.
     pub fn complete(&self, role: Role, until: Nanos) -> Result<bool> {
         let mut member = self.start(role)?;
         let log = HistoryLog::open(&self.out, &member.writer.to_string())?;
@@ -173,8 +173,8 @@ impl Machine {
         }
     }
 
-    /// Keeps every seat filled while `goes_on`, and then waits for the workers to end. Fails if one
-    /// crashes or hangs.
+    /// Keeps one worker running in every seat while `goes_on`, and then waits for the workers to
+    /// exit. Fails if one crashes or hangs.
     pub fn work(&self, goes_on: impl Fn() -> bool) -> Result<Tally> {
         let seed = self.plan.seed ^ u64::from(self.next_writer.load(Relaxed)) << 32;
         let mut clients = Clients {
@@ -243,7 +243,7 @@ struct Clients<'a> {
     machine: &'a Machine,
     rng: SmallRng,
     seated: Vec<Member>,
-    /// Each with when it is to go.
+    /// The short-lived clients, each with the time at which it is dismissed.
     short_lived: Vec<(Nanos, Member)>,
     /// Those that were replaced and have yet to end, each with when that was.
     leaving: Vec<(Nanos, Member)>,
@@ -292,7 +292,7 @@ impl Clients<'_> {
         }
         for (at, mut member) in mem::take(&mut self.leaving) {
             match member.ending()? {
-                Some(_) => self.bury(at, &member)?,
+                Some(_) => self.record_kill(at, &member)?,
                 None => self.leaving.push((at, member)),
             }
         }
@@ -333,7 +333,7 @@ impl Clients<'_> {
         self.faults.append(&Line::Fault(Fault { node, kind, start, end: clock.now() }))
     }
 
-    fn bury(&self, at: Nanos, member: &Member) -> Result<()> {
+    fn record_kill(&self, at: Nanos, member: &Member) -> Result<()> {
         if member.was_killed {
             HistoryLog::open(&self.machine.out, &member.writer.to_string())?
                 .append(&Line::Killed(at))?;
@@ -351,7 +351,7 @@ impl Clients<'_> {
             mem::take(&mut self.leaving).into_iter().chain(mem::take(&mut self.short_lived))
         {
             member.join()?;
-            self.bury(at, &member)?;
+            self.record_kill(at, &member)?;
         }
         self.seated.iter_mut().try_for_each(|member| member.join().map(drop))?;
         Ok(self.tally)

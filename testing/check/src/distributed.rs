@@ -19,8 +19,8 @@ use crate::clock::{Clock, nanos};
 use crate::history_log::Recording;
 use crate::verdict;
 
-/// A recorder that starts later numbers its writers from further on, by one for each of these. It is
-/// more than an earlier one can have used.
+/// A recorder's first writer number grows by one for each such period since the start, so a
+/// restarted recorder never reuses the numbers of an earlier one.
 const NANOS_PER_WRITER: Nanos = 10_000_000;
 
 /// Writers are counted from this long before the start.
@@ -55,10 +55,11 @@ pub struct Verify {
     /// The largest difference between any two machines' clocks, including drift during the run
     #[arg(long, value_name = "MS", default_value_t = 0.0)]
     clock_error: f64,
-    /// A fault that was done: stopped, cut, disk or full; its node; and its span in Unix seconds
+    /// A fault that was injected: its kind (stopped, cut, disk or full), its node, and its start
+    /// and end in Unix seconds
     ///
-    /// Only a node that was stopped (killed or frozen) may keep its own callers for over 5 s, and no
-    /// call may fail before the first fault. Nothing else is excused by one.
+    /// Only a node that was stopped (killed or frozen) may keep its own callers waiting for over 5
+    /// s, and no call may fail before the first fault. A fault excuses nothing else.
     #[arg(long = "fault", value_name = "KIND:NODE:FROM:TO", value_parser = fault)]
     faults: Vec<Fault>,
 }
@@ -98,7 +99,7 @@ pub fn verify(options: &Verify) -> Result<bool> {
     let mut recording = Recording::read(&options.paths)?;
     recording.history.clock_error = nanos(Duration::try_from_secs_f64(options.clock_error / 1e3)?);
     recording.history.faults.extend(&options.faults);
-    Ok(verdict::pronounce(&recording))
+    Ok(verdict::print(&recording))
 }
 
 fn seconds(text: &str) -> Result<Nanos> {

@@ -51,7 +51,7 @@ impl HistoryLog {
     }
 }
 
-/// Some history logs, played back.
+/// The history that a set of history logs contains.
 #[derive(Default)]
 pub struct Recording {
     pub history: History,

@@ -38,8 +38,8 @@ pub struct Injector<'a> {
     volumes: &'a [PathBuf],
     clock: Clock,
     log: HistoryLog,
-    /// An earlier state of each node's disk. Its lock also keeps the commands that do and undo
-    /// faults apart: one that asks a daemon something must not have it frozen meanwhile.
+    /// An earlier state of each node's disk. The lock also serializes the commands that inject and
+    /// remove faults, so that a daemon is not frozen while another command waits for it.
     old_disks: Mutex<BTreeMap<u32, SavedDisk>>,
 }
 
@@ -59,7 +59,8 @@ impl<'a> Injector<'a> {
         let mut rng = SmallRng::seed_from_u64(round[0].seed);
         let mut running: Vec<u32> = self.cluster.nodes().collect();
         running.shuffle(&mut rng);
-        // A primary has the most to get wrong, so it is usually the first to be struck.
+        // A fault of the primary is the most likely to show a bug, so the first fault usually hits
+        // it.
         let path = self.path(running[0], rng.random_range(0..self.volumes.len()));
         let primary = self.cluster.locate(&path)?.primary.0;
         if rng.random_bool(0.7) {
@@ -78,7 +79,7 @@ impl<'a> Injector<'a> {
                     let (TimedFault { kind, lasts, .. }, now) =
                         (timed_fault, self.clock.now() as f64 / 1e9);
                     eprintln!("{now:.3} {kind} for {lasts:.1?}, at node {last}");
-                    self.cast(timed_fault, last)
+                    self.inject(timed_fault, last)
                         .with_context(|| format!("in {kind} of node {last}"))
                 })
             });
@@ -89,7 +90,7 @@ impl<'a> Injector<'a> {
         })
     }
 
-    /// Runs `act`, and notes that the nodes ailed for all that time.
+    /// Runs `act`, and records a fault of the nodes for its whole duration.
     pub fn during(
         &self,
         nodes: &[u32],
@@ -109,29 +110,30 @@ impl<'a> Injector<'a> {
         self.cluster.mount(node).join(&self.volumes[volume])
     }
 
-    fn cast(&self, TimedFault { kind, lasts, seed, .. }: TimedFault, node: u32) -> Result<()> {
+    fn inject(&self, TimedFault { kind, lasts, seed, .. }: TimedFault, node: u32) -> Result<()> {
         let cluster = self.cluster;
         let mut rng = SmallRng::seed_from_u64(seed);
         let all: Vec<u32> = cluster.nodes().collect();
         let other = (node + rng.random_range(0..all.len() as u32 - 1)) % all.len() as u32 + 1;
-        let ail = |nodes: &[u32], kind, begin: &dyn Fn() -> Result<()>| {
+        let with_fault = |nodes: &[u32], kind, begin: &dyn Fn() -> Result<()>| {
             self.during(nodes, kind, || {
-                self.alone(begin)?;
+                self.serialized(begin)?;
                 thread::sleep(lasts);
-                self.alone(|| cluster.heal(node))
+                self.serialized(|| cluster.heal(node))
             })
         };
-        let cut = |direction| ail(&[node], FaultKind::Cut, &|| cluster.cut(node, None, direction));
-        let slow = |delay| ail(&[node], FaultKind::Disk, &|| cluster.slow_disk(node, delay));
+        let cut =
+            |direction| with_fault(&[node], FaultKind::Cut, &|| cluster.cut(node, None, direction));
+        let slow = |delay| with_fault(&[node], FaultKind::Disk, &|| cluster.slow_disk(node, delay));
         match kind {
             Kind::Freeze => self.during(&[node], FaultKind::Stopped, || {
-                self.alone(|| cluster.pause(node))?;
+                self.serialized(|| cluster.pause(node))?;
                 thread::sleep(lasts);
-                self.alone(|| cluster.resume(node))
+                self.serialized(|| cluster.resume(node))
             }),
             Kind::Kill => self.restart(&[node], lasts, || Ok(())),
             Kind::EmptyDisk => self.restart(&[node], lasts, || cluster.wipe_disk(node)),
-            Kind::OldDisk => self.turn_back(node, lasts, rng.random()),
+            Kind::OldDisk => self.restore_old_disk(node, lasts, rng.random()),
             Kind::PowerLoss => self.cut_power(&[node], None, lasts, seed),
             Kind::Blackout => self.cut_power(&all, None, lasts, seed),
             Kind::BlackoutEmptyDisk => self.cut_power(&all, Some(node), lasts, seed),
@@ -141,30 +143,32 @@ impl<'a> Injector<'a> {
             Kind::CutLink => {
                 let ways = [Direction::Both, Direction::In, Direction::Out];
                 let direction = ways[rng.random_range(0..ways.len())];
-                ail(&[node, other], FaultKind::Cut, &|| cluster.cut(node, Some(other), direction))
+                with_fault(&[node, other], FaultKind::Cut, &|| {
+                    cluster.cut(node, Some(other), direction)
+                })
             }
             Kind::SlowDisk => slow(Duration::from_millis(rng.random_range(10..100))),
             Kind::HungDisk => slow(HUNG_DISK),
             Kind::LaggingDigestion => {
                 let source = if rng.random() { node } else { other };
                 let mut ballast = self.machines[source as usize - 1].start(Role::Ballast)?;
-                ail(&[node], FaultKind::Disk, &|| cluster.slow_digestion(node, 2))?;
+                with_fault(&[node], FaultKind::Disk, &|| cluster.slow_digestion(node, 2))?;
                 ballast.join().map(drop)
             }
             Kind::FullDisk | Kind::CrawlingDisk => {
                 let mut ballast = self.machines[other as usize - 1].start(Role::Ballast)?;
-                let sicken = || self.sicken(node, kind == Kind::FullDisk, lasts);
-                self.during(&[node], FaultKind::OnlySickDisk, sicken)?;
+                let degrade_disk = || self.degrade_disk(node, kind == Kind::FullDisk, lasts);
+                self.during(&[node], FaultKind::OnlySickDisk, degrade_disk)?;
                 ballast.join().map(drop)
             }
             Kind::SickDisks => thread::scope(|scope| {
                 let count = rng.random_range(1..=all.len());
                 let nodes: Vec<u32> = all.choose_multiple(&mut rng, count).copied().collect();
-                let sicken = |node| {
+                let degrade_disk = |node| {
                     let is_full = rng.random();
-                    scope.spawn(move || self.sicken(node, is_full, lasts))
+                    scope.spawn(move || self.degrade_disk(node, is_full, lasts))
                 };
-                let faults: Vec<_> = nodes.into_iter().map(sicken).collect();
+                let faults: Vec<_> = nodes.into_iter().map(degrade_disk).collect();
                 faults.into_iter().try_for_each(|fault| fault.join().expect("it does not panic"))
             }),
             Kind::DamagedSegments => self.damage_segments([node, other], lasts, &mut rng),
@@ -237,17 +241,17 @@ impl<'a> Injector<'a> {
     }
 
     /// Makes a node's disk full, or else very slow, for a while.
-    fn sicken(&self, node: u32, is_full: bool, lasts: Duration) -> Result<()> {
+    fn degrade_disk(&self, node: u32, is_full: bool, lasts: Duration) -> Result<()> {
         let cluster = self.cluster;
         self.during(&[node], if is_full { FaultKind::FullDisk } else { FaultKind::Disk }, || {
             if is_full {
-                self.alone(|| cluster.fill_disk(node))?;
+                self.serialized(|| cluster.fill_disk(node))?;
             } else {
-                self.alone(|| cluster.slow_disk(node, CRAWLING_FLUSH))?;
-                self.alone(|| cluster.slow_digestion(node, CRAWLING_DIGESTION))?;
+                self.serialized(|| cluster.slow_disk(node, CRAWLING_FLUSH))?;
+                self.serialized(|| cluster.slow_digestion(node, CRAWLING_DIGESTION))?;
             }
             thread::sleep(lasts);
-            self.alone(|| cluster.heal(node))
+            self.serialized(|| cluster.heal(node))
         })
     }
 
@@ -262,7 +266,7 @@ impl<'a> Injector<'a> {
         self.old_disks.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn alone(&self, act: impl FnOnce() -> Result<()>) -> Result<()> {
+    fn serialized(&self, act: impl FnOnce() -> Result<()>) -> Result<()> {
         let _turn = self.lock();
         act()
     }
@@ -275,10 +279,10 @@ impl<'a> Injector<'a> {
         tamper: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
         self.during(nodes, FaultKind::Stopped, || {
-            self.alone(|| self.cluster.kill_together(nodes))?;
+            self.serialized(|| self.cluster.kill_together(nodes))?;
             tamper()?;
             thread::sleep(after);
-            self.alone(|| nodes.iter().try_for_each(|&node| self.cluster.start(node)))
+            self.serialized(|| nodes.iter().try_for_each(|&node| self.cluster.start(node)))
         })
     }
 
@@ -291,13 +295,15 @@ impl<'a> Injector<'a> {
     ) -> Result<()> {
         let cluster = self.cluster;
         self.during(nodes, FaultKind::Disk, || {
-            self.alone(|| nodes.iter().try_for_each(|&node| cluster.slow_disk(node, DYING_DISK)))?;
+            self.serialized(|| {
+                nodes.iter().try_for_each(|&node| cluster.slow_disk(node, DYING_DISK))
+            })?;
             thread::sleep(5 * DYING_DISK);
             self.restart(nodes, lasts, || {
                 for &node in nodes {
                     let journal = cluster.node_dir(node).join("data/log");
                     emberfs_journal::lose_unflushed(&journal, seed ^ u64::from(node))?;
-                    self.alone(|| cluster.slow_disk(node, Duration::ZERO))?;
+                    self.serialized(|| cluster.slow_disk(node, Duration::ZERO))?;
                 }
                 wiped.map_or(Ok(()), |node| cluster.wipe_disk(node))
             })
@@ -305,7 +311,7 @@ impl<'a> Injector<'a> {
     }
 
     /// Restarts a node with its disk of a moment ago, or with the one from its last such restart.
-    fn turn_back(&self, node: u32, lasts: Duration, is_recent: bool) -> Result<()> {
+    fn restore_old_disk(&self, node: u32, lasts: Duration, is_recent: bool) -> Result<()> {
         let kept = self.lock().remove(&node).filter(|_| !is_recent);
         let old = match kept {
             Some(old) => old,
@@ -320,9 +326,9 @@ impl<'a> Injector<'a> {
     fn save_disk(&self, node: u32) -> Result<SavedDisk> {
         let mut saved = None;
         self.during(&[node], FaultKind::Stopped, || {
-            self.alone(|| self.cluster.pause(node))?;
+            self.serialized(|| self.cluster.pause(node))?;
             saved = Some(self.cluster.save_disk(node));
-            self.alone(|| self.cluster.resume(node))
+            self.serialized(|| self.cluster.resume(node))
         })?;
         saved.expect("it was just tried")
     }

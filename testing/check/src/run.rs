@@ -70,7 +70,7 @@ pub fn run(options: &Options) -> Result<bool> {
     let outcome = exercise(options, &cluster, &rounds, out.path());
     let outcome = keep_logs(&cluster, out.path()).and(outcome);
     drop(cluster);
-    let held = verdict::pronounce(&Recording::read(slice::from_ref(&out.path().to_owned()))?);
+    let held = verdict::print(&Recording::read(slice::from_ref(&out.path().to_owned()))?);
     if options.keep || !held || outcome.is_err() {
         out.disable_cleanup(true);
         println!("\nThe record and the nodes' logs are in {}", out.path().display());
@@ -95,8 +95,8 @@ fn exercise(options: &Options, cluster: &Cluster, rounds: &[Round], out: &Path) 
         let work = |machine| scope.spawn(move || Machine::work(machine, goes_on));
         let client_groups: Vec<_> = machines.iter().map(work).collect();
         let mut rng = SmallRng::seed_from_u64(!options.load.seed);
-        let outcome = begin_calmly(cluster, &injector, &options.load, &mut rng)
-            .and_then(|()| torment(cluster, &injector, rounds, &mut rng));
+        let outcome = begin_without_faults(cluster, &injector, &options.load, &mut rng)
+            .and_then(|()| inject_rounds(cluster, &injector, rounds, &mut rng));
         is_over.store(true, Relaxed);
         outcome?;
         let mut tally = Tally::default();
@@ -129,7 +129,7 @@ fn make_volumes(cluster: &Cluster, count: u32) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-fn begin_calmly(
+fn begin_without_faults(
     cluster: &Cluster,
     injector: &Injector,
     load: &Load,
@@ -139,13 +139,13 @@ fn begin_calmly(
         thread::sleep(Duration::from_millis(300));
         injector.move_any(1, rng)?;
     }
-    // A library that left everything to the mount would pass, having been tested in nothing.
+    // Otherwise a library that passed every call to the mount would pass without being tested.
     let has_served = |node| cluster.served_by_library(node).is_ok_and(|calls| calls > 0);
     let is_ready = || (load.way == Way::Mount || cluster.nodes().any(has_served)).then_some(());
     wait_for("the library to serve a call", is_ready)
 }
 
-fn torment(
+fn inject_rounds(
     cluster: &Cluster,
     injector: &Injector,
     rounds: &[Round],
@@ -153,7 +153,8 @@ fn torment(
 ) -> Result<()> {
     let mut may_lack_a_copy = false;
     for round in rounds {
-        // Some rounds strike while the last is being recovered from, but never at a second disk.
+        // Some rounds begin before the cluster has recovered from the last one, but never one that
+        // would lose a second disk.
         let loses_disk = round.iter().any(|timed_fault| timed_fault.kind.loses_disk());
         let is_solitary = round[0].kind.is_solitary();
         if rng.random_bool(0.6) || is_solitary || (loses_disk && may_lack_a_copy) {
@@ -185,8 +186,8 @@ fn audit<'a>(machines: impl Iterator<Item = &'a Machine>) -> Result<()> {
     Ok(())
 }
 
-/// Reads everything while a node is down. The copy after it leads each of its volumes, so that over
-/// all the nodes every copy is read once.
+/// Reads everything while a node is down. Each of the node's volumes is first moved to its next
+/// copy, so that repeating this for all nodes reads every copy once.
 fn audit_without(
     node: u32,
     cluster: &Cluster,

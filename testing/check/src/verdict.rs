@@ -19,7 +19,7 @@ const AFTERMATH: Nanos = 5_000_000_000;
 const TIMED_OUT: Nanos = 250_000_000;
 
 /// Prints the verdict, and returns whether every promise held.
-pub fn pronounce(recording: &Recording) -> bool {
+pub fn print(recording: &Recording) -> bool {
     let (history, audits) = (&recording.history, recording.audits());
     let report = check(history);
     println!("{}", count(&history.operations));
@@ -57,8 +57,9 @@ fn is_stopped_by_one_disk(history: &History, op: &Operation) -> bool {
     has_failed && history.faults.iter().any(is_the_only_fault)
 }
 
-/// A fault gives `EIO`, with two exceptions. A full disk gives `ENOSPC` if another node has a fault
-/// too. And a file that has lost its last name is stale, if only a node that fell silent had it open.
+/// Whether a call failed with an error other than `EIO`. Two others are allowed. A full disk gives
+/// `ENOSPC` if another node has a fault too. And an unlinked file gives `ESTALE` if only an
+/// unreachable node had it open.
 fn has_wrong_error(history: &History, op: &Operation) -> bool {
     let earlier = |action| {
         let is_it =
@@ -68,13 +69,13 @@ fn has_wrong_error(history: &History, op: &Operation) -> bool {
     match op.outcome {
         Outcome::Failed(libc::ESTALE) if matches!(op.step.action, Action::Read { .. }) => {
             let opened = earlier(Action::Open).rfind(|open| open.by == op.by);
-            let silenced = |fault: &Fault| {
+            let was_unreachable = |fault: &Fault| {
                 (fault.kind == FaultKind::Cut || fault.kind == FaultKind::Stopped)
                     && fault.node == op.by.node
                     && fault.start <= op.end
                     && opened.is_some_and(|open| open.start <= fault.end)
             };
-            earlier(Action::Unlink).next().is_none() || !history.faults.iter().any(silenced)
+            earlier(Action::Unlink).next().is_none() || !history.faults.iter().any(was_unreachable)
         }
         Outcome::Failed(libc::ENOSPC) => {
             let is_near = |fault: &&Fault| {
@@ -91,7 +92,7 @@ fn has_wrong_error(history: &History, op: &Operation) -> bool {
     }
 }
 
-/// How near the fifth promise came to being broken.
+/// Summarizes the longest waits, which the fifth promise limits to 5 s.
 fn waits(history: &History) -> String {
     let is_timed = |op: &&Operation| {
         let excuses = |fault: &Fault| {

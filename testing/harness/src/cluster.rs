@@ -101,9 +101,9 @@ impl Builder {
 pub enum Direction {
     /// Nothing passes.
     Both,
-    /// The node hears nothing, but is heard.
+    /// The node's incoming traffic is dropped.
     In,
-    /// The node is not heard, but hears.
+    /// The node's outgoing traffic is dropped.
     Out,
 }
 

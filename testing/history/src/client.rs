@@ -69,9 +69,9 @@ pub struct Client {
     tails: BTreeMap<File, u64>,
     /// Its own messages, oldest first.
     delivered: VecDeque<File>,
-    /// Messages that it has seen listed, and is curious about.
+    /// The messages in its last listing, which it may look up later.
     listed: Vec<File>,
-    /// The volume, and the number of the file there, that it keeps to for now.
+    /// The volume, and the number of the file in it, that the client is currently using.
     habit: (u32, u32),
 }
 
@@ -401,7 +401,8 @@ impl Client {
         }
     }
 
-    /// Lists a folder, and keeps asking after a message: one that it saw, or one yet to be written.
+    /// Lists a folder, and then repeatedly looks up a message that it saw, or one that is yet to be
+    /// written.
     fn plan_browsing(&mut self, top: File) {
         let folder = if self.rng.random_bool(0.8) { Folder::Cur } else { Folder::Tmp };
         let dir = top.at(Place::Folder(folder));

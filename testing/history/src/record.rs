@@ -62,7 +62,8 @@ pub enum FaultKind {
     Disk,
     /// A disk with no room.
     FullDisk,
-    /// Noted beside `Disk` or `FullDisk` if the cluster was healthy, and nothing else was wrong.
+    /// Recorded in addition to `Disk` or `FullDisk` if the cluster was healthy, and nothing else
+    /// was wrong.
     OnlySickDisk,
     /// The node was well, but this writer on it was frozen. That excuses only its own long calls.
     Frozen(u32),
@@ -73,7 +74,7 @@ pub enum FaultKind {
 pub struct Fault {
     /// The node.
     pub node: u32,
-    /// What ailed it.
+    /// The kind of fault.
     pub kind: FaultKind,
     /// Read before the fault was injected.
     pub start: Nanos,

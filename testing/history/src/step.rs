@@ -189,9 +189,9 @@ impl Action {
 /// An action on a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
-    /// On what.
+    /// The file.
     pub file: File,
-    /// What.
+    /// The action.
     pub action: Action,
 }
 

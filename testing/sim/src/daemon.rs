@@ -41,7 +41,7 @@ const SLOW_READ: Duration = Duration::from_millis(60);
 
 pub type Engine = emberfs_engine::Engine<SharedJournal, Area, SharedRecoveryTable>;
 
-/// One run of one node's daemon.
+/// One incarnation of one node's daemon.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Life {
     pub node: NodeId,
@@ -109,8 +109,8 @@ impl Daemon {
     }
 }
 
-/// Half of all daemons watch the files that are opened through them. Their kernels remember nothing,
-/// so this shows only that the waiting breaks no promise.
+/// Half of all daemons register callbacks for the files that are opened through them. Their kernels
+/// cache nothing, so this shows only that waiting for invalidations breaks no promise.
 fn role_of(call: &Call, life: Life) -> Role {
     match call.op {
         _ if life.incarnation.0.is_multiple_of(2) || matches!(call.arrival, Arrival::Logged(_)) => {
@@ -312,16 +312,16 @@ impl World {
         }
     }
 
-    /// If a fault is to strike in this turn, after how many of its deeds.
+    /// If a fault is to strike in this turn, the number of effects to carry out first.
     fn trigger(&mut self, node: NodeId, effects: usize) -> Option<usize> {
         let Machine { armed, daemon, kernel, .. } = self.machine(node);
         let wants_fsync = (*armed)?.wants_fsync;
-        let is_prey = |effect: &Effect| matches!(effect, Effect::Answer(id, ..) if !wants_fsync || kernel.is_fsync(*id));
-        daemon.as_ref()?.effects.iter().find(|(_, effect)| is_prey(effect))?;
+        let is_target = |effect: &Effect| matches!(effect, Effect::Answer(id, ..) if !wants_fsync || kernel.is_fsync(*id));
+        daemon.as_ref()?.effects.iter().find(|(_, effect)| is_target(effect))?;
         Some(if wants_fsync { effects } else { self.rng.random_range(0..=effects) })
     }
 
-    /// Runs a shard's engine on all that is waiting for it. Returns how many deeds there are to do.
+    /// Runs a shard's engine on its waiting inputs. Returns the number of effects to carry out.
     fn decide(&mut self, life: Life, shard: ShardId) -> usize {
         let (node, now) = (life.node, self.now());
         let machine = &mut self.machines[node.0 as usize - 1];
@@ -464,7 +464,8 @@ impl World {
         }
     }
 
-    /// Fetches have threads of their own. What one has read may be digested over before it reports.
+    /// Fetches have their own threads, so a digest may overwrite what one has read before it
+    /// reports.
     pub fn read_for(&mut self, life: Life, fetch: Fetch) {
         let Some(daemon) = self.daemon(life) else { return };
         for event in daemon.worker.run(StoreJob::Fetch(fetch)) {

@@ -19,7 +19,7 @@ use crate::event_queue::Time;
 use crate::machine::Disks;
 use crate::world::{Event, World};
 
-/// One bad byte costs at most so many on either side of it.
+/// One bad byte makes at most this many bytes unreadable on either side of it.
 const CHECKSUMMED: u64 = 4096;
 
 impl World {

@@ -76,7 +76,7 @@ pub struct InjectedFault {
     pub lasts: Duration,
     /// Whom it befalls.
     pub victim: Victim,
-    /// What.
+    /// The action.
     pub trouble: Trouble,
 }
 

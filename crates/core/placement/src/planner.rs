@@ -30,7 +30,7 @@ pub enum Order {
 pub struct Planner {
     node: NodeId,
     grace: Duration,
-    /// The replicas that are silent or have a sick disk, and since when.
+    /// The replicas that are unreachable or have a sick disk, and since when.
     failing: BTreeMap<NodeId, Instant>,
     /// Those whose disks have been sick, and that have not caught up since. A slow disk that has
     /// fallen far behind gets little to do, and so does not always look slow.
@@ -42,7 +42,7 @@ pub struct Planner {
 }
 
 impl Planner {
-    /// A replica that has been silent, or has had a sick disk, for `grace` is replaced.
+    /// A replica that has been unreachable, or has had a sick disk, for `grace` is replaced.
     pub fn new(node: NodeId, grace: Duration) -> Self {
         let (failing, sick, shunned) = Default::default();
         Self { node, grace, failing, sick, shunned, building: None }

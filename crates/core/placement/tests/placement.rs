@@ -107,7 +107,7 @@ fn one_newcomer_is_given_little_more_than_its_share() {
     assert!((90..=120).contains(&copied), "its share is 96, and {copied} were copied");
 }
 
-/// A volume led by node 1. A replica's node is negative if it is silent.
+/// A volume led by node 1. A replica's node is negative if it is unreachable.
 fn led(volume: u32, replicas: [i32; 2]) -> VolumeStatus {
     let replica = |node: i32| ReplicaStatus {
         node: NodeId(node.unsigned_abs()),

@@ -130,7 +130,7 @@ pub struct ReplicaStatus {
     pub live: bool,
     /// Whether it counts toward a commit.
     pub trusted: bool,
-    /// Whether it is silent, on a sick disk, or too far behind to take over at once.
+    /// Whether it is unreachable, on a sick disk, or too far behind to take over at once.
     pub degraded: bool,
     /// Whether its disk is too full for new data.
     pub space_low: bool,
@@ -250,8 +250,8 @@ impl VolumeCopy {
             Role::Leading(leading)
                 if leading.peers.iter().any(|peer| !peer.is_admitted && cx.is_live(peer.node)) =>
             {
-                let silent = self.others(cx.config.node).filter(|&node| !cx.is_live(node));
-                Some(WaitingFor::Copies(silent.collect()))
+                let unreachable = self.others(cx.config.node).filter(|&node| !cx.is_live(node));
+                Some(WaitingFor::Copies(unreachable.collect()))
             }
             Role::Candidate(_) if !left.is_zero() => Some(WaitingFor::Promise(left)),
             Role::Leading(_) | Role::Candidate(_) => Some(WaitingFor::Quorum),

@@ -54,8 +54,8 @@ pub enum Difference {
 }
 
 impl Scrub {
-    /// Reads all of a copy, and tells `go_on` of each row's size and `on_damage` of each bad block. Gives nothing if that says to
-    /// stop, or if the copy is not readable.
+    /// Reads all of a copy, and tells `go_on` of each row's size and `on_damage` of each bad block.
+    /// Gives nothing if that says to stop, or if the copy is not readable.
     pub fn take(
         snapshot: &impl View,
         volume: VolumeId,

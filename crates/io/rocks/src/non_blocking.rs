@@ -15,8 +15,8 @@ use rocksdb::{DB, ErrorKind, ReadOptions, ReadTier};
 use crate::disk::{Scan, damage};
 use crate::segments::{Pin, Segments};
 
-/// The work that one non-blocking read may do, counted in bytes copied. It is a few times what handing it to
-/// another thread would cost the engine thread.
+/// The work that one non-blocking read may do, counted in bytes copied. It is a few times what
+/// handing it to another thread would cost the engine thread.
 const EFFORT: usize = 256 << 10;
 
 /// The cost of a row, and of loading a blob with a system call.

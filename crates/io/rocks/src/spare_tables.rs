@@ -25,8 +25,8 @@ pub const SPARES: &str = "spare";
 /// A spare copy holds the last `1 / SHARE` of its table, which covers the filters.
 const SHARE: usize = 12;
 
-/// Copies at least `bytes_min` of each table that is new, and deletes the copies of those that have gone. The copies are
-/// not flushed: one that a crash has spoiled fails its checksum.
+/// Copies at least `bytes_min` of each table that is new, and deletes the copies of those that have
+/// gone. The copies are not flushed: one that a crash has spoiled fails its checksum.
 pub fn refresh(index: &DB, bytes_min: usize) -> io::Result<()> {
     let spares = index.path().join(SPARES);
     fs::create_dir_all(&spares)?;

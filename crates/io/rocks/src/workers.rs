@@ -166,7 +166,8 @@ pub fn export(shared: &Shared, jobs: &Receiver<ExportJob>) {
     }
 }
 
-/// Serves the fetches that an engine could not read from memory. Several threads share the queue, and one at a time waits on it.
+/// Serves the fetches that an engine could not read from memory. Several threads share the queue,
+/// and one at a time waits on it.
 pub fn fetch(shared: &Shared, reader: &Reader, fetches: &Mutex<Receiver<Fetch>>) {
     for fetch in std::iter::from_fn(|| lock(fetches).recv().ok()) {
         let found = reader.fetch(fetch.volume, &fetch.query);

@@ -38,8 +38,8 @@ impl Checker<'_> {
         let settled: Vec<(Proof, Op)> =
             changes.iter().filter_map(|&op| Some((self.settled[op]?, op))).collect();
         let by_start = Timeline::falling(settled.iter().map(|&it| (self.start(it.1), it)));
-        // Of two writes that are each seen after the other was settled, the one that was settled
-        // last finds a culprit here other than itself.
+        // If two writes are each seen after the other was settled, this finds the violation when it
+        // checks the one that was settled last.
         let by_observer = Timeline::falling(
             settled.iter().map(|&it| (self.start(self.first_observer(it.1)), it)),
         );
@@ -49,7 +49,7 @@ impl Checker<'_> {
             let newer = [
                 later_of_writer.get(&writer).copied(),
                 by_start.least_after(self.end(write)).filter(|_| self.is_accepted(write)),
-                // One that is plainly older is reported in its own turn.
+                // A write that is certainly older is reported when its own turn comes.
                 by_observer.least_after(proof.at).filter(|&(_, other)| {
                     !self.is_accepted(other) || self.end(other) >= self.start(write)
                 }),

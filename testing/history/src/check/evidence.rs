@@ -97,7 +97,8 @@ impl Checker<'_> {
         self.ops[op].step.action == Action::Sync && self.ops[op].outcome == Outcome::Done
     }
 
-    /// Whether the operation may have brought its process word of a loss. Programs ignore `close`.
+    /// Whether the operation may have reported a loss to its process. Programs ignore errors from
+    /// `close`.
     fn is_warning(&self, op: Op) -> bool {
         self.ops[op].outcome.is_in_doubt() && self.ops[op].step.action != Action::Close
     }
@@ -195,7 +196,7 @@ impl Checker<'_> {
     }
 }
 
-/// Proofs that each reach back to some point, for a sweep that goes backwards.
+/// Proofs that each cover the changes back to some point, for a sweep from the end of the history.
 #[derive(Default)]
 struct Reaching(BinaryHeap<Reverse<(Proof, u64)>>);
 

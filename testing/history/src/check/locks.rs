@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use super::{Checker, Op};
 use crate::{Action, Cell, Outcome, Rule};
 
-/// One holder's use of the lock.
+/// One critical section.
 #[derive(Clone, Copy)]
 struct Turn {
     lock: Op,
@@ -44,7 +44,7 @@ impl Checker<'_> {
         }
     }
 
-    /// The turns whose writes took effect.
+    /// The critical sections whose writes took effect.
     fn turns(&self, ops: &[Op]) -> Vec<Turn> {
         let mut held = BTreeMap::<u32, (Op, Option<Op>)>::new();
         let mut turns = Vec::new();

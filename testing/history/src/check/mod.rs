@@ -33,7 +33,7 @@ pub fn check(history: &History) -> Report {
     checker.check_calls();
     checker.settle();
     checker.check_files();
-    // This is the stronger demand, but it comes second, as it would hide which promise was broken.
+    // This check is stricter. It comes second, because it would hide which promise was broken.
     if checker.report.is_clean() {
         checker.settle_returned_survivors();
         checker.check_files();

@@ -105,8 +105,9 @@ impl Checker<'_> {
         found
     }
 
-    /// Calls that did not find a name whose making was settled before they began. Of the listings
-    /// only the first is given, which is the one with the least excuse.
+    /// The calls that missed a name whose creation was settled before they began. Of the listings
+    /// that missed a name only the first is returned, since a later removal is least likely to
+    /// excuse it.
     fn names_missed(&self, lives: &Lives) -> Vec<(Op, File)> {
         let made_at = |name: &File| Some(self.settled[lives.get(name)?.made?]?.at);
         let mut missed = Vec::new();

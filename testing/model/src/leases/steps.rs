@@ -176,7 +176,7 @@ impl Leases {
         Some(())
     }
 
-    /// `primary/sessions.rs`, `take_on`; and `primary/execute.rs`.
+    /// `primary/sessions.rs`, `accept`; and `primary/execute.rs`.
     fn execute(
         self,
         state: &mut State,
@@ -245,7 +245,7 @@ impl Leases {
         Some(*state.leases[route].insert(Lease { number: state.granted, write }))
     }
 
-    /// `route/calls.rs`, `handle_answered`; and `route/cache.rs`, `accept`.
+    /// `route/calls.rs`, `handle_reply`; and `route/cache.rs`, `accept`.
     fn hear(self, route: &mut Route, answer: Answer) {
         let (request_id, leased_count) = (usize::from(answer.request_id), route.leased_count());
         let call = route.calls[request_id];

@@ -119,14 +119,14 @@ impl Volume {
         }
     }
 
-    /// `follow.rs`, `recognize`.
+    /// `commit/replica.rs`, `recognize`.
     fn recognize(self, node: &mut Node, epoch: Epoch) -> Option<()> {
         let is_current = epoch >= node.epoch || self.has_bug(Bug::SkipEpochCheck);
         self.learn_epoch(node, epoch);
         (is_current && node.role == Role::Replica).then_some(())
     }
 
-    /// `follow.rs`, `handle_append` and `acknowledge`. An import comes to the same.
+    /// `commit/replica.rs`, `handle_append` and `acknowledge`. An import comes to the same.
     fn receive(self, state: &mut State, me: usize, epoch: Epoch, len: Index) -> Option<()> {
         let (epoch_owner, node) = (state.epoch_owners[epoch], &mut state.nodes[me]);
         self.recognize(node, epoch)?;
@@ -156,7 +156,7 @@ impl Volume {
         Some(())
     }
 
-    /// `lead.rs`, `commit`.
+    /// `commit/primary.rs`, `commit`.
     fn commit(self, state: &mut State, me: usize, index: Index) -> Option<()> {
         let Node { epoch, flushed, .. } = state.nodes[me];
         let peers = others(me).map(|peer| state.nodes[peer].said[epoch]);
@@ -172,7 +172,7 @@ impl Volume {
         Some(())
     }
 
-    /// `heartbeat.rs`. The answer arrives at once, which gives the longest lease.
+    /// `election/heartbeat.rs`. The answer arrives at once, which gives the longest lease.
     fn promise(self, state: &mut State, me: usize, epoch: Epoch) -> Option<()> {
         state.find(Role::Leading, epoch)?;
         let node = &mut state.nodes[me];
@@ -182,7 +182,7 @@ impl Volume {
         Some(())
     }
 
-    /// `claim.rs`, `handle_claim` and `send_vote`. The seal's flush covers the records before it.
+    /// `election/vote.rs`, `handle_vote_request` and `vote`. The seal's flush covers the records before it.
     fn vote(self, state: &mut State, me: usize, epoch: Epoch) -> Option<()> {
         state.find(Role::Candidate, epoch)?;
         let node = &mut state.nodes[me];
@@ -197,7 +197,7 @@ impl Volume {
         node.promise.is_none() || self.has(Flaw::IgnorePromises)
     }
 
-    /// `takeover.rs`, `learn_standing`.
+    /// `election/pre_vote.rs`, `learn_voter_state`.
     fn has_rival(self, node: &Node, settled: Position) -> bool {
         matches!(node.recovery, RecoveryState::Recovering { .. })
             && settled.1 > node.committed
@@ -206,7 +206,7 @@ impl Volume {
             && !self.has(Flaw::KeepRivals)
     }
 
-    /// `claim.rs`, `claim`; `takeover.rs`, `is_quorum`; and `lead.rs`, `begin_leading`.
+    /// `election/vote.rs`, `campaign`; `election/pre_vote.rs`, `is_quorum`; and `commit/primary.rs`, `begin_leading`.
     fn win(self, state: &mut State, me: usize, voters: u8) -> Option<()> {
         let node = state.nodes[me];
         let own = node.voter_state();
@@ -241,7 +241,7 @@ impl Volume {
         Some(())
     }
 
-    /// `copy.rs`, `new` and `join`. Until it has read the map a copy does nothing.
+    /// `copy.rs`, `new`; and `map.rs`, `join`. Until it has read the map a copy does nothing.
     fn restart(self, state: &mut State, me: usize, disk: Disk) {
         let (old, map) = (state.nodes[me], state.map);
         if old.role == Role::Gone {

@@ -164,7 +164,7 @@ impl Primary {
             InSession::Renew { sent, heard, history, replay, waiting, callbacks } => {
                 let lease = env.replicator.lease(volume);
                 // A node that cannot receive cannot return leases, so its session expires like that
-                // of a silent node. But while this primary has no lease it sends no replies, so
+                // of an unreachable node. But while this primary has no lease it sends no replies, so
                 // their absence proves nothing.
                 if Some(heard) > session.heard || now >= lease {
                     session.heard = session.heard.max(Some(heard));
@@ -316,8 +316,8 @@ impl Primary {
         self.is_staying() || self.record_callback_holder(node, true, env)
     }
 
-    /// Tells a successor which nodes to wait for: those in a grace period, and all with callbacks if the lease is to
-    /// be given up early. Returns false if the journal has no room.
+    /// Tells a successor which nodes to wait for: those in a grace period, and all with callbacks
+    /// if the lease is to be given up early. Returns false if the journal has no room.
     pub(super) fn record_callback_holders<J: Journal, S>(
         &mut self,
         is_leaving: bool,

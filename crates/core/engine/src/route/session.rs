@@ -56,7 +56,7 @@ pub(super) enum Session {
     Ready(SessionId),
 }
 
-/// The search for a primary that is silent.
+/// The search for a primary that does not reply.
 struct Search {
     ask_at: Instant,
     rounds: u64,

@@ -20,7 +20,7 @@ use crate::message::Health;
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A node that has answered no heartbeat for this long counts as down.
-const SILENCE: Duration = Duration::from_millis(600);
+const PEER_TIMEOUT: Duration = Duration::from_millis(600);
 
 /// A heartbeat whose echo is older than this renews nothing. It may have waited in a socket while
 /// this node was paused, and its sender may have died since.
@@ -45,11 +45,11 @@ pub(crate) struct Link {
 impl Link {
     /// Whether the peer's heartbeats arrive here, even if ours do not arrive there.
     pub fn is_heard(&self, now: Instant) -> bool {
-        self.heard.max(self.answered).is_some_and(|heard| now - heard < SILENCE)
+        self.heard.max(self.answered).is_some_and(|heard| now - heard < PEER_TIMEOUT)
     }
 
     pub fn is_live(&self, now: Instant) -> bool {
-        self.answered.is_some_and(|answered| now - answered < SILENCE)
+        self.answered.is_some_and(|answered| now - answered < PEER_TIMEOUT)
     }
 }
 

@@ -24,7 +24,7 @@ use crate::copy::{Role, VolumeCopy};
 use crate::election::handover::is_fit;
 use crate::message::{Condition, RecoveryState};
 
-/// A newcomer that is silent, or whose disk is sick, for this long is given up, unless it is too late.
+/// A learner that is unreachable, or whose disk is sick, for this long is given up, unless it is too late.
 const NEWCOMER_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// How often a replacement is re-examined when no input triggers that.

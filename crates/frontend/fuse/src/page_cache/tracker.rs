@@ -58,7 +58,7 @@ pub struct Tracker {
     /// The least and the greatest size in the replies since each file was last opened.
     reported_sizes: FxHashMap<FileId, (u64, u64)>,
     /// For files with cached pages, the greatest size that the invalidator's lookups may report. A
-    /// limit lasts only while the file is watched without a break, so no change beyond it has been
+    /// limit lasts only while the file has a callback without a break, so no change beyond it has been
     /// acknowledged.
     size_limits: FxHashMap<FileId, u64>,
     truncations: FxHashMap<FileId, Truncation>,
@@ -135,7 +135,7 @@ impl Tracker {
         true
     }
 
-    /// Notes that the kernel could read a watched file from its cache, or is reading pages of it.
+    /// Notes that the kernel could read a file with a callback from its cache, or is reading pages of it.
     pub fn track(&mut self, file: FileId, has_pages: bool) {
         if self.cached.files.get(&file) >= Some(&has_pages) {
             return;
@@ -209,9 +209,9 @@ impl Tracker {
         (*least, *greatest) = (size.min(*least), size.max(*greatest));
     }
 
-    /// Notes a file's size as it is opened, which is when its watch begins. The kernel got a size a
-    /// moment ago, when it checked permissions. But of two replies that cross, it keeps the first
-    /// to arrive, which may be the older.
+    /// Notes a file's size as it is opened, which is when its callback is registered. The kernel
+    /// got a size a moment ago, when it checked permissions. But of two replies that cross, it
+    /// keeps the first to arrive, which may be the older.
     pub fn opened(&mut self, file: FileId, size: u64) {
         let reported_sizes = self.reported_sizes.remove(&file);
         if reported_sizes != Some((size, size)) {

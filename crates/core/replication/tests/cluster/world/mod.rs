@@ -241,7 +241,8 @@ impl World {
         self.replaced.get(&volume).filter(|it| it.version > entry.version).unwrap_or(entry)
     }
 
-    /// Puts an entry back as it once was, without a trace, as old disks under etcd would. That breaks every watch, so all hear of it.
+    /// Puts an entry back as it once was, without a trace, as old disks under etcd would. That
+    /// breaks every watch, so all hear of it.
     pub fn restore(&mut self, backup: Placement) {
         self.replaced.insert(backup.volume, self.true_entry(backup.volume).clone());
         let cuts = std::mem::take(&mut self.cuts);
