@@ -391,6 +391,9 @@ Each has a test that was seen to fail before its fix.
    only the blocks that it named, and left the rest to the slow background scrub. `emberfs check --seed 1313`
    found this: after about a thousand blocks had been damaged on each copy, a minute of `fsck` runs did not
    repair them all. Now each block is reported as soon as it is found.
+5. **A daemon that restarted to rebuild its index could fail to start.** The lock on the recovery table was still
+   held 30 ms after the old daemon had exited, probably by its mapping. `a_bad_bit_in_each_index_costs_no_message`
+   failed so in four of ten runs side by side. The daemon now waits up to 3 s for that lock.
 
 ## Open
 

@@ -14,6 +14,8 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use emberfs_types::{RECOVERY_ENTRY_MAX, RecoveryTable};
 use rustix::fs::FallocateFlags;
@@ -63,7 +65,7 @@ impl MappedRecoveryTable {
 
     fn open_in_boot(dir: &Path, slots: u32, boot: &[u8]) -> Result<Self, OpenError> {
         fs::create_dir_all(dir)?;
-        let file = lock(read_write().create(true).open(dir.join(RECOVERY_TABLE))?)?;
+        let file = lock_when_free(&read_write().create(true).open(dir.join(RECOVERY_TABLE))?)?;
         let label = [MAGIC, &VERSION.to_le_bytes()[..], boot].concat();
         let mut found = vec![0; label.len()];
         file.read_at(&mut found, 0)?;
@@ -79,6 +81,21 @@ impl MappedRecoveryTable {
             file.write_all_at(&label, 0)?;
         }
         Ok(Self(Mapping::volatile(file)?))
+    }
+}
+
+/// The lock of a daemon that has exited lasts until the kernel has freed its mappings, which can be
+/// after the next daemon has started.
+fn lock_when_free(file: &fs::File) -> Result<fs::File, OpenError> {
+    const WAIT_MAX: Duration = Duration::from_secs(3);
+    let began = Instant::now();
+    loop {
+        match lock(file.try_clone()?) {
+            Err(OpenError::InUse) if began.elapsed() < WAIT_MAX => {
+                thread::sleep(Duration::from_millis(2));
+            }
+            locked => return locked,
+        }
     }
 }
 
@@ -169,5 +186,18 @@ mod tests {
         let recovery_table =
             MappedRecoveryTable::open_in_boot(dir.path(), SLOTS, b"later").unwrap();
         assert!((0..SLOTS).all(|slot| recovery_table.get(slot).is_none()));
+    }
+
+    #[test]
+    fn a_lock_that_outlasts_its_daemon_for_a_moment_is_waited_for() {
+        let dir = tempfile::tempdir().unwrap();
+        let earlier = MappedRecoveryTable::open(dir.path()).unwrap();
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                thread::sleep(Duration::from_millis(100));
+                drop(earlier);
+            });
+            MappedRecoveryTable::open(dir.path()).unwrap();
+        });
     }
 }
