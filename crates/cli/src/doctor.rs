@@ -295,7 +295,8 @@ fn node(config: &Config) -> Result<Found> {
         }
         // This must not fail, or the unit would refuse the very reload that puts it right.
         Ok(_) | Err(admin::Error::Garbled(_)) => {
-            let advice = "running a different version from this command: `systemctl reload emberfs` upgrades it";
+            let advice =
+                "running another version than this command: `systemctl reload emberfs` upgrades it";
             return Ok(Found::Warning(advice.into()));
         }
         Err(_) => {}
