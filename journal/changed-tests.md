@@ -340,3 +340,10 @@ reading, and from running the library's tests. No bug was planted to try them.
 | The simulator, for shards | Its faults and phases changed only in how they reach an engine, and no check or limit was touched. But every seed now gives another history, so a seed that was kept for an old bug may no longer reach it. That was not tried. |
 
 Nobody else has checked the changes in the first two rows.
+
+## A second reading of the restored tests
+
+A third person read the four restored tests of appends and `a_placeholder_that_is_replaced…`, and found them
+stricter. On a real descriptor the four make the same calls and assertions as before, and they now also run on a
+lazy one. They choose libc whenever a raw call fails, so they would not notice a real descriptor that had
+wrongly become lazy. The later fixes to the repair of journals and to `fsck` only added tests, and changed no limit or assertion.
