@@ -66,6 +66,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Two small models, checked in every state](model.md)
 - [Checking the promises on real nodes](check.md)
 - [Clusters for tests: the real command, and nothing left behind](test-clusters.md)
+- [A tree that a storage engineer can read](readability.md)
 - [Attacking replication and the engine by reading](attacks.md)
 - [Fault tests that were changed, and whether they are as strict](changed-tests.md)
 - [Auditing the promises on separate machines](audit.md)

@@ -12,8 +12,8 @@ use emberfs_engine::{Admission, Admitted, Config, Message, NodeState, Output, Re
 use emberfs_journal::{Flush, Log, OpenError, SimMedium};
 use emberfs_store::{MemoryMedium, Worker};
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Event as News, Fetch, Incarnation, NodeId, Op, Role, ShardId,
-    StoreEvent, StoreJob, Timestamp, VolumeId,
+    Answer, Arrival, Call, CallId, Event as News, Fetch, Incarnation, NodeId, Op, PageCacheRole,
+    ShardId, StoreEvent, StoreJob, Timestamp, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -111,13 +111,13 @@ impl Daemon {
 
 /// Half of all daemons register callbacks for the files that are opened through them. Their kernels
 /// cache nothing, so this shows only that waiting for invalidations breaks no promise.
-fn role_of(call: &Call, life: Life) -> Role {
+fn role_of(call: &Call, life: Life) -> PageCacheRole {
     match call.op {
         _ if life.incarnation.0.is_multiple_of(2) || matches!(call.arrival, Arrival::Logged(_)) => {
-            Role::None
+            PageCacheRole::Bypassed
         }
-        Op::Open { .. } | Op::Create(_) if call.handle.is_some() => Role::Remember,
-        _ => Role::Plain,
+        Op::Open { .. } | Op::Create(_) if call.handle.is_some() => PageCacheRole::Cached,
+        _ => PageCacheRole::Uncached,
     }
 }
 
@@ -127,7 +127,7 @@ fn drain(admission: &mut Admission, engine: &mut Engine, life: Life) {
         match admitted {
             Admitted::Call(id, call) => {
                 let role = role_of(&call, life);
-                engine.handle_kernel_call(id, call, role);
+                engine.handle_call_with_role(id, call, role);
             }
             Admitted::Fragment(fragment) => engine.handle_fragment(fragment),
         }

@@ -5,8 +5,9 @@
 //! A node plays two parts for a volume. Its `route` carries the calls of local processes to
 //! whoever is primary, and its `primary`, if it has that role, executes everyone's. They talk
 //! through the same messages whether or not they are on the same node, so a handover or takeover is
-//! just a route sending to another address. Only a question that nothing stands in the way of goes
-//! straight to a primary on its own node: most calls are steps of a path.
+//! just a route sending to another address. A read-only call that need not wait goes
+//! straight to a primary on its own node (`answer_at_once`). The daemon passes every call through
+//! [`Admission`] first.
 //!
 //! ```text
 //!  call ─▶ writers ─▶ route ── Request ──▶ primary ─▶ fs ─▶ replication ─▶ journal, replicas
@@ -36,8 +37,8 @@ use emberfs_fs::Cache;
 use emberfs_replication::{self as replication, Notice, Replicator};
 use emberfs_types::{
     Answer, Call, CallId, Damage, Epoch, Event, FileId, Incarnation, Instant, Invalidation,
-    Journal, JournalCopy, MapEvent, MapRequest, NodeId, Placement, ProcessId, RecoveryTable, Role,
-    ShardId, SharedArea, StoreEvent, StoreJob, StoredCopy, Timestamp, VolumeId,
+    Journal, JournalCopy, MapEvent, MapRequest, NodeId, PageCacheRole, Placement, ProcessId,
+    RecoveryTable, ShardId, SharedArea, StoreEvent, StoreJob, StoredCopy, Timestamp, VolumeId,
 };
 use rustc_hash::FxHashMap;
 
@@ -112,7 +113,7 @@ pub enum Output {
     Answer(CallId, Answer),
     /// This engine will not answer a call, because it has turned out to concern a volume of
     /// another shard. Nothing has been done, and that shard's engine can be given the call.
-    Forward(CallId, Box<Call>, Role),
+    Forward(CallId, Box<Call>, PageCacheRole),
     /// Tell the kernel that a file has changed, before giving any later answer. Calls on other
     /// machines wait until the daemon reports back with [`Engine::handle_invalidated`].
     Invalidation(Invalidation),
@@ -301,16 +302,16 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Takes a call by a local process. It gets exactly one answer, often at once, or is
     /// [forwarded](Output::Forward).
     pub fn handle_call(&mut self, id: CallId, call: Call) {
-        self.handle_kernel_call(id, call, Role::None);
+        self.handle_call_with_role(id, call, PageCacheRole::Bypassed);
     }
 
     /// The same, for a call that has to do with what the kernel remembers.
-    pub fn handle_kernel_call(&mut self, id: CallId, call: Call, role: Role) {
+    pub fn handle_call_with_role(&mut self, id: CallId, call: Call, role: PageCacheRole) {
         self.shared.counters.calls += 1;
         self.route_call(id, call, role);
     }
 
-    fn route_call(&mut self, id: CallId, mut call: Call, role: Role) {
+    fn route_call(&mut self, id: CallId, mut call: Call, role: PageCacheRole) {
         if let Some(answer) = self.namespace.answer(&mut call) {
             return self.shared.answer(id, answer);
         }
@@ -325,7 +326,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             }
             route
         });
-        if role != Role::Remember
+        if role != PageCacheRole::Cached
             && let Some(session) =
                 route.needs_no_message(&call, &mut self.writers, &mut self.shared)
             && let Some(primary) = self.primaries.get_mut(&volume)

@@ -8,7 +8,7 @@ use emberfs_lease::GrantNumber;
 use emberfs_replication as replication;
 use emberfs_types::{
     Answer, Caller, Epoch, Incarnation, Index, Inode, InodeId, Instant, Invalidation, NodeId, Op,
-    Position, Role, SessionId, VolumeId, VolumeSpace,
+    PageCacheRole, Position, SessionId, VolumeId, VolumeSpace,
 };
 use serde::{Deserialize, Serialize};
 
@@ -142,13 +142,13 @@ pub(crate) struct CallRequest {
     pub caller: Caller,
     pub inode: InodeId,
     pub op: Op,
-    pub role: Role,
+    pub role: PageCacheRole,
     /// The change may be acknowledged before it is committed, like an unstable write in NFS,
     /// because the caller's node fences the caller if the change is lost. This is honoured only on
     /// the primary's own node.
     pub allow_unstable: bool,
     /// The write has already returned to its caller: it is a logged write or a leased write.
-    pub acknowledged: bool,
+    pub returned: bool,
     /// The node holds a callback on the file. The primary may not know that, if the file was opened
     /// under a lease.
     pub has_callback: bool,

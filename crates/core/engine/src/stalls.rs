@@ -18,7 +18,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use emberfs_types::{
-    Arrival, CALL_DEADLINE, Call, FileId, Instant, LEASE_TERM, Op, Role, VolumeId, WAIT_MAX,
+    Arrival, CALL_DEADLINE, Call, FileId, Instant, LEASE_TERM, Op, PageCacheRole, VolumeId,
+    WAIT_MAX,
 };
 use rustc_hash::FxHashMap;
 
@@ -113,7 +114,7 @@ impl Stalls {
     }
 
     /// The earliest stall that a call may have been behind.
-    pub fn behind(&self, call: &Call, role: Role, now: Instant) -> Option<Stall> {
+    pub fn behind(&self, call: &Call, role: PageCacheRole, now: Instant) -> Option<Stall> {
         self.if_any(|table| {
             let earliest = |scope| table.recent.get(&scope)?.iter().find(|it| it.is_recent(now));
             scopes(call, role).filter_map(earliest).min_by_key(|stall| stall.began).copied()
@@ -121,14 +122,14 @@ impl Stalls {
     }
 
     /// Whether a call may have queued behind one that has just timed out, and would time out too.
-    pub fn is_doomed(&self, call: &Call, role: Role, now: Instant) -> bool {
+    pub fn is_doomed(&self, call: &Call, role: PageCacheRole, now: Instant) -> bool {
         let is_doomed = |table: &mut Table| {
             queues(call, role).any(|it| table.draining.get(&it).is_some_and(|&until| now < until))
         };
         self.if_any(is_doomed).unwrap_or(false)
     }
 
-    pub fn note_answer(&self, call: &Call, role: Role, wait: Wait, now: Instant) {
+    pub fn note_answer(&self, call: &Call, role: PageCacheRole, wait: Wait, now: Instant) {
         let waited = now - wait.arrived;
         if waited < LATE {
             return;
@@ -169,21 +170,21 @@ impl Stalls {
 
 /// The scopes of a call. The library's calls on descriptors have none, because each is a whole
 /// system call.
-fn scopes(call: &Call, role: Role) -> impl Iterator<Item = Scope> + use<> {
+fn scopes(call: &Call, role: PageCacheRole) -> impl Iterator<Item = Scope> + use<> {
     let is_timed = !matches!(call.op, Op::Lock { wait: true, .. })
         && !matches!(call.arrival, Arrival::Logged(_));
     let is_by_path = match call.op {
         Op::Lookup(_) | Op::Open { .. } | Op::Create(_) | Op::List { .. } => true,
         _ => call.handle.is_none(),
     };
-    let volume = (role != Role::None).then_some(Scope::Volume(call.file.volume));
+    let volume = (role != PageCacheRole::Bypassed).then_some(Scope::Volume(call.file.volume));
     volume.into_iter().chain(is_by_path.then_some(Scope::Paths)).filter(move |_| is_timed)
 }
 
 /// The locks that the kernel may hold for a call.
-fn queues(call: &Call, role: Role) -> impl Iterator<Item = Queue> + use<> {
+fn queues(call: &Call, role: PageCacheRole) -> impl Iterator<Item = Queue> + use<> {
     let FileId { volume, inode } = call.file;
-    let is_queued = role != Role::None && !matches!(call.op, Op::Lock { .. });
+    let is_queued = role != PageCacheRole::Bypassed && !matches!(call.op, Op::Lock { .. });
     let across = match call.op {
         Op::Rename { to_dir, .. } if to_dir != inode => {
             Some([Queue::Inode(FileId { volume, inode: to_dir }), Queue::Renames(volume)])

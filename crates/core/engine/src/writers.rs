@@ -82,7 +82,7 @@ struct Fence {
     /// Handles up to this one were open at the time, and fail for good.
     upto: Handle,
     /// Until the error has been given once, newer handles fail too.
-    acknowledged: bool,
+    returned: bool,
 }
 
 /// An entry of the recovery table.
@@ -118,9 +118,7 @@ pub fn end_mount(
     for slot in 0..recovery_table.slots() {
         let Some(entry) = recovery_table.get(slot) else { continue };
         let process = match postcard::from_bytes(&entry) {
-            Ok(
-                RecoveryEntry::Open(..) | RecoveryEntry::Fence(_, Fence { acknowledged: true, .. }),
-            )
+            Ok(RecoveryEntry::Open(..) | RecoveryEntry::Fence(_, Fence { returned: true, .. }))
             | Err(_) => {
                 recovery_table.clear(slot);
                 None
@@ -196,7 +194,7 @@ impl<L: RecoveryTable> Writers<L> {
             appended.make_contiguous().sort_by_key(|&(position, ..)| position);
         }
         // A crash while a fence was being replaced leaves two. The stricter comes last, and stays.
-        fences.sort_by_key(|(_, fence, _)| (fence.upto, !fence.acknowledged));
+        fences.sort_by_key(|(_, fence, _)| (fence.upto, !fence.returned));
         for (scope, fence, slot) in fences {
             this.track_fence(scope, fence, Some(slot));
         }
@@ -441,9 +439,9 @@ impl<L: RecoveryTable> Writers<L> {
         self.fence(Scope::Process(process, volume), true);
     }
 
-    fn fence(&mut self, scope: Scope, acknowledged: bool) {
+    fn fence(&mut self, scope: Scope, returned: bool) {
         if !is_planted(Bug::SkipFence) {
-            self.set_fence(scope, Fence { upto: self.newest, acknowledged });
+            self.set_fence(scope, Fence { upto: self.newest, returned });
         }
     }
 
@@ -471,7 +469,7 @@ impl<L: RecoveryTable> Writers<L> {
     /// when it evicts an inode.
     fn retire_file_fence(&mut self, file: FileId) {
         match self.fences.get(&Scope::File(file)) {
-            Some((Fence { acknowledged: true, .. }, _)) => self.lift(Scope::File(file)),
+            Some((Fence { returned: true, .. }, _)) => self.lift(Scope::File(file)),
             Some((fence, _)) => _ = self.closed_fenced.insert((fence.upto, file)),
             None => {}
         }
@@ -503,7 +501,7 @@ impl<L: RecoveryTable> Writers<L> {
         let stops = |scope| {
             self.fences.get(&scope).is_some_and(|(fence, _)| {
                 call.handle.is_some_and(|handle| handle <= fence.upto)
-                    || (writes && !fence.acknowledged)
+                    || (writes && !fence.returned)
             })
         };
         let stopped = stops(process)
@@ -521,8 +519,8 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     fn tell(&mut self, scope: Scope) {
-        if let Some(&(fence @ Fence { acknowledged: false, .. }, _)) = self.fences.get(&scope) {
-            self.set_fence(scope, Fence { acknowledged: true, ..fence });
+        if let Some(&(fence @ Fence { returned: false, .. }, _)) = self.fences.get(&scope) {
+            self.set_fence(scope, Fence { returned: true, ..fence });
         }
     }
 

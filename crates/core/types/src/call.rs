@@ -38,14 +38,14 @@ pub enum Arrival {
 /// How a call relates to this machine's page cache, and to the file size that the kernel has
 /// cached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Role {
+pub enum PageCacheRole {
     /// The call bypassed the kernel, whose cache must be invalidated if the call changes the file.
-    None,
+    Bypassed,
     /// The call came through the kernel.
-    Plain,
+    Uncached,
     /// The kernel will cache the file that this call opens or reads, for as long as the file is
     /// open.
-    Remember,
+    Cached,
     /// A write that may be an append, whose offset the kernel took from its cached size. If that
     /// size may be stale, nothing is written and the call fails with `EAGAIN`.
     MayAppend,

@@ -11,8 +11,8 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Caller, Errno, FileId, Handle, Instant, Name, Op, Role, ShardId,
-    VolumeId, VolumeSpace,
+    Answer, Arrival, Call, CallId, Caller, Errno, FileId, Handle, Instant, Name, Op, PageCacheRole,
+    ShardId, VolumeId, VolumeSpace,
 };
 use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
@@ -142,9 +142,9 @@ impl Session {
 
     /// What an unanswered call means for the kernel's cache of its file. That is nothing if the call
     /// has been redirected to another file than the kernel named.
-    pub fn role(&self, id: CallId, call: &Call) -> Role {
+    pub fn role(&self, id: CallId, call: &Call) -> PageCacheRole {
         let Tracked { file, role, .. } = self.unanswered[&id].tracked;
-        if file == call.file { role } else { Role::None }
+        if file == call.file { role } else { PageCacheRole::Bypassed }
     }
 
     /// What the kernel's request says beyond its call.
@@ -169,10 +169,10 @@ impl Session {
 
     /// Exempts an open from registering a callback, if it opens the file only for writing. Returns
     /// the call's role.
-    pub fn skip_callback(&mut self, id: CallId) -> Role {
+    pub fn skip_callback(&mut self, id: CallId) -> PageCacheRole {
         let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
         if matches!(&request.awaits, Awaits::Step(opening, _) if !opening.reads()) {
-            request.tracked.role = Role::Plain;
+            request.tracked.role = PageCacheRole::Uncached;
         }
         request.tracked.role
     }

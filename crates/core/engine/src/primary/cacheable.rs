@@ -60,7 +60,7 @@ impl Primary {
         let session = self.sessions.get(&env.shared.config.node)?.id;
         let context = Context { caller, session, now: env.shared.wall, space_low: false };
         let until = env.replicator.lease(self.volume);
-        (env.shared.now < until && self.commits.barrier() <= self.commits.committed())
+        (env.shared.now < until && self.commits.min_dependency() <= self.commits.committed())
             .then_some((context, until))
     }
 

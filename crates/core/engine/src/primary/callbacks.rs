@@ -16,8 +16,8 @@
 use std::collections::BTreeMap;
 
 use emberfs_types::{
-    FileId, Index, InodeId, Instant, Invalidation, Journal, Kind, LockMode, NodeId, Op, Role,
-    SharedArea,
+    FileId, Index, InodeId, Instant, Invalidation, Journal, Kind, LockMode, NodeId, Op,
+    PageCacheRole, SharedArea,
 };
 
 use super::{Env, Job, Primary};
@@ -216,13 +216,14 @@ impl Primary {
         self.callbacks
             .files
             .get(&inode)
-            .is_some_and(|it| it.lags(Awaited { upto: self.commits.acknowledged(), only: None }))
+            .is_some_and(|it| it.lags(Awaited { upto: self.commits.returned(), only: None }))
     }
 
     /// Whether a call changes a file that is cached by a kernel through which the call did not
     /// come.
     pub(super) fn needs_invalidation(&self, job: &Job) -> bool {
-        let is_unaware = |&node: &NodeId| node != job.node || job.request.role == Role::None;
+        let is_unaware =
+            |&node: &NodeId| node != job.node || job.request.role == PageCacheRole::Bypassed;
         job.request.op.changes_contents()
             && self
                 .callbacks
@@ -247,7 +248,7 @@ impl Primary {
         let mut news = Vec::new();
         for (&node, callback) in &mut callbacks.by {
             // An unacknowledged invalidation may be resent, and must not bring back an old size.
-            if node != job.node || job.request.role == Role::None {
+            if node != job.node || job.request.role == PageCacheRole::Bypassed {
                 news.push((node, callback.owe(change.position.index, change)));
             } else if let Some(owed) = &mut callback.owed {
                 owed.all.size = owed.all.size.min(size);
@@ -292,19 +293,18 @@ impl Primary {
             (has_grace_periods && needs.only.is_none())
                 || callbacks.is_some_and(|it| it.lags(needs))
         };
-        let acknowledged =
-            |only| Some(Awaited { upto: self.commits.acknowledged(), only }).filter(lags);
+        let returned = |only| Some(Awaited { upto: self.commits.returned(), only }).filter(lags);
         match &job.request.op {
             // Never delay a write that is already acknowledged: later calls queue behind it.
-            _ if job.request.acknowledged => None,
+            _ if job.request.returned => None,
             op if self.needs_invalidation(job) || (has_grace_periods && op.changes_contents()) => {
                 Some(Awaited { upto: self.commits.last().next(), only: None })
             }
             Op::Lock { lock, .. } if lock.mode == LockMode::Unlocked => None,
-            Op::Sync | Op::Lock { .. } => acknowledged(None),
+            Op::Sync | Op::Lock { .. } => returned(None),
             // If the kernel got an invalidation with an older size while it waited for this reply,
             // it would keep the older size.
-            Op::GetAttr if job.request.role == Role::Plain => acknowledged(Some(job.node)),
+            Op::GetAttr if job.request.role == PageCacheRole::Uncached => returned(Some(job.node)),
             _ => None,
         }
     }
@@ -335,7 +335,7 @@ impl Primary {
         }
         for Waiting { commit_dependency, node, response, .. } in free {
             // A holder's session may have been ended by a record that is not committed yet.
-            self.hold(commit_dependency.max(self.commits.barrier()), node, response, shared);
+            self.hold(commit_dependency.max(self.commits.min_dependency()), node, response, shared);
         }
     }
 }

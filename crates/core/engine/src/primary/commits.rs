@@ -20,12 +20,12 @@ pub(super) struct Commits {
     awaited_since: Instant,
     /// The last record whose call has returned to its caller. Later records belong to calls that
     /// have not returned, which no fsync has to cover.
-    acknowledged: Index,
+    returned: Index,
     /// The latest record that ends a session, or that removes a lock's next holder. Every reply
     /// depends on it. If it were lost, that session's leased writes could land after other nodes
     /// had been told that they do not exist, or a process could be left holding a lock that it was
     /// refused.
-    barrier: Index,
+    min_dependency: Index,
     /// Responses, by the index that must be committed first and then by order of arrival.
     held: BTreeMap<(Index, u64), (NodeId, Response)>,
     held_count: u64,
@@ -37,8 +37,8 @@ impl Commits {
             last,
             committed,
             awaited_since: now,
-            acknowledged: committed,
-            barrier: Index(0),
+            returned: committed,
+            min_dependency: Index(0),
             held: BTreeMap::new(),
             held_count: 0,
         }
@@ -52,12 +52,12 @@ impl Commits {
         self.committed
     }
 
-    pub const fn acknowledged(&self) -> Index {
-        self.acknowledged
+    pub const fn returned(&self) -> Index {
+        self.returned
     }
 
-    pub const fn barrier(&self) -> Index {
-        self.barrier
+    pub const fn min_dependency(&self) -> Index {
+        self.min_dependency
     }
 
     pub fn appended(&mut self, index: Index, now: Instant) {
@@ -68,13 +68,13 @@ impl Commits {
     }
 
     /// Notes that the call which made this record has returned to its caller.
-    pub const fn acknowledge(&mut self, index: Index) {
-        self.acknowledged = index;
+    pub const fn note_returned(&mut self, index: Index) {
+        self.returned = index;
     }
 
     /// Makes every later reply depend on this record.
-    pub const fn set_barrier(&mut self, index: Index) {
-        self.barrier = index;
+    pub const fn set_min_dependency(&mut self, index: Index) {
+        self.min_dependency = index;
     }
 
     pub const fn advance(&mut self, committed: Index, now: Instant) {

@@ -8,8 +8,8 @@ use emberfs_fs::{Author, Context, Miss, Plan};
 use emberfs_lease::{Access, GrantReason};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, Call, Change, Edit, EioCause, Errno, FileId, Index, Inode, InodeId, Journal, Op, Reply,
-    Role, SessionId, SharedArea,
+    Answer, Call, Change, Edit, EioCause, Errno, FileId, Index, Inode, InodeId, Journal, Op,
+    PageCacheRole, Reply, SessionId, SharedArea,
 };
 
 use super::{Env, Job, PermitRevocation, Primary, sessions};
@@ -75,15 +75,15 @@ impl Primary {
             caller: std::mem::take(&mut call.caller),
             inode: call.file.inode,
             op: std::mem::replace(&mut call.op, Op::GetAttr),
-            role: Role::None,
+            role: PageCacheRole::Bypassed,
             allow_unstable: false,
-            acknowledged: false,
+            returned: false,
             has_callback: false,
             repeated: false,
         };
         let job = Job { node, session, request, arrived: env.shared.now };
         if let Ok(Some(Outcome { answer, commit_dependency, .. })) = self.plan(&job, env)
-            && commit_dependency.max(self.commits.barrier()) <= self.commits.committed()
+            && commit_dependency.max(self.commits.min_dependency()) <= self.commits.committed()
         {
             env.shared.counters.executed += 1;
             return Some(answer);
@@ -102,7 +102,7 @@ impl Primary {
         if request.after > self.sessions[&job.node].leased
             || !self.holds_lease(env)
             || self.follows_logged_write(&job, env.shared)
-            || (request.role == Role::Remember && !self.may_add_callback(job.node, env))
+            || (request.role == PageCacheRole::Cached && !self.may_add_callback(job.node, env))
         {
             return Some(job);
         }
@@ -172,7 +172,7 @@ impl Primary {
     ) -> Result<Option<Outcome>, Miss> {
         let clear = !self.awaits_replay(&[inode], session, env)?
             && self.leases.clear(env.shared.now, inode, session, Access::Read);
-        let covers = self.fs.last_change(inode).min(self.commits.acknowledged());
+        let covers = self.fs.last_change(inode).min(self.commits.returned());
         Ok(clear.then(|| Outcome::plain(Ok(Reply::Done), covers)))
     }
 
@@ -219,7 +219,7 @@ impl Primary {
             let is_gone = self.break_lock_file(job, name, env)?;
             return if is_gone { self.plan(job, env) } else { Ok(None) };
         }
-        if exceeds_quota && !request.acknowledged {
+        if exceeds_quota && !request.returned {
             return Ok(self.refuse_over_quota(job, now));
         }
         let access = match (&edit, leased) {
@@ -239,17 +239,17 @@ impl Primary {
             return Ok(None);
         }
         self.reaper.spare(request.inode);
-        if request.role == Role::MayAppend
+        if request.role == PageCacheRole::MayAppend
             && let Some(file) = self.fs.inode(env.area, request.inode)?
             && self.may_have_stale_size(job, file.size)
         {
             return Ok(Some(Outcome::plain(Err(Errno::EAGAIN), Index(0))));
         }
-        if let (Role::Remember, Ok(reply)) = (request.role, &answer) {
+        if let (PageCacheRole::Cached, Ok(reply)) = (request.role, &answer) {
             let inode = if let Reply::Found(file, _) = reply { file.inode } else { request.inode };
             self.add_callback(job.node, inode, request.request_id);
         } else if request.has_callback
-            && request.role == Role::None
+            && request.role == PageCacheRole::Bypassed
             && request.op.changes_contents()
         {
             self.add_callback(job.node, request.inode, request.request_id);
@@ -281,7 +281,7 @@ impl Primary {
         // If several nodes are writing a file, an unstable write would cost each of the others'
         // fsyncs a second commit. So this write waits for the commit like theirs, and every fsync
         // then returns at once.
-        if writes && !wrote_last && !request.acknowledged {
+        if writes && !wrote_last && !request.returned {
             commit_dependency = commit_dependency.max(last_change);
         }
         // A node that changes a file twice in a row is likely to continue.
@@ -353,7 +353,7 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) {
         let Outcome { answer, edit, commit_dependency, grants, urgency } = outcome;
-        let mut commit_dependency = commit_dependency.max(self.commits.barrier());
+        let mut commit_dependency = commit_dependency.max(self.commits.min_dependency());
         let Job { node, session, ref request, .. } = *job;
         let now = env.shared.now;
         let mut reply = CallReply { grants, ..CallReply::plain(request, answer) };
@@ -382,7 +382,7 @@ impl Primary {
                 Change::PutInode(inode, file) if *inode == request.inode => Some(file.size),
                 _ => None,
             });
-            let flushes_early = edit.data.len() >= MESSAGE_MIN && !request.acknowledged;
+            let flushes_early = edit.data.len() >= MESSAGE_MIN && !request.returned;
             let index = self.append(edit, Some(author), env);
             if flushes_early {
                 env.replicator.expedite(self.volume, index);
@@ -390,8 +390,8 @@ impl Primary {
             if let Some(size) = size.filter(|_| request.op.changes_contents()) {
                 self.send_invalidations(job, size, env.shared);
             }
-            if is_unstable || request.acknowledged {
-                self.commits.acknowledge(index);
+            if is_unstable || request.returned {
+                self.commits.note_returned(index);
             }
             if is_unstable {
                 reply.unconfirmed = Some(self.position(index));

@@ -73,7 +73,7 @@ impl Primary {
             env.shared.mail_until = now + MEMORY;
             return Some(job);
         }
-        if job.request.acknowledged || !self.hot_files.count(&job) {
+        if job.request.returned || !self.hot_files.count(&job) {
             return Some(job);
         }
         let is_held = self.is_throttling(env.shared);

@@ -50,7 +50,7 @@ impl Primary {
             Op::SetXattr(_) => Xattrs::ENCODED_MAX,
             _ => 0,
         };
-        let is_given = if job.request.acknowledged {
+        let is_given = if job.request.returned {
             self.has_reserve(len, env)
         } else {
             self.has_unwanted_room(len, env)

@@ -246,7 +246,7 @@ impl Primary {
     fn record_locks<J, S>(&mut self, inode: InodeId, env: &Env<'_, J, S>) -> Edit {
         let index = self.commits.last().next();
         if self.locks.unrecorded.remove(&inode) {
-            self.commits.set_barrier(index);
+            self.commits.set_min_dependency(index);
         }
         if let Some(token @ (_, request_id)) = self.next_holder_candidate(inode, env) {
             self.locks.table.name_next_holder(inode, request_id);

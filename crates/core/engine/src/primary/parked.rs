@@ -84,7 +84,7 @@ impl Primary {
             let Some(session) = self.session_mut(job.node, job.session) else { continue };
             is_any_early |= job.request.after > session.leased;
             let is_leased = job.request.dedup == Dedup::Leased;
-            let is_logged = job.request.acknowledged && !is_leased;
+            let is_logged = job.request.returned && !is_leased;
             let Some(job) = self.execute(job, env) else {
                 // The writer's route sends its next logged write only now, and that write is older
                 // than most parked calls, so the volume keeps its place in the queue for space.

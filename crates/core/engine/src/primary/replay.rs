@@ -4,7 +4,7 @@
 //! accesses its file, or never. A new primary does not know which leases were granted. But a write
 //! lease is only ever held by the session that last changed the file, or by the next holder of the
 //! file's lock. So calls on such a file wait until that session has reported its *replay queue* and
-//! has resent the writes in it. A session that reports nothing within [`GRACE`] is not waited for
+//! has resent the writes in it. A session that reports nothing within [`REPLAY_WAIT`] is not waited for
 //! any longer, and its writes are refused if they arrive later.
 //!
 //! None of this state is in the stream. So only the very next primary accepts a replay queue, since
@@ -20,7 +20,7 @@ use crate::message::ReplayQueue;
 
 /// Long enough for many round trips, and short enough that a call can wait through a takeover and
 /// through this too.
-pub(super) const GRACE: Duration = Duration::from_millis(200);
+pub(super) const REPLAY_WAIT: Duration = Duration::from_millis(200);
 
 /// What the primary knows about a session's replay queue.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,7 +75,9 @@ impl Primary {
                 {
                     continue;
                 }
-                if matches!(session.owed, Owed::UpTo(_)) || env.shared.now < self.promoted + GRACE {
+                if matches!(session.owed, Owed::UpTo(_))
+                    || env.shared.now < self.promoted + REPLAY_WAIT
+                {
                     return Ok(true);
                 }
                 session.owed = Owed::PassedOver;

@@ -364,7 +364,7 @@ impl Primary {
         }
         let id = session.id;
         let ending = self.append(edit, None, env);
-        self.commits.set_barrier(ending);
+        self.commits.set_min_dependency(ending);
         self.sessions.remove(&node);
         self.leases.end_session(id);
         self.end_callbacks(node, env.shared);

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use emberfs_types::{
-    Call, FileId, InodeId, Instant, Invalidation, Op, Position, RecoveryTable, Role,
+    Call, FileId, InodeId, Instant, Invalidation, Op, PageCacheRole, Position, RecoveryTable,
 };
 
 use super::Route;
@@ -103,13 +103,14 @@ impl Route {
         }
     }
 
-    /// Whether a [`Role::MayAppend`] is to be refused without asking the primary, which would not see
+    /// Whether a [`PageCacheRole::MayAppend`] is to be refused without asking the primary, which would not see
     /// it at all under a write lease.
     pub(super) fn may_have_stale_size(&self, call: &Call) -> bool {
         let inode = call.file.inode;
         let size = self.cache.writable_size(inode);
-        let went_around =
-            |request: &CallRequest| request.inode == inode && request.role == Role::None;
+        let went_around = |request: &CallRequest| {
+            request.inode == inode && request.role == PageCacheRole::Bypassed
+        };
         matches!(&call.op, Op::Write(write) if write.offset != size)
             && (self.callbacks.disturbed.contains(&inode) || self.leased.iter().any(went_around))
     }

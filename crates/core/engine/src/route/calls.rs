@@ -2,7 +2,7 @@
 
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Create, EioCause, Errno, FileId, Instant, Lock,
-    LockMode, Op, ProcessId, RecoveryTable, Reply, Role, SessionId, SetAttr, SetTime,
+    LockMode, Op, PageCacheRole, ProcessId, RecoveryTable, Reply, SessionId, SetAttr, SetTime,
 };
 
 use super::barriers::{Barriers, count_down, is_unlock, lock_barrier};
@@ -19,12 +19,12 @@ impl Route {
         &mut self,
         id: CallId,
         call: Call,
-        role: Role,
+        role: PageCacheRole,
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
         self.keep_session(shared);
-        if role == Role::Remember && !matches!(call.op, Op::Create(_)) {
+        if role == PageCacheRole::Cached && !matches!(call.op, Op::Create(_)) {
             self.add_callback(call.file, writers);
         }
         match (&call.op, call.handle) {
@@ -77,7 +77,7 @@ impl Route {
         }
         for owner in owners {
             let lock = Lock { owner, mode: LockMode::Unlocked, start: 0, end: Lock::END, pid: 0 };
-            self.submit(None, unlocking(call, lock), Role::None, writers, shared);
+            self.submit(None, unlocking(call, lock), PageCacheRole::Bypassed, writers, shared);
         }
         writers.closed(handle);
     }
@@ -98,7 +98,7 @@ impl Route {
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
-        self.submit(None, disowning(holder, file), Role::None, writers, shared);
+        self.submit(None, disowning(holder, file), PageCacheRole::Bypassed, writers, shared);
     }
 
     /// Gives back the queued calls that should never have come here. They keep their deadlines.
@@ -106,7 +106,7 @@ impl Route {
         &mut self,
         is_misrouted: impl Fn(&Call) -> bool,
         shared: &mut Shared,
-    ) -> Vec<(CallId, Call, Role)> {
+    ) -> Vec<(CallId, Call, PageCacheRole)> {
         let mut withdrawn = Vec::new();
         for pending in std::mem::take(&mut self.queued) {
             if let Some(id) = pending.id.filter(|_| is_misrouted(&pending.call)) {
@@ -128,7 +128,7 @@ impl Route {
         &mut self,
         id: Option<CallId>,
         call: Call,
-        role: Role,
+        role: PageCacheRole,
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
@@ -227,7 +227,7 @@ impl Route {
         if let Err(cause) = self.admit(call, writers, shared.now) {
             return self.fail(pending, cause, writers, shared);
         }
-        if pending.role == Role::MayAppend && self.may_have_stale_size(call) {
+        if pending.role == PageCacheRole::MayAppend && self.may_have_stale_size(call) {
             return self.finish(pending, Err(Errno::EAGAIN), writers, shared);
         }
         if let Some(answer) = self.answer_under_lease(call, pending.role, writers, shared) {
@@ -399,7 +399,7 @@ impl Route {
         }
         self.finish(pending, answer, writers, shared);
         if let Some(unlock) = undo {
-            self.submit(None, unlock, Role::None, writers, shared);
+            self.submit(None, unlock, PageCacheRole::Bypassed, writers, shared);
         }
         self.report_orphans(writers, shared);
         self.send_queued(writers, shared);
@@ -447,7 +447,7 @@ impl Route {
         match (&call.op, call.handle, &answer) {
             (Op::Create(_), Some(handle), &Ok(Reply::Found(file, _))) => {
                 writers.opened(handle, file);
-                if role == Role::Remember {
+                if role == PageCacheRole::Cached {
                     self.callbacks.insert(file.inode);
                 }
             }
@@ -528,7 +528,7 @@ impl Sent {
         if let Op::Lock { wait, .. } = &mut op {
             *wait &= !interrupted;
         }
-        let acknowledged = matches!(call.arrival, Arrival::Logged(_));
+        let returned = matches!(call.arrival, Arrival::Logged(_));
         let (caller, inode) = (call.caller.clone(), call.file.inode);
         CallRequest {
             request_id,
@@ -539,7 +539,7 @@ impl Sent {
             op,
             role: self.pending.role,
             allow_unstable: *allow_unstable,
-            acknowledged,
+            returned,
             has_callback: self.has_callback,
             repeated: false,
         }

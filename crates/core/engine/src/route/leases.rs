@@ -7,7 +7,7 @@ use emberfs_cache::Topic;
 use emberfs_lease::GrantNumber;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, Call, FileId, InodeId, Instant, Lock, Op, RecoveryTable, Reply, Role, Write,
+    Answer, Call, FileId, InodeId, Instant, Lock, Op, PageCacheRole, RecoveryTable, Reply, Write,
 };
 
 use super::Route;
@@ -28,7 +28,7 @@ impl Route {
     pub(super) fn answer_under_lease<L: RecoveryTable>(
         &mut self,
         call: &Call,
-        role: Role,
+        role: PageCacheRole,
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) -> Option<Answer> {
@@ -65,7 +65,7 @@ impl Route {
         &mut self,
         call: &Call,
         write: &Write,
-        role: Role,
+        role: PageCacheRole,
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) -> Option<Reply> {
@@ -84,9 +84,9 @@ impl Route {
             caller: call.caller.clone(),
             inode: call.file.inode,
             op: call.op.clone(),
-            role: if role == Role::None { role } else { Role::Plain },
+            role: if role == PageCacheRole::Bypassed { role } else { PageCacheRole::Uncached },
             allow_unstable: false,
-            acknowledged: true,
+            returned: true,
             repeated: false,
             has_callback: self.has_callback(call.file.inode),
         };

@@ -23,7 +23,7 @@ mod unanswered;
 use std::collections::{BTreeMap, VecDeque};
 
 use emberfs_types::{
-    Answer, Call, CallId, Epoch, InodeId, Instant, NodeId, Role, VolumeId, VolumeSpace,
+    Answer, Call, CallId, Epoch, InodeId, Instant, NodeId, PageCacheRole, VolumeId, VolumeSpace,
 };
 
 use crate::message::{Body, Dedup, InSession, Request, RequestId, SLOTS};
@@ -43,7 +43,7 @@ struct Pending {
     /// `None` for an unlock that the route makes itself.
     id: Option<CallId>,
     call: Call,
-    role: Role,
+    role: PageCacheRole,
     arrived: Instant,
     deadline: Instant,
     /// An earlier delay that the same system call may already have waited through.

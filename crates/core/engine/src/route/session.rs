@@ -373,6 +373,6 @@ impl Route {
             tracing::warn!(volume = %self.volume, %session, lost, "locks or writes lost: fencing");
             shared.note_fences(lost);
         }
-        self.recall_sent(writers, shared);
+        self.requeue_sent(writers, shared);
     }
 }

@@ -43,7 +43,7 @@ impl Route {
     /// Handles the unanswered calls of a session that has ended. Read-only calls and lock calls are
     /// queued again, since any lock that they took ended with the session. Other changes fail as in
     /// doubt.
-    pub(super) fn recall_sent<L: RecoveryTable>(
+    pub(super) fn requeue_sent<L: RecoveryTable>(
         &mut self,
         writers: &mut Writers<L>,
         shared: &mut Shared,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Errno, Op, Role};
+use emberfs_types::{Errno, Op, PageCacheRole};
 
 use crate::locks::lock;
 use crate::rig::{A, B, C, D, Open, Rig, write};
@@ -15,7 +15,7 @@ fn callbacks(rig: &mut Rig) -> (Open, Open) {
     let writer = rig.create(A);
     // This brings a lease, so the primary does not hear of the next.
     let holder = rig.open(D, writer.file);
-    rig.call_as(Role::Remember, holder, Op::Open { access: 6 }).unwrap();
+    rig.call_as(PageCacheRole::Cached, holder, Op::Open { access: 6 }).unwrap();
     (writer, holder)
 }
 
@@ -87,7 +87,7 @@ fn a_callback_that_began_under_a_write_lease_hears_of_its_own_nodes_library() {
         rig.call(writer, Op::Sync).unwrap();
     }
     let holder = rig.open(D, file);
-    rig.call_as(Role::Remember, holder, Op::Open { access: 4 }).unwrap();
+    rig.call_as(PageCacheRole::Cached, holder, Op::Open { access: 4 }).unwrap();
     rig.call(writer, write("new")).unwrap();
     let call = rig.begin(writer, Op::Sync);
     rig.run(A_WHILE);
@@ -116,7 +116,7 @@ fn a_write_that_rests_on_what_the_kernel_has_missed_is_refused() {
     rig.lose(|_, _, message| message.contains("Invalidation"));
     rig.begin(writer, write("new"));
     rig.run(A_WHILE);
-    assert_eq!(rig.call_as(Role::MayAppend, holder, write("old")), Err(Errno::EAGAIN));
+    assert_eq!(rig.call_as(PageCacheRole::MayAppend, holder, write("old")), Err(Errno::EAGAIN));
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Answer, CALL_DEADLINE, Cookie, Errno, FileId, Instant, Name, Op, Role, Write};
+use emberfs_types::{
+    Answer, CALL_DEADLINE, Cookie, Errno, FileId, Instant, Name, Op, PageCacheRole, Write,
+};
 
 use crate::rig::{A, B, C, D, Open, Rig, create, write};
 
@@ -101,15 +103,15 @@ fn a_directorys_queue_drains_behind_the_first_timeout_although_the_primary_is_he
     rig.lose(|_, _, message| message.contains("CallRequest"));
     let began = rig.now();
     for pid in 100..120 {
-        assert_eq!(rig.call_as(Role::Plain, dir(pid), create("new")), Err(Errno::EIO));
+        assert_eq!(rig.call_as(PageCacheRole::Uncached, dir(pid), create("new")), Err(Errno::EIO));
     }
     let list = Op::List { after: Cookie::START, limit: 8 };
-    assert_eq!(rig.call_as(Role::Plain, dir(99), list.clone()), Err(Errno::EIO));
+    assert_eq!(rig.call_as(PageCacheRole::Uncached, dir(99), list.clone()), Err(Errno::EIO));
     assert_in_time(&rig, began);
 
     rig.heal();
     rig.run(Duration::from_millis(500));
-    rig.call_as(Role::Plain, dir(99), list).unwrap();
+    rig.call_as(PageCacheRole::Uncached, dir(99), list).unwrap();
 }
 
 #[test]
@@ -119,11 +121,11 @@ fn whoever_has_queued_through_a_takeover_does_not_start_afresh_at_a_second_fault
     let [second, third] = [(); 2].map(|()| rig.open(D, first.file));
     rig.lose(|from, to, _| from == A || to == A);
     let began = rig.now();
-    rig.call_as(Role::Plain, first, durable()).unwrap();
+    rig.call_as(PageCacheRole::Uncached, first, durable()).unwrap();
     rig.run(Duration::from_millis(300));
     rig.lose(|_, to, _| to != D);
     for open in [second, third] {
-        assert_eq!(rig.call_as(Role::Plain, open, durable()), Err(Errno::EIO));
+        assert_eq!(rig.call_as(PageCacheRole::Uncached, open, durable()), Err(Errno::EIO));
     }
     assert_in_time(&rig, began);
 }
@@ -135,10 +137,10 @@ fn a_path_has_five_seconds_however_many_of_its_steps_are_held_up() {
     let began = rig.now();
     for name in ["a", "b"] {
         assert_eq!(delayed(&mut rig, dir, lookup(name), 1600), Err(Errno::ENOENT));
-        rig.call_as(Role::Plain, dir, Op::GetAttr).unwrap();
+        rig.call_as(PageCacheRole::Uncached, dir, Op::GetAttr).unwrap();
     }
     rig.lose(|_, _, message| message.contains("CallRequest"));
-    assert_eq!(rig.call_as(Role::Plain, dir, create("c")), Err(Errno::EIO));
+    assert_eq!(rig.call_as(PageCacheRole::Uncached, dir, create("c")), Err(Errno::EIO));
     assert_in_time(&rig, began);
 }
 
@@ -153,10 +155,10 @@ fn a_path_has_five_seconds_however_often_its_node_is_cut_off() {
         rig.run(Duration::from_millis(1600));
         rig.heal();
         assert_eq!(rig.finish(step), Err(Errno::ENOENT));
-        rig.call_as(Role::Plain, dir, Op::GetAttr).unwrap();
+        rig.call_as(PageCacheRole::Uncached, dir, Op::GetAttr).unwrap();
     }
     rig.lose(|_, _, message| message.contains("CallRequest"));
-    assert_eq!(rig.call_as(Role::Plain, dir, create("c")), Err(Errno::EIO));
+    assert_eq!(rig.call_as(PageCacheRole::Uncached, dir, create("c")), Err(Errno::EIO));
     assert_in_time(&rig, began);
 }
 
@@ -165,7 +167,7 @@ fn calls_that_are_only_slow_do_not_fail_however_long_that_lasts() {
     let mut rig = Rig::new();
     let open = rig.create(D);
     rig.lose(|from, to, _| from == A || to == A);
-    rig.call_as(Role::Plain, open, durable()).unwrap();
+    rig.call_as(PageCacheRole::Uncached, open, durable()).unwrap();
     rig.heal();
     for millis in [400, 400, 400, 400, 400, 1200, 1800, 900, 1200, 1800, 900] {
         rig.hung = vec![A, B, C];

@@ -12,9 +12,9 @@ use emberfs_replication::VolumeStatus;
 use emberfs_store::{MemoryMedium, Reader, Worker};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Create, Damage, Epoch, Event, FileId, Handle,
-    Incarnation, Instant, Invalidation, Kind, MapEvent, MapRequest, Name, NodeId, Op, Placement,
-    ProcessId, Query, Reading, Reply, Role, ShardId, SharedArea, StoreJob, Timestamp, VolumeId,
-    Write,
+    Incarnation, Instant, Invalidation, Kind, MapEvent, MapRequest, Name, NodeId, Op,
+    PageCacheRole, Placement, ProcessId, Query, Reading, Reply, ShardId, SharedArea, StoreJob,
+    Timestamp, VolumeId, Write,
 };
 
 /// The first primary, its replicas, and a node that holds no copy.
@@ -229,12 +229,12 @@ impl Rig {
 
     /// Begins a call, and lets no time pass.
     pub fn begin(&mut self, open: Open, op: Op) -> CallId {
-        self.hand_in(open, op, Arrival::Waiting, Role::None)
+        self.hand_in(open, op, Arrival::Waiting, PageCacheRole::Bypassed)
     }
 
     /// The same, for a call that has come through the kernel.
     pub fn begin_mounted(&mut self, open: Open, op: Op) -> CallId {
-        self.hand_in(open, op, Arrival::Waiting, Role::Plain)
+        self.hand_in(open, op, Arrival::Waiting, PageCacheRole::Uncached)
     }
 
     pub fn now(&self) -> Instant {
@@ -242,7 +242,7 @@ impl Rig {
     }
 
     /// Makes a call as a kernel does.
-    pub fn call_as(&mut self, role: Role, open: Open, op: Op) -> Answer {
+    pub fn call_as(&mut self, role: PageCacheRole, open: Open, op: Op) -> Answer {
         let id = self.hand_in(open, op, Arrival::Waiting, role);
         self.finish(id)
     }
@@ -262,22 +262,22 @@ impl Rig {
             open,
             op,
             Arrival::Logged(permit.expect("writes may be logged").0),
-            Role::None,
+            PageCacheRole::Bypassed,
         );
     }
 
     /// Makes a write that has returned to its process, and that the node must refuse.
     pub fn log_without_permit(&mut self, open: Open, op: Op) {
-        self.hand_in(open, op, Arrival::Logged(Epoch(0)), Role::None);
+        self.hand_in(open, op, Arrival::Logged(Epoch(0)), PageCacheRole::Bypassed);
     }
 
-    fn hand_in(&mut self, open: Open, op: Op, arrival: Arrival, role: Role) -> CallId {
+    fn hand_in(&mut self, open: Open, op: Op, arrival: Arrival, role: PageCacheRole) -> CallId {
         self.serial += 1;
         let Open { node, pid, file, handle } = open;
         let caller = Caller { process: ProcessId { pid, started: 0 }, ..Caller::default() };
         let call = Call { caller, file, handle: Some(handle), op, arrival };
         let node = self.nodes.get_mut(&node).unwrap();
-        node.engine.handle_kernel_call(CallId(self.serial), call, role);
+        node.engine.handle_call_with_role(CallId(self.serial), call, role);
         node.collect(&mut self.answers);
         CallId(self.serial)
     }

@@ -1,5 +1,10 @@
-//! Choosing a primary: the volume lease that heartbeats renew (R7), the pre-vote and vote that
-//! follow its expiry (R12), and planned handover.
+//! Choosing a primary: the volume lease that heartbeats renew (R7), the election (R12), and planned
+//! handover.
+//!
+//! The pre-vote starts one second before a replica's lease promise expires, and only the vote waits
+//! for the expiry. `VolumeCopy::advance` in `copy.rs` drives both. Between them the winner of the
+//! pre-vote claims an epoch in the map, and `adopt` in `map.rs` makes it a candidate once the map
+//! shows that claim.
 
 pub(crate) mod handover;
 pub(crate) mod heartbeat;

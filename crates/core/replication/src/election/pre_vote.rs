@@ -38,7 +38,7 @@ const RECHECK: Duration = Duration::from_secs(1);
 const PRE_VOTE_LIFETIME: Duration = Duration::from_millis(650);
 
 /// A pre-vote that is older than this when it arrives is ignored.
-const COMPLAINT_AGE_MAX: Duration = Duration::from_secs(1);
+const PRE_VOTE_AGE_MAX: Duration = Duration::from_secs(1);
 
 /// How long a copy waits for each better candidate, and for an election that is under way.
 const RANK_DELAY: Duration = Duration::from_millis(150);
@@ -46,10 +46,10 @@ const CANDIDATE_BACKOFF: Duration = Duration::from_millis(400);
 
 /// After sending a pre-vote, a copy renews no promise for this long (R7), because another copy may
 /// have become a candidate on the strength of that pre-vote.
-const AGREEMENT: Duration = Duration::from_millis(250);
+const NO_RENEWAL_AFTER_PRE_VOTE: Duration = Duration::from_millis(250);
 
 /// How long a primary that has been heard from again has to renew its lease.
-const GRACE: Duration = Duration::from_millis(500);
+const RENEWAL_WAIT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Takeover {
@@ -99,14 +99,14 @@ impl Takeover {
     /// yet: a vote request may be on its way, and a new promise would delay that election for a
     /// whole lease term.
     pub fn cancel_pre_vote(&mut self, now: Instant) -> bool {
-        self.quiet_until = now + GRACE;
+        self.quiet_until = now + RENEWAL_WAIT;
         now >= self.agreed_until
     }
 
     /// Resets the election state, because some node has won an epoch.
     pub fn settle(&mut self, now: Instant) {
         let Self { lapsed, promoted, .. } = *self;
-        *self = Self { quiet_until: now + GRACE, lapsed, promoted, ..Self::default() };
+        *self = Self { quiet_until: now + RENEWAL_WAIT, lapsed, promoted, ..Self::default() };
     }
 
     pub fn forget(&mut self, node: NodeId) {
@@ -263,7 +263,7 @@ impl VolumeCopy {
     /// When this copy may start a pre-vote. After this node was itself paused, the primary's
     /// silence is no evidence of a failure.
     fn free_at(&self, cx: &Cx<'_>) -> Instant {
-        let awake = if cx.woke == Instant(0) { cx.woke } else { cx.woke + GRACE };
+        let awake = if cx.woke == Instant(0) { cx.woke } else { cx.woke + RENEWAL_WAIT };
         let early = if self.is_member(cx) { HEAD_START.as_nanos() as u64 } else { 0 };
         Instant(self.promise.until().0.saturating_sub(early))
             .max(self.takeover.quiet_until)
@@ -281,7 +281,7 @@ impl VolumeCopy {
         self.offer_records(cx, from, &state);
         // A stale pre-vote must not count, or the election would depose a healthy primary.
         let is_current = self.last_primary.is_none_or(|(epoch, _)| epoch <= state.epoch)
-            && echo.is_some_and(|echo| cx.now - echo < COMPLAINT_AGE_MAX);
+            && echo.is_some_and(|echo| cx.now - echo < PRE_VOTE_AGE_MAX);
         if self.is_member(cx)
             && self.members.current().copies.contains(&from)
             && cx.now >= self.free_at(cx)
@@ -314,7 +314,7 @@ impl VolumeCopy {
         }
         takeover.heard.retain(|_, (_, heard)| now - *heard < PRE_VOTE_LIFETIME);
         takeover.lapsed = Some(self.promise.until());
-        takeover.agreed_until = now + AGREEMENT;
+        takeover.agreed_until = now + NO_RENEWAL_AFTER_PRE_VOTE;
         let since = *takeover.pre_voting_since.get_or_insert(now);
         // If the pre-vote takes long, the membership may have changed.
         self.map.read_by(now + RECHECK);

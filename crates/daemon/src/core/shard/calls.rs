@@ -5,7 +5,7 @@ use emberfs_fuse::CallbackView;
 use emberfs_shm::now;
 use emberfs_shm_server::{Intercepted, Server};
 use emberfs_types::{
-    Answer, Call, CallId, Errno, FileId, Instant, Invalidation, Role, ShardId, VolumeId,
+    Answer, Call, CallId, Errno, FileId, Instant, Invalidation, PageCacheRole, ShardId, VolumeId,
 };
 
 use super::volume_admin::VolumeAdmin;
@@ -42,7 +42,7 @@ impl Shard {
 
     /// Redirects a call that the engine has found to belong to another shard. Returns whether that
     /// gave the engine any new input.
-    pub(super) fn forward(&mut self, id: CallId, call: Call, role: Role) -> bool {
+    pub(super) fn forward(&mut self, id: CallId, call: Call, role: PageCacheRole) -> bool {
         let owner = ShardId::of(call.file.volume);
         if VolumeAdmin::owns(id) || (Server::owns(id) && !self.library.redirect(id, owner)) {
             return self.answer(id, Err(Errno::EINVAL));
@@ -54,9 +54,9 @@ impl Shard {
         false
     }
 
-    pub(super) fn hand_in_forwarded(&mut self, id: CallId, call: Call, role: Role) {
+    pub(super) fn hand_in_forwarded(&mut self, id: CallId, call: Call, role: PageCacheRole) {
         self.activity.begin(id, &call);
-        self.engine.handle_kernel_call(id, call, role);
+        self.engine.handle_call_with_role(id, call, role);
     }
 
     /// Returns whether the library had any calls.
@@ -84,22 +84,24 @@ impl Shard {
             match admitted {
                 Admitted::Call(id, call) => {
                     let role = self.role(id, &call);
-                    self.engine.handle_kernel_call(id, call, role);
+                    self.engine.handle_call_with_role(id, call, role);
                 }
                 Admitted::Fragment(fragment) => self.engine.handle_fragment(fragment),
             }
         }
     }
 
-    fn role(&self, id: CallId, call: &Call) -> Role {
+    fn role(&self, id: CallId, call: &Call) -> PageCacheRole {
         if Server::owns(id) {
-            return Role::None;
+            return PageCacheRole::Bypassed;
         }
         let mut session = self.common.mount.session();
         match session.role(id, call) {
             // With a callback, each of this process's writes through the library would need an
             // invalidation.
-            Role::Remember if self.library.serves(call.caller.process) => session.skip_callback(id),
+            PageCacheRole::Cached if self.library.serves(call.caller.process) => {
+                session.skip_callback(id)
+            }
             role => role,
         }
     }

@@ -24,8 +24,8 @@ use emberfs_net::{Accepted, Lane, Net, Settings, Tls};
 use emberfs_shm::now;
 use emberfs_shm_server::{ChannelQuota, Server, Tree};
 use emberfs_types::{
-    Call, CallId, Event, Instant, Invalidation, JournalMark, NodeId, ProcessId, Role, ShardId,
-    StoreJob, Timestamp,
+    Call, CallId, Event, Instant, Invalidation, JournalMark, NodeId, PageCacheRole, ProcessId,
+    ShardId, StoreJob, Timestamp,
 };
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -58,7 +58,7 @@ pub enum Input {
     MountCall(CallId, Call),
     /// A call from the mount, which another shard has found to lead into one of this shard's
     /// volumes.
-    Forwarded(CallId, Call, Role),
+    Forwarded(CallId, Call, PageCacheRole),
     /// A connection that a peer has made to this shard.
     Connection(Accepted),
     /// A heartbeat or its answer, which has come from a peer by the first shard's link.

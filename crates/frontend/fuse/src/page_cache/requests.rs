@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use emberfs_types::{
     Answer, CALL_DEADLINE, Call, CallId, EioCause, Errno, FileId, Instant, Kind, LEASE_TERM, Op,
-    Reply, Role, VolumeId,
+    PageCacheRole, Reply, VolumeId,
 };
 
 use super::append_detection::{self, PLAIN, Syscall};
@@ -35,7 +35,7 @@ pub struct Tracked {
     pub tid: u32,
     /// The file that the call names, which is the inode that `role` is about.
     pub file: FileId,
-    pub role: Role,
+    pub role: PageCacheRole,
     purpose: Purpose,
 }
 
@@ -88,13 +88,13 @@ pub enum Next {
 impl Tracked {
     /// For a request that has nothing to do with the page cache.
     pub const fn plain(unique: u64, tid: u32, file: FileId) -> Self {
-        Self { unique, tid, file, role: Role::Plain, purpose: Purpose::Other }
+        Self { unique, tid, file, role: PageCacheRole::Uncached, purpose: Purpose::Other }
     }
 
     /// For one step of an `open`. `found` says that the kernel has looked the file up already.
     pub const fn open_step(unique: u64, tid: u32, call: &Call, reads: bool, found: bool) -> Self {
         let opens = matches!(call.op, Op::Open { .. } | Op::Create(_));
-        let role = if opens { Role::Remember } else { Role::Plain };
+        let role = if opens { PageCacheRole::Cached } else { PageCacheRole::Uncached };
         Self { unique, tid, file: call.file, role, purpose: Purpose::Open { reads, found } }
     }
 
@@ -118,9 +118,9 @@ impl PageCache {
         let (role, purpose) = match (&call.op, io) {
             (Op::Read { .. }, Some(io)) if io.io_flags & abi::READ_LOCKOWNER == 0 => {
                 tracker.track(file, true);
-                (Role::Remember, Purpose::ReadPages(call.clone()))
+                (PageCacheRole::Cached, Purpose::ReadPages(call.clone()))
             }
-            (Op::Read { .. }, _) => (Role::Plain, Purpose::Read),
+            (Op::Read { .. }, _) => (PageCacheRole::Uncached, Purpose::Read),
             // Writeback sends whole pages, so it would undo any write since the page was read. The
             // kernel does not ask before it maps a file, so this is the first chance to refuse.
             (Op::Write(_), Some(io)) if io.io_flags & abi::WRITE_CACHE != 0 => {
@@ -129,26 +129,30 @@ impl PageCache {
             }
             (Op::Write(write), Some(io)) => {
                 let end = io.offset.saturating_add(write.data.len() as u64);
-                let role = if write.offset.is_some() { Role::MayAppend } else { Role::Plain };
+                let role = if write.offset.is_some() {
+                    PageCacheRole::MayAppend
+                } else {
+                    PageCacheRole::Uncached
+                };
                 (role, Purpose::Write { call: call.clone(), end })
             }
             (Op::SetAttr(change), _) if change.size.is_some() => {
                 tracker.truncating(file);
                 let may_be_kernels = call.handle.is_some();
-                (Role::Plain, Purpose::Truncate { call: call.clone(), may_be_kernels })
+                (PageCacheRole::Uncached, Purpose::Truncate { call: call.clone(), may_be_kernels })
             }
-            (Op::GetAttr, _) if is_invalidator => (Role::None, Purpose::Other),
-            (Op::GetAttr, _) if call.handle.is_some() => (Role::Plain, Purpose::Seek),
-            (Op::GetAttr | Op::Sync, _) => (Role::Plain, Purpose::SyncOrStat),
+            (Op::GetAttr, _) if is_invalidator => (PageCacheRole::Bypassed, Purpose::Other),
+            (Op::GetAttr, _) if call.handle.is_some() => (PageCacheRole::Uncached, Purpose::Seek),
+            (Op::GetAttr | Op::Sync, _) => (PageCacheRole::Uncached, Purpose::SyncOrStat),
             (Op::Lookup(name), _) if is_invalidator => {
                 // During a truncation the kernel would discard the reply.
                 let wanted = parse_lookup(name.as_bytes());
                 let wanted = wanted.filter(|&(file, _)| !tracker.is_truncating(file));
                 let (file, nonce) = wanted.ok_or(Errno::ENOENT)?;
                 (call.file, call.op) = (file, Op::GetAttr);
-                (Role::None, Purpose::InvalidatorLookup(call.clone(), nonce))
+                (PageCacheRole::Bypassed, Purpose::InvalidatorLookup(call.clone(), nonce))
             }
-            _ => (Role::Plain, Purpose::Other),
+            _ => (PageCacheRole::Uncached, Purpose::Other),
         };
         Ok(Tracked { unique: header.unique, tid: header.pid, file: call.file, role, purpose })
     }
@@ -171,7 +175,7 @@ impl PageCache {
             (_, Op::SetAttr(change)) if change.size == Some(POISONED_SIZE) => request.expired(),
             (Purpose::Truncate { may_be_kernels: true, .. }, _) => self.inspect(id, request),
             // The engine can tell a stale size only for a file with a callback.
-            _ if request.role == Role::MayAppend && !callbacks.covers(call.file) => {
+            _ if request.role == PageCacheRole::MayAppend && !callbacks.covers(call.file) => {
                 self.inspect(id, request)
             }
             _ => Next::Call(call),
@@ -189,7 +193,7 @@ impl PageCache {
 
     /// Turns a write or a truncation into what its system call meant, or refuses it.
     pub(crate) fn inspected(request: &mut Tracked, syscall: Syscall) -> Next {
-        request.role = Role::Plain;
+        request.role = PageCacheRole::Uncached;
         match (&mut request.purpose, syscall.appends) {
             (Purpose::Truncate { call, may_be_kernels }, _) if !syscall.is_asynchronous => {
                 *may_be_kernels = false;
@@ -213,7 +217,7 @@ impl PageCache {
         answer: Answer,
     ) -> Next {
         let answer = match &request.purpose {
-            _ if answer == Err(Errno::EAGAIN) && request.role == Role::MayAppend => {
+            _ if answer == Err(Errno::EAGAIN) && request.role == PageCacheRole::MayAppend => {
                 return self.inspect(id, request);
             }
             // Another change was reported meanwhile. It may be older or newer, so ask for the size.
@@ -221,7 +225,8 @@ impl PageCache {
                 if answer.is_ok() && self.tracker.truncating(call.file) =>
             {
                 let again = Call { op: Op::GetAttr, handle: None, ..call.clone() };
-                (request.purpose, request.role) = (Purpose::SizeAfterTruncate(answer), Role::None);
+                (request.purpose, request.role) =
+                    (Purpose::SizeAfterTruncate(answer), PageCacheRole::Bypassed);
                 return Next::Call(again);
             }
             Purpose::SizeAfterTruncate(first) => answer.or_else(|_| first.clone()),
@@ -309,7 +314,7 @@ impl PageCache {
     /// invalidation the reply must wait for, if any.
     fn note_reply(&mut self, request: &Tracked, reply: &Reply) -> Option<FileId> {
         let (tracker, purpose) = (&mut self.tracker, &request.purpose);
-        if let (Purpose::Open { reads: true, .. }, Role::Remember, &Reply::Found(file, _)) =
+        if let (Purpose::Open { reads: true, .. }, PageCacheRole::Cached, &Reply::Found(file, _)) =
             (purpose, request.role, reply)
             && file.volume != VolumeId::RESERVED
         {
