@@ -41,8 +41,8 @@ pub struct Claim(#[expect(dead_code, reason = "it holds the lock")] File);
 /// empty directory is marked as this node's. Both hold everyone's mail, so both are made private.
 pub fn claim_data(config: &Config) -> Result<Claim, Error> {
     make(&config.data_dir, 0o700)?;
-    let claim = lock(&config.data_dir, &config.data_dir)?;
     make_private(&config.data_dir, "data_dir")?;
+    let claim = lock(&config.data_dir, &config.data_dir)?;
     identify(&config.data_dir, config)?;
     if let Some(dir) = &config.log_dir {
         make(dir, 0o700)?;
@@ -52,17 +52,33 @@ pub fn claim_data(config: &Config) -> Result<Claim, Error> {
     Ok(claim)
 }
 
+/// The directories that every user of a Linux system expects to be able to write in.
+const SHARED_BY_ALL: [&str; 4] = ["/tmp", "/var/tmp", "/dev/shm", "/run/lock"];
+
 /// Takes away the permissions of the group and of others. `field` is the setting that chose `dir`.
+///
+/// A sticky directory is refused if it is the system's, or if anybody has already put something in
+/// it. An empty one, such as the top of a new tmpfs, is made private like any other.
 pub fn make_private(dir: &Path, field: &'static str) -> Result<(), Error> {
     let mode = fs::metadata(dir).map_err(Error::file(dir))?.mode();
-    if mode & STICKY != 0 {
-        let problem = format!("({}) is a directory that all users share", dir.display());
-        return Err(ConfigError::field(field, problem, "name a new directory inside it").into());
+    let set_mode = |mode| fs::set_permissions(dir, PermissionsExt::from_mode(mode));
+    let is_in_use = || {
+        mode & STICKY != 0
+            && (fs::canonicalize(dir).is_ok_and(|it| SHARED_BY_ALL.map(Path::new).contains(&&*it))
+                || !fs::read_dir(dir).is_ok_and(|mut entries| entries.next().is_none()))
+    };
+    if !is_in_use() {
+        if mode & 0o077 != 0 {
+            set_mode(0o700).map_err(Error::file(dir))?;
+        }
+        // Another user may have created an entry just before the mode changed.
+        if !is_in_use() {
+            return Ok(());
+        }
+        set_mode(mode).map_err(Error::file(dir))?;
     }
-    if mode & 0o077 != 0 {
-        fs::set_permissions(dir, PermissionsExt::from_mode(0o700)).map_err(Error::file(dir))?;
-    }
-    Ok(())
+    let problem = format!("({}) is a directory that all users share", dir.display());
+    Err(ConfigError::field(field, problem, "name a new directory inside it").into())
 }
 
 /// Claims the runtime directory, which every local user may enter.
@@ -157,4 +173,30 @@ fn identify(dir: &Path, config: &Config) -> Result<(), Error> {
         return Err(Error::Foreign { dir: dir.into(), cluster: found.cluster, node: found.node });
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod sticky_directories {
+    use super::*;
+
+    /// The directory's mode afterwards, and whether it was accepted.
+    fn claim_sticky(entries: &[&str]) -> (u32, bool) {
+        let dir = tempfile::tempdir().unwrap();
+        fs::set_permissions(&dir, PermissionsExt::from_mode(0o1777)).unwrap();
+        for name in entries {
+            fs::write(dir.path().join(name), "").unwrap();
+        }
+        let is_accepted = make_private(dir.path(), "data_dir").is_ok();
+        (fs::metadata(&dir).unwrap().mode() & 0o7777, is_accepted)
+    }
+
+    #[test]
+    fn the_top_of_a_new_tmpfs_is_made_private() {
+        assert_eq!(claim_sticky(&[]), (0o700, true));
+    }
+
+    #[test]
+    fn a_shared_directory_that_is_in_use_is_refused_and_left_alone() {
+        assert_eq!(claim_sticky(&["journal"]), (0o1777, false));
+    }
 }
