@@ -347,3 +347,10 @@ A third person read the four restored tests of appends and `a_placeholder_that_i
 stricter. On a real descriptor the four make the same calls and assertions as before, and they now also run on a
 lazy one. They choose libc whenever a raw call fails, so they would not notice a real descriptor that had
 wrongly become lazy. The later fixes to the repair of journals and to `fsck` only added tests, and changed no limit or assertion.
+
+## The journal's three labels, checked by someone who did not write the change
+
+`removing_any_kind_of_flush_is_caught` no longer skips the flush of the label's page. The label is now
+also in both anchor pages, so skipping that flush loses nothing, and the case could not fail. The new test
+`any_one_of_the_three_labels_is_enough_and_restores_the_others` covers it. The test of an unknown version now
+changes all three labels, and the format's checksum changed together with its version. All three are as strict.
