@@ -139,7 +139,9 @@ fn judge(
             Some(ScrubResult::Missed) => {
                 "is catching up. Try again when `emberfs status` shows that it is in sync"
             }
-            Some(ScrubResult::Superseded) => "started another fsck meanwhile. Run one at a time",
+            Some(ScrubResult::Superseded) => {
+                "has started another fsck of this volume, or too many of others. Try again when they have ended"
+            }
             Some(ScrubResult::Reading(_)) | None => {
                 "does not answer, or is far behind. See `emberfs status`"
             }

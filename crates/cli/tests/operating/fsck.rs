@@ -69,3 +69,22 @@ fn a_damaged_file_is_named_and_repaired() {
     assert!(report.contains(&named) && !report.contains("differ in"), "{report}");
     wait_for("the repair", || (outcome(&mut fsck(&cluster, 2)).0 == 0).then_some(())).unwrap();
 }
+
+#[test]
+fn checks_of_different_volumes_run_side_by_side() {
+    let cluster = healthy_cluster();
+    let volumes = ["a", "b", "c"].map(|name| cluster.mount(1).join(name));
+    for volume in &volumes {
+        cluster.emberfs(&[&"volume", &"create", volume]).unwrap();
+        deliver(&volume.join("inbox"), &vec![7; 3 << 20]).unwrap();
+    }
+    cluster.wait_until_healthy().unwrap();
+    // At this rate each check takes three seconds, so they overlap.
+    std::thread::scope(|scope| {
+        for volume in &volumes {
+            let mut command = cluster.command();
+            command.args(["fsck", "--rate-mb=1"]).arg(volume);
+            scope.spawn(move || expect(&mut command, 0, &["all 3 copies agree"]));
+        }
+    });
+}

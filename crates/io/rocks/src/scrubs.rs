@@ -1,10 +1,13 @@
 //! Scrubs a copy at exactly the requested position, while digestion continues.
 //!
 //! The digest thread splits a batch at that position if necessary, and takes a snapshot there.
-//! Another thread reads the snapshot in the background. Only one scrub runs at a time, and a new
-//! one cancels the previous one, so an abandoned scrub never blocks another.
+//! Another thread reads the snapshot in the background. Scrubs of different volumes run side by
+//! side. A new scrub cancels an earlier one of the same volume, or the oldest if there are too many,
+//! so an abandoned scrub never blocks another.
 
-use std::sync::mpsc::{Receiver, Sender, TryRecvError};
+use std::collections::VecDeque;
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use emberfs_store::{Medium, Scrub};
@@ -15,6 +18,7 @@ use crate::disk::Snapshot;
 use crate::lock;
 use crate::service::Shared;
 
+const AT_ONCE: usize = 16;
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 /// How much is read between looks at the clock, and what a row counts for beyond its bytes.
 const STRIDE: u64 = 64 << 10;
@@ -49,28 +53,29 @@ pub enum ScrubResult {
     Ruined,
 }
 
-/// The digest thread's part: the order whose position has not been reached yet.
+/// The digest thread's part: the orders whose positions have not been reached yet, oldest first.
 pub struct Awaited {
-    order: Option<ScrubRequest>,
+    orders: VecDeque<ScrubRequest>,
     snapshots: Sender<(ScrubRequest, Snapshot)>,
 }
 
 impl Awaited {
     pub fn new(snapshots: Sender<(ScrubRequest, Snapshot)>) -> Self {
-        Self { order: None, snapshots }
+        Self { orders: VecDeque::new(), snapshots }
     }
 
-    pub fn replace(&mut self, shared: &Shared, order: ScrubRequest) {
-        if let Some(last) = self.order.replace(order) {
+    pub fn add(&mut self, shared: &Shared, order: ScrubRequest) {
+        if let Some(last) = make_room(&mut self.orders, |it| it.volume == order.volume) {
             shared.report_scrub_result(last.id, ScrubResult::Superseded);
         }
+        self.orders.push_back(order);
     }
 
     /// Returns the records up to the awaited position, if it is among them and is not the last. No
     /// copy ever stops between the fragments of a write, so in that case every copy moves the
     /// position to the end of that write.
     pub fn prefix<'a>(&mut self, volume: VolumeId, records: &'a [Record]) -> Option<&'a [Record]> {
-        let order = self.order.as_mut().filter(|order| order.volume == volume)?;
+        let order = self.orders.iter_mut().find(|order| order.volume == volume)?;
         let named = records.iter().position(|record| record.position.index == order.at)?;
         let last = (named..records.len()).find(|&at| !records[at].is_between_fragments())?;
         order.at = records[last].position.index;
@@ -79,57 +84,74 @@ impl Awaited {
         (may_cut && last + 1 < records.len()).then(|| &records[..=last])
     }
 
-    /// Takes the snapshot, if it is time.
+    /// Takes each snapshot whose time has come.
     pub fn look(&mut self, shared: &Shared) {
-        let Some(order) = self.order else { return };
-        let copy = lock(&shared.writer).stored().remove(&order.volume).unwrap_or_default();
-        if copy.digested.index > order.at || copy.incomplete.is_some() {
-            shared.report_scrub_result(order.id, ScrubResult::Missed);
-        } else if copy.digested.index == order.at && copy.is_readable() {
-            // The queue is closed only if its thread has panicked.
-            drop(self.snapshots.send((order, shared.disk.snapshot())));
-        } else {
-            return;
-        }
-        self.order = None;
+        self.orders.retain(|&order| {
+            let copy = lock(&shared.writer).stored().remove(&order.volume).unwrap_or_default();
+            if copy.digested.index > order.at || copy.incomplete.is_some() {
+                shared.report_scrub_result(order.id, ScrubResult::Missed);
+            } else if copy.digested.index == order.at && copy.is_readable() {
+                // The queue is closed only if its thread has panicked.
+                drop(self.snapshots.send((order, shared.disk.snapshot())));
+            } else {
+                return true;
+            }
+            false
+        });
     }
 }
 
+/// Removes the scrub that a new one cancels: the one of the same volume, or else the oldest of too many.
+fn make_room<T>(scrubs: &mut VecDeque<T>, is_same_volume: impl Fn(&T) -> bool) -> Option<T> {
+    let at = scrubs.iter().position(is_same_volume).or((scrubs.len() >= AT_ONCE).then_some(0))?;
+    scrubs.remove(at)
+}
+
+/// Reads each snapshot on a thread of its own, which inherits this one's low priority.
 pub fn read(shared: &Shared, snapshots: &Receiver<(ScrubRequest, Snapshot)>) {
-    let mut next = None;
-    while let Some((order, snapshot)) = next.take().or_else(|| snapshots.recv().ok()) {
-        let rate = f64::from(order.mb_per_second.max(1)) * f64::from(1 << 20);
-        let (started, mut reported) = (Instant::now(), Instant::now());
-        let (mut bytes_read, mut cost, mut paid) = (0, 0, 0);
-        let go_on = |bytes: usize| {
-            bytes_read += bytes as u64;
-            cost += bytes as u64 + ROW_COST;
-            if cost < paid + STRIDE {
-                return true;
+    thread::scope(|scope| {
+        let mut running: VecDeque<(_, Sender<()>, thread::ScopedJoinHandle<()>)> = VecDeque::new();
+        for (order, snapshot) in snapshots {
+            running.retain(|(.., thread)| !thread.is_finished());
+            // Dropping a scrub's sender cancels it.
+            drop(make_room(&mut running, |(volume, ..)| *volume == order.volume));
+            let (wanted, cancelled) = mpsc::channel();
+            let work = move || read_one(shared, order, &snapshot, &cancelled);
+            match thread::Builder::new().name("fsck".into()).spawn_scoped(scope, work) {
+                Ok(thread) => running.push_back((order.volume, wanted, thread)),
+                Err(_) => shared.report_scrub_result(order.id, ScrubResult::Superseded),
             }
-            paid = cost;
-            if reported.elapsed() >= PROGRESS_EVERY {
-                reported = Instant::now();
-                shared.report_scrub_result(order.id, ScrubResult::Reading(bytes_read));
-            }
-            let due = Duration::from_secs_f64(cost as f64 / rate);
-            match snapshots.try_recv() {
-                Err(TryRecvError::Empty) => shared.rest(due.saturating_sub(started.elapsed())),
-                other => {
-                    next = other.ok();
-                    false
-                }
-            }
-        };
-        let repair = |block| shared.report(StoreEvent::Damaged(Damage::Block(order.volume, block)));
-        let finding = match Scrub::take(&snapshot, order.volume, go_on, repair) {
-            Ok(Some(scrub)) => ScrubResult::Done(scrub),
-            Ok(None) => ScrubResult::Superseded,
-            Err(damage) => {
-                shared.report(StoreEvent::Damaged(damage));
-                ScrubResult::Ruined
-            }
-        };
-        shared.report_scrub_result(order.id, finding);
-    }
+        }
+    });
+}
+
+fn read_one(shared: &Shared, order: ScrubRequest, snapshot: &Snapshot, cancelled: &Receiver<()>) {
+    let rate = f64::from(order.mb_per_second.max(1)) * f64::from(1 << 20);
+    let (started, mut reported) = (Instant::now(), Instant::now());
+    let (mut bytes_read, mut cost, mut paid) = (0, 0, 0);
+    let go_on = |bytes: usize| {
+        bytes_read += bytes as u64;
+        cost += bytes as u64 + ROW_COST;
+        if cost < paid + STRIDE {
+            return true;
+        }
+        paid = cost;
+        if reported.elapsed() >= PROGRESS_EVERY {
+            reported = Instant::now();
+            shared.report_scrub_result(order.id, ScrubResult::Reading(bytes_read));
+        }
+        let due = Duration::from_secs_f64(cost as f64 / rate);
+        cancelled.try_recv() == Err(TryRecvError::Empty)
+            && shared.rest(due.saturating_sub(started.elapsed()))
+    };
+    let repair = |block| shared.report(StoreEvent::Damaged(Damage::Block(order.volume, block)));
+    let finding = match Scrub::take(snapshot, order.volume, go_on, repair) {
+        Ok(Some(scrub)) => ScrubResult::Done(scrub),
+        Ok(None) => ScrubResult::Superseded,
+        Err(damage) => {
+            shared.report(StoreEvent::Damaged(damage));
+            ScrubResult::Ruined
+        }
+    };
+    shared.report_scrub_result(order.id, finding);
 }

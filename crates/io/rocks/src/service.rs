@@ -221,7 +221,7 @@ impl Service {
         }
     }
 
-    /// Queues a scrub behind the jobs that have been submitted. It cancels any scrub in progress.
+    /// Queues a scrub behind the jobs that have been submitted. It cancels any other of its volume.
     pub fn scrub(&self, order: ScrubRequest) {
         let Queues { jobs, .. } = self.queues.as_ref().expect("the service is running");
         drop(jobs.send(DigestJob::Scrub(order)));

@@ -117,7 +117,7 @@ pub fn digest(
     let (Ok(()) | Err(Stopped)) = jobs.iter().try_for_each(|job| {
         match job {
             DigestJob::Store(job) => run(job, &mut scrub)?,
-            DigestJob::Scrub(order) => scrub.replace(shared, order),
+            DigestJob::Scrub(order) => scrub.add(shared, order),
         }
         scrub.look(shared);
         Ok(())

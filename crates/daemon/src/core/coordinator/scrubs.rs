@@ -15,8 +15,8 @@ use emberfs_types::{NodeId, ShardId};
 use super::{Coordinator, send};
 use crate::core::wire::Control;
 
-/// Older scrubs are forgotten.
-const KEPT: usize = 8;
+/// Beyond this many, the scrub that has gone longest without a report is forgotten.
+const KEPT: usize = 64;
 
 #[derive(Default)]
 pub struct Scrubs {
@@ -37,17 +37,17 @@ impl Scrubs {
     }
 
     pub fn note_finding(&mut self, id: u64, from: NodeId, finding: ScrubResult) {
-        if let Some((_, findings)) = self.asked.iter_mut().find(|it| it.0 == id) {
+        if let Some(findings) = touch(&mut self.asked, id) {
             findings.insert(from, finding);
         }
     }
 
-    pub fn asker_of(&self, id: u64) -> Option<NodeId> {
-        find(&self.taken, id).copied()
+    pub fn asker_of(&mut self, id: u64) -> Option<NodeId> {
+        touch(&mut self.taken, id).copied()
     }
 
-    pub fn findings(&self, id: u64) -> BTreeMap<NodeId, ScrubResult> {
-        find(&self.asked, id).cloned().unwrap_or_default()
+    pub fn findings(&mut self, id: u64) -> BTreeMap<NodeId, ScrubResult> {
+        touch(&mut self.asked, id).cloned().unwrap_or_default()
     }
 }
 
@@ -73,6 +73,9 @@ fn keep<T>(recent: &mut VecDeque<(u64, T)>, id: u64, value: T) {
     recent.push_front((id, value));
 }
 
-fn find<T>(recent: &VecDeque<(u64, T)>, id: u64) -> Option<&T> {
-    recent.iter().find(|it| it.0 == id).map(|(_, value)| value)
+/// Finds an entry, and makes it the most recent.
+fn touch<T>(recent: &mut VecDeque<(u64, T)>, id: u64) -> Option<&mut T> {
+    let entry = recent.remove(recent.iter().position(|it| it.0 == id)?)?;
+    recent.push_front(entry);
+    recent.front_mut().map(|(_, value)| value)
 }
