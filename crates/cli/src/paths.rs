@@ -1,4 +1,4 @@
-//! Finds the paths of files by their inode numbers, to tell an operator which files are damaged.
+//! Finds the paths of files by their inode numbers, to name damaged or busy files to an operator.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::DirEntryExt;
@@ -22,7 +22,7 @@ impl Paths {
         limit: Duration,
     ) -> Self {
         let (top, volume) = (mount.join(&placement.path[1..]), placement.volume);
-        let (found, paths) = mpsc::channel();
+        let ((found, paths), began) = (mpsc::channel(), Instant::now());
         // On a thread of its own, since a mount that is in trouble may keep it waiting.
         thread::spawn(move || {
             let (mut wanted, mut dirs) = (inodes, Vec::new());
@@ -30,7 +30,9 @@ impl Paths {
                 drop(found.send((InodeId::ROOT, top.clone())));
             }
             dirs.push(top);
-            while let Some(dir) = dirs.pop().filter(|_| !wanted.is_empty()) {
+            while let Some(dir) =
+                dirs.pop().filter(|_| !wanted.is_empty() && began.elapsed() < limit)
+            {
                 for entry in fs::read_dir(dir).into_iter().flatten().map_while(Result::ok) {
                     let file = FileId::from_number(entry.ino());
                     if file.volume != volume {
@@ -45,11 +47,15 @@ impl Paths {
                 }
             }
         });
-        let began = Instant::now();
         Self(
             std::iter::from_fn(|| paths.recv_timeout(limit.saturating_sub(began.elapsed())).ok())
                 .collect(),
         )
+    }
+
+    /// The inodes that have been found, and their paths.
+    pub fn found(self) -> BTreeMap<InodeId, PathBuf> {
+        self.0
     }
 
     /// A file's path, or else the number that `find -inum` knows it by.

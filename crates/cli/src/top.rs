@@ -1,14 +1,16 @@
 //! `emberfs top`: a live view of one node, updated every second.
 //!
-//! It never touches the mount, so it keeps running while the node is frozen or restarting.
+//! Only a background thread touches the mount, to find the paths of files. So it keeps running
+//! while the node is frozen or restarting.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write as _;
 use std::fs;
 use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
-use std::thread;
-use std::time::Duration;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use clap::Args;
@@ -19,6 +21,7 @@ use emberfs_types::FileId;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::termios::{self, OptionalActions, Termios};
 
+use crate::paths::Paths;
 use crate::{list, print, show, status};
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -29,6 +32,9 @@ const FIXED_ROWS: usize = 12;
 const BAR_WIDTH: usize = 20;
 /// So that naming a file takes a moment even in a process with very many open.
 const DESCRIPTORS_MAX: usize = 1024;
+/// How long one search for paths may list directories, and how often one may begin.
+const SEARCH_TIME: Duration = Duration::from_secs(3);
+const SEARCH_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 #[command(
@@ -46,22 +52,76 @@ pub struct Arguments {
 struct Sample {
     status: Status,
     busiest: Busiest,
+    /// The paths of the busiest files, as far as they are known.
+    names: Names,
+}
+
+type Names = BTreeMap<FileId, String>;
+
+/// Searches for the paths of busy files that no process has open in the kernel. Those are the files
+/// that were closed at once, or opened through the library.
+#[derive(Default)]
+struct Search {
+    found: Names,
+    running: Option<JoinHandle<Names>>,
+    began: Option<Instant>,
+}
+
+impl Search {
+    /// Adds the paths that have been found to the sample, and begins to look for the others.
+    fn complete(&mut self, sample: &mut Sample, wait: bool) {
+        let files: Vec<_> = sample.busiest.files.iter().map(|(file, _)| *file).collect();
+        let is_due = self.began.is_none_or(|began| began.elapsed() >= SEARCH_EVERY);
+        let unnamed: Vec<_> =
+            files.iter().copied().filter(|file| !sample.names.contains_key(file)).collect();
+        if is_due && self.running.is_none() && !unnamed.is_empty() {
+            let status = sample.status.clone();
+            self.running = Some(thread::spawn(move || Self::find(&status, &unnamed)));
+            self.began = Some(Instant::now());
+        }
+        if let Some(search) = self.running.take_if(|search| wait || search.is_finished()) {
+            self.found = search.join().expect("it does not panic");
+        }
+        for (file, name) in &self.found {
+            sample.names.entry(*file).or_insert_with(|| name.clone());
+        }
+    }
+
+    fn find(status: &Status, files: &[FileId]) -> Names {
+        let (began, mut names) = (Instant::now(), Names::new());
+        for placement in &status.placements {
+            let volume = placement.volume;
+            let inodes: BTreeSet<_> =
+                files.iter().filter(|file| file.volume == volume).map(|file| file.inode).collect();
+            if !inodes.is_empty() {
+                let left = SEARCH_TIME.saturating_sub(began.elapsed());
+                for (inode, path) in Paths::find(&status.mount, placement, inodes, left).found() {
+                    let name = inside(&path, &status.mount);
+                    names.extend(name.map(|name| (FileId { volume, inode }, name)));
+                }
+            }
+        }
+        names
+    }
 }
 
 pub fn run(Arguments { mount, once }: &Arguments) -> Result<()> {
     let mount = status::or_only_mount(mount.as_deref())?;
-    let mut earlier = Sample::take(&mount)?;
+    let (mut earlier, mut search) = (Sample::take(&mount)?, Search::default());
     if *once || !io::stdout().is_terminal() || !io::stdin().is_terminal() {
         // The node counts by whole seconds, from the first look on.
         thread::sleep(2 * PERIOD);
-        print(&Sample::take(&mount)?.screen(&earlier.status, PLAIN_SIZE.0));
+        let mut sample = Sample::take(&mount)?;
+        search.complete(&mut sample, true);
+        print(&sample.screen(&earlier.status, PLAIN_SIZE.0));
         return Ok(());
     }
     let terminal = Terminal::take()?;
     terminal.draw(&earlier.screen(&earlier.status, Terminal::size().0))?;
     while !terminal.is_left_within(PERIOD)? {
         match Sample::take(&mount) {
-            Ok(sample) => {
+            Ok(mut sample) => {
+                search.complete(&mut sample, false);
                 terminal.draw(&sample.screen(&earlier.status, Terminal::size().0))?;
                 earlier = sample;
             }
@@ -75,7 +135,13 @@ impl Sample {
     fn take(mount: &Path) -> Result<Self> {
         let status = status::ask(mount)?;
         match admin::ask(mount, &Request::Activity)? {
-            Response::Activity(busiest) => Ok(Self { status, busiest }),
+            Response::Activity(busiest) => {
+                let name = |(file, usage): &(FileId, Usage)| {
+                    Some((*file, name_in(usage.pid, *file, &status.mount)?))
+                };
+                let names = busiest.files.iter().filter_map(name).collect();
+                Ok(Self { status, busiest, names })
+            }
             other => bail!("the node answered {other:?}; is it another version of emberfs?"),
         }
     }
@@ -164,8 +230,8 @@ impl Sample {
             let Usage { calls, fsyncs, .. } = usage;
             let callers = if usage.shared { "several" } else { "one" };
             let [locks, waited] = [usage.waited_for_locks, usage.waited].map(show::duration);
-            let name = name_in(usage.pid, *file, &self.status.mount)
-                .unwrap_or_else(|| format!("inode {}", file.number()));
+            let name =
+                self.names.get(file).cloned().unwrap_or_else(|| format!("inode {}", file.number()));
             let _ = writeln!(
                 text,
                 "{callers:>7}  {calls:>7}  {fsyncs:>8}  {locks:>10}  {waited:>9}  {name}"
@@ -180,14 +246,16 @@ fn name_in(pid: u32, file: FileId, mount: &Path) -> Option<String> {
     let wanted = format!("ino:\t{}", file.number());
     fs::read_dir(format!("/proc/{pid}/fd")).ok()?.take(DESCRIPTORS_MAX).flatten().find_map(|fd| {
         let path = fs::read_link(fd.path()).ok()?;
-        let inside = path.strip_prefix(mount).ok()?.as_os_str().as_encoded_bytes();
+        let name = inside(&path, mount)?;
         let about = fs::read_to_string(format!("/proc/{pid}/fdinfo/{}", fd.file_name().display()));
-        about
-            .ok()?
-            .lines()
-            .any(|line| line == wanted)
-            .then(|| format!("/{}", inside.escape_ascii()))
+        about.ok()?.lines().any(|line| line == wanted).then_some(name)
     })
+}
+
+/// A path as the cluster names it, made safe for a terminal.
+fn inside(path: &Path, mount: &Path) -> Option<String> {
+    let bytes = path.strip_prefix(mount).ok()?.as_os_str().as_encoded_bytes();
+    Some(format!("/{}", bytes.escape_ascii()))
 }
 
 /// The terminal's other screen, and its keys as they are pressed, until this is dropped.

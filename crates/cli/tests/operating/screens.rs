@@ -79,3 +79,20 @@ fn doctor_passes_a_working_node_and_says_what_to_do_about_each_mistake() {
     let warnings = ["cannot reach node 3", "chmod 600", "chmod 700", "can lose confirmed mail"];
     doctor("", "log_dir = \"/dev/shm/journal\"\n", 0, &warnings);
 }
+
+#[test]
+fn top_names_a_busy_file_that_nobody_has_open() {
+    let cluster = healthy_cluster();
+    let inbox = cluster.mount(1).join("mail/ada/inbox");
+    cluster.emberfs(&[&"volume", &"create", &cluster.mount(1).join("mail")]).unwrap();
+    fs::create_dir(inbox.parent().unwrap()).unwrap();
+    File::create(&inbox).unwrap();
+    let change = |n: u64| {
+        fs::set_permissions(&inbox, PermissionsExt::from_mode(0o600 | (n as u32 & 0o77))).unwrap();
+    };
+    let look = || {
+        let screen = expect(cluster.command().arg("top").arg(cluster.mount(1)), 0, &["node 1"]);
+        screen.contains("  /mail/ada/inbox\n").then_some(())
+    };
+    while_repeating(change, || wait_for("the file's path", look).unwrap());
+}
