@@ -203,6 +203,14 @@ impl Status {
                     .into(),
             );
         }
+        // A volume refuses writes for lack of space only if its primary's disk is full, or each
+        // replica is full or unusable. A replica with room must report the first case.
+        if let Some(primary) = copy.primary.filter(|_| copy.primary_space_low) {
+            risks.push(format!(
+                "The disk of the primary, node {primary}, is full, so writes fail unless it can hand the \
+                 volume over. Free some space there, and see `emberfs status --cluster`."
+            ));
+        }
         // Without a quorum no copy can be moved, and the outage has said what to do.
         for replica in copy.replicas.iter().filter(|_| copy.waiting_for.is_none()) {
             let node = replica.node;

@@ -112,6 +112,9 @@ pub struct VolumeStatus {
     pub pressure: f64,
     /// On the primary, whether too few copies have room, so that new data gets `ENOSPC`.
     pub out_of_space: bool,
+    /// On a replica, whether its primary's disk is too full for new data.
+    #[serde(default)]
+    pub primary_space_low: bool,
     /// On the primary, whom it is handing over to.
     pub handing_to: Option<NodeId>,
     /// On the primary, the node that is being given a copy.
@@ -229,6 +232,8 @@ impl VolumeCopy {
             lease_left: leading.map_or(Duration::ZERO, |leading| leading.lease(cx.now) - cx.now),
             pressure: self.pressure(cx),
             out_of_space: leading.is_some_and(|leading| leading.is_out_of_space(cx)),
+            primary_space_low: matches!(&self.role, Role::Following(it)
+                if cx.is_live(it.primary) && cx.health_of(it.primary).space >= SpaceLevel::Low),
             handing_to: leading.and_then(|leading| Some(leading.handover.as_ref()?.successor)),
             joining: leading.and_then(|leading| Some(leading.replacement.as_ref()?.incoming)),
             replicas: replicas.collect(),
