@@ -56,6 +56,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [A map that goes back in time](restoring.md)
 - [Placement, repair, and a node that does not notice the fleet](placement.md)
 - [Seeing a running cluster](operating.md)
+- [The health of the whole cluster](cluster-status.md)
 - [Every `EIO` has a cause](eio-causes.md)
 - [Backups: our own format, and not restic's](backups.md)
 - [What a local user could do, and what the kernel lets us refuse](local-users.md)

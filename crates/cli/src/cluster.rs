@@ -51,15 +51,26 @@ struct Move {
 }
 
 impl Cluster {
-    /// The cluster whose mount holds `path`.
+    /// The cluster whose mount holds `path`, for a command that changes it. The node logs the command.
     pub fn behind(path: &Path) -> Result<Self> {
-        let file = status::ask(path)?.config;
-        let owner = std::fs::metadata(&file).map_or(0, |file| file.uid());
+        let cluster = Self::for_reading(path)?;
+        admin::ask(path, &Request::Audit)?;
+        Ok(cluster)
+    }
+
+    /// The cluster whose mount holds `path`, for a command that changes nothing.
+    pub fn for_reading(path: &Path) -> Result<Self> {
+        Self::configured_in(&status::ask(path)?.config)
+    }
+
+    /// The cluster of the node that this file configures. The node need not be running.
+    pub fn configured_in(file: &Path) -> Result<Self> {
+        let owner = std::fs::metadata(file).map_or(0, |file| file.uid());
         anyhow::ensure!(
             [0, owner].contains(&rustix::process::geteuid().as_raw()),
             "only root or the node's own user may use the map: try sudo"
         );
-        let config = Config::load(&file)?;
+        let config = Config::load(file)?;
         Ok(Self { map: config.map.open()?, config })
     }
 

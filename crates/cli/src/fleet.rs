@@ -17,6 +17,7 @@ use emberfs_types::{Member, MemberState, NodeId, Placement};
 use serde::Serialize;
 
 use crate::cluster::{Cluster, with_retries};
+use crate::survey::Survey;
 use crate::{node_id, print};
 
 const POLL: Duration = Duration::from_millis(250);
@@ -33,7 +34,7 @@ pub struct Node {
 
 #[derive(Subcommand)]
 enum Command {
-    /// List the nodes, with their racks and the number of copies on each
+    /// List the nodes, with whether they are up, their racks and the number of copies on each
     List {
         /// A mount, or any path inside one
         mount: PathBuf,
@@ -85,6 +86,8 @@ pub struct Rebalance {
 struct Shown {
     #[serde(flatten)]
     member: Member,
+    /// Whether the node answers. A forgotten node is not asked.
+    up: Option<bool>,
     group: usize,
     leads: usize,
     holds: usize,
@@ -94,7 +97,7 @@ impl Node {
     pub fn run(self) -> Result<()> {
         match self.command {
             None => Ok(emberfs_daemon::run(&self.config.expect("it is required"))?),
-            Some(Command::List { mount, json }) => list(&Cluster::behind(&mount)?, json),
+            Some(Command::List { mount, json }) => list(&Cluster::for_reading(&mount)?, json),
             Some(Command::Drain { subject, undo: true }) => subject.set(MemberState::Active, true),
             Some(Command::Drain { subject, .. }) => subject.set(MemberState::Draining, true),
             Some(Command::Forget { subject, abandon_copies }) => {
@@ -107,9 +110,10 @@ impl Node {
 fn list(cluster: &Cluster, json: bool) -> Result<()> {
     let members = with_retries(|| cluster.map.members())?;
     let fleet = Fleet::new(&members);
+    let survey = Survey::take(&cluster.config, &members)?;
     let shown = |member: Member| {
         let (node, group) = (member.node, fleet.group(member.node).expect("it is a member"));
-        (node, Shown { member, group, leads: 0, holds: 0 })
+        (node, Shown { member, up: survey.of(node).map(Result::is_ok), group, leads: 0, holds: 0 })
     };
     let mut rows: BTreeMap<_, _> = members.into_iter().map(shown).collect();
     for Placement { primary, copies, .. } in cluster.volumes()? {
@@ -118,14 +122,15 @@ fn list(cluster: &Cluster, json: bool) -> Result<()> {
             rows.entry(node).and_modify(|row| row.holds += 1);
         }
     }
-    let mut text = String::from("node  state      rack        group  leads  holds  address\n");
-    for Shown { member: Member { node, address, rack, state, .. }, group, leads, holds } in
+    let mut text = String::from("node  state          rack        group  leads  holds  address\n");
+    for Shown { member: Member { node, address, rack, state, .. }, up, group, leads, holds } in
         rows.values()
     {
         let (state, rack) = (format!("{state:?}").to_lowercase(), rack.as_deref().unwrap_or("-"));
+        let state = if *up == Some(false) { state + ",DOWN" } else { state };
         let _ = writeln!(
             text,
-            "{node:<4}  {state:<9}  {rack:<10}  {group:<5}  {leads:<5}  {holds:<5}  {address}"
+            "{node:<4}  {state:<13}  {rack:<10}  {group:<5}  {leads:<5}  {holds:<5}  {address}"
         );
     }
     print(&if json { serde_json::to_string(&rows.values().collect::<Vec<_>>())? } else { text });

@@ -9,6 +9,7 @@ mod accept_loss;
 mod backup;
 mod cluster;
 pub mod cluster_spec;
+mod cluster_status;
 mod doctor;
 mod dovecot;
 mod events;
@@ -24,6 +25,7 @@ mod restore;
 mod setup;
 mod show;
 mod status;
+mod survey;
 mod top;
 mod volume;
 
@@ -57,7 +59,7 @@ enum Command {
     Dev(lab::Arguments),
     /// Deliver mail through Dovecot while the primary fails, and check that none is lost
     Demo(lab::Arguments),
-    /// Show this node's health, and what needs attention
+    /// Show the health of this node or of the whole cluster, and what needs attention
     Status(status::Arguments),
     /// Show a live view of fsync latency, replica lag, and the busiest processes and files
     Top(top::Arguments),
@@ -141,7 +143,7 @@ pub fn exit_code(outcome: Result<ExitCode>) -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Status(arguments) => return status::run(&arguments),
+        Command::Status(arguments) => return Ok(status::run(&arguments)),
         Command::Exec(arguments) => return exec::run(&arguments),
         Command::Dev(_) | Command::Demo(_) | Command::Bench(_) | Command::Check(_) => {
             return lab::run();

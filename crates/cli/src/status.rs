@@ -20,8 +20,9 @@ use emberfs_shm_server::Counts;
 use emberfs_types::FileId;
 use serde::Serialize;
 
+use crate::cluster::Cluster;
 use crate::paths::Paths;
-use crate::{PACKAGED_CONFIG, list, print, show};
+use crate::{PACKAGED_CONFIG, cluster_status, list, print, show};
 
 /// So that it fits one screen. The volumes that are worst off come first.
 const ROWS_MAX: usize = 12;
@@ -32,11 +33,19 @@ const NO_ANSWER: u8 = 3;
 
 #[derive(Args)]
 #[command(after_help = "Exits with 0 if all is well, 1 if something needs attention, 2 if some \
-                        mail cannot be reached, and 3 if the node does not answer.")]
+                        mail cannot be reached, and 3 if the node does not answer, or with \
+                        --cluster if the map cannot be read.")]
 pub struct Arguments {
     /// A mount, or any path inside one [default: this server's mount]
     mount: Option<PathBuf>,
-    /// Print everything that the node reports, as JSON
+    /// Ask every node, and show dead nodes, full disks, and degraded or unavailable volumes
+    #[arg(long)]
+    cluster: bool,
+    /// With --cluster, use the map and the certificate in this node's configuration, even if the
+    /// node is down [default: /etc/emberfs/config.toml]
+    #[arg(long, value_name = "FILE", requires = "cluster", conflicts_with = "mount")]
+    config: Option<PathBuf>,
+    /// Print everything that is reported, as JSON
     #[arg(long)]
     json: bool,
 }
@@ -51,20 +60,34 @@ struct Report {
     node: admin::Status,
 }
 
-pub fn run(Arguments { mount, json }: &Arguments) -> Result<ExitCode> {
-    match or_only_mount(mount.as_deref()).and_then(|mount| ask(&mount)) {
-        Ok(node) => {
-            let (health, problems) = (node.health(), node.problems());
-            let report =
-                Report { health, problems, unreadable_files: unreadable_files(&node), node };
-            print(&if *json { serde_json::to_string(&report)? } else { report.screen() });
-            Ok(ExitCode::from(report.health as u8))
-        }
-        Err(error) => {
+pub fn run(arguments: &Arguments) -> ExitCode {
+    let shown = if arguments.cluster { show_cluster(arguments) } else { show_node(arguments) };
+    ExitCode::from(shown.map_or_else(
+        |error| {
             eprintln!("emberfs: {error:#}");
-            Ok(ExitCode::from(NO_ANSWER))
-        }
-    }
+            NO_ANSWER
+        },
+        |health| health as u8,
+    ))
+}
+
+fn show_node(Arguments { mount, json, .. }: &Arguments) -> Result<Health> {
+    let node = ask(&or_only_mount(mount.as_deref())?)?;
+    let (health, problems) = (node.health(), node.problems());
+    let report = Report { health, problems, unreadable_files: unreadable_files(&node), node };
+    print(&if *json { serde_json::to_string(&report)? } else { report.screen() });
+    Ok(health)
+}
+
+fn show_cluster(Arguments { mount, config, json, .. }: &Arguments) -> Result<Health> {
+    let packaged = Some(Path::new(PACKAGED_CONFIG)).filter(|it| mount.is_none() && it.exists());
+    let cluster = match config.as_deref().or(packaged) {
+        Some(file) => Cluster::configured_in(file)?,
+        None => Cluster::for_reading(&or_only_mount(mount.as_deref())?)?,
+    };
+    let report = cluster_status::Report::gather(&cluster)?;
+    print(&if *json { serde_json::to_string(&report)? } else { report.screen() });
+    Ok(report.health)
 }
 
 fn unreadable_files(node: &admin::Status) -> Vec<String> {
@@ -140,7 +163,7 @@ impl Report {
             }
             // Only a primary hears from both the other copies.
             Health::Healthy => {
-                "healthy: nothing here needs you. For volumes led elsewhere, ask their primaries too."
+                "healthy: nothing here needs you. For the other nodes, run `emberfs status --cluster`."
             }
             Health::Degraded => "DEGRADED: all mail can be read, but see below.",
             Health::Unavailable => "UNAVAILABLE: some mail cannot be reached from this node now.",

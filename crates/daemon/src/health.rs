@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_replication::{VolumeStatus, WaitingFor};
 use emberfs_types::{NodeId, VolumeId};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::admin::Status;
 
@@ -18,7 +18,7 @@ const UNREPAIRABLE: &str = "Some blocks are damaged on every copy that can be re
     Bring back any node that is down. Otherwise see \"Damaged blocks\" in the runbook.";
 
 /// From best to worst. The values are exit codes, and those that monitoring systems expect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
     /// Nothing needs attention.
@@ -30,7 +30,7 @@ pub enum Health {
 }
 
 /// Something that is wrong.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Problem {
     /// How badly.
     pub health: Health,

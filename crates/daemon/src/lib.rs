@@ -31,6 +31,7 @@ mod mount_point;
 pub mod mounts;
 pub mod moves;
 mod process;
+pub mod summary;
 mod supervisor;
 
 use std::path::Path;

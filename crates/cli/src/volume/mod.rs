@@ -16,10 +16,12 @@ use clap::{Args, Subcommand};
 use emberfs_daemon::admin;
 use emberfs_daemon::moves::Location;
 use emberfs_placement::Target;
-use emberfs_types::NodeId;
+use emberfs_types::{NodeId, Placement};
+use serde::Serialize;
 
-use crate::cluster::{Cluster, wait_for};
-use crate::{list, node_id, print, status};
+use crate::cluster::{Cluster, wait_for, with_retries};
+use crate::survey::Survey;
+use crate::{list, node_id, print, show, status};
 
 #[derive(Args)]
 pub struct Locate {
@@ -36,7 +38,9 @@ pub enum Command {
     ///
     /// The names, owners, modes and times of the directories above a volume can no longer change.
     Create(create::Create),
-    /// List the volumes, with their primaries and replicas
+    /// List the volumes, with their primaries, replicas, bytes and files
+    ///
+    /// The bytes and files are shown as `-` for a volume whose primary does not answer.
     List {
         /// A mount, or any path inside one [default: this server's mount]
         mount: Option<PathBuf>,
@@ -82,6 +86,38 @@ fn table(rows: &[Location]) -> String {
     text
 }
 
+/// A row of `volume list`. The usage is unknown if no node that answers serves the volume.
+#[derive(Serialize)]
+struct Listed {
+    #[serde(flatten)]
+    location: Location,
+    bytes: Option<u64>,
+    files: Option<u64>,
+}
+
+fn list_volumes(cluster: &Cluster, json: bool) -> Result<()> {
+    let members = with_retries(|| cluster.map.members())?;
+    let served = Survey::take(&cluster.config, &members)?.served();
+    let row = |placement: &Placement| {
+        let used = served.get(&placement.volume).and_then(|(_, space)| Some(space.as_ref()?.used));
+        let (bytes, files) = used.map(|used| (used.bytes, used.files)).unzip();
+        Listed { location: placement.into(), bytes, files }
+    };
+    let rows: Vec<_> = cluster.volumes()?.iter().map(row).collect();
+    let mut text = String::from("volume  primary  replicas  epoch       bytes       files  path\n");
+    for Listed { location, bytes, files } in &rows {
+        let Location { volume, path, primary, replicas, epoch } = location;
+        let (replicas, bytes) = (list(replicas), bytes.map_or_else(|| "-".into(), show::size));
+        let files = files.map_or_else(|| "-".into(), |files| files.to_string());
+        let _ = writeln!(
+            text,
+            "{volume:<6}  {primary:<7}  {replicas:<8}  {epoch:<5}  {bytes:>10}  {files:>10}  {path}"
+        );
+    }
+    print(&if json { serde_json::to_string(&rows)? } else { text });
+    Ok(())
+}
+
 /// Makes each of these empty directories a volume, unless it is one, and spreads them over the nodes.
 pub fn create_missing(paths: &[PathBuf], quiet: bool) -> Result<()> {
     create::Create::spread(paths.to_vec(), quiet).run()
@@ -101,10 +137,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Remove(remove) => remove.run()?,
         Command::SetTop(set_top) => set_top.run()?,
         Command::List { mount, json } => {
-            let placements =
-                Cluster::behind(&status::or_only_mount(mount.as_deref())?)?.volumes()?;
-            let rows: Vec<_> = placements.iter().map(Location::from).collect();
-            print(&if json { serde_json::to_string(&rows)? } else { table(&rows) });
+            list_volumes(&Cluster::for_reading(&status::or_only_mount(mount.as_deref())?)?, json)?;
         }
         Command::Move { paths, to, dry_run } => hand_over(&paths, to, dry_run)?,
     }

@@ -1,5 +1,7 @@
 //! What an operator sees of a real cluster, and installs to get one.
 
+mod audit;
+mod cluster_view;
 mod fsck;
 mod monitoring;
 mod package;

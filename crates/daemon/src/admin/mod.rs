@@ -2,8 +2,10 @@
 //!
 //! Each connection to a Unix socket in the runtime directory carries one request and one response,
 //! each a line of JSON. Any user may send a read-only request. A request that changes anything must
-//! come from root or the node's own user, according to the socket's peer credentials.
+//! come from root or the node's own user, according to the socket's peer credentials, and its
+//! command is logged.
 
+mod audit;
 mod server;
 
 use std::collections::BTreeMap;
@@ -81,6 +83,8 @@ pub enum Request {
     GiveUp(NodeId),
     /// Lets a volume whose copies have lost data go on without the writes after this position (R17).
     AcceptLoss(VolumeId, emberfs_types::Position),
+    /// Only has the client logged, because it is about to change the map by itself.
+    Audit,
     /// Starts the daemon if it is down. The supervisor answers once the new pid is on file.
     Start,
     /// Injects a fault, if the configuration allows it. It lasts until the daemon ends.

@@ -16,6 +16,7 @@ use std::sync::mpsc::{Receiver, TryRecvError};
 use rustix::event::{PollFd, PollFlags};
 use rustix::net::sockopt::socket_peercred;
 
+use super::audit::Audit;
 use super::{Outcome, Request, Verdict, line};
 use crate::Error;
 
@@ -26,6 +27,7 @@ const REQUEST_MAX: u64 = 64 << 10;
 pub struct Server {
     listener: UnixListener,
     clients: VecDeque<Client>,
+    audit: Audit,
 }
 
 struct Client {
@@ -64,7 +66,7 @@ impl Server {
         listener.set_nonblocking(true)?;
         _ = emberfs_shm::fd_passing::refuse_descriptors(listener.as_fd());
         fs::set_permissions(path, PermissionsExt::from_mode(0o666)).map_err(Error::file(path))?;
-        Ok(Self { listener, clients: VecDeque::new() })
+        Ok(Self { listener, clients: VecDeque::new(), audit: Audit::default() })
     }
 
     /// What to wait on before [`Self::serve`].
@@ -98,7 +100,7 @@ impl Server {
         }
         self.clients.retain_mut(|client| {
             client
-                .advance(|request| handle(request).into())
+                .advance(&mut self.audit, |request| handle(request).into())
                 .is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
         });
     }
@@ -110,14 +112,18 @@ impl Client {
     }
 
     /// Goes on until the exchange is over, or would have to wait.
-    fn advance(&mut self, handle: impl FnOnce(Request) -> Progress) -> io::Result<()> {
+    fn advance(
+        &mut self,
+        audit: &mut Audit,
+        handle: impl FnOnce(Request) -> Progress,
+    ) -> io::Result<()> {
         if let Stage::Asking = self.stage {
             let room = REQUEST_MAX - self.request.len() as u64;
             let read = (&self.stream).take(room).read_to_end(&mut self.request);
             if !self.request.ends_with(b"\n") {
                 return read.map(drop);
             }
-            self.stage = match self.judge(handle) {
+            self.stage = match self.judge(audit, handle) {
                 None => answered(&Verdict::Forbidden)?,
                 Some(Progress::Done(outcome)) => answered(&Verdict::Heard(outcome))?,
                 Some(Progress::Begun(outcome)) => Stage::Waiting(outcome),
@@ -140,12 +146,21 @@ impl Client {
     }
 
     /// Has the request handled, if the client may make it.
-    fn judge(&self, handle: impl FnOnce(Request) -> Progress) -> Option<Progress> {
+    fn judge(
+        &self,
+        audit: &mut Audit,
+        handle: impl FnOnce(Request) -> Progress,
+    ) -> Option<Progress> {
         match serde_json::from_slice(&self.request) {
             Ok(request @ (Request::Status | Request::Activity | Request::Locate(_))) => {
                 Some(handle(request))
             }
-            Ok(request) => self.is_trusted.then(|| handle(request)),
+            Ok(request) => self.is_trusted.then(|| {
+                if let Ok(client) = socket_peercred(&self.stream) {
+                    audit.note(client, &request);
+                }
+                handle(request)
+            }),
             Err(error) => Some(Err(format!("the node does not know this request: {error}")).into()),
         }
     }

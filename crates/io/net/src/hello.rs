@@ -6,9 +6,9 @@
 //! └───────────┴─────────────┴──────────┴────────┴──────────┴─────────────────────────┘
 //! ```
 //!
-//! The link field is twice the shard's number, plus the lane's. The magic and the version keep
-//! their offsets in every release, and are checked before the rest has arrived. So any two versions
-//! can at least detect that they are incompatible.
+//! The link field is twice the shard's number, plus the lane's, or 255 for a query. The magic and
+//! the version keep their offsets in every release, and are checked before the rest has arrived. So
+//! any two versions can at least detect that they are incompatible.
 
 use emberfs_types::{NodeId, ShardId};
 use zerocopy::little_endian::U32;
@@ -20,6 +20,7 @@ const MAGIC: [u8; 8] = *b"emberfs\0";
 /// Covers the framing and the encoding of every message.
 const VERSION: u32 = 4;
 const CLUSTER_MAX: usize = 63;
+const QUERY_LINK: u8 = u8::MAX;
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -52,6 +53,14 @@ pub enum Refusal {
     Impostor(NodeId),
     #[error("it is node {0}, which has been forgotten")]
     Barred(NodeId),
+}
+
+/// The hello of a query that is sent to `to` with the credentials of `from`.
+pub fn query_hello(cluster: &str, from: NodeId, to: NodeId) -> [u8; HELLO_BYTES] {
+    let sender = Identity { cluster: cluster.into(), node: from, shard: ShardId::FIRST };
+    let mut hello = sender.hello(to, Lane::Data);
+    hello[std::mem::offset_of!(Layout, link)] = QUERY_LINK;
+    hello
 }
 
 /// Who this node is.
@@ -97,6 +106,12 @@ impl Identity {
         }
         let shard = ShardId::new(usize::from(hello.link / 2)).ok_or(Refusal::Protocol)?;
         Ok(Some((from, shard, Lane::ALL[usize::from(hello.link % 2)])))
+    }
+
+    /// The node that a query to this node claims to come from, if `heard` is such a query.
+    pub fn querier(&self, heard: &[u8]) -> Option<NodeId> {
+        let from = NodeId(Layout::ref_from_bytes(heard).ok()?.from.get());
+        (heard == query_hello(&self.cluster, from, self.node)).then_some(from)
     }
 
     fn padded_cluster(&self) -> [u8; CLUSTER_MAX] {

@@ -16,6 +16,7 @@ mod frame;
 mod hello;
 mod link;
 mod net;
+mod query;
 mod send_worker;
 mod tls;
 
@@ -23,4 +24,5 @@ pub use authority::{Authority, Credentials};
 pub use frame::FRAME_MAX;
 pub use link::{Lane, Traffic};
 pub use net::{Accepted, Net, Settings};
+pub use query::{Querier, Query};
 pub use tls::{CredentialsError, Tls};

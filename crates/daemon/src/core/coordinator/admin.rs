@@ -109,7 +109,7 @@ impl Coordinator {
                 Ok(Response::Done)
             }
             Request::Fault(_) => Err("this node's configuration has `faults` off".into()),
-            Request::Start => Ok(Response::Done),
+            Request::Start | Request::Audit => Ok(Response::Done),
         };
         _ = reply.send(outcome);
     }

@@ -1,5 +1,5 @@
-//! Threads that do the coordinator's blocking work: name resolution, and serving admin clients.
-//! They last as long as the daemon.
+//! Threads that do the coordinator's blocking work: name resolution, answering queries, and serving
+//! admin clients. They last as long as the daemon.
 
 use std::net::ToSocketAddrs;
 use std::path::Path;
@@ -7,16 +7,21 @@ use std::sync::mpsc::{self, SyncSender};
 use std::time::Duration;
 use std::{io, thread};
 
+use emberfs_net::Query;
 use emberfs_types::NodeId;
 use rustix::event::{Timespec, poll};
 
 use super::Notice;
 use crate::Error;
-use crate::admin::{self, Progress, Request, Server};
+use crate::admin::{self, Progress, Request, Response, Server};
 use crate::core::mailbox::Mailbox;
+use crate::summary::Summary;
 
 /// Further lookups are dropped. The network asks again for as long as it needs one.
 const LOOKUPS_MAX: usize = 64;
+
+/// Further queries are closed without an answer.
+const QUERIES_MAX: usize = 64;
 
 /// How often the admin thread checks whether a request that it has begun has ended.
 const CHECK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
@@ -43,6 +48,31 @@ impl Resolver {
 
     pub fn look_up(&self, peer: NodeId, name: String) {
         _ = self.0.try_send((peer, name));
+    }
+}
+
+/// Answers each query with the node's [`Summary`].
+pub struct Responder(SyncSender<Query>);
+
+impl Responder {
+    pub fn start(coordinator: Mailbox<Notice>) -> io::Result<Self> {
+        let (queries, waiting) = mpsc::sync_channel::<Query>(QUERIES_MAX);
+        thread::Builder::new().name("queries".into()).spawn(move || {
+            for query in waiting {
+                let (reply, outcome) = mpsc::sync_channel(1);
+                coordinator.post(Notice::Admin(Request::Status, reply));
+                if let Ok(Ok(Response::Status(status))) = outcome.recv()
+                    && let Ok(summary) = serde_json::to_vec(&Summary::from(&*status))
+                {
+                    _ = query.answer(&summary);
+                }
+            }
+        })?;
+        Ok(Self(queries))
+    }
+
+    pub fn answer(&self, query: Query) {
+        _ = self.0.try_send(query);
     }
 }
 

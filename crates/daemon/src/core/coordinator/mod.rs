@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use emberfs_net::Lane;
+use emberfs_net::{Lane, Query};
 use emberfs_rocks::ScrubResult;
 use emberfs_shm::now;
 use emberfs_types::{Event, Instant, MapRequest, NodeId, Placement, ShardId};
@@ -33,7 +33,7 @@ use crate::process::StopSignals;
 use crate::{Config, Error};
 use admin::Lookups;
 use fleet::Members;
-use helpers::Resolver;
+use helpers::{Resolver, Responder};
 use liveness::Probes;
 use scrubs::Scrubs;
 use stopping::Stopping;
@@ -54,6 +54,8 @@ pub enum Notice {
     Admin(Request, SyncSender<Outcome>),
     /// A message from this node's coordinator, or from a peer's.
     Control(NodeId, Control),
+    /// A command, on any server, asks for this node's summary.
+    Query(Query),
     AskMap(MapRequest),
     /// An entry to write back if the map loses it.
     Remember(Box<Placement>),
@@ -72,6 +74,7 @@ pub struct Coordinator {
     map: emberfs_map::Service,
     move_feed: MoveFeed,
     resolver: Resolver,
+    responder: Responder,
     lookups: Lookups,
     members: Members,
     probes: Probes,
@@ -98,6 +101,7 @@ impl Coordinator {
             map,
             move_feed,
             resolver: Resolver::start(mailbox.clone())?,
+            responder: Responder::start(mailbox.clone())?,
             lookups: Lookups::default(),
             members: Members::new(&about.config),
             probes: Probes::default(),
@@ -174,6 +178,7 @@ impl Coordinator {
         match notice {
             Notice::Admin(request, reply) => self.administer(request, reply),
             Notice::Control(from, control) => self.handle_control(from, control),
+            Notice::Query(query) => self.responder.answer(query),
             Notice::AskMap(request) => self.map.submit(request),
             Notice::Remember(entry) => self.map.remember(*entry),
             Notice::LookUp(peer, name) => self.resolver.look_up(peer, name),

@@ -330,6 +330,9 @@ impl Shard {
         while let Some((peer, name)) = self.net.pop_lookup() {
             self.common.mailboxes.coordinator().post(Notice::LookUp(peer, name));
         }
+        while let Some(query) = self.net.pop_query() {
+            self.notify(Notice::Query(query));
+        }
         while let Some((shard, accepted)) = self.net.pop_accepted() {
             self.common.mailboxes.shard(shard).post(Input::Connection(accepted));
         }

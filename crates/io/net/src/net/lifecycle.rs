@@ -25,7 +25,7 @@ use super::{Accepted, Net, deliver};
 use crate::connection::{self, Closed, Connection, Phase, Stream};
 use crate::frame::Decoder;
 use crate::hello::{HELLO_BYTES, Refusal};
-use crate::{Lane, tls};
+use crate::{Lane, Query, tls};
 
 /// The wait after a connection has ended or been declined.
 const REDIAL: Duration = Duration::from_millis(20);
@@ -140,6 +140,9 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             heard.extend_from_slice(bytes);
             Ok(())
         })?;
+        if let Some(from) = self.identity.querier(heard).filter(|_| !*dialed) {
+            return self.take_query(token, from);
+        }
         let (peer, shard, lane) =
             match self.identity.check_hello(&heard[..heard.len().min(HELLO_BYTES)]) {
                 Ok(Some(claim)) => claim,
@@ -172,6 +175,20 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         self.peer(peer).link(lane).waiting_since = None;
         decoder.feed(&early, deliver(peer, &mut self.peer(peer).traffic, inbox))?;
         self.connection(token).phase = Phase::Open(decoder);
+        Ok(())
+    }
+
+    /// Sets an accepted connection aside for [`Self::pop_query`], if its sender is who it claims.
+    fn take_query(&mut self, token: u64, from: NodeId) -> Result<(), Closed> {
+        if from != self.identity.node || self.tls.is_some() {
+            self.verify_peer(token, from, Lane::Data)?;
+        }
+        if self.peers.get(&from).is_some_and(|it| it.traffic.cut_from || it.traffic.cut_to) {
+            return Err(Closed::TimedOut);
+        }
+        let connection = self.connections.remove(&token).expect("it is greeting");
+        epoll::delete(&self.epoll, &connection.stream.socket).expect("it is in the set");
+        self.queries.push(Query(connection.stream));
         Ok(())
     }
 

@@ -21,7 +21,7 @@ use crate::connection::{Closed, Connection, Phase};
 use crate::hello::Identity;
 use crate::link::{Address, Peer};
 use crate::send_worker::{BULK, BULK_CONTINUED};
-use crate::{Lane, Tls, Traffic};
+use crate::{Lane, Query, Tls, Traffic};
 
 /// The most that is read from one connection at a time, so that none starves the others.
 const READ_MAX: usize = 256 << 10;
@@ -70,6 +70,7 @@ pub struct Net<M> {
     due: Vec<(NodeId, Lane)>,
     lookups: Vec<(NodeId, String)>,
     for_other_shards: Vec<(ShardId, Accepted)>,
+    queries: Vec<Query>,
     /// When connections that are not yet open are next looked over.
     next_sweep: Instant,
     warnings: lifecycle::WarningLimiter,
@@ -106,6 +107,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             due: Vec::new(),
             lookups: Vec::new(),
             for_other_shards: Vec::new(),
+            queries: Vec::new(),
             next_sweep: Instant::NEVER,
             warnings: lifecycle::WarningLimiter::default(),
             scratch: vec![0; READ_MAX].into(),
@@ -198,6 +200,11 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
     /// A connection that has been accepted here, and the shard that is to [adopt](Self::adopt) it.
     pub fn pop_accepted(&mut self) -> Option<(ShardId, Accepted)> {
         self.for_other_shards.pop()
+    }
+
+    /// A query that has been accepted, and is to be answered off this thread.
+    pub fn pop_query(&mut self) -> Option<Query> {
+        self.queries.pop()
     }
 
     /// Adds a peer's `host:port` to those of the settings, or changes it.

@@ -1,0 +1,204 @@
+//! `emberfs status --cluster`: compares what the map lists with what the nodes report.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use anyhow::{Context, Result};
+use emberfs_daemon::health::{Health, Problem};
+use emberfs_types::{Member, MemberState, NodeId, Placement, VolumeId};
+use serde::Serialize;
+
+use crate::cluster::Cluster;
+use crate::list;
+use crate::survey::Survey;
+
+/// The limits that keep the report on one screen. The JSON has everything.
+const LINES_MAX: usize = 12;
+const NAMED_MAX: usize = 8;
+
+#[derive(Serialize)]
+pub struct Report {
+    pub health: Health,
+    cluster: String,
+    nodes: Vec<Node>,
+    /// The volumes that are worst off come first.
+    volumes: Vec<Volume>,
+}
+
+#[derive(Serialize)]
+struct Node {
+    #[serde(rename = "node")]
+    id: NodeId,
+    address: String,
+    state: MemberState,
+    up: bool,
+    /// Why the node counts as down.
+    error: Option<String>,
+    version: Option<String>,
+    available_bytes: Option<u64>,
+    disk_full: bool,
+    /// The problems that concern the node as a whole, in its own words.
+    problems: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Volume {
+    #[serde(rename = "volume")]
+    id: VolumeId,
+    path: String,
+    health: Health,
+    /// The node that serves it now.
+    primary: Option<NodeId>,
+    copies: Vec<NodeId>,
+    problems: Vec<String>,
+}
+
+impl Report {
+    pub fn gather(cluster: &Cluster) -> Result<Self> {
+        let advice = "cannot list the cluster's nodes and volumes. Check etcd; `emberfs status` \
+                      without --cluster works without it";
+        let members = cluster.map.members().context(advice)?;
+        // A large map takes a while to list, so that is done while the nodes answer.
+        let (survey, placements) = std::thread::scope(|scope| {
+            let placements = scope.spawn(|| cluster.map.list());
+            (Survey::take(&cluster.config, &members), placements.join().expect("it does not panic"))
+        });
+        let (survey, placements) = (survey?, placements.context(advice)?);
+
+        let nodes: Vec<_> = members.into_iter().filter_map(|it| Node::new(it, &survey)).collect();
+        let mut reported = BTreeMap::<_, Vec<_>>::new();
+        for (node, summary) in survey.answers() {
+            for problem in &summary.problems {
+                for &volume in &problem.volumes {
+                    reported.entry(volume).or_default().push((node, problem));
+                }
+            }
+        }
+        let served = survey.served();
+        let judge = |placement: Placement| {
+            let primary = served.get(&placement.volume).map(|&(node, _)| node);
+            let problems = reported.remove(&placement.volume).unwrap_or_default();
+            Volume::new(placement, primary, &problems, &survey)
+        };
+        let mut volumes: Vec<_> =
+            placements.into_iter().filter(|it| !it.is_removed()).map(judge).collect();
+        volumes.sort_by_key(|volume| Reverse(volume.health));
+
+        let has_bad_node = nodes.iter().any(|node| !node.up || !node.problems.is_empty());
+        let of_nodes = if has_bad_node { Health::Degraded } else { Health::Healthy };
+        let health = volumes.iter().map(|volume| volume.health).fold(of_nodes, Health::max);
+        Ok(Self { health, cluster: cluster.config.cluster.clone(), nodes, volumes })
+    }
+
+    pub fn screen(&self) -> String {
+        let verdict = match self.health {
+            Health::Healthy => "healthy: every node is up, and every copy is in sync.",
+            Health::Degraded => "DEGRADED: all mail can be read, but see below.",
+            Health::Unavailable => "UNAVAILABLE: some mail cannot be reached now.",
+        };
+        let nodes = |test: fn(&Node) -> bool| self.nodes.iter().filter(|it| test(it)).count();
+        let volumes = |health| self.volumes.iter().filter(|it| it.health == health).count();
+        let mut text = format!(
+            "{verdict}\n\ncluster  {}\nnodes    {} up, {} down, {} with a full disk\n\
+             volumes  {} healthy, {} degraded, {} unavailable\n",
+            self.cluster,
+            nodes(|it| it.up),
+            nodes(|it| !it.up),
+            nodes(|it| it.disk_full),
+            volumes(Health::Healthy),
+            volumes(Health::Degraded),
+            volumes(Health::Unavailable),
+        );
+        let down = self.nodes.iter().filter_map(|node| {
+            let advice = "Start it, or see \"A dead server\" in the runbook";
+            Some((format!("DOWN ({}). {advice}.", node.error.as_ref()?), node.id.to_string()))
+        });
+        let own = self.nodes.iter().flat_map(|node| {
+            node.problems.iter().map(|problem| (problem.clone(), node.id.to_string()))
+        });
+        text += &section("node", down.chain(own));
+        let of_volumes = self.volumes.iter().flat_map(|volume| {
+            let health = format!("{:?}", volume.health).to_uppercase();
+            volume.problems.iter().map(move |it| (format!("{health}. {it}"), volume.path.clone()))
+        });
+        text + &section("volume", of_volumes)
+    }
+}
+
+/// Gives each problem one line, which names the nodes or volumes that have it.
+fn section(noun: &str, problems: impl Iterator<Item = (String, String)>) -> String {
+    let mut groups = BTreeMap::<_, (usize, Vec<_>)>::new();
+    for (order, (problem, name)) in problems.enumerate() {
+        groups.entry(problem).or_insert((order, Vec::new())).1.push(name);
+    }
+    let mut groups: Vec<_> = groups.into_iter().collect();
+    groups.sort_by_key(|(_, (order, _))| *order);
+    let mut text = String::from(if groups.is_empty() { "" } else { "\n" });
+    for (problem, (_, names)) in groups.iter().take(LINES_MAX) {
+        let plural = if names.len() == 1 { "" } else { "s" };
+        let _ = write!(text, "  - {noun}{plural} {}", list(names.iter().take(NAMED_MAX)));
+        if names.len() > NAMED_MAX {
+            let _ = write!(text, " and {} more", names.len() - NAMED_MAX);
+        }
+        let _ = writeln!(text, ": {problem}");
+    }
+    if groups.len() > LINES_MAX {
+        let _ = writeln!(text, "  and {} more problems: see --json", groups.len() - LINES_MAX);
+    }
+    text
+}
+
+impl Node {
+    fn new(Member { node, address, state, .. }: Member, survey: &Survey) -> Option<Self> {
+        let answer = survey.of(node)?.as_ref();
+        let problems = answer.iter().flat_map(|summary| &summary.problems);
+        Some(Self {
+            id: node,
+            address,
+            state,
+            up: answer.is_ok(),
+            error: answer.err().cloned(),
+            version: answer.ok().map(|summary| summary.version.clone()),
+            available_bytes: answer.ok().map(|summary| summary.available_bytes),
+            disk_full: answer.is_ok_and(|summary| summary.disk_full),
+            problems: problems
+                .filter(|it| it.volumes.is_empty())
+                .map(|it| it.what.clone())
+                .collect(),
+        })
+    }
+}
+
+impl Volume {
+    fn new(
+        Placement { volume, path, copies, .. }: Placement,
+        primary: Option<NodeId>,
+        reported: &[(NodeId, &Problem)],
+        survey: &Survey,
+    ) -> Self {
+        let down: Vec<_> =
+            copies.iter().filter(|&&node| !matches!(survey.of(node), Some(Ok(_)))).collect();
+        let mut health = if primary.is_some() { Health::Healthy } else { Health::Unavailable };
+        let mut problems = Vec::new();
+        // The nodes without a copy can only repeat that a volume is unavailable.
+        for (node, problem) in
+            reported.iter().filter(|it| primary.is_some() || copies.contains(&it.0))
+        {
+            // While a primary serves the volume, another node's trouble with it only degrades it.
+            let is_primary = primary == Some(*node);
+            health = health.max(if is_primary { problem.health } else { Health::Degraded });
+            problems.push(format!("Node {node} reports: {}", problem.what));
+        }
+        if !down.is_empty() {
+            health = health.max(Health::Degraded);
+        }
+        if problems.is_empty() && !down.is_empty() {
+            let nodes = list(down);
+            problems.push(format!("Its copies on these nodes are down: {nodes}. Start them."));
+        } else if problems.is_empty() && primary.is_none() {
+            problems.push("No node serves it. If that lasts, see the logs of its copies.".into());
+        }
+        Self { id: volume, path, health, primary, copies, problems }
+    }
+}

@@ -1,0 +1,84 @@
+//! Asks many nodes for their [`Summary`] at once, so that dead nodes cost one timeout in all.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use anyhow::{Context, Result};
+use emberfs_daemon::summary::Summary;
+use emberfs_daemon::{Config, load_tls};
+use emberfs_net::Querier;
+use emberfs_types::{Member, MemberState, NodeId, VolumeId, VolumeSpace};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// Long enough for one lost packet of a connection attempt, which is repeated after a second.
+const TIMEOUT: Duration = Duration::from_millis(1400);
+/// Each node that is being asked takes a thread and a descriptor.
+const AT_ONCE: usize = 2048;
+const STACK_SIZE: usize = 256 << 10;
+
+/// Each node's summary, or the reason why it gave none. Forgotten nodes are not asked.
+pub struct Survey(BTreeMap<NodeId, Result<Summary, String>>);
+
+impl Survey {
+    pub fn take(config: &Config, members: &[Member]) -> Result<Self> {
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+        let (cluster, node) = (config.cluster.clone(), config.node);
+        let querier = Arc::new(Querier { cluster, node, tls: load_tls(config)? });
+        let members: Vec<_> =
+            members.iter().filter(|member| member.state != MemberState::Forgotten).collect();
+        let mut found: BTreeMap<_, _> = members.iter().map(|it| (it.node, Err(late()))).collect();
+        for batch in members.chunks(AT_ONCE) {
+            let (sender, answers) = mpsc::channel();
+            for &member in batch {
+                let (querier, sender, member) = (querier.clone(), sender.clone(), member.clone());
+                // The thread is not joined, because a name lookup has no timeout.
+                thread::Builder::new()
+                    .stack_size(STACK_SIZE)
+                    .spawn(move || drop(sender.send((member.node, ask(&querier, &member)))))
+                    .context("cannot start a thread for each node; raise `ulimit -u`")?;
+            }
+            drop(sender);
+            let began = Instant::now();
+            let next = || answers.recv_timeout(TIMEOUT.saturating_sub(began.elapsed())).ok();
+            found.extend(std::iter::from_fn(next));
+        }
+        Ok(Self(found))
+    }
+
+    /// A node's summary, or why there is none. `None` if the node was not asked.
+    pub fn of(&self, node: NodeId) -> Option<&Result<Summary, String>> {
+        self.0.get(&node)
+    }
+
+    /// The nodes that answered.
+    pub fn answers(&self) -> impl Iterator<Item = (NodeId, &Summary)> {
+        self.0.iter().filter_map(|(&node, answer)| Some((node, answer.as_ref().ok()?)))
+    }
+
+    /// The volumes that some node serves, with that node and the volume's usage.
+    pub fn served(&self) -> BTreeMap<VolumeId, (NodeId, Option<VolumeSpace>)> {
+        let by_node = self.answers().map(|(node, summary)| {
+            summary.serves.iter().map(move |&(volume, space)| (volume, (node, space)))
+        });
+        by_node.flatten().collect()
+    }
+}
+
+fn ask(querier: &Querier, member: &Member) -> Result<Summary, String> {
+    const REFUSED: &str = "it closed the connection without an answer, and its log may say why";
+    match querier.ask(member.node, &member.address, TIMEOUT) {
+        Ok(answer) => serde_json::from_slice(&answer).map_err(|_| REFUSED.into()),
+        Err(error) => Err(match error.kind() {
+            io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => late(),
+            io::ErrorKind::UnexpectedEof => REFUSED.into(),
+            _ => error.to_string(),
+        }),
+    }
+}
+
+fn late() -> String {
+    format!("no answer within {TIMEOUT:?}")
+}
