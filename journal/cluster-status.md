@@ -33,3 +33,10 @@ Three runs took 1.63, 1.60 and 1.57 s, on a machine with a load of 45 on 32 core
 real listener and TLS, and share one thread. They send a fixed summary over loopback, and the map is the
 embedded one, with 1,200 volumes. So the figure leaves out the network, name lookups and etcd. The
 timeout is above one second because that is when Linux repeats a lost connection attempt.
+
+## What the tests found
+
+The test of a replica's health fills two disks and waits for `ENOSPC`. It passed once, and then waited a
+minute in vain. The primary gave no new write leases without space, but never recalled one that it had
+given earlier. So a node that kept appending to one file never saw `ENOSPC`, and went on filling the disks.
+The primary now recalls such a lease at the next leased write, as it already did near a quota.

@@ -183,3 +183,18 @@ fn overwriting_a_file_as_fast_as_possible_never_runs_out_of_space() {
     });
     assert_everywhere(&cluster, "file", &mail(0, MB).repeat(FILE_MB as usize));
 }
+
+#[test]
+fn a_write_lease_from_before_the_disks_filled_is_recalled() {
+    let cluster = small_cluster().start().unwrap();
+    cluster.wait_until_healthy().unwrap();
+    cluster.move_volume(&cluster.mount(1), 1).unwrap();
+    let write = || deliver(&cluster.mount(3).join("inbox"), b"mail");
+    (0..3).for_each(|_| write().unwrap());
+    cluster.fill_disk(2).unwrap();
+    wait_for_problem(&cluster, 1, "Node 2's disk is full");
+    (0..3).for_each(|_| write().unwrap());
+    cluster.fill_disk(1).unwrap();
+    let refusal = wait_for("a write to fail", || write().err()).unwrap();
+    assert_eq!(refusal.raw_os_error(), Some(libc::ENOSPC));
+}

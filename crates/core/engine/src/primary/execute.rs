@@ -401,7 +401,9 @@ impl Primary {
         }
         let is_paced = !reply.pause.is_zero();
         env.shared.counters.paced += u64::from(is_paced);
-        if request.dedup == Dedup::Leased && (is_paced || self.is_near_quota()) {
+        if request.dedup == Dedup::Leased
+            && (is_paced || self.is_near_quota() || env.replicator.space_low(self.volume))
+        {
             // A leased write can be neither throttled nor refused, so the writer loses its lease.
             self.leases.clear(now, request.inode, session, Access::Change);
             self.send_recalls(env.shared);
