@@ -16,11 +16,15 @@ use std::time::Duration;
 
 pub const PERIOD: Duration = Duration::from_millis(10);
 
-/// Loads are percentages of a period. Above this one, calls begin to queue behind each other.
-const BUSY: u32 = 50;
+/// Loads are percentages of a period. A thread that is more than this busy for so many periods in a
+/// row has calls queueing. Far less would not do: normal load alone can take half of a thread.
+const BUSY: u32 = 85;
+const BUSY_PERIODS: u32 = 3;
+/// A thread also counts as busy if one shard alone has this load, since others wait behind its turns.
+const HOT: u32 = 55;
 /// Two threads are merged when they have had less than this together, for so many periods in a row.
-const QUIET: u32 = 30;
-const QUIET_PERIODS: u32 = 20;
+const QUIET: u32 = 70;
+const QUIET_PERIODS: u32 = 10;
 /// A move between busy threads must leave the receiver this much less busy than the giver was.
 const MARGIN: u32 = 15;
 
@@ -30,7 +34,7 @@ pub struct Balancer {
     /// The last load of each thread.
     loads: Arc<[AtomicU32]>,
     quiet_periods: u32,
-    was_busy: bool,
+    busy_periods: u32,
 }
 
 /// A shard, by its place in its thread's list, and the thread that is to run it from now on.
@@ -48,16 +52,20 @@ impl Balancer {
             me,
             loads: loads.clone(),
             quiet_periods: 0,
-            was_busy: false,
+            busy_periods: 0,
         })
     }
 
     /// Ends a period in which the thread's shards had these loads, and its other work had `other`.
     pub fn decide(&mut self, shards: &[u32], other: u32) -> Option<Move> {
         let load = shards.iter().sum::<u32>() + other;
-        // A thread that is preempted once looks busy for one period.
-        let is_busy = std::mem::replace(&mut self.was_busy, load > BUSY) && load > BUSY;
-        let decision = if is_busy { self.shed(shards, load) } else { self.merge(shards, load) };
+        let is_busy = load > BUSY || shards.iter().any(|&shard| shard > HOT);
+        self.busy_periods = if is_busy { self.busy_periods + 1 } else { 0 };
+        let decision = if self.busy_periods >= BUSY_PERIODS {
+            self.shed(shards, load)
+        } else {
+            self.merge(shards, load)
+        };
         let moved = decision.as_ref().map_or(0, |it| shards[it.shard]);
         self.loads[self.me].store(load - moved, Relaxed);
         if let Some(Move { to, .. }) = decision {
@@ -78,8 +86,9 @@ impl Balancer {
         busiest_first.sort_by_key(|&at| std::cmp::Reverse(shards[at]));
         busiest_first.into_iter().find_map(|shard| {
             let after = |thread| self.load_of(thread) + shards[shard];
-            let has_room =
-                |&thread: &usize| after(thread) <= if thread == 0 { QUIET } else { BUSY };
+            let has_room = |&thread: &usize| {
+                after(thread) <= QUIET && (shards[shard] <= HOT || self.load_of(thread) == 0)
+            };
             // Of two equally busy threads, the first is spared.
             let to =
                 others().find(has_room).or_else(|| others().rev().min_by_key(|&it| after(it)))?;
@@ -90,7 +99,7 @@ impl Balancer {
 
     fn merge(&mut self, shards: &[u32], load: u32) -> Option<Move> {
         let to = (0..self.me).find(|&thread| self.load_of(thread) + load < QUIET);
-        let to = to.filter(|_| !shards.is_empty());
+        let to = to.filter(|_| !shards.is_empty() && self.busy_periods == 0);
         self.quiet_periods = if to.is_some() { self.quiet_periods + 1 } else { 0 };
         (self.quiet_periods >= QUIET_PERIODS).then_some(Move { shard: 0, to: to? })
     }
@@ -132,7 +141,7 @@ mod tests {
         }
     }
 
-    const NORMAL: [u32; 9] = [0, 2, 2, 2, 2, 2, 2, 2, 2];
+    const NORMAL: [u32; 9] = [0, 7, 7, 7, 7, 7, 7, 7, 7];
     const BURST: [u32; 9] = [0, 90, 90, 90, 90, 90, 90, 90, 90];
 
     #[test]
@@ -147,21 +156,21 @@ mod tests {
     fn one_hot_shard_gets_a_thread_to_itself() {
         let (mut node, mut demands) = (Node::new(4), NORMAL);
         demands[5] = 100;
-        assert_eq!((node.run(demands), node.counts()), (0, vec![8, 0, 0, 1]));
-        assert_eq!(node.0[3].1, [5]);
+        assert_eq!((node.run(demands), node.counts()), (0, vec![8, 1, 0, 0]));
+        assert_eq!(node.0[1].1, [5]);
     }
 
     #[test]
     fn a_moderate_load_takes_no_more_threads_than_it_needs() {
         let mut node = Node::new(9);
-        assert_eq!(node.run([0, 10, 10, 10, 10, 10, 10, 10, 10]), 0);
+        assert_eq!(node.run([0, 15, 15, 15, 15, 15, 15, 15, 15]), 0);
         assert_eq!(node.counts()[..3], [6, 3, 0]);
     }
 
     #[test]
     fn fewer_threads_than_busy_shards_are_all_used() {
         let mut node = Node::new(2);
-        assert_eq!((node.run([0, 16, 16, 16, 16, 16, 16, 16, 16]), node.counts()), (0, vec![5, 4]));
+        assert_eq!((node.run([0, 20, 20, 20, 20, 20, 20, 20, 20]), node.counts()), (0, vec![5, 4]));
         assert_eq!((Node::new(1).run(BURST)), 0);
     }
 }
