@@ -26,6 +26,7 @@ mod worker;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::thread::{self, JoinHandle};
 
 use emberfs_fuse::Session;
@@ -71,6 +72,8 @@ struct Common {
     mount: Mount,
     store: emberfs_rocks::Service,
     completions: Completions,
+    /// How many of the library's calls are waiting, in all shards.
+    library_calls: Arc<AtomicUsize>,
 }
 
 /// A daemon that is ready to serve.
@@ -86,7 +89,13 @@ impl Core {
         let Parts { mailboxes, inboxes, session, store, started, .. } = parts;
         let mount = Mount::new(session, &config.runtime_dir())?;
         let completions = Completions::start(polling::completion_threads(config.polling))?;
-        let common = Arc::new(Common { mailboxes, mount, store, completions });
+        let common = Arc::new(Common {
+            mailboxes,
+            mount,
+            store,
+            completions,
+            library_calls: Arc::default(),
+        });
         // Most processes have a channel to the first shard, and one to some other.
         let quotas = [ChannelQuota::default(), ChannelQuota::default()];
         for ((id, engine), inbox) in ShardId::all().zip(parts.engines).zip(inboxes.shards) {

@@ -36,6 +36,8 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use emberfs_cache::{Generations, Source};
@@ -101,6 +103,9 @@ pub struct Server {
     permits: Permits,
     host: Host,
     quota: ChannelQuota,
+    /// How many calls wait in all the shards, and this one's part of that.
+    all_waiting: Arc<AtomicUsize>,
+    waiting: usize,
     open_files: OpenFiles,
     upgrades: Upgrades,
     directories: Arc<Directories>,
@@ -141,6 +146,7 @@ impl Server {
         spin: Duration,
         fail_stop: FailStop,
         quota: ChannelQuota,
+        all_waiting: Arc<AtomicUsize>,
     ) -> io::Result<Self> {
         let (control, mut key) = (ControlPage::new(spin)?, [0; 16]);
         getrandom(&mut key, GetRandomFlags::empty())?;
@@ -156,6 +162,8 @@ impl Server {
             permits: Permits::default(),
             host: Host::of(mount)?,
             quota,
+            all_waiting,
+            waiting: 0,
             open_files: OpenFiles::recover(runtime_dir, shard)?,
             upgrades: Upgrades::default(),
             directories: Arc::default(),
@@ -373,7 +381,12 @@ impl Server {
         if self.permits.refresh(&self.control, self.now, permit) {
             self.channels.values().for_each(|channel| channel.log.receiver.revoke());
         }
-        let factor = if self.awaited.len() <= FEW_WAITING { FEW_WAITING_FACTOR } else { 1 };
+        let before = std::mem::replace(&mut self.waiting, self.awaited.len());
+        if before != self.waiting {
+            self.all_waiting.fetch_add(self.waiting.wrapping_sub(before), Relaxed);
+        }
+        let factor =
+            if self.all_waiting.load(Relaxed) <= FEW_WAITING { FEW_WAITING_FACTOR } else { 1 };
         self.control.set_spin(self.spin * factor);
         // No busy-polling while a size is being raised, because the invalidator may need the
         // waiting process's processor.

@@ -123,8 +123,15 @@ impl Shard {
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?);
         let spin = polling::waiters_poll_for(config.polling);
         let runtime_dir = config.runtime_dir();
-        let mut library =
-            Server::start(id, &runtime_dir, &config.mount, spin, config.fail_stop(), channels)?;
+        let mut library = Server::start(
+            id,
+            &runtime_dir,
+            &config.mount,
+            spin,
+            config.fail_stop(),
+            channels,
+            common.library_calls.clone(),
+        )?;
         engine.allow_caching(library.generations());
         if !spin.is_zero() {
             library
