@@ -155,16 +155,8 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     let opened = now();
     let start_engine = |shard| {
         let settings = emberfs_engine::Config { shard, ..settings };
-        // A journal for each shard. The experiment only ever starts new clusters.
-        let journal = if emberfs_spin::variant('J') {
-            let dir = config.journal_dir().join(format!("shard-{shard}"));
-            let options = emberfs_journal::Options { size: options.size / 2, ..options };
-            FileJournal::open(&dir, options).map_err(io::Error::other)?.0
-        } else {
-            journal.share()?
-        };
         let (journal, recovery_table, own) =
-            (journal, recovery_table.share(), recovered.split_off(shard));
+            (journal.share()?, recovery_table.share(), recovered.split_off(shard));
         Ok(Engine::new(settings, &node_state, journal, area.clone(), recovery_table, own, opened))
     };
     let engines = ShardId::all().map(start_engine).collect::<io::Result<_>>()?;

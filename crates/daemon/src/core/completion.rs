@@ -96,8 +96,7 @@ impl Replies {
             self.period_ends = now + PERIOD;
         }
         self.counts[0] += self.pending.len();
-        let is_worth_it =
-            emberfs_spin::variant('P') || self.pending.len() > FEW || self.counts[1] >= STREAM;
+        let is_worth_it = self.pending.len() > FEW || self.counts[1] >= STREAM;
         for reply in self.pending.drain(..) {
             match completions.queue.as_ref().filter(|_| is_worth_it) {
                 Some(queue) => queue.try_send(reply).unwrap_or_else(|it| it.into_inner().deliver()),

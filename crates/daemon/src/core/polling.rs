@@ -64,7 +64,7 @@ pub const fn busy_poll_limit(is_volatile: bool) -> Duration {
 
 /// The number of completion threads.
 pub fn completion_threads(polling: Polling) -> usize {
-    if helpers_may_poll(polling) && !emberfs_spin::variant('c') { COMPLETION_THREADS } else { 0 }
+    if helpers_may_poll(polling) { COMPLETION_THREADS } else { 0 }
 }
 
 fn cores() -> usize {
@@ -98,14 +98,12 @@ impl Poller {
 
     /// Notes that a file has passed from one process to the next, and that more wait their turn.
     pub fn note_handoff(&mut self, now: Instant) {
-        if !emberfs_spin::variant('y') {
-            self.policy.convoy_ends = now + CONVOY_WINDOW;
-        }
+        self.policy.convoy_ends = now + CONVOY_WINDOW;
     }
 
     /// Ends a pass of the loop that found nothing to do.
     pub fn idle(&self, now: Instant) {
-        if now < self.policy.convoy_ends || emberfs_spin::variant('Y') {
+        if now < self.policy.convoy_ends {
             yield_now();
         }
     }
@@ -121,7 +119,7 @@ impl Poller {
             Polling::Never => false,
             Polling::Auto => self.policy.polls(now, || time_queued(self.schedstat.as_ref()?)),
         };
-        if std::mem::take(&mut self.policy.should_move) && !emberfs_spin::variant('m') {
+        if std::mem::take(&mut self.policy.should_move) {
             move_on();
         }
         self.is_polling
@@ -173,7 +171,7 @@ impl Policy {
             (self.period_began, self.turns) = (now, 0);
             let queued = time_queued().unwrap_or_default();
             let waited = queued.saturating_sub(self.queued);
-            let bearable = if has_yielded || emberfs_spin::variant('Y') {
+            let bearable = if has_yielded {
                 period.saturating_sub(period / STARVED)
             } else {
                 period / CONTENDED

@@ -44,7 +44,6 @@ pub struct Worker {
     /// How long the dispatcher has run in this period.
     dispatching: Duration,
     period_began: Instant,
-    last_busy: Instant,
     /// The thread's CPU time at the start of the period.
     cpu_time: Duration,
 }
@@ -66,7 +65,6 @@ impl Worker {
             shards,
             dispatching,
             period_began,
-            last_busy: period_began,
             cpu_time: Duration::ZERO,
         }
     }
@@ -106,8 +104,6 @@ impl Worker {
             }
             if !was_busy {
                 poller.idle(clock);
-            } else {
-                self.last_busy = clock;
             }
             if clock - self.period_began >= balance::PERIOD {
                 self.end_period(clock);
@@ -119,10 +115,7 @@ impl Worker {
     fn wait(&mut self, poller: &mut Poller) -> Result<[bool; ShardId::COUNT + 1], Error> {
         let now = now();
         let is_wanted = !self.shards.is_empty() || self.dispatcher.is_some();
-        let is_stale = emberfs_spin::variant('S')
-            && self.dispatcher.is_none()
-            && now - self.last_busy > Duration::from_micros(100);
-        let may_sleep = !(is_wanted && poller.polls(now) && !is_stale) && self.inbox.may_sleep();
+        let may_sleep = !(is_wanted && poller.polls(now)) && self.inbox.may_sleep();
         // A thread other than the first must wake in time to give idle shards back.
         let is_borrowing = self.dispatcher.is_none() && is_wanted;
         let mut deadline = now + if is_borrowing { balance::PERIOD } else { SLEEP_MAX };

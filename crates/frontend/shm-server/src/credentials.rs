@@ -229,12 +229,7 @@ impl Authenticator {
         };
         let index = self.probed.iter().position(|probed| probed.identity == identity);
         self.probed[..=index.ok_or(Outcome::Unproven)?].rotate_right(1);
-        self.probed[0] = Probed {
-            identity,
-            umask,
-            version,
-            until: now + RECHECK_AFTER * if emberfs_spin::variant('k') { 1000 } else { 1 },
-        };
+        self.probed[0] = Probed { identity, umask, version, until: now + RECHECK_AFTER };
         Ok(())
     }
 

@@ -135,10 +135,7 @@ impl Stream {
 
     /// Sends some or all of an outbox. Returns whether more must be written when there is room.
     pub fn send(&mut self, outbox: &mut Outbox, may_offload: bool) -> io::Result<bool> {
-        if may_offload
-            && (outbox.len() >= BULK || emberfs_spin::variant('P'))
-            && self.worker.is_none()
-        {
+        if may_offload && outbox.len() >= BULK && self.worker.is_none() {
             self.worker = SendWorker::start(&self.socket, self.tls.clone()).ok();
         }
         if let Some(worker) = self.worker.as_mut().filter(|worker| worker.wants(outbox.len())) {

@@ -57,7 +57,6 @@ impl SendWorker {
     /// may write the socket.
     pub fn wants(&self, len: usize) -> bool {
         self.load.load(Acquire) > 0
-            || (emberfs_spin::variant('P') && len >= 1000)
             || len >= BULK
             || (len >= BULK_CONTINUED && self.last_batch.elapsed() < SPIN)
     }

@@ -40,9 +40,3 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     (attempt().or_else(|| poll(LOCK_SPIN, pause, attempt)))
         .unwrap_or_else(|| mutex.lock().expect("a panic ends the daemon"))
 }
-
-/// Whether the experiment's variable `EMBERFS_VARIANT` holds this letter.
-pub fn variant(letter: char) -> bool {
-    static LETTERS: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    LETTERS.get_or_init(|| std::env::var("EMBERFS_VARIANT").unwrap_or_default()).contains(letter)
-}
