@@ -15,7 +15,6 @@ use std::thread::{available_parallelism, yield_now};
 use std::time::Duration;
 
 use emberfs_types::Instant;
-use rustix::thread::{sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 use crate::Polling;
 
@@ -29,11 +28,7 @@ const CONVOY_WINDOW: Duration = Duration::from_millis(50);
 const PERIOD: Duration = Duration::from_millis(100);
 /// With fewer turns of traffic in a period, the node counts as idle.
 const DENSE: u32 = 12;
-/// The scheduler can leave two busy threads on one core while other cores are idle. So a thread
-/// moves to another core if it has waited to run for more than `1 / PREEMPTED` of a period.
-const PREEMPTED: u32 = 100;
-/// If it waits for more than `1 / CONTENDED` of a period both before and after a move, no core is
-/// spare.
+/// If a thread waits to run for more than `1 / CONTENDED` of two periods in a row, no core is spare.
 const CONTENDED: u32 = 10;
 /// A thread that yields also waits behind other polling threads. So it stops polling only if it has
 /// run for less than `1 / STARVED` of a period.
@@ -119,20 +114,7 @@ impl Poller {
             Polling::Never => false,
             Polling::Auto => self.policy.polls(now, || time_queued(self.schedstat.as_ref()?)),
         };
-        if std::mem::take(&mut self.policy.should_move) {
-            move_on();
-        }
         self.is_polling
-    }
-}
-
-/// Has the scheduler find this thread another processor.
-fn move_on() {
-    let Ok(allowed) = sched_getaffinity(None) else { return };
-    let mut others = allowed;
-    others.unset(sched_getcpu());
-    if sched_setaffinity(None, &others).is_ok() {
-        _ = sched_setaffinity(None, &allowed);
     }
 }
 
@@ -151,7 +133,6 @@ struct Policy {
     turns: u32,
     was_dense: bool,
     was_contended: bool,
-    should_move: bool,
     queued: Duration,
     backoff_ends: Instant,
     convoy_ends: Instant,
@@ -179,8 +160,6 @@ impl Policy {
             let is_contended = waited > bearable;
             if std::mem::replace(&mut self.was_contended, is_contended) && is_contended {
                 self.backoff_ends = now + BACKOFF;
-            } else {
-                self.should_move = waited > period / PREEMPTED;
             }
             self.queued = queued;
         }
@@ -235,7 +214,7 @@ mod tests {
     }
 
     #[test]
-    fn polling_is_given_up_if_one_move_finds_no_free_core() {
+    fn polling_is_given_up_if_no_core_is_spare() {
         assert_eq!(share_polling(1, 30), 1);
     }
 
@@ -243,16 +222,5 @@ mod tests {
     fn a_convoy_is_polled_for_between_turns_unless_the_core_is_starved() {
         assert_eq!(share_polling_in_convoy(50), 99);
         assert_eq!(share_polling_in_convoy(90), 1);
-    }
-
-    #[test]
-    fn a_core_that_is_shared_now_and_then_is_left_for_another() {
-        let mut policy = Policy::default();
-        for (period, queued_ms, moves) in [(1, 0, false), (2, 5, true), (3, 5, false)] {
-            policy.polls(Instant::default() + period * PERIOD, || {
-                Some(Duration::from_millis(queued_ms))
-            });
-            assert_eq!(policy.should_move, moves);
-        }
     }
 }
