@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 
 use emberfs_shm::SOCKET;
+use emberfs_types::ShardId;
 use rustix::mount::mount_bind;
 
 use crate::privileges::become_nobody;
@@ -68,5 +69,37 @@ fn the_mounts_of_a_namespace_that_anyone_can_make_are_not_read() {
         // To read the table after each change would take 35 MB.
         let read = bytes_read() - before;
         assert!(read < 1 << 20, "the daemon read {read} bytes");
+    });
+}
+
+#[test]
+fn channels_to_one_shard_do_not_count_against_another() {
+    check_alone(|cluster| {
+        let config =
+            emberfs_daemon::Config::load(&cluster.node_dir(1).join("config.toml")).unwrap();
+        let connect = |shard: ShardId| {
+            let path = config.runtime_dir().join([SOCKET, shard.suffix()].concat());
+            let mut socket = UnixStream::connect(path).unwrap();
+            // A socket that is refused ends without a handshake.
+            (socket.read(&mut [0]).unwrap() == 1).then_some(socket)
+        };
+        let ((mut reports, report), (ends, mut end)) = (io::pipe().unwrap(), io::pipe().unwrap());
+        let mut accepted = 0;
+        let work = |_| {
+            let child = Child::fork(|| {
+                let sockets: Vec<_> = ShardId::all().filter_map(connect).collect();
+                (&report).write_all(&[sockets.len() as u8]).unwrap();
+                (&ends).read_exact(&mut [0]).unwrap();
+            });
+            let mut count = [0];
+            reports.read_exact(&mut count).unwrap();
+            accepted += usize::from(count[0]);
+            child
+        };
+        // One user can have 1,120 channels in a shard, and these take 1,350 in all.
+        let workers: Vec<_> = (0..150).map(work).collect();
+        end.write_all(&vec![0; workers.len()]).unwrap();
+        workers.into_iter().for_each(Child::wait);
+        assert_eq!(accepted, 150 * ShardId::COUNT);
     });
 }

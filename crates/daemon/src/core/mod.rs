@@ -32,7 +32,6 @@ use std::thread::{self, JoinHandle};
 use emberfs_fuse::Session;
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
 use emberfs_net::Tls;
-use emberfs_shm_server::ChannelQuota;
 use emberfs_types::planted::{Bug, is_planted, plant};
 use emberfs_types::{Instant, ShardId};
 use tracing::{Span, info};
@@ -96,18 +95,8 @@ impl Core {
             completions,
             library_calls: Arc::default(),
         });
-        // Most processes have a channel to the first shard, and one to some other.
-        let quotas = [ChannelQuota::default(), ChannelQuota::default()];
         for ((id, engine), inbox) in ShardId::all().zip(parts.engines).zip(inboxes.shards) {
-            let shard = Shard::new(
-                id,
-                config,
-                &common,
-                inbox,
-                engine,
-                parts.tls.clone(),
-                quotas[usize::from(id != ShardId::FIRST)].clone(),
-            )?;
+            let shard = Shard::new(id, config, &common, inbox, engine, parts.tls.clone())?;
             common.mailboxes.worker(0).post(Order::Adopt(shard.into()));
         }
         let mut dispatcher = Some(Dispatcher::new(&common)?);

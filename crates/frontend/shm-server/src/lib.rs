@@ -58,7 +58,7 @@ use logs::Logs;
 use open_files::OpenFiles;
 pub use open_files::discard as discard_open_files;
 use permits::Permits;
-pub use shares::ChannelQuota;
+use shares::ChannelQuota;
 use sockets::Sockets;
 use status::Programs;
 pub use status::{Counts, ProcessStatus, Status};
@@ -145,7 +145,6 @@ impl Server {
         mount: &Path,
         spin: Duration,
         fail_stop: FailStop,
-        quota: ChannelQuota,
         all_waiting: Arc<AtomicUsize>,
     ) -> io::Result<Self> {
         let (control, mut key) = (ControlPage::new(spin)?, [0; 16]);
@@ -161,7 +160,7 @@ impl Server {
             fail_stop,
             permits: Permits::default(),
             host: Host::of(mount)?,
-            quota,
+            quota: ChannelQuota::default(),
             all_waiting,
             waiting: 0,
             open_files: OpenFiles::recover(runtime_dir, shard)?,

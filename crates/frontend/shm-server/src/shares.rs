@@ -4,13 +4,12 @@
 //! makes a call fail.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use emberfs_types::Instant;
 use rustix::time::{ClockId, clock_gettime};
 
-/// Processes beyond this many use the mount. Their logs take 650 MiB between them.
+/// In each shard, processes beyond this many use the mount. Their logs take 650 MiB between them.
 pub const CHANNELS_MAX: usize = 1280;
 /// A user may hold this many channels for each one that is still free. Often one user owns all the
 /// mail, and so gets 1,120 channels. A second user then gets 140, and a third 18.
@@ -29,29 +28,23 @@ pub enum Tenant {
     Contained,
 }
 
-/// How many channels each tenant holds. Clones share the count, so that shards can share the limit.
-#[derive(Clone, Default)]
-pub struct ChannelQuota(Arc<Mutex<HashMap<Tenant, usize>>>);
+/// How many of one shard's channels each tenant holds.
+#[derive(Default)]
+pub struct ChannelQuota(HashMap<Tenant, usize>);
 
 impl ChannelQuota {
-    fn held(&self) -> MutexGuard<'_, HashMap<Tenant, usize>> {
-        self.0.lock().expect("a panic ends the daemon")
+    pub fn has_room(&self, tenant: Tenant) -> bool {
+        let free = CHANNELS_MAX - self.0.values().sum::<usize>();
+        self.0.get(&tenant).copied().unwrap_or(0) < HELD_PER_FREE * free
     }
 
-    pub(crate) fn has_room(&self, tenant: Tenant) -> bool {
-        let held = self.held();
-        let free = CHANNELS_MAX.saturating_sub(held.values().sum());
-        held.get(&tenant).copied().unwrap_or(0) < HELD_PER_FREE * free
+    pub fn take_channel(&mut self, tenant: Tenant) {
+        *self.0.entry(tenant).or_default() += 1;
     }
 
-    pub(crate) fn take_channel(&self, tenant: Tenant) {
-        *self.held().entry(tenant).or_default() += 1;
-    }
-
-    pub(crate) fn return_channel(&self, tenant: Tenant) {
-        let mut held = self.held();
-        *held.get_mut(&tenant).expect("a holder is counted") -= 1;
-        held.retain(|_, count| *count > 0);
+    pub fn return_channel(&mut self, tenant: Tenant) {
+        *self.0.get_mut(&tenant).expect("a holder is counted") -= 1;
+        self.0.retain(|_, count| *count > 0);
     }
 }
 
@@ -99,13 +92,13 @@ mod tests {
 
     #[test]
     fn each_user_that_takes_all_it_can_leaves_some_for_the_next() {
-        let shares = ChannelQuota::default();
-        let hoard = |user| {
+        let mut shares = ChannelQuota::default();
+        let mut hoard = |user| {
             let tenant = Tenant::User(user);
             std::iter::from_fn(|| shares.has_room(tenant).then(|| shares.take_channel(tenant)))
                 .count()
         };
-        assert_eq!([1, 2, 3, 4, 5].map(hoard), [1120, 140, 18, 2, 0]);
+        assert_eq!([1, 2, 3, 4, 5].map(&mut hoard), [1120, 140, 18, 2, 0]);
     }
 
     #[test]

@@ -22,7 +22,7 @@ use emberfs_engine::{Admission, Message, Output};
 use emberfs_fuse::Handles;
 use emberfs_net::{Accepted, Lane, Net, Settings, Tls};
 use emberfs_shm::now;
-use emberfs_shm_server::{ChannelQuota, Server, Tree};
+use emberfs_shm_server::{Server, Tree};
 use emberfs_types::{
     Call, CallId, Event, Instant, Invalidation, JournalMark, NodeId, PageCacheRole, ProcessId,
     ShardId, StoreJob, Timestamp,
@@ -118,7 +118,6 @@ impl Shard {
         inbox: Inbox<Input>,
         mut engine: Engine,
         tls: Option<Tls>,
-        channels: ChannelQuota,
     ) -> Result<Self, Error> {
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?);
         let spin = polling::waiters_poll_for(config.polling);
@@ -129,7 +128,6 @@ impl Shard {
             &config.mount,
             spin,
             config.fail_stop(),
-            channels,
             common.library_calls.clone(),
         )?;
         engine.allow_caching(library.generations());
