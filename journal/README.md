@@ -7,6 +7,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [What the benchmarks time](benchmarks.md)
 - [The baseline](baseline.md)
 - [The core loop: one thread, and how it waits](core-loop.md)
+- [Shards: one node on many cores](shards.md)
 - [Who gets the processor while a caller waits](waiting.md)
 - [Flushing the journal: `msync` or direct writes](flushing.md)
 - [Waiting for the disk](waiting-for-the-disk.md)

@@ -279,6 +279,7 @@ The library's tests now run twice, with lazy and with real descriptors. The chec
 
 | test | change | why |
 | --- | --- | --- |
+| `a_core_that_is_shared_now_and_then_is_left_for_another` | It is deleted. | It tested moving a polling thread to another processor, which showed no gain and is deleted. |
 | The simulator | Each node runs one engine for each shard that has a volume. A turn's answers and messages are carried out in the engine's order, and the flush comes last. So every seed gives another history than before. | The daemon does the same. The seeds, scenarios and checks are unchanged. |
 | `losing_unflushed_pages_spares_all_that_was_reported_flushed` | It puts back the note of how far the journal was flushed, after the last batch has been written. | The flusher thread now confirms a batch by itself, so the test can no longer keep it from being confirmed by not asking. The assertions are the same. |
 | The other tests in `journal/tests/file.rs` | They run four ways: direct writes with and without polling, `msync`, and tmpfs. | Polling used to be switched for every other record. It is now fixed when the journal is opened. |
