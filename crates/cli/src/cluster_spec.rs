@@ -94,6 +94,10 @@ pub fn equip(spec_dir: &Path, config: &Config, out: &Path) -> Result<Config> {
     let draft = tempfile::NamedTempFile::new_in(out)?;
     std::fs::write(&draft, config.to_toml())?;
     let loaded = Config::load(draft.path())?;
-    files::write(&out.join("config.toml"), &config.to_toml(), PUBLIC)?;
+    // A file that already says the same keeps its comments.
+    let file = out.join("config.toml");
+    if !Config::load(&file).is_ok_and(|earlier| earlier == loaded) {
+        files::write(&file, &config.to_toml(), PUBLIC)?;
+    }
     Ok(loaded)
 }

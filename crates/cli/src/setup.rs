@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::path::{self, PathBuf};
+use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgAction, Args};
@@ -13,10 +13,11 @@ use emberfs_types::{Member, MemberState, NodeId};
 use crate::cluster::with_retries;
 use crate::cluster_spec::{self, ClusterSpec};
 use crate::files::{self, SECRET};
-use crate::node_id;
-use crate::print;
+use crate::{DovecotSettings, node_id, print};
 
 const DEFAULT_PORT: u16 = 7400;
+const DEFAULT_MOUNT: &str = "/mnt/emberfs";
+const DEFAULT_DATA_DIR: &str = "/var/lib/emberfs";
 
 #[derive(Args)]
 pub struct Init {
@@ -66,15 +67,18 @@ pub struct Enroll {
     /// The directory for the generated files [default: DIR/node/NODE]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
-    /// The mount point on the server
-    #[arg(long, value_name = "DIR", default_value = "/mnt/emberfs")]
-    mount: PathBuf,
-    /// The directory for the server's copies
-    #[arg(long, value_name = "DIR", default_value = "/var/lib/emberfs")]
-    data_dir: PathBuf,
+    /// The mount point on the server [default: /mnt/emberfs]
+    #[arg(long, value_name = "DIR")]
+    mount: Option<PathBuf>,
+    /// The directory for the server's copies [default: /var/lib/emberfs]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
     /// The directory for the server's journal [default: the data directory]
     #[arg(long, value_name = "DIR")]
     log_dir: Option<PathBuf>,
+    /// Add the `fail_stop` and `lock_files` that Dovecot needs
+    #[arg(long)]
+    dovecot: bool,
     #[command(flatten)]
     tuning: Tuning,
 }
@@ -150,6 +154,7 @@ pub fn init(arguments: Init) -> Result<()> {
         "{} already holds a cluster; prepare its nodes with `emberfs enroll`, or choose another --dir",
         dir.display()
     );
+    Config::check_cluster_name(&arguments.name).context("choose another --name")?;
     let absolute = |file: Option<PathBuf>| file.map(path::absolute).transpose();
     let map = Location::Etcd(EtcdSettings {
         ca: absolute(arguments.etcd_ca)?,
@@ -162,7 +167,9 @@ pub fn init(arguments: Init) -> Result<()> {
     let (mut nodes, mut racks) = (BTreeMap::new(), BTreeMap::new());
     for (node, server) in (1..).map(NodeId).zip(&arguments.servers) {
         let (address, rack) = server.split_once('@').unzip();
-        nodes.insert(node, with_port(address.unwrap_or(server).into()));
+        let address = with_port(address.unwrap_or(server))?;
+        ensure!(!nodes.values().any(|it| *it == address), "{address} is given twice");
+        nodes.insert(node, address);
         racks.extend(rack.map(|rack| (node, rack.to_owned())));
     }
     let cluster_spec = ClusterSpec { cluster: arguments.name, map, nodes };
@@ -182,14 +189,18 @@ pub fn init(arguments: Init) -> Result<()> {
 }
 
 pub fn enroll(arguments: Enroll) -> Result<()> {
-    let Enroll { node, dir, address, rack, out, mount, data_dir, log_dir, tuning } = arguments;
+    let Enroll { node, dir, address, rack, out, mount, data_dir, log_dir, dovecot, mut tuning } =
+        arguments;
     ensure!(
         ClusterSpec::exists(&dir),
         "{} holds no cluster; run `emberfs init` first",
         dir.display()
     );
     let ClusterSpec { cluster, mut map, .. } = ClusterSpec::load(&dir)?;
-    let address = admit(&map, node, address, rack)?;
+    let out = out.unwrap_or_else(|| dir.join(format!("node/{node}")));
+    let earlier = earlier_config(&out, &cluster, node)?;
+    let (is_renewal, has_moved) = (earlier.is_some(), address.is_some());
+    let address = admit(&map, node, address.as_deref(), rack)?;
     let port =
         port_of(&address).with_context(|| format!("{address:?} needs a port, as in host:7400"))?;
     let any = if address.starts_with('[') {
@@ -199,7 +210,6 @@ pub fn enroll(arguments: Enroll) -> Result<()> {
     };
 
     // The node's directory must work wherever it is copied to.
-    let out = out.unwrap_or_else(|| dir.join(format!("node/{node}")));
     files::make_dir(&out)?;
     if let Location::Etcd(etcd) = &mut map {
         // A node turns to the first member first, so the nodes share the members out.
@@ -217,12 +227,41 @@ pub fn enroll(arguments: Enroll) -> Result<()> {
             }
         }
     }
-    let (listen, mount) = (SocketAddr::new(any, port), path::absolute(mount)?);
-    let mut config = Config::new(cluster, node, listen, mount, path::absolute(data_dir)?, map);
-    config.log_dir = log_dir.map(path::absolute).transpose()?;
+    let listen = SocketAddr::new(any, port);
+    let mut config = match earlier {
+        Some(earlier) if has_moved => Config { listen, map, ..earlier },
+        Some(earlier) => Config { map, ..earlier },
+        None => {
+            Config::new(cluster, node, listen, DEFAULT_MOUNT.into(), DEFAULT_DATA_DIR.into(), map)
+        }
+    };
+    let absolute = |dir: Option<PathBuf>| dir.map(path::absolute).transpose();
+    config.mount = absolute(mount)?.unwrap_or(config.mount);
+    config.data_dir = absolute(data_dir)?.unwrap_or(config.data_dir);
+    config.log_dir = absolute(log_dir)?.or(config.log_dir);
+    if dovecot {
+        let DovecotSettings { fail_stop, lock_files } = DovecotSettings::example();
+        tuning.fail_stop.extend(fail_stop);
+        tuning.lock_file.extend(lock_files);
+    }
+    tuning.no_tls |= config.plaintext;
     tuning.apply(&mut config);
     cluster_spec::equip(&dir, &config, &out)?;
 
+    if is_renewal {
+        let out = out.display();
+        print(&format!(
+            "Node {node} has a new certificate, and keeps the settings in {out}/config.toml."
+        ));
+        print(&format!(
+            "Copy node.pem and node.key from {out} to /etc/emberfs on the server at {address}."
+        ));
+        print(
+            "Copy the other files too if the server is new or you have changed a setting. Then run there:",
+        );
+        print("  systemctl reload-or-restart emberfs");
+        return Ok(());
+    }
     print(&format!(
         "Copy {} to the server at {address}, say as /etc/emberfs, and run there:",
         out.display()
@@ -234,11 +273,29 @@ pub fn enroll(arguments: Enroll) -> Result<()> {
     Ok(())
 }
 
+/// The configuration that an earlier `enroll` has left in `out`, with its paths as they are written.
+fn earlier_config(out: &Path, cluster: &str, node: NodeId) -> Result<Option<Config>> {
+    let file = out.join("config.toml");
+    if !file.exists() {
+        return Ok(None);
+    }
+    let config: Config = toml::from_str(&files::read(&file)?)
+        .with_context(|| format!("correct {}, or delete it to get the defaults", file.display()))?;
+    ensure!(
+        config.cluster == cluster && config.node == node,
+        "{} belongs to node {} of {}; choose another --out",
+        file.display(),
+        config.node,
+        config.cluster
+    );
+    Ok(Some(config))
+}
+
 /// Enters a node in the map, or changes its entry. Returns its address.
 fn admit(
     map: &Location,
     node: NodeId,
-    address: Option<String>,
+    address: Option<&str>,
     rack: Option<String>,
 ) -> Result<String> {
     let map = map.open()?;
@@ -246,7 +303,8 @@ fn admit(
     let known = members.iter().find(|member| member.node == node);
     let state = known.map_or(MemberState::Active, |known| known.state);
     ensure!(state != MemberState::Forgotten, "node {node} has been forgotten; choose a new number");
-    let address = address.map(with_port).or_else(|| Some(known?.address.clone()));
+    let address = address.map(with_port).transpose()?;
+    let address = address.or_else(|| Some(known?.address.clone()));
     let address = address.with_context(|| format!("node {node} is new; give its --address"))?;
     let rack = rack.or_else(|| known?.rack.clone());
     ensure!(
@@ -260,8 +318,26 @@ fn admit(
     Ok(member.address)
 }
 
-fn with_port(server: String) -> String {
-    if port_of(&server).is_some() { server } else { format!("{server}:{DEFAULT_PORT}") }
+/// Checks a server's address, and adds the default port if it has none.
+fn with_port(server: &str) -> Result<String> {
+    let address =
+        if port_of(server).is_some() { server.into() } else { format!("{server}:{DEFAULT_PORT}") };
+    ensure!(
+        host_of(&address).is_some(),
+        "{server:?} is not an address; write it as mail1, mail1:7400 or [2001:db8::1]:7400"
+    );
+    Ok(address)
+}
+
+/// The name or IP address in `host:port`, if it is well formed.
+pub fn host_of(address: &str) -> Option<&str> {
+    let host = address.rsplit_once(':')?.0;
+    if let Some(inner) = host.strip_prefix('[').and_then(|it| it.strip_suffix(']')) {
+        return inner.parse::<Ipv6Addr>().is_ok().then_some(inner);
+    }
+    let is_name = host.starts_with(|it: char| it.is_ascii_alphanumeric())
+        && host.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it));
+    is_name.then_some(host)
 }
 
 fn port_of(address: &str) -> Option<u16> {

@@ -357,15 +357,21 @@ impl Config {
         }
     }
 
-    fn check(&self) -> Result<(), ConfigError> {
+    /// Checks that a cluster's name can be part of the DNS name in a certificate.
+    pub fn check_cluster_name(name: &str) -> Result<(), ConfigError> {
         let is_label = |byte: u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-');
-        if !(1..=63).contains(&self.cluster.len())
-            || !self.cluster.bytes().all(is_label)
-            || self.cluster.trim_matches('-') != self.cluster
+        if !(1..=63).contains(&name.len())
+            || !name.bytes().all(is_label)
+            || name.trim_matches('-') != name
         {
             let fix = "use 1 to 63 lower-case letters, digits and inner hyphens, as in \"mail-1\"";
-            return Err(ConfigError::field("cluster", format!("is {:?}", self.cluster), fix));
+            return Err(ConfigError::field("cluster", format!("is {name:?}"), fix));
         }
+        Ok(())
+    }
+
+    fn check(&self) -> Result<(), ConfigError> {
+        Self::check_cluster_name(&self.cluster)?;
         if self.node == NodeId(0) {
             return Err(ConfigError::field("node", "is 0", "number the nodes from 1"));
         }
