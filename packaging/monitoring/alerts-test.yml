@@ -52,3 +52,25 @@ tests:
             exp_annotations:
               summary: "Volume /v has missed three backups in a row."
               action: "Run `emberfs status` on its primary. Runbook: A backup is overdue or damaged."
+  - name: a certificate gives a warning a month ahead, and wakes somebody once it has expired
+    interval: 1m
+    input_series:
+      - series: emberfs_certificate_remaining_seconds{instance="a"}
+        values: 2592001 2591999 -1
+    alert_rule_test:
+      - {alertname: EmberfsCertificateExpiring, eval_time: 0m}
+      - {alertname: EmberfsCertificateExpired, eval_time: 1m}
+      - alertname: EmberfsCertificateExpiring
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "The certificate of a expires within 30 days."
+              action: "Runbook: A certificate expires."
+      - alertname: EmberfsCertificateExpired
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: "The certificate of a has expired, so its peers refuse new connections."
+              action: "Runbook: A certificate expires."

@@ -39,6 +39,18 @@ groups:
         annotations:
           summary: "No node can reach etcd, so the next failure of a primary will be an outage."
           action: "Runbook: The map is down, or lost."
+      - alert: EmberfsCertificateExpired
+        expr: emberfs_certificate_remaining_seconds < 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has expired, so its peers refuse new connections."
+          action: "Runbook: A certificate expires."
+      - alert: EmberfsCertificateExpiring
+        expr: emberfs_certificate_remaining_seconds >= 0 < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          action: "Runbook: A certificate expires."
       - alert: EmberfsNodeDown
         expr: up{job="emberfs"} == 0
         for: 2m

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
-use emberfs_daemon::Config;
 use emberfs_daemon::admin::{self, Request, Response};
+use emberfs_daemon::{Config, certificate};
 use emberfs_types::{Member, MemberState, VolumeId};
 use procfs::{Current, Meminfo};
 
@@ -160,9 +160,14 @@ fn cores() -> Result<Found> {
 }
 
 fn tls(config: &Config) -> Result<Found> {
-    if emberfs_daemon::load_tls(config)?.is_none() {
+    let Some(tls) = emberfs_daemon::load_tls(config)? else {
         let advice = "off, so anyone who can reach the port is trusted: remove `plaintext`";
         return Ok(Found::Warning(advice.into()));
+    };
+    if let Some(warning) =
+        certificate::warning(config.node, certificate::seconds_until(tls.expiry()))
+    {
+        return Ok(Found::Warning(warning));
     }
     let key = &config.tls.key;
     let advice = format!("others can read the key. Run: chmod 600 {}", key.display());

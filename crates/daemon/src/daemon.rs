@@ -201,7 +201,9 @@ pub fn load_tls(config: &Config) -> Result<Option<Tls>, ConfigError> {
     let Config { cluster, node, .. } = config;
     let tls = Tls::new(&credentials).and_then(|tls| tls.check(cluster, *node).map(|()| tls));
     tls.map(Some).map_err(|error| {
-        let fix = format!("have the authority of {cluster:?} issue new files for node {node}");
+        let fix = format!(
+            "check the clock, or have the authority of {cluster:?} issue new files with `emberfs enroll {node}`"
+        );
         ConfigError::field("tls", format!("would be refused by the peers ({error})"), fix)
     })
 }

@@ -10,6 +10,7 @@ use emberfs_types::{NodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::Status;
+use crate::certificate;
 
 /// Above this, writers are being paced noticeably.
 const JOURNAL_HIGH: f64 = 0.8;
@@ -46,6 +47,9 @@ impl Status {
         // One lost node causes the same problem for many volumes, so report it once.
         let mut found = BTreeMap::<(Health, String), Vec<VolumeId>>::new();
         found.extend(self.own_problems().map(|problem| (problem, Vec::new())));
+        let expiry =
+            self.certificate_seconds_left.and_then(|it| certificate::warning(self.node, it));
+        found.extend(expiry.map(|what| ((Health::Degraded, what), Vec::new())));
         for copy in &self.engine.replication.volumes {
             let outage = copy.waiting_for.iter().map(|cause| self.outage(copy, cause));
             let lost = copy.unrepairable.iter().map(|_| UNREPAIRABLE.into());

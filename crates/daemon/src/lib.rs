@@ -18,6 +18,7 @@
 pub mod activity;
 pub mod admin;
 pub mod backup;
+pub mod certificate;
 mod config;
 mod core;
 mod daemon;

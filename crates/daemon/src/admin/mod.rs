@@ -162,6 +162,9 @@ pub struct Status {
     pub journal_fill: f64,
     /// Whether the map has stopped answering.
     pub map_down: bool,
+    /// The seconds until the certificate in use expires, negative once it has. `None` without TLS.
+    #[serde(default)]
+    pub certificate_seconds_left: Option<i64>,
     /// The disk under the shared area.
     pub space: emberfs_rocks::Space,
     /// How long this machine's fsyncs have waited in the node.

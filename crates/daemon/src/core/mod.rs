@@ -86,6 +86,7 @@ pub struct Core {
 impl Core {
     pub fn new(config: &Config, file: PathBuf, parts: Parts) -> Result<Self, Error> {
         let Parts { mailboxes, inboxes, session, store, started, .. } = parts;
+        let certificate_expiry = parts.tls.as_ref().map(Tls::expiry);
         let mount = Mount::new(session, &config.runtime_dir())?;
         let completions = Completions::start(polling::completion_threads(config.polling))?;
         let common = Arc::new(Common {
@@ -104,7 +105,7 @@ impl Core {
         let workers = workers
             .map(|(balancer, inbox)| Worker::new(&common, inbox, balancer, dispatcher.take()))
             .collect();
-        let about = About { config: config.clone(), file, started };
+        let about = About { config: config.clone(), file, started, certificate_expiry };
         let (map, move_feed, inbox) = (parts.map, parts.move_feed, inboxes.coordinator);
         let coordinator = Coordinator::new(about, &common, inbox, map, move_feed, parts.signals)?;
         Ok(Self { common, polling: config.polling, workers, coordinator })

@@ -2,6 +2,7 @@
 //! the node that it claims to be.
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
 
 use emberfs_types::NodeId;
 use rustls::client::{Resumption, verify_server_name};
@@ -13,6 +14,7 @@ use rustls::server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifi
 use rustls::{
     ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection,
 };
+use yasna::{ASN1Error, ASN1ErrorKind, ASN1Result};
 
 use crate::Credentials;
 use crate::authority::certified_name;
@@ -29,6 +31,9 @@ pub enum CredentialsError {
     /// The authority's certificate is of no use.
     #[error("the authority's certificate is unusable: {0}")]
     Authority(#[from] VerifierBuilderError),
+    /// A certificate's dates cannot be read.
+    #[error("a certificate's expiry cannot be read: {0}")]
+    Expiry(#[from] ASN1Error),
     /// They are expired, from another authority, for another node, or not a pair.
     #[error("{0}")]
     Invalid(#[from] rustls::Error),
@@ -41,6 +46,7 @@ pub struct Tls {
     server: Arc<ServerConfig>,
     verifier: Arc<dyn ClientCertVerifier>,
     certificate: CertificateDer<'static>,
+    expiry: SystemTime,
 }
 
 impl Tls {
@@ -72,7 +78,14 @@ impl Tls {
         // A resumed session would skip the check of the certificate's expiry.
         server.send_tls13_tickets = 0;
         client.resumption = Resumption::disabled();
-        Ok(Self { client: client.into(), server: server.into(), verifier, certificate })
+        // A certificate is still valid during the second that it names.
+        let expiry = not_after(&certificate)? + Duration::from_secs(1);
+        Ok(Self { client: client.into(), server: server.into(), verifier, certificate, expiry })
+    }
+
+    /// When the node's certificate expires. From then on its peers refuse new connections.
+    pub const fn expiry(&self) -> SystemTime {
+        self.expiry
     }
 
     /// Checks these credentials as a peer would, so that a mistake shows at start.
@@ -88,6 +101,20 @@ impl Tls {
     pub(crate) fn accept(&self) -> Result<Connection, rustls::Error> {
         Ok(ServerConnection::new(self.server.clone())?.into())
     }
+}
+
+/// Reads `tbsCertificate.validity.notAfter` (RFC 5280, section 4.1), which rustls does not expose.
+#[expect(clippy::redundant_closure_for_method_calls, reason = "the method is tied to one lifetime")]
+fn not_after(certificate: &[u8]) -> ASN1Result<SystemTime> {
+    let field = |sequence: &[u8], index| {
+        let fields = yasna::parse_der(sequence, |it| it.collect_sequence_of(|it| it.read_der()))?;
+        fields.into_iter().nth(index).ok_or_else(|| ASN1Error::new(ASN1ErrorKind::Invalid))
+    };
+    let not_after = field(&field(&field(certificate, 0)?, 4)?, 1)?;
+    // Dates from 2050 on have the second form.
+    yasna::parse_der(&not_after, |it| Ok(*it.read_utctime()?.datetime()))
+        .or_else(|_| yasna::parse_der(&not_after, |it| Ok(*it.read_generalized_time()?.datetime())))
+        .map(SystemTime::from)
 }
 
 /// Whether the certificate that the other end has shown names this node.

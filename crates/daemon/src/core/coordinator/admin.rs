@@ -142,6 +142,10 @@ impl Coordinator {
             pid: std::process::id(),
             uptime: now() - self.about.started,
             map_down: self.map.is_down(),
+            certificate_seconds_left: self
+                .about
+                .certificate_expiry
+                .map(crate::certificate::seconds_until),
             eio: crate::eio_log::counts(),
             space: self.common.store.space(),
             store: self.common.store.counters(),

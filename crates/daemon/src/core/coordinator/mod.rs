@@ -46,6 +46,7 @@ pub struct About {
     pub config: Config,
     pub file: PathBuf,
     pub started: Instant,
+    pub certificate_expiry: Option<std::time::SystemTime>,
 }
 
 /// What other threads post to the coordinator.
