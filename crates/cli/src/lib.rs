@@ -21,6 +21,7 @@ mod lab;
 mod manual;
 mod paths;
 mod presence;
+mod remote;
 mod restore;
 mod setup;
 mod show;
@@ -49,6 +50,11 @@ const PACKAGED_CONFIG: &str = "/etc/emberfs/config.toml";
 #[derive(Parser)]
 #[command(version, after_help = "To try it: emberfs dev --dir /tmp/ember")]
 struct Arguments {
+    /// Run the command on a node that is up, through ssh. DIR is the directory that `emberfs init`
+    /// made. Paths are the server's. $EMBERFS_SSH replaces `ssh -l root`
+    #[arg(long, value_name = "DIR")]
+    #[expect(clippy::doc_markdown, reason = "it is a help text")]
+    remote: Option<PathBuf>,
     #[command(subcommand)]
     command: Command,
 }
@@ -88,6 +94,9 @@ enum Command {
     /// Create a cluster of separate servers: its certificate authority, and its map in etcd
     Init(setup::Init),
     /// Generate one server's configuration and certificate
+    ///
+    /// Run it again to renew the certificate. The settings in the directory of generated files are
+    /// kept, except those that an option changes.
     Enroll(setup::Enroll),
     /// Run a node on this server; or list, drain or forget nodes
     Node(fleet::Node),
@@ -130,7 +139,12 @@ enum Command {
 
 /// Runs the command that the process's arguments give.
 pub fn main() -> ExitCode {
-    exit_code(run(Arguments::parse().command))
+    let Arguments { remote, command } = Arguments::parse();
+    exit_code(match (remote, command) {
+        // These two need the authority's key, which is on this machine.
+        (None, command) | (_, command @ (Command::Init(_) | Command::Enroll(_))) => run(command),
+        (Some(dir), _) => remote::run(&dir),
+    })
 }
 
 /// Prints a command's error, if it has failed, and returns the code to exit with.

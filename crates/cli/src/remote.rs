@@ -1,0 +1,60 @@
+//! `emberfs --remote DIR COMMAND`: administration from a machine that has no mount.
+//!
+//! A node takes orders only on its Unix socket, where the kernel says who is asking. So the command
+//! runs on a server, and ssh authenticates the operator. The nodes need no second way in.
+
+use std::env;
+use std::ffi::OsString;
+use std::io::{self, IsTerminal};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Command, ExitCode};
+
+use anyhow::{Context, Result, ensure};
+use emberfs_types::MemberState;
+
+use crate::cluster::with_retries;
+use crate::cluster_spec::ClusterSpec;
+use crate::presence::absent;
+use crate::setup::host_of;
+
+/// Replaces this process with ssh, so the exit code is the remote command's, or 255 if ssh fails.
+pub fn run(dir: &Path) -> Result<ExitCode> {
+    ensure!(
+        ClusterSpec::exists(dir),
+        "{} holds no cluster; give --remote the directory that `emberfs init` made",
+        dir.display()
+    );
+    let map = ClusterSpec::load(dir)?.map.open()?;
+    let members = with_retries(|| map.members())
+        .context("the nodes cannot be listed; check etcd, or run the command on a server")?;
+    // Every node can write to the map, so an address must be well formed before ssh sees it.
+    let (node, host) = (members.iter())
+        .filter(|member| member.state == MemberState::Active && absent([*member]).is_empty())
+        .find_map(|member| Some((member.node, host_of(&member.address)?)))
+        .context(
+            "no active node takes a connection from here; check the servers and the firewall",
+        )?;
+
+    let ssh = env::var("EMBERFS_SSH").unwrap_or_else(|_| "ssh -l root".into());
+    let mut words = ssh.split_whitespace();
+    let mut command = Command::new(words.next().context("EMBERFS_SSH is empty; unset it")?);
+    command.args(words);
+    if io::stdin().is_terminal() && io::stdout().is_terminal() {
+        command.arg("-t");
+    }
+    // The option comes first, as one argument or as two.
+    let is_joined = env::args_os().nth(1).is_some_and(|it| it != "--remote");
+    let arguments = env::args_os().skip(if is_joined { 2 } else { 3 });
+    command.args(["--", host, "emberfs"]).args(arguments.map(|it| quoted(it.as_bytes())));
+    eprintln!("Running on node {node} ({host}).");
+    Err(command.exec())
+        .with_context(|| format!("cannot run `{ssh}`; install it, or set EMBERFS_SSH"))
+}
+
+/// Quotes an argument for the shell that ssh starts on the server.
+fn quoted(argument: &[u8]) -> OsString {
+    let parts: Vec<_> = argument.split(|&byte| byte == b'\'').collect();
+    OsString::from_vec([b"'", &parts.join(&br"'\''"[..])[..], b"'"].concat())
+}
