@@ -47,7 +47,7 @@ impl Postfix {
         };
         let port = Port::reserve()?;
         write("master.cf", MASTER.replace("\nsmtp ", &format!("\n{} ", port.address())))?;
-        let main = MAIN.replace("/srv/ember/mail", &homes.to_string_lossy());
+        let main = MAIN.replace("/mnt/emberfs/mail", &homes.to_string_lossy());
         let main = main.replace("static:5000", &format!("static:{}", mail_owner().0));
         write("main.cf", main + &site(dir, &programs))?;
         let mut command = Command::new(programs.join("sbin/master"));

@@ -1,8 +1,10 @@
 //! What an operator sees of a real cluster, and installs to get one.
 
 mod audit;
+mod certificates;
 mod cluster_view;
 mod fsck;
+mod guides;
 mod monitoring;
 mod package;
 mod screens;

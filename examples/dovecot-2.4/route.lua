@@ -1,0 +1,39 @@
+-- Asks the local emberfs node for the primary of a user's volume. From lua_settings:
+--
+--   EMBERFS_LOCATE   the URL that locates the directory of homes
+--   EMBERFS_NODE     this server's node
+--   EMBERFS_HOSTS    each node's Dovecot, as 1=ADDRESS,2=ADDRESS,... All use the same ports.
+
+-- A home's path within that directory. It must agree with mail_home.
+local HOME = "%{user | md5 | hexlify | substr(0, 1)}/%{user}"
+
+local settings, client
+
+function script_init(given)
+  settings = given
+  return 0
+end
+
+function auth_passdb_get_cache_key()
+  return "%{user}\t%{real_local_port}"
+end
+
+local function primary(home)
+  client = client or dovecot.http.client { request_timeout = "1s", request_max_attempts = 1 }
+  local name = home:gsub("%W", function(c) return ("%%%02X"):format(c:byte()) end)
+  local response = client:request { url = settings.EMBERFS_LOCATE .. name, method = "GET" }:submit()
+  return response:status() == 200 and response:payload():match('"primary":(%d+)')
+end
+
+-- A user whom it cannot place is served here.
+function auth_passdb_lookup(request)
+  local node = primary(request:var_expand(HOME))
+  local elsewhere = node and node ~= settings.EMBERFS_NODE
+  local host = elsewhere and ("," .. settings.EMBERFS_HOSTS):match("," .. node .. "=([^,]+)")
+  local port = request:var_expand("%{real_local_port}")
+  -- The servers talk to each other in the clear, so a client that came by IMAPS goes on by IMAP.
+  local fields = host and { proxy = "y", host = host, port = port == "993" and "143" or port }
+  if not fields then return dovecot.auth.PASSDB_RESULT_NEXT end
+  fields.noauthenticate = "y"
+  return dovecot.auth.PASSDB_RESULT_OK, fields
+end
