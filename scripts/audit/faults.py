@@ -1,0 +1,136 @@
+"""The faults that a server can inflict on itself. Each records when it began and ended."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import time
+
+import server
+from common import MOUNT, run, wait_for
+
+BYTES_PER_FLIP = 64 << 10
+
+
+@contextlib.contextmanager
+def span(site, kind):
+    now = site.clock()
+    begun = now()
+    try:
+        yield
+    finally:
+        site.note("faults", kind, begun, now())
+
+
+def daemon(site):
+    return int((site.work / "pid").read_text() or 0)
+
+
+def boot(site, disk="same"):
+    """Starts a server after a loss of power. `disk` is same, save, old, empty or rotten."""
+    data, saved = site.data / "emberfs", site.work / "saved"
+    with span(site, "stopped"):
+        if disk == "save":
+            run("cp", "-a", data, saved)
+        if disk in ("old", "empty"):
+            shutil.rmtree(data)
+        if disk == "old":
+            run("cp", "-a", saved, data)
+        if disk == "rotten":
+            for table in data.glob("store/index/*.sst"):
+                flip(table, [random.randrange(max(table.stat().st_size // 2, 1))])
+        if disk in ("old", "empty", "rotten"):
+            run("sync", "-f", site.data)
+    server.start(site)
+
+
+def replace_daemon(site, how):
+    with span(site, "stopped"):
+        old = daemon(site)
+        os.kill(old, how)
+        wait_for("the daemon to end", lambda: not os.path.exists(f"/proc/{old}"))
+        wait_for("a new daemon", server.is_answering)
+
+
+def kill(site):
+    replace_daemon(site, signal.SIGKILL)
+
+
+def reload(site):
+    """Replaces the daemon as an upgrade does."""
+    replace_daemon(site, signal.SIGTERM)
+
+
+def freeze(site, seconds):
+    with span(site, "stopped"):
+        pid = daemon(site)
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(float(seconds))
+        os.kill(pid, signal.SIGCONT)
+
+
+def fill(site, seconds):
+    """Keeps the disk full, also of what the node frees meanwhile."""
+    path, deadline = site.data / "filler", time.monotonic() + float(seconds)
+    # The start is noted too, in case the power is lost before the end.
+    now = site.clock()()
+    site.note("faults", "full", now, now + float(seconds))
+    with span(site, "full"), open(path, "wb") as filler:
+        while time.monotonic() < deadline:
+            for size in (1 << 28, 1 << 22, 1 << 12):
+                with contextlib.suppress(OSError):
+                    while True:
+                        os.posix_fallocate(filler.fileno(), os.path.getsize(path), size)
+            time.sleep(0.2)
+        path.unlink()
+
+
+def flip(path, offsets):
+    with contextlib.suppress(FileNotFoundError), open(path, "r+b", buffering=0) as file:
+        for offset in offsets:
+            if byte := os.pread(file.fileno(), 1, offset):
+                os.pwrite(file.fileno(), bytes([byte[0] ^ 0xFF]), offset)
+
+
+def rot(site):
+    """Inverts bytes all over the stored contents, while the node runs."""
+    with span(site, "disk"):
+        for segment in site.data.glob("emberfs/store/segments/*"):
+            with contextlib.suppress(FileNotFoundError):
+                size = segment.stat().st_size
+                flip(segment, random.sample(range(size), size // BYTES_PER_FLIP))
+
+
+def move(site):
+    """Makes this node the primary of a few volumes, which may have to be copied here first."""
+    chosen = random.Random(site.node).choices(server.volumes(site), k=2)
+    for volume in [*chosen, MOUNT / "caches", MOUNT / f"mail{site.node % 3}"]:
+        done = run("emberfs", "volume", "move", volume, "--to", site.node, check=False)
+        site.note("moves", done.returncode, done.stdout)
+
+
+def burst(site, seconds):
+    """Eight processes write 1 MiB at a time, and offer 400 MB/s together."""
+    for writer in range(8):
+        site.spawn("burst", "emberfs", "exec", *site.command("write-heavily", writer, seconds))
+
+
+def write_heavily(site, writer, seconds):
+    volumes, data = server.volumes(site), os.urandom(1 << 20)
+    path = volumes[int(writer) % len(volumes)] / f"burst-{site.node}-{writer}"
+    begun, count = time.monotonic(), 0
+    while (elapsed := time.monotonic() - begun) < float(seconds):
+        time.sleep(max(count / 48 - elapsed, 0.001))
+        with contextlib.suppress(OSError), open(os.open(path, os.O_CREAT | os.O_RDWR), "rb") as file:
+            os.pwrite(file.fileno(), data, count % 8 << 20)
+            count += 1
+    site.note("bursts", count / elapsed)
+
+
+def later(site, *verb):
+    """Starts a verb, and returns at once."""
+    site.spawn("faults", *site.command(*verb))
+
+
+VERBS = [boot, kill, reload, freeze, fill, rot, move, burst, write_heavily, later]

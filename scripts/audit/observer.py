@@ -1,0 +1,134 @@
+"""The hosts that are not servers: etcd's members, and the observer.
+
+The observer suffers no fault. It hands out configurations, receives records, and has the
+reference clock, the S3 server and the mail clients.
+"""
+
+import http.server
+import json
+import os
+import shutil
+import socket
+import tarfile
+import threading
+import time
+from pathlib import Path
+
+from common import CLOCK_PORT, FILES_PORT, MOUNT, S3_KEYS, S3_PORT, run, wait_for
+
+# For each load: volumes, the journal's MiB, and the options of `emberfs check record`.
+LOADS = {
+    "mail": (12, 32, "--clients 8"),
+    "large": (5, 256, "--clients 6 --write-size 200000 --rest-ms 300"),
+    "library": (9, 64, "--clients 8 --way library"),
+    "lock": (1, 256, "--clients 64 --contenders 60 --shared 1"),
+    "hot-file": (1, 256, "--clients 60 --shared 1"),
+}
+LEAD_SECONDS = 12
+
+
+def certify(site):
+    """Makes an authority for etcd, and one certificate for all its members and clients."""
+    site.certificates.mkdir(parents=True, exist_ok=True)
+    os.chdir(site.certificates)
+    request = "openssl req -x509 -nodes -days 30 -newkey ec -pkeyopt ec_paramgen_curve:P-256".split()
+    run(*request, *"-subj /CN=authority -keyout ca.key -out ca.pem".split())
+    names = ",".join(["IP:127.0.0.1"] + [f"DNS:{host}" for host in site.etcd])
+    run(
+        *request,
+        *"-subj /CN=etcd -keyout etcd.key -out etcd.pem -CA ca.pem -CAkey ca.key".split(),
+        *["-addext", f"subjectAltName={names}", "-addext", "basicConstraints=CA:FALSE"],
+    )
+
+
+def etcd(site):
+    """Starts this host's member of etcd."""
+    members = ",".join(f"{host}=http://{host}:2380" for host in site.etcd)
+    options = f"""--name {site.host} --data-dir {site.data}/etcd --initial-cluster {members}
+        --listen-peer-urls http://0.0.0.0:2380 --initial-advertise-peer-urls http://{site.host}:2380
+        --listen-client-urls https://0.0.0.0:2379 --advertise-client-urls https://{site.host}:2379
+        --cert-file {site.certificates}/etcd.pem --key-file {site.certificates}/etcd.key
+        --client-cert-auth --trusted-ca-file {site.certificates}/ca.pem"""
+    site.spawn("etcd", "etcd", *options.split())
+
+
+def prepare(site, load, seed):
+    """Founds a new cluster, and serves its nodes' configurations."""
+    shutil.rmtree(site.work, ignore_errors=True)
+    site.out.mkdir(parents=True)
+    os.chdir(site.work)
+    site.spawn("observer", *site.command("serve"))
+    start_s3(site)
+    name = f"{site.observer}-{int(time.time())}"
+    volumes, journal_mb, options = LOADS[load]
+    options += f" --seed {seed} --nodes {len(site.servers)}"
+    settings = {"load": load, "volumes": volumes, "options": options, "repo": f"s3://audit/{name}"}
+    Path("run.json").write_text(json.dumps(settings))
+    urls = ",".join(f"https://{host}:2379" for host in site.etcd)
+    run(
+        *f"""emberfs init --dir cluster --name {name} --etcd {urls}
+            --etcd-ca {site.certificates}/ca.pem --etcd-certificate {site.certificates}/etcd.pem
+            --etcd-key {site.certificates}/etcd.key""".split(),
+        *[f"{host}@{host}" for host in site.servers],
+    )
+    init = f"emberfs backup init --repo {settings['repo']} --key-file backup.key".split()
+    wait_for("the backup repository", lambda: run(*init, check=False).returncode == 0, step=1)
+    for node in range(1, len(site.servers) + 1):
+        run(
+            *f"""emberfs enroll {node} --dir cluster --mount {MOUNT} --data-dir {site.data}/emberfs
+                --journal-mb {journal_mb} --engine-threads 3 --fail-stop /usr/lib/dovecot/
+                --lock-file dovecot-uidlist.lock --lock-file dovecot*.log.newlock""".split()
+        )
+        with tarfile.open(f"{node}.tar", "w") as archive:
+            archive.add(f"cluster/node/{node}", "etc")
+            archive.add("backup.key", "etc/backup.key")
+            archive.add("run.json")
+
+
+def start_s3(site):
+    store = site.work / "s3"
+    store.mkdir()
+    keys = dict(zip(["accessKey", "secretKey"], S3_KEYS.values()))
+    user = {"name": "backup", "credentials": [keys], "actions": ["Admin"]}
+    (store / "s3.json").write_text(json.dumps({"identities": [user]}))
+    ports = "s3.port s3.port.grpc master.port master.port.grpc volume.port volume.port.grpc"
+    ports += " filer.port filer.port.grpc"
+    options = f"""-logtostderr server -dir={store} -ip=127.0.0.1 -ip.bind=0.0.0.0
+        -master.telemetry=false -master.raftHashicorp -master.volumeSizeLimitMB=4096 -volume.max=32
+        -s3 -s3.config={store}/s3.json -s3.port.iceberg=0 -s3.port.lance=0""".split()
+    options += [f"-{name}={S3_PORT + index}" for index, name in enumerate(ports.split())]
+    site.spawn("s3", "weed", *options)
+    create = ["curl", "-sf", "-X", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3"]
+    create += ["--noproxy", "*", "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+    create += ["--user", ":".join(S3_KEYS.values()), f"http://127.0.0.1:{S3_PORT}/audit"]
+    wait_for("the bucket", lambda: run(*create, check=False).returncode == 0, step=0.5)
+
+
+class Files(http.server.SimpleHTTPRequestHandler):
+    def do_PUT(self):
+        data = self.rfile.read(int(self.headers["Content-Length"]))
+        Path(Path(self.path).name).write_bytes(data)
+        self.send_response(200)
+        self.end_headers()
+
+
+def serve(site):
+    """Serves files over HTTP, and the time over UDP."""
+    os.chdir(site.work)
+    files = http.server.ThreadingHTTPServer(("", FILES_PORT), Files)
+    threading.Thread(target=files.serve_forever, daemon=True).start()
+    now, udp = site.clock(), socket.socket(type=socket.SOCK_DGRAM)
+    udp.bind(("", CLOCK_PORT))
+    while True:
+        asked, sender = udp.recvfrom(64)
+        udp.sendto(asked + f" {now()}".encode(), sender)
+
+
+def announce(site, seconds):
+    """Sets the time at which the load begins, and starts the mail clients."""
+    settings = {**site.settings(), "start": time.time() + LEAD_SECONDS, "seconds": int(seconds)}
+    (site.work / "run.json").write_text(json.dumps(settings))
+    site.spawn("mail", *site.command("use-mail"))
+
+
+VERBS = [certify, etcd, prepare, serve, announce]
