@@ -355,3 +355,14 @@ wrongly become lazy. The later fixes to the repair of journals and to `fsck` onl
 also in both anchor pages, so skipping that flush loses nothing, and the case could not fail. The new test
 `any_one_of_the_three_labels_is_enough_and_restores_the_others` covers it. The test of an unknown version now
 changes all three labels, and the format's checksum changed together with its version. All three are as strict.
+
+## The audit's scripts
+
+Their first runs failed for four reasons that were the scripts' own. Nobody has checked these changes yet.
+
+| test | change | why |
+| --- | --- | --- |
+| `schedules/machines` | The index rots on node 4, and no longer on node 5. | The contents rot on nodes 1 and 4. A volume on all three was damaged on every copy, and rightly gave `EIO`. |
+| `check_copies` | While `fsck` says that damage is being repaired, it is run again, up to 15 times. The last run must pass. | Nothing promises that rot is found before `fsck` looks. The fault that repaired 64 blocks a run would still fail. |
+| `by_sendfile` | Through the mount, the next version's bytes at the old size count as the old version. They are counted, and can still be stale. | The kernel reads the size and the pages separately, on any file system. Any other mixture still fails. |
+| The last IMAP fetches | Each has a second try. | A daemon restarts when it first reads a rotten part of its index, which can be after the load. |
