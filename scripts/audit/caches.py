@@ -4,6 +4,7 @@ The recorder seldom reads the same thing twice, so it seldom hits the cache in t
 each node keeps raising the version of one small file, and all nodes read all files in a tight loop.
 """
 
+import collections
 import contextlib
 import errno
 import os
@@ -15,6 +16,9 @@ from common import MOUNT
 DIR = MOUNT / "caches"
 BLOCK = 4096
 MILLION_FILES, MILLION_BLOCKS = 977, 1024
+# The cache in a process keeps only the contents of small files, so some blocks are files of their own.
+SMALL_FILES = range(MILLION_FILES, MILLION_FILES + 32)
+BLOCKS_PER_CALL = 32
 
 
 def content(version):
@@ -116,14 +120,21 @@ def million_block(generation, file, block):
     return b"%7d %11d %11d\n" % (generation, file, block) * (BLOCK // 32)
 
 
+def pieces(file):
+    """Yields the numbers of the blocks that each call on a file covers."""
+    count = 1 if file in SMALL_FILES else MILLION_BLOCKS
+    for first in range(0, count, BLOCKS_PER_CALL):
+        yield range(first, min(first + BLOCKS_PER_CALL, count))
+
+
 def write_million(site, generation):
     """Writes every one of a million blocks, and fsyncs."""
     begun = time.monotonic()
-    for file in range(MILLION_FILES):
+    for file in range(SMALL_FILES.stop):
         descriptor = os.open(DIR / f"million-{file}", os.O_CREAT | os.O_RDWR, 0o644)
-        for first in range(0, MILLION_BLOCKS, 128):
-            blocks = (million_block(int(generation), file, first + n) for n in range(128))
-            os.pwrite(descriptor, b"".join(blocks), first * BLOCK)
+        for blocks in pieces(file):
+            data = b"".join(million_block(int(generation), file, block) for block in blocks)
+            os.pwrite(descriptor, data, blocks.start * BLOCK)
         os.fsync(descriptor)
         os.close(descriptor)
     site.upload("generation", generation.encode())
@@ -133,29 +144,38 @@ def write_million(site, generation):
 def read_million(site, share, shares):
     """Reads its share of the blocks over and over, on descriptors that stay open.
 
-    Before each file it asks the observer which generation has been fsynced, and no block may be
-    older. It reads each file's first block again all the time, so that those stay in its own cache.
+    Before each large file it asks the observer which generation has been fsynced, and reads all the
+    small files again. No block may be older than that generation.
     """
-    numbers = range(int(share), MILLION_FILES, int(shares))
-    files = {number: os.open(DIR / f"million-{number}", os.O_RDONLY) for number in numbers}
+    large = range(int(share), MILLION_FILES, int(shares))
+    files = {file: os.open(DIR / f"million-{file}", os.O_RDONLY) for file in [*large, *SMALL_FILES]}
+
+    def check(file, least):
+        for blocks in pieces(file):
+            try:
+                data = os.pread(files[file], len(blocks) * BLOCK, blocks.start * BLOCK)
+            except OSError:
+                yield from ["failed"] * len(blocks)
+                continue
+            for index, block in enumerate(blocks):
+                found = data[index * BLOCK : (index + 1) * BLOCK]
+                generation = int(found[:7]) if found[:7].strip().isdigit() else -1
+                if found != million_block(generation, file, block):
+                    yield "wrong"
+                else:
+                    yield "right" if generation >= least else "stale"
+
     while True:
-        counts = {"right": 0, "stale": 0, "wrong": 0, "failed": 0}
-        generations = set()
-        for number in files:
-            least = int(site.download("generation"))
+        counts, generations = collections.Counter(), set()
+        for next_large in large:
+            try:
+                least = int(site.download("generation"))
+            except OSError:
+                # A pause can make the request time out.
+                least = int(site.download("generation"))
             generations.add(least)
-            reads = [(other, 0) for other in files] + [(number, n) for n in range(MILLION_BLOCKS)]
-            for file, block in reads:
-                try:
-                    data = os.pread(files[file], BLOCK, block * BLOCK)
-                    generation = int(data[:7])
-                    if data != million_block(generation, file, block):
-                        raise ValueError
-                    counts["right" if generation >= least else "stale"] += 1
-                except OSError:
-                    counts["failed"] += 1
-                except ValueError:
-                    counts["wrong"] += 1
+            for file in [*SMALL_FILES, next_large]:
+                counts.update(check(file, least))
         site.note("million", share, sorted(generations), counts)
 
 
