@@ -366,3 +366,12 @@ Their first runs failed for four reasons that were the scripts' own. Nobody has 
 | `check_copies` | While `fsck` says that damage is being repaired, it is run again, up to 15 times. The last run must pass. | Nothing promises that rot is found before `fsck` looks. The fault that repaired 64 blocks a run would still fail. |
 | `by_sendfile` | Through the mount, the next version's bytes at the old size count as the old version. They are counted, and can still be stale. | The kernel reads the size and the pages separately, on any file system. Any other mixture still fails. |
 | The last IMAP fetches | Each has a second try. | A daemon restarts when it first reads a rotten part of its index, which can be after the load. |
+
+## The journal's tests with shards, checked by someone who did not write the change
+
+The tests in `journal/tests/file.rs` keep their assertions, and now run with four ways of flushing instead of two.
+`losing_unflushed_pages_spares_all_that_was_reported_flushed` restores the record of the last flush, which recreates
+the same crash as before. The deleted polling test went with its mechanism. These are as strict.
+
+The simulator's new shell gives every seed another history. A seed that was kept for one bug may therefore no longer
+reach it, and nobody has checked which still do. The planted bugs are all still caught.
