@@ -91,3 +91,16 @@ and the hashing of whole packs do not yield either, and in the benchmark that se
 - `prune` fell back to the default rules when it found no configuration. From an operator's laptop that would have
   removed the monthly backups that the site's rules keep. It now keeps everything unless it is given a rule.
 - One user's path of more than 4,096 bytes made the restore of a whole volume fail.
+
+A review by someone who had written none of it found these. Each is now a test in `crates/cli/tests/backup`.
+
+- We told clusters apart by name, but `emberfs init` gives every cluster the name `mail`. So the schedule of a rebuilt
+  cluster backed up its empty root volume, and a restore then took all other volumes for removed. A scheduled backup now
+  also requires that every inode which has not changed since the parent's position is in the parent, with the same `ctime`.
+- A replica that was cut off still carried out the orders in its queue. Its stale backup was then the newest, and hid one
+  that `backup run` had confirmed. A backup now fails if its time and its position put it on different sides of the newest.
+- Root followed a user's symbolic link if that was the target itself, such as a `Maildir` that led to `/etc`.
+- `--overwrite` deleted a large file before it had found that the backup's copy was damaged.
+- One damaged pack, or one file that the target could not hold, stopped the restore of everything. Hence `--keep-going`.
+- A tree 20,000 directories deep, which any user can make in seconds, kept a restore busy for longer than we waited.
+- A backup that found the repository full left its objects there, and only a successful backup pruned.

@@ -13,6 +13,7 @@ use super::{summary_json, time, with_progress};
 use crate::{print, show, volume};
 
 #[derive(Args)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent options")]
 pub struct Restore {
     /// The path to restore. It starts at the top of the file system, not at a mount point
     path: PathBuf,
@@ -29,6 +30,10 @@ pub struct Restore {
     /// Continue if a volume below PATH has no backup, and leave its directory empty
     #[arg(long)]
     allow_missing_volumes: bool,
+    /// Name and skip the files that are damaged or cannot be created, and restore all the others.
+    /// The command still fails, and DIR still says that it is incomplete
+    #[arg(long)]
+    keep_going: bool,
     /// Show which backups would be read, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -50,13 +55,14 @@ impl Restore {
                 (&backup.origin.path, &backup.origin.cluster, time(backup.id));
             print(&format!("Using the backup of {path} in {cluster} as of {time}."));
         }
-        let (files, bytes) = if self.dry_run { (0, 0) } else { self.restore(&plan, json)? };
+        let (files, bytes, missing) = self.restore(&plan, json)?;
         let downloaded = repository.downloaded_bytes();
         if json {
             let backups: Value = plan.backups().iter().map(summary_json).collect();
             let report = json!({
                 "backups": backups, "files": files, "bytes": bytes,
-                "downloaded_bytes": downloaded, "dry_run": self.dry_run,
+                "downloaded_bytes": downloaded, "missing_volumes": missing,
+                "dry_run": self.dry_run,
             });
             print(&report.to_string());
         } else if !self.dry_run {
@@ -69,26 +75,39 @@ impl Restore {
         Ok(())
     }
 
-    /// Returns how many files and bytes were restored.
-    fn restore(&self, plan: &RestorePlan<'_>, json: bool) -> Result<(u64, u64)> {
+    /// Returns how many files and bytes were restored, and the paths whose volumes have no backup.
+    fn restore(&self, plan: &RestorePlan<'_>, json: bool) -> Result<(u64, u64, Vec<String>)> {
         let create_volumes = |tops: &[PathBuf]| {
             volume::create_missing(tops, json).map_err(|error| Error::Refused(format!("{error:#}")))
         };
         let options = RestoreOptions {
             overwrite: self.overwrite,
             allow_missing_volumes: self.allow_missing_volumes,
+            keep_going: self.keep_going.then_some(|path, error| match error {
+                Error::File(..) => eprintln!("Skipped {error}"),
+                _ => eprintln!("Skipped {}: {error}", path.display()),
+            }),
             create_volumes: self.is_in_place().then_some(&create_volumes),
         };
-        let (missing, counts) = with_progress("restored", |progress| {
+        if self.dry_run {
+            return Ok(plan.check(&self.into, options).map(|()| (0, 0, Vec::new()))?);
+        }
+        let (missing, (files, bytes)) = with_progress("restored", |progress| {
             (plan.restore(&self.into, options, progress), (progress.files(), progress.bytes()))
         });
-        for path in missing.with_context(|| format!("{} was NOT restored", self.path.display()))? {
-            eprintln!("Warning: the volume {} has no backup, and is empty.", path.display());
+        if matches!(&missing, Err(error) if error.is_damage() || matches!(error, Error::File(..))) {
+            eprintln!("Note: --keep-going would skip a file that cannot be restored.");
+        }
+        let missing =
+            missing.with_context(|| format!("{} was NOT restored", self.path.display()))?;
+        let missing: Vec<_> = missing.iter().map(|path| path.display().to_string()).collect();
+        for path in &missing {
+            eprintln!("Warning: the volume that holds {path} has no backup, and is left out.");
         }
         if !rustix::process::geteuid().is_root() {
             eprintln!("Note: the files belong to you. Only root can restore their owners.");
         }
-        Ok(counts)
+        Ok((files, bytes, missing))
     }
 
     /// Whether the target is the same path in an emberfs mount.

@@ -89,6 +89,8 @@ impl Options {
     fn volumes(&self) -> Result<BTreeMap<String, PathBuf>> {
         let mut volumes = BTreeMap::new();
         for path in &self.paths {
+            // A mistyped volume would otherwise stand for the volume above it.
+            ensure!(path.try_exists().unwrap_or(true), "{} does not exist", path.display());
             volumes.insert(admin::locate(path)?.path, path.clone());
         }
         if self.recursive {

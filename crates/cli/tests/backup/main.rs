@@ -2,11 +2,13 @@
 
 mod bad_input;
 mod contents;
+mod races;
 mod s3;
 mod schedule;
+mod target;
 mod tree;
 
-use std::ffi::OsStr;
+use std::ffi::{CStr, OsStr};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -15,6 +17,7 @@ use std::process::Command;
 use emberfs_harness::{Builder, Cluster, S3Server, Signal};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
+use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -37,6 +40,33 @@ fn noise(seed: u64, len: usize) -> Vec<u8> {
     let mut bytes = vec![0; len];
     SmallRng::seed_from_u64(seed).fill_bytes(&mut bytes);
     bytes
+}
+
+/// The node that is taking a backup, if one is.
+fn busy_node(cluster: &Cluster) -> Option<u32> {
+    cluster.nodes().find(|&node| {
+        let threads =
+            cluster.pid(node).ok().and_then(|it| fs::read_dir(format!("/proc/{it}/task")).ok());
+        let name = |thread: fs::DirEntry| fs::read_to_string(thread.path().join("comm")).ok();
+        threads.into_iter().flatten().flatten().filter_map(name).any(|name| name == "backup-job\n")
+    })
+}
+
+/// A file system in memory, whose size is given as a mount option.
+struct SmallDisk(TempDir);
+
+impl SmallDisk {
+    fn new(size: &CStr) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        mount("small", dir.path(), "tmpfs", MountFlags::empty(), size).unwrap();
+        Self(dir)
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        _ = unmount(self.0.path(), UnmountFlags::DETACH);
+    }
 }
 
 /// A new repository, its key, and room for restores.

@@ -7,11 +7,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use std::{env, fs, thread};
 
-use emberfs_harness::{Cluster, S3Server, Signal, deliver, wait_for};
+use emberfs_harness::{S3Server, Signal, deliver, wait_for};
 use emberfs_mail::{Format, Imap, Message, Sender, Site, Way};
-use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 
-use crate::{Repo, builder, expect_failure, healthy, noise, text};
+use crate::{Repo, SmallDisk, builder, busy_node, expect_failure, healthy, noise, text};
 
 const USERS: [&str; 4] = ["ada", "grace", "edsger", "barbara"];
 const WAYS: [Way; 3] = [Way::Library, Way::Mount, Way::Library];
@@ -54,16 +53,6 @@ impl Drop for StopOnDrop<'_> {
     fn drop(&mut self) {
         self.0.is_over.store(true, Relaxed);
     }
-}
-
-/// The node that is taking a backup, if one is.
-fn busy_node(cluster: &Cluster) -> Option<u32> {
-    cluster.nodes().find(|&node| {
-        let threads =
-            cluster.pid(node).ok().and_then(|it| fs::read_dir(format!("/proc/{it}/task")).ok());
-        let name = |thread: fs::DirEntry| fs::read_to_string(thread.path().join("comm")).ok();
-        threads.into_iter().flatten().flatten().filter_map(name).any(|name| name == "backup-job\n")
-    })
 }
 
 /// Backs up the mail, and kills the node that `victim` picks while that is under way. Returns the
@@ -155,20 +144,10 @@ fn a_frozen_object_store_holds_up_neither_fsync_nor_the_journal() {
     assert!(fs::read(repo.path("into/ballast")).unwrap() == noise(0, BALLAST / 2));
 }
 
-/// A file system of 1 GiB.
-struct SmallDisk(tempfile::TempDir);
-
-impl Drop for SmallDisk {
-    fn drop(&mut self) {
-        _ = unmount(self.0.path(), UnmountFlags::DETACH);
-    }
-}
-
 #[test]
 fn a_backup_that_waits_for_the_store_gives_way_before_deleted_files_fill_the_disk() {
     let server = S3Server::start(&env::temp_dir()).unwrap();
-    let disk = SmallDisk(tempfile::tempdir().unwrap());
-    mount("small", disk.0.path(), "tmpfs", MountFlags::empty(), c"size=1g").unwrap();
+    let disk = SmallDisk::new(c"size=1g");
     let (mut cluster, repo) = (healthy(builder().under(disk.0.path())), Repo::in_s3(&server));
     repo.configure(&mut cluster, SLOW_BACKUPS);
     let inbox = cluster.mount(1).join("inbox");

@@ -3,9 +3,10 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::Path;
 use std::process::Command;
 
-use emberfs_harness::{Cluster, deliver, wait_for};
+use emberfs_harness::{Cluster, Signal, deliver, wait_for};
 
 use crate::{EMBERFS, Repo, builder, healthy, json_of, number, text};
 
@@ -70,5 +71,35 @@ fn the_schedule_of_a_new_cluster_does_not_bury_the_backups_of_the_old_one() {
 
     repo.ok(&[&"restore", &"/", &"--into", &new.mount(1)]);
     repo.run(&new.mount(1));
+    wait_for("the schedule", || (repo.objects("manifests").len() > 2).then_some(())).unwrap();
+}
+
+#[test]
+fn a_new_cluster_with_the_name_of_the_old_one_does_not_bury_its_backups() {
+    let (mut cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (map, mount) = (cluster.dir().join("map"), cluster.mount(1));
+    let copy = |from: &Path, to: &Path| {
+        assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+    };
+    cluster.stop(Signal::TERM).unwrap();
+    let empty: Vec<_> = cluster.nodes().map(|node| cluster.save_disk(node).unwrap()).collect();
+    copy(&map, &repo.path("map"));
+    cluster.run().unwrap();
+    deliver(&mount.join("inbox"), b"mail").unwrap();
+    let backup = repo.run(&mount);
+
+    cluster.stop(Signal::TERM).unwrap();
+    cluster.nodes().zip(&empty).for_each(|(node, disk)| cluster.restore_disk(node, disk).unwrap());
+    fs::remove_dir_all(&map).unwrap();
+    copy(&repo.path("map"), &map);
+    cluster.run().unwrap();
+    // Its log is longer than the old one's, and after the next restart its epoch is greater.
+    (0..20).for_each(|number| deliver(&mount.join(number.to_string()), b"test").unwrap());
+    repo.configure(&mut cluster, "interval_s = 1");
+    let error = |node| cluster.status(node).unwrap()["backup"]["volumes"][0]["error"].clone();
+    let errors = || cluster.nodes().map(error).filter_map(|it| it.as_str().map(str::to_owned));
+    wait_for("a refusal", || errors().find(|it| it.contains("another cluster"))).unwrap();
+    assert_eq!(repo.ok(&[&"list"]), serde_json::json!([backup]));
+    repo.run(&mount);
     wait_for("the schedule", || (repo.objects("manifests").len() > 2).then_some(())).unwrap();
 }

@@ -40,6 +40,7 @@ pub fn run(context: &Context, order: &Order, position: Position, progress: &Prog
                 context.snapshots.report(damage);
                 Stage::TryAgain(error.to_string())
             }
+            Error::Overtaken => Stage::TryAgain(error.to_string()),
             _ => Stage::Failed(error.to_string()),
         }
     })
@@ -81,11 +82,10 @@ fn back_up(
         same_history_only: order.scheduled,
         bytes_per_second: u64::from(settings.map_or(DEFAULT_RATE_MB, |it| it.rate_mb)) << 20,
     };
-    let snapshot = || {
-        let snapshot = context.snapshots.take(order.volume)?;
-        let is_committed = |position| wait_until(|| is_committed(context, order.volume, position));
-        let lost = || Error::Refused("this node has lost its copy of the volume".into());
-        snapshot.filter(|snapshot| is_committed(snapshot.position())).ok_or_else(lost)
+    let is_committed = |position| wait_until(|| is_committed(context, order.volume, position));
+    let snapshot = context.snapshots.take(order.volume)?.filter(|it| is_committed(it.position()));
+    let Some(snapshot) = snapshot else {
+        return Ok(Stage::TryAgain("it has lost its copy of the volume".into()));
     };
     let summary = repository.back_up(&origin, snapshot, options, progress)?;
     info!(path, backup = %summary.id, uploaded_bytes = summary.uploaded_bytes, "backed up");

@@ -40,6 +40,15 @@ pub enum Error {
     Damaged(String),
     #[error("this node's copy cannot be backed up until it has been repaired ({0})")]
     Source(#[from] Damage),
+    #[error(
+        "the newest backup of this path is of an earlier volume or another cluster. Restore what \
+         you need from it, and then start the schedule again with `emberfs backup run`"
+    )]
+    OtherHistory,
+    #[error(
+        "another node has backed up the volume meanwhile, and one of the two copies was behind"
+    )]
+    Overtaken,
     #[error("{}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
     /// The request cannot be carried out as it stands. The text says why.

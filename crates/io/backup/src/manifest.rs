@@ -81,6 +81,13 @@ pub struct Origin {
     pub ancestors: Vec<Ancestor>,
 }
 
+impl Origin {
+    /// Whether both have the same cluster name and volume number.
+    pub(crate) fn is_like(&self, other: &Self) -> bool {
+        self.cluster == other.cluster && self.volume == other.volume
+    }
+}
+
 /// What an operator wants to know of a backup.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {

@@ -113,7 +113,7 @@ impl Repository {
         Ok(Self { storage, key })
     }
 
-    /// Makes every operation fail, even one that waits for the store, once `cancel` gives a reason.
+    /// Makes a backup fail, even one that waits for the store, once `cancel` gives a reason.
     pub fn cancel_when(&mut self, cancel: impl Fn() -> Option<String> + Send + Sync + 'static) {
         self.storage.set_cancel(Box::new(cancel));
     }
@@ -135,10 +135,13 @@ impl Repository {
         let backups = volumes.iter().flat_map(|(it, ids)| ids.iter().map(move |&id| (it, id)));
         let mut backups: Vec<_> = backups.collect();
         backups.sort_by_key(|&(_, id)| id);
-        parallel::map(backups, |(volume, id)| match volume.manifest(id) {
+        let listed = parallel::map(backups, |(volume, id)| match volume.manifest(id) {
+            // A `prune` has just removed it.
+            Err(Error::Missing(_)) => Ok(None),
             Err(error) if !error.is_damage() => Err(error),
-            manifest => Ok(manifest.map(|manifest| manifest.summary)),
-        })
+            manifest => Ok(Some(manifest.map(|manifest| manifest.summary))),
+        })?;
+        Ok(listed.into_iter().flatten().collect())
     }
 
     pub(crate) fn volume(&self, path: &[u8]) -> VolumeStore<'_> {
@@ -246,6 +249,7 @@ impl VolumeStore<'_> {
     }
 
     pub fn put_object(&self, id: ObjectId, bytes: Vec<u8>) -> Result<Object> {
+        self.storage().check_cancelled()?;
         let (size, hash) = (bytes.len() as u64, crypto::hash(&bytes));
         self.storage().put(&self.object_name(id), bytes)?;
         Ok(Object { size, hash, live: size })

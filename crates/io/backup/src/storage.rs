@@ -144,10 +144,11 @@ impl Storage {
         let (mut request, began) = (pin!(request), Instant::now());
         self.runtime.as_ref().expect("the storage has not been dropped").block_on(async {
             while began.elapsed() < DEADLINE {
-                self.check_cancelled()?;
                 if let Ok(outcome) = tokio::time::timeout(CANCEL_POLL, &mut request).await {
                     return Ok(outcome);
                 }
+                // Only now, so that a cancelled backup can delete its objects if the store is well.
+                self.check_cancelled()?;
             }
             let cause = format!("a request got no answer in {DEADLINE:?}");
             Err(Error::Storage { repository: self.url.clone(), cause })

@@ -11,7 +11,7 @@ use chrono::{DateTime, TimeDelta, Utc};
 
 use crate::manifest::BackupId;
 use crate::repository::VolumeStore;
-use crate::{Error, Result};
+use crate::{Error, Result, parallel};
 
 const ABANDONED_AFTER: TimeDelta = TimeDelta::hours(6);
 
@@ -23,10 +23,10 @@ pub struct Lock {
 
 impl Lock {
     /// Starts a backup whose parent is the volume's newest.
-    pub fn take(volume: &VolumeStore<'_>, now: impl Fn() -> DateTime<Utc>) -> Result<Self> {
+    pub fn take(volume: &VolumeStore<'_>, time: DateTime<Utc>) -> Result<Self> {
         let mut parent = volume.backups()?.pop();
         loop {
-            let lock = Self { backup: BackupId::new(now(), parent), parent };
+            let lock = Self { backup: BackupId::new(time, parent), parent };
             volume.storage().put(&lock.name(volume), Vec::new())?;
             // A `prune` that has not seen the lock keeps the newest backup, and may delete any other.
             parent = volume.backups()?.pop();
@@ -61,6 +61,13 @@ impl Lock {
             )),
             other => other.map(drop),
         }
+    }
+
+    /// Deletes the objects of a backup that will write no manifest, and then the lock.
+    pub fn abandon(self, volume: &VolumeStore<'_>) -> Result<()> {
+        let own = volume.objects()?.into_keys().filter(|id| id.backup == self.backup);
+        parallel::map(own, |id| volume.storage().delete(&volume.object_name(id)))?;
+        self.release(volume)
     }
 
     pub fn release(self, volume: &VolumeStore<'_>) -> Result<()> {

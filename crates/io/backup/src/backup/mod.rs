@@ -1,7 +1,7 @@
 //! Takes one backup of one volume.
 //!
 //! Nothing that exists is changed, and the manifest is written last. So a backup that fails, at any
-//! point, leaves only objects that nothing refers to, and the next one has the same parent.
+//! point, leaves at most objects that nothing refers to, and the next one has the same parent.
 
 mod lock;
 mod scan;
@@ -11,8 +11,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 
-use chrono::Utc;
+use chrono::{DateTime, Utc};
 use emberfs_store::{View, VolumeSnapshot};
+use emberfs_types::Timestamp;
 
 use crate::index::{self, Index};
 use crate::manifest::{Manifest, Object, ObjectId, Origin, Summary};
@@ -27,8 +28,8 @@ use upload::{Job, Uploaded, Uploader};
 pub struct BackupOptions {
     /// Uploads everything, so that the backup shares no object with an earlier one.
     pub full: bool,
-    /// Fails if the parent comes from another cluster, or from a later position. Otherwise a new,
-    /// empty cluster would bury the backups that it is about to be restored from.
+    /// Fails unless the volume's history includes the parent. Otherwise a new, empty cluster would
+    /// bury the backups that it is about to be restored from.
     pub same_history_only: bool,
     /// How fast the snapshot may be read.
     pub bytes_per_second: u64,
@@ -54,35 +55,36 @@ impl Progress {
 }
 
 impl Repository {
-    /// Backs up a volume. `snapshot` is called once, at the moment that the backup is dated.
+    /// Backs up a volume from a snapshot that has just been taken, and dates the backup now.
     pub fn back_up<V: View + Sync>(
         &self,
         origin: &Origin,
-        snapshot: impl FnOnce() -> Result<VolumeSnapshot<V>>,
+        snapshot: VolumeSnapshot<V>,
         options: BackupOptions,
         progress: &Progress,
     ) -> Result<Summary> {
-        let volume = &self.volume(origin.path.as_bytes());
-        let mut lock = Lock::take(volume, Utc::now)?;
-        let outcome = snapshot().and_then(|snapshot| {
-            let backup = Backup { volume, origin, snapshot: &snapshot, options, progress };
-            let parent = lock.parent.filter(|_| !options.full);
-            let parent = parent.map(|id| volume.manifest(id)).transpose();
-            let manifest = match parent.and_then(|parent| backup.upload(lock, parent)) {
-                Err(error) if error.is_damage() && lock.parent.is_some() => {
-                    tracing::warn!(path = origin.path, "taking a full backup, because {error}");
-                    // Names, and so keys, must not be used again for other contents.
-                    let time = lock.backup.time();
-                    lock.release(volume)?;
-                    lock = Lock::take(volume, || time)?;
-                    backup.upload(lock, None)?
-                }
-                other => other?,
-            };
-            drop(snapshot);
-            commit(volume, lock, manifest)
+        let (volume, time) = (&self.volume(origin.path.as_bytes()), Utc::now());
+        let mut lock = Lock::take(volume, time)?;
+        let backup = Backup { volume, origin, snapshot: &snapshot, options, progress };
+        let parent = lock.parent.filter(|_| !options.full);
+        let parent = parent.map(|id| volume.manifest(id)).transpose();
+        let uploaded = match parent.and_then(|parent| backup.upload(lock, parent)) {
+            Err(error) if error.is_damage() && lock.parent.is_some() => {
+                tracing::warn!(path = origin.path, "taking a full backup, because {error}");
+                // Names, and so keys, must not be used again for other contents.
+                lock.abandon(volume)?;
+                lock = Lock::take(volume, time)?;
+                backup.upload(lock, None)
+            }
+            other => other,
+        };
+        drop(snapshot);
+        let checked = uploaded.and_then(|(manifest, last_change)| {
+            check_order(volume, &manifest.summary, last_change).map(|()| manifest)
         });
-        // A lock that stays only keeps `prune` from deleting some objects for a while.
+        // A backup that keeps failing must not fill the store. `prune` deletes what this cannot.
+        let manifest = checked.inspect_err(|_| _ = lock.abandon(volume))?;
+        let outcome = commit(volume, lock, manifest);
         _ = lock.release(volume);
         outcome
     }
@@ -97,28 +99,27 @@ struct Backup<'a, V> {
 }
 
 impl<V: View + Sync> Backup<'_, V> {
-    /// Uploads everything but the manifest.
-    fn upload(&self, lock: Lock, parent: Option<Manifest>) -> Result<Manifest> {
+    /// Uploads everything but the manifest. Also returns the time of the snapshot's last change.
+    fn upload(&self, lock: Lock, parent: Option<Manifest>) -> Result<(Manifest, Timestamp)> {
         let Self { volume, snapshot, progress, .. } = *self;
         progress.files.store(0, Relaxed);
         progress.bytes.store(0, Relaxed);
         let is_full = parent.is_none();
+        let same_history = parent.as_ref().filter(|_| self.options.same_history_only);
+        let shared_up_to = same_history.map(|it| self.check_history(&it.summary)).transpose()?;
         let (runs, reusable) = match parent {
-            Some(parent) => {
-                self.check_history(&parent.summary)?;
-                (parent.runs, reusable_objects(volume, parent.objects)?)
-            }
+            Some(parent) => (parent.runs, reusable_objects(volume, parent.objects)?),
             None => Default::default(),
         };
         let kept = index::runs_to_keep(&runs);
         let parent = Index::for_scans(volume.clone(), runs);
         let bytes_per_second = self.options.bytes_per_second;
         let job = Job { id: lock.backup, snapshot, volume, bytes_per_second, progress };
-        let Uploaded { run, mut objects, reused } = thread::scope(|scope| {
+        let (last_change, Uploaded { run, mut objects, reused }) = thread::scope(|scope| {
             let mut uploader = Uploader::new(&job, scope, parent.scan(kept));
-            let parent = parent.scan(parent.runs().len());
-            Scan { snapshot, parent, reusable: &reusable, uploader: &mut uploader }.run()?;
-            uploader.finish()
+            let (parent, reusable) = (parent.scan(parent.runs().len()), &reusable);
+            let scan = Scan { snapshot, parent, reusable, shared_up_to, uploader: &mut uploader };
+            Ok::<_, Error>((scan.run()?, uploader.finish()?))
         })?;
 
         let summary = Summary {
@@ -137,22 +138,35 @@ impl<V: View + Sync> Backup<'_, V> {
         }
         objects.extend(reused.into_iter().map(|(id, live)| (id, Object { live, ..reusable[&id] })));
         runs.extend(Some(run).filter(|run| !run.tables.is_empty()));
-        Ok(Manifest { summary, runs, objects })
+        Ok((Manifest { summary, runs, objects }, last_change))
     }
 
-    fn check_history(&self, parent: &Summary) -> Result<()> {
-        let is_same = parent.origin.cluster == self.origin.cluster
-            && parent.origin.volume == self.origin.volume
-            && parent.position <= self.snapshot.position();
-        if is_same || !self.options.same_history_only {
-            return Ok(());
-        }
-        Err(Error::Refused(format!(
-            "the newest backup of {} is of an earlier volume or another cluster. Restore what you \
-             need from it, and then start the schedule again with `emberfs backup run`",
-            self.origin.path
-        )))
+    /// Fails if the parent is plainly of another history, and otherwise returns its last index. A
+    /// new cluster may have the old one's name and volume numbers, so the scan checks further.
+    fn check_history(&self, parent: &Summary) -> Result<emberfs_types::Index> {
+        let (theirs, ours) = (parent.position, self.snapshot.position());
+        let may_be_same =
+            parent.origin.is_like(self.origin) && theirs <= ours && theirs.index <= ours.index;
+        if may_be_same { Ok(theirs.index) } else { Err(Error::OtherHistory) }
     }
+}
+
+/// Fails if the backup would hide a later state of the volume, or be hidden by an earlier one. That
+/// happens when a node that has been cut off or paused carries out an old order.
+fn check_order(volume: &VolumeStore<'_>, ours: &Summary, last_change: Timestamp) -> Result<()> {
+    let newest = match volume.backups()?.pop().map(|id| volume.manifest(id)) {
+        Some(Ok(manifest)) if manifest.summary.origin.is_like(&ours.origin) => manifest.summary,
+        Some(Err(error)) if !error.is_damage() => return Err(error),
+        _ => return Ok(()),
+    };
+    let is_out_of_order = if newest.id > ours.id {
+        newest.position < ours.position
+    } else {
+        // Positions start again in a new cluster, but its files have changed since that backup.
+        let changed = DateTime::from_timestamp(last_change.seconds, last_change.nanos);
+        newest.position > ours.position && changed <= Some(newest.id.time())
+    };
+    if is_out_of_order { Err(Error::Overtaken) } else { Ok(()) }
 }
 
 /// The parent's objects that exist, and are at least half in use.

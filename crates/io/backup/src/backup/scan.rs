@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use emberfs_store::{DataRange, View, VolumeSnapshot};
-use emberfs_types::{InodeId, Kind};
+use emberfs_types::{Index, InodeId, Kind, Timestamp};
 
 use super::upload::Uploader;
 use crate::index::{Attributes, Cursor, Extent, Key, Part, Value};
 use crate::manifest::{Object, ObjectId};
-use crate::{Result, crypto};
+use crate::{Error, Result, crypto};
 
 /// Small extents are joined up to this size. Larger ones would compress a little better, but an
 /// overwrite of one byte uploads its whole extent again.
@@ -24,19 +24,24 @@ pub struct Scan<'a, 'u, 'scope, V> {
     pub parent: Cursor<'a>,
     /// The parent's packs that the new backup may go on using.
     pub reusable: &'a BTreeMap<ObjectId, Object>,
+    /// The parent's last index, if the volume's history must include the parent. The parent then has
+    /// every inode that has not changed since.
+    pub shared_up_to: Option<Index>,
     pub uploader: &'u mut Uploader<'scope, 'a, V>,
 }
 
 impl<V: View + Sync> Scan<'_, '_, '_, V> {
-    pub fn run(mut self) -> Result<()> {
-        let mut first = InodeId(0);
+    /// Returns the time of the last change to any inode.
+    pub fn run(mut self) -> Result<Timestamp> {
+        let (mut first, mut last_change) = (InodeId(0), Timestamp::default());
         loop {
             let inodes = self.snapshot.inodes(first)?;
-            let Some((last, ..)) = inodes.last() else { return Ok(()) };
+            let Some((last, ..)) = inodes.last() else { return Ok(last_change) };
             first = last.next();
             // An inode without links is only waiting to be closed.
             for (id, version, inode) in inodes.iter().filter(|(.., inode)| inode.links > 0) {
                 self.inode(*id, &Attributes::new(inode, *version))?;
+                last_change = last_change.max(inode.ctime);
             }
             self.uploader.throttle(0)?;
         }
@@ -45,7 +50,13 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
     fn inode(&mut self, id: InodeId, attributes: &Attributes) -> Result<()> {
         let (key, value) = (Key::attributes(id), Value::Attributes(*attributes));
         while self.parent.next_if(|old| *old < key)?.is_some() {}
-        let is_unchanged = self.parent.next_if(|old| *old == key)?.is_some_and(|it| it.1 == value);
+        let old = self.parent.next_if(|old| *old == key)?.map(|(_, old)| old);
+        if Some(attributes.version) <= self.shared_up_to
+            && !matches!(old, Some(Value::Attributes(old)) if old.ctime == attributes.ctime)
+        {
+            return Err(Error::OtherHistory);
+        }
+        let is_unchanged = old == Some(value);
         self.uploader.put(key, value)?;
         if !attributes.is(Kind::Directory) {
             return self.file(id, attributes.size, is_unchanged);

@@ -1,19 +1,18 @@
 //! Restores everything that is not a directory, in order of inode, which is the order of the packs.
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
-use std::fs::File;
+use std::mem;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard};
 
 use emberfs_types::{InodeId, Kind};
 
 use super::contents::{download, download_all, download_xattrs, next_extent, open_inode};
-use super::target::Target;
+use super::target::{NewFile, Target};
 use crate::index::{Attributes, Extent, Index};
-use crate::{Progress, Result, parallel};
+use crate::{Error, Progress, Result, parallel};
 
 /// How much one thread downloads before it writes.
 const DOWNLOAD_BYTES: u64 = 4 << 20;
@@ -28,8 +27,8 @@ pub struct Files<'a> {
     index: &'a Index<'a>,
     target: &'a Target,
     progress: &'a Progress,
-    /// The first name of each file that has several, and how many are still to come.
-    hard_links: Mutex<HashMap<InodeId, (PathBuf, u32)>>,
+    /// The first name of each complete file whose other names are still to come.
+    hard_links: Mutex<HashMap<InodeId, PathBuf>>,
 }
 
 impl<'a> Files<'a> {
@@ -44,111 +43,134 @@ impl<'a> Files<'a> {
         let portions = files.chunks((files.len() / PORTIONS).clamp(1, PORTION_MAX));
         parallel::map(portions, |portion| {
             let mut writer = Writer { files: self, steps: Vec::new(), bytes: 0, open: None };
-            portion.iter().copied().flatten().try_for_each(|link| writer.add(link))?;
+            portion.iter().try_for_each(|names| writer.add(names))?;
             writer.flush()
         })
         .map(drop)
     }
 
-    /// The name under which a file has been restored already, if it has.
-    fn earlier_name(&self, (inode, path): &Link, links: u32) -> Option<PathBuf> {
-        match self.hard_links.lock().expect("nothing panics under the lock").entry(*inode) {
-            Entry::Occupied(known) if known.get().1 == 1 => Some(known.remove().0),
-            Entry::Occupied(mut known) => {
-                known.get_mut().1 -= 1;
-                Some(known.get().0.clone())
-            }
-            Entry::Vacant(new) => {
-                new.insert((path.clone(), links - 1));
-                None
-            }
+    fn hard_links(&self) -> MutexGuard<'_, HashMap<InodeId, PathBuf>> {
+        self.hard_links.lock().expect("nothing panics under the lock")
+    }
+
+    /// Gives a complete file, which has just been made under the first of its names, the others.
+    fn link(&self, names: &[Link], attributes: &Attributes) -> Result<()> {
+        let (inode, first) = &names[0];
+        if names.len() < attributes.links as usize {
+            self.hard_links().insert(*inode, first.clone());
         }
+        names[1..].iter().try_for_each(|(_, path)| self.target.link(first, path))
     }
 }
 
-/// Something to do once the extents that are queued have been downloaded.
-enum Step<'a> {
-    Create(&'a Path),
+/// Something to do to a file once the extents that are queued have been downloaded.
+enum Step {
+    Create,
     Write(u64, Extent),
-    Close(InodeId, Attributes),
-    Link(PathBuf, &'a Path),
+    Close(Attributes),
+    Fail(Error),
 }
 
 /// One thread's work. It queues the steps for many small files, so that one request reads them all.
 struct Writer<'a> {
     files: &'a Files<'a>,
-    steps: Vec<Step<'a>>,
+    /// Each with the names of its file.
+    steps: Vec<(&'a [Link], Step)>,
     bytes: u64,
-    open: Option<(&'a Path, File)>,
+    /// The file that is being written, and the end of what has been.
+    open: Option<(NewFile<'a>, u64)>,
 }
 
 impl<'a> Writer<'a> {
-    fn add(&mut self, link: &'a Link) -> Result<()> {
-        let (Files { index, target, progress, .. }, (inode, path)) = (self.files, link);
-        let (attributes, mut rows) = open_inode(index, *inode)?;
-        progress.files.fetch_add(1, Relaxed);
-        if attributes.links > 1
-            && let Some(earlier) = self.files.earlier_name(link, attributes.links)
-        {
-            self.steps.push(Step::Link(earlier, path));
-        } else if attributes.is(Kind::File) {
-            self.steps.push(Step::Create(path));
+    fn add(&mut self, names: &'a [Link]) -> Result<()> {
+        let (files @ Files { index, target, progress, .. }, (inode, path)) =
+            (self.files, &names[0]);
+        progress.files.fetch_add(names.len() as u64, Relaxed);
+        let earlier = files.hard_links().get(inode).cloned();
+        let mut queue = || -> Result<()> {
+            if let Some(earlier) = &earlier {
+                return names.iter().try_for_each(|(_, path)| target.link(earlier, path));
+            }
+            let (attributes, mut rows) = open_inode(index, *inode)?;
+            if !attributes.is(Kind::File) {
+                let xattrs = download_xattrs(index, *inode, &attributes)?;
+                let made = target.make_special(path, &attributes, &download_all(index, rows)?)?;
+                target.finish_special(&made, &attributes, &xattrs).map_err(target.error(path))?;
+                return files.link(names, &attributes);
+            }
+            self.steps.push((names, Step::Create));
             while let Some((offset, extent)) = next_extent(&mut rows)? {
-                self.steps.push(Step::Write(offset, extent));
+                self.steps.push((names, Step::Write(offset, extent)));
                 self.bytes += u64::from(extent.len);
                 if self.bytes >= DOWNLOAD_BYTES {
                     self.flush()?;
                 }
             }
-            self.steps.push(Step::Close(*inode, attributes));
-        } else {
-            let made = target.make_special(path, &attributes, &download_all(index, rows)?)?;
-            let xattrs = download_xattrs(index, *inode, &attributes)?;
-            target.finish_special(&made, &attributes, &xattrs).map_err(target.error(path))?;
-        }
-        Ok(())
+            self.steps.push((names, Step::Close(attributes)));
+            Ok(())
+        };
+        let Err(error) = queue() else { return Ok(()) };
+        self.steps.push((names, Step::Fail(error)));
+        self.flush()
     }
 
     fn flush(&mut self) -> Result<()> {
         let Files { index, target, progress, .. } = self.files;
-        let extents = self.steps.iter().filter_map(|step| match step {
+        let steps = mem::take(&mut self.steps);
+        let extents = steps.iter().filter_map(|(_, step)| match step {
             Step::Write(_, extent) => Some(*extent),
             _ => None,
         });
-        let mut contents = download(index, &extents.collect::<Vec<_>>())?.into_iter();
-        let mut end = None;
-        for step in self.steps.drain(..) {
-            match (step, &self.open) {
-                (Step::Link(earlier, path), _) => target.link(&earlier, path)?,
-                (Step::Create(path), _) => {
-                    (self.open, end) = (Some((path, target.make_file(path)?)), Some(0));
-                }
-                (Step::Write(offset, _), Some((path, file))) => {
-                    let bytes = contents.next().expect("each extent has been downloaded");
-                    file.write_all_at(&bytes, offset).map_err(target.error(path))?;
-                    end = Some(offset + bytes.len() as u64);
-                }
-                (Step::Close(inode, attributes), Some((path, file))) => {
-                    if end != Some(attributes.size) {
-                        file.set_len(attributes.size).map_err(target.error(path))?;
-                    }
-                    let xattrs = download_xattrs(index, inode, &attributes)?;
-                    target.finish_file(file, &attributes, &xattrs).map_err(target.error(path))?;
-                    self.open = None;
-                }
-                (_, None) => unreachable!("a file is created before it is written"),
-            }
+        let mut contents = match download(index, &extents.collect::<Vec<_>>()) {
+            // Each extent is then downloaded by itself, which shows which files are affected.
+            Err(error) if error.is_damage() => Vec::new().into_iter(),
+            other => other?.into_iter(),
+        };
+        for (names, step) in steps {
+            let bytes = if matches!(step, Step::Write(..)) { contents.next() } else { None };
+            let outcome = self.take(names, step, bytes).inspect_err(|_| self.discard());
+            target.or_skip(&names[0].1, outcome)?;
         }
-        progress.bytes.fetch_add(std::mem::take(&mut self.bytes), Relaxed);
+        progress.bytes.fetch_add(mem::take(&mut self.bytes), Relaxed);
         Ok(())
+    }
+
+    fn take(&mut self, names: &'a [Link], step: Step, bytes: Option<Vec<u8>>) -> Result<()> {
+        let (Files { index, target, .. }, (inode, path)) = (self.files, &names[0]);
+        match (step, &mut self.open) {
+            (Step::Fail(error), _) => return Err(error),
+            (Step::Create, _) => self.open = Some((target.make_file(path)?, 0)),
+            (Step::Write(offset, extent), Some((new, end))) => {
+                let alone = || download(index, &[extent]).map(|mut it| it.remove(0));
+                let bytes = bytes.map_or_else(alone, Ok)?;
+                new.file.write_all_at(&bytes, offset).map_err(target.error(path))?;
+                *end = offset + bytes.len() as u64;
+            }
+            (Step::Close(attributes), Some((new, end))) => {
+                if *end != attributes.size {
+                    new.file.set_len(attributes.size).map_err(target.error(path))?;
+                }
+                let xattrs = download_xattrs(index, *inode, &attributes)?;
+                target.finish_file(&new.file, &attributes, &xattrs).map_err(target.error(path))?;
+                target.publish(new)?;
+                self.open = None;
+                self.files.link(names, &attributes)?;
+            }
+            // The file has been skipped.
+            (_, None) => {}
+        }
+        Ok(())
+    }
+
+    fn discard(&mut self) {
+        if let Some((new, _)) = self.open.take() {
+            self.files.target.discard(&new);
+        }
     }
 }
 
 impl Drop for Writer<'_> {
-    /// Leaves no file that has only some of its contents.
     fn drop(&mut self) {
-        if let Some((path, _)) = self.open.take() {
-            _ = self.files.target.remove(path);
-        }
+        self.discard();
     }
 }

@@ -11,10 +11,9 @@ mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
-use std::fs::{self, DirBuilder};
-use std::io::Write;
+use std::fs;
+use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use emberfs_types::{Ancestor, Inode, InodeId, Kind, Name, Timestamp, Xattrs};
@@ -29,8 +28,6 @@ use target::Target;
 use tree::{Listing, Tree};
 
 const MARKER: &str = "EMBERFS-RESTORE-INCOMPLETE";
-const MARKER_TEXT: &str = "A restore into this directory is running, or has failed. Files are \
-    missing. To finish it, give the same command again with --overwrite.\n";
 
 /// How a restore treats what it finds.
 #[derive(Clone, Copy, Default)]
@@ -39,6 +36,9 @@ pub struct RestoreOptions<'a> {
     pub overwrite: bool,
     /// Leaves empty the directory of a volume that has no backup, and does not fail.
     pub allow_missing_volumes: bool,
+    /// Called for each file or directory that cannot be restored. The restore then goes on without
+    /// it, and fails at the end.
+    pub keep_going: Option<fn(&Path, &Error)>,
     /// Called with the top directories of the volumes below the path, while those are empty.
     #[expect(clippy::type_complexity, reason = "a name for the callback would say less")]
     pub create_volumes: Option<&'a dyn Fn(&[PathBuf]) -> Result<()>>,
@@ -52,48 +52,74 @@ struct Start {
     listing: Listing,
 }
 
+/// What has been found out before anything is written.
+struct Prepared<'a> {
+    /// The index of the volume that holds the path, and where the path is in it.
+    outermost: Option<(Index<'a>, Start)>,
+    /// The name of the file that says that the restore is incomplete.
+    marker: PathBuf,
+    /// Whether the target holds names that have nothing to do with the restore.
+    has_other_names: bool,
+}
+
 impl RestorePlan<'_> {
+    /// Fails if the path is not in the backups, or if a file is in the way. It writes nothing.
+    pub fn check(&self, into: &Path, options: RestoreOptions<'_>) -> Result<()> {
+        self.prepare(into, options).map(drop)
+    }
+
     /// Puts what the path held into a directory, which is made if need be. If the path was not a
-    /// directory, it keeps its name there. Returns the volumes that were left empty.
+    /// directory, it keeps its name there. Returns the paths whose volumes have no backup. The path
+    /// itself may be one, since a site need not back up the volume that only leads to the others.
     pub fn restore(
         &self,
         into: &Path,
         options: RestoreOptions<'_>,
         progress: &Progress,
     ) -> Result<Vec<PathBuf>> {
-        let is_new = fs::symlink_metadata(into).is_err();
-        let has_other_names = !is_new && self.check_target(into, options.overwrite)?;
-        if is_new {
-            let parent = into.parent().unwrap_or(into);
-            fs::create_dir_all(parent).map_err(Error::file(parent))?;
-            DirBuilder::new().mode(0o755).create(into).map_err(Error::file(into))?;
-        }
-        let outcome = self.fill(into, options, has_other_names, progress);
-        if outcome.is_err() && is_new && options.create_volumes.is_none() {
-            _ = fs::remove_dir_all(into);
+        let (is_new, prepared) = (!into.exists(), self.prepare(into, options)?);
+        let (target, marker) = (Target::open(into, options)?, prepared.marker.clone());
+        let outcome = self.fill(&target, into, prepared, options, progress);
+        let is_disposable = options.create_volumes.is_none() && options.keep_going.is_none();
+        if outcome.is_err() && is_new && is_disposable {
+            _ = remove_target(into, &marker);
         }
         outcome
     }
 
-    /// Fails, before anything is written, if a file may be in the way. Says whether the target
-    /// holds names that have nothing to do with the restore.
-    fn check_target(&self, into: &Path, overwrite: bool) -> Result<bool> {
-        let mut names = BTreeSet::new();
-        for backup in &self.backups {
-            let path = self.relative(&top(backup));
-            if let Some(first) = path.iter().next() {
-                names.insert(PathBuf::from(first));
-            } else if let Some(start) = self.start(backup, &self.repository.index(backup)?)? {
-                let Listing { directories, files, .. } = start.listing;
-                names.extend(directories.into_iter().chain(files).map(|(_, path)| path));
-            }
+    fn prepare(&self, into: &Path, options: RestoreOptions<'_>) -> Result<Prepared<'_>> {
+        let mut outermost = None;
+        if let Some(backup) = self.holder() {
+            let index = self.repository.index(backup)?;
+            outermost = self.start(backup, &index)?.map(|start| (index, start));
         }
+        let listed = outermost.iter().map(|(_, start)| &start.listing);
+        let listed = listed.flat_map(|it| it.directories.iter().chain(&it.files));
+        let mut names: BTreeSet<_> = listed.map(|(_, path)| path.clone()).collect();
+        let below = self.backups.iter().map(|backup| self.relative(&top(backup)));
+        names.extend(below.filter_map(|path| path.iter().next().map(PathBuf::from)));
+
+        // The backup may hold a file with the marker's name. And the marker of another path's
+        // restore must stay, or that restore would look complete.
+        let text = self.marker_text();
+        let is_free = |name: &PathBuf| match fs::symlink_metadata(into.join(name)) {
+            Ok(found) if found.is_file() && found.len() == text.len() as u64 => {
+                fs::read_to_string(into.join(name)).is_ok_and(|found| found == text)
+            }
+            other => other.is_err(),
+        };
+        let mut marker = PathBuf::from(MARKER);
+        while names.contains(&marker) || !is_free(&marker) {
+            marker.as_mut_os_string().push("_");
+        }
+
         let mut has_other_names = false;
-        for entry in fs::read_dir(into).map_err(Error::file(into))? {
+        let entries = into.exists().then(|| fs::read_dir(into)).transpose();
+        for entry in entries.map_err(Error::file(into))?.into_iter().flatten() {
             let entry = entry.map_err(Error::file(into))?;
             if !names.contains(Path::new(&entry.file_name())) {
-                has_other_names |= entry.file_name() != MARKER;
-            } else if !overwrite
+                has_other_names |= entry.file_name() != marker;
+            } else if !options.overwrite
                 && let Some(file) = target::first_file(&entry.path()).map_err(Error::file(into))?
             {
                 return Err(Error::Refused(format!(
@@ -102,57 +128,95 @@ impl RestorePlan<'_> {
                 )));
             }
         }
-        Ok(has_other_names)
+        Ok(Prepared { outermost, marker, has_other_names })
+    }
+
+    /// The backup of the volume that holds the path.
+    fn holder(&self) -> Option<&Summary> {
+        self.backups.first().filter(|backup| top(backup).len() <= self.path.len())
+    }
+
+    fn whole_path(&self) -> PathBuf {
+        join(Path::new("/"), &self.path)
+    }
+
+    fn marker_text(&self) -> String {
+        format!(
+            "A restore of {} into this directory is running, or has failed. Files are missing. To \
+             finish it, give the same command again with --overwrite.\n",
+            self.whole_path().display()
+        )
     }
 
     fn fill(
         &self,
+        target: &Target,
         into: &Path,
+        Prepared { outermost, marker, has_other_names }: Prepared<'_>,
         options: RestoreOptions<'_>,
-        has_other_names: bool,
         progress: &Progress,
     ) -> Result<Vec<PathBuf>> {
-        let (target, marker) = (Target::open(into, options.overwrite)?, Path::new(MARKER));
-        _ = target.remove(marker);
-        let mut file = target.make_file(marker)?;
-        let written = file.write_all(MARKER_TEXT.as_bytes()).and_then(|()| file.sync_all());
-        written.map_err(target.error(marker))?;
-        drop(file);
+        // A marker that exists is from an earlier attempt at the same restore.
+        if !into.join(&marker).exists() {
+            let (mut file, text) = (target.make_file(&marker)?.file, self.marker_text());
+            let written = file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
+            written.map_err(target.error(&marker))?;
+        }
 
         let tops: BTreeSet<_> = self.backups.iter().map(|it| self.relative(&top(it))).collect();
-        let mut ancestors = self.make_volumes(&target, into, options, has_other_names)?;
+        let mut ancestors = self.make_volumes(target, into, options, has_other_names)?;
 
-        let missing = std::cell::RefCell::new(Vec::new());
+        let missing = self.holder().is_none().then(|| self.whole_path());
+        let missing = std::cell::RefCell::new(Vec::from_iter(missing));
         let mount_point = |path: &Path| {
             if !tops.contains(path) {
-                let whole = join(Path::new("/"), &self.path).join(path);
+                let whole = self.whole_path().join(path);
                 if !options.allow_missing_volumes {
-                    return Err(no_backup_of_volume(&whole));
+                    return target
+                        .or_skip(path, Err::<(), _>(no_backup_of_volume(&whole)))
+                        .map(drop);
                 }
                 missing.borrow_mut().push(whole);
             }
             Ok(())
         };
-        for backup in &self.backups {
-            let index = self.repository.index(backup)?;
-            let Some(Start { path, inode, listing }) = self.start(backup, &index)? else {
-                continue;
-            };
-            if let Some(attributes) = listing.attributes {
-                let xattrs = download_xattrs(&index, inode, &attributes)?;
-                ancestors.insert(path.clone(), (attributes, xattrs));
-            }
-            Tree::new(&index, &target, progress, &mount_point).restore(listing)?;
+        let mut restore_volume = |index: &Index<'_>, Start { path, inode, listing }| {
+            let attributes = listing.attributes;
+            Tree::new(index, target, progress, &mount_point).restore(listing)?;
             target.sync(&path)?;
+            if let Some(attributes) = attributes {
+                ancestors.insert(path, (attributes, download_xattrs(index, inode, &attributes)?));
+            }
+            Ok(())
+        };
+        if let Some((index, start)) = outermost {
+            target.or_skip(Path::new(""), restore_volume(&index, start))?;
+        }
+        for backup in &self.backups[usize::from(self.holder().is_some())..] {
+            let restored = self.repository.index(backup).and_then(|index| {
+                self.start(backup, &index)?.map_or(Ok(()), |start| restore_volume(&index, start))
+            });
+            target.or_skip(&self.relative(&top(backup)), restored)?;
         }
 
         let own = ancestors.remove(Path::new("")).filter(|_| !has_other_names);
-        finish_directories(&target, &ancestors)?;
+        finish_directories(target, &ancestors)?;
         tops.iter().try_for_each(|top| target.sync(top))?;
+        let skipped = target.skipped();
+        if skipped == 0 {
+            target.remove(&marker)?;
+        }
         // Removing the marker changes the target's times, so those are set after it.
-        target.remove(marker)?;
-        finish_directories(&target, &own.map(|own| (PathBuf::new(), own)).into_iter().collect())?;
+        finish_directories(target, &own.map(|own| (PathBuf::new(), own)).into_iter().collect())?;
         target.sync(Path::new(""))?;
+        if skipped > 0 {
+            let marker = into.join(marker);
+            return Err(Error::Refused(format!(
+                "{skipped} files or directories were skipped, and the rest has been restored. Try \
+                 an earlier backup for those with --at, and then remove {}",
+                marker.display()
+            )));
+        }
         Ok(missing.into_inner())
     }
 
@@ -198,7 +262,7 @@ impl RestorePlan<'_> {
     /// directories that lead to volumes below the path.
     fn start(&self, backup: &Summary, index: &Index<'_>) -> Result<Option<Start>> {
         let top = top(backup);
-        let (path, whole) = (self.relative(&top), join(Path::new("/"), &self.path));
+        let (path, whole) = (self.relative(&top), self.whole_path());
         let (inode, listing) = match resolve(index, self.path.get(top.len()..).unwrap_or_default())?
         {
             None if self.backups.len() > 1 => return Ok(None),
@@ -229,6 +293,20 @@ impl RestorePlan<'_> {
     }
 }
 
+/// Removes a target that the restore has made. The marker goes last, in case this fails midway.
+fn remove_target(into: &Path, marker: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(into)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            fs::remove_dir_all(entry.path())?;
+        } else if entry.file_name() != marker {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    _ = fs::remove_file(into.join(marker));
+    fs::remove_dir(into)
+}
+
 type Directories = BTreeMap<PathBuf, (Attributes, Xattrs)>;
 
 /// Sets attributes from the bottom up, since a directory's mode may close the way to those below.
@@ -251,8 +329,8 @@ fn join(base: &Path, names: &[Name]) -> PathBuf {
 
 fn no_backup_of_volume(path: &Path) -> Error {
     Error::Refused(format!(
-        "{} was in a volume of its own, which has no backup from that time. To restore the rest \
-         of a tree without it, give --allow-missing-volumes",
+        "the volume that holds {} has no backup from that time. To restore the other volumes \
+         without it, give --allow-missing-volumes",
         path.display()
     ))
 }

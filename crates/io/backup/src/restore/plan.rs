@@ -71,18 +71,20 @@ impl Repository {
         Ok(RestorePlan { repository: self, path: names, backups, removed })
     }
 
-    /// Whether the volume above has a later backup, with no mount point for this one.
+    /// Whether a volume above has a later backup, with no mount point on the way to this one.
     fn is_removed(&self, backup: &Summary, sorted_before: &[Summary]) -> Result<bool> {
         let path = top(backup);
-        let above = (0..path.len()).rev().find_map(|depth| {
+        for depth in 0..path.len() {
             let found = sorted_before.binary_search_by(|other| top(other)[..].cmp(&path[..depth]));
-            Some((depth, &sorted_before[found.ok()?]))
-        });
-        let Some((depth, above)) = above.filter(|(_, above)| above.id > backup.id) else {
-            return Ok(false);
-        };
-        let found = resolve(&self.index(above)?, &path[depth..])?;
-        Ok(!found.is_some_and(|(_, found)| found.as_ref().is_some_and(Attributes::is_mount_point)))
+            if let Some(above) = found.ok().map(|at| &sorted_before[at])
+                && above.id > backup.id
+                && !matches!(resolve(&self.index(above)?, &path[depth..])?,
+                    Some((_, Some(found))) if found.is_mount_point())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(super) fn index(&self, backup: &Summary) -> Result<Index<'_>> {

@@ -1,13 +1,15 @@
 //! The directory that a restore writes into.
 //!
 //! A restore usually runs as root, in a tree that a mail user may own. So no path below the target
-//! is resolved through a symbolic link, and files are always created anew, never written through.
+//! is resolved through a symbolic link, nor is the target itself through another user's. Files are
+//! always created anew, never written through.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use emberfs_types::{Kind, Timestamp, Xattrs};
 use rustix::fs::{
@@ -15,6 +17,7 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 
+use super::RestoreOptions;
 use crate::index::Attributes;
 use crate::{Error, Result};
 
@@ -24,20 +27,70 @@ pub struct Target {
     path: PathBuf,
     dir: OwnedFd,
     overwrite: bool,
+    keep_going: Option<fn(&Path, &Error)>,
+    skipped: AtomicU64,
     /// Only root may give files away.
     is_root: bool,
 }
 
+/// A regular file that is being written. If it replaces another, it has a temporary name until it is
+/// complete, so that a failure does not destroy the file that was there.
+pub struct NewFile<'a> {
+    pub file: File,
+    pub path: &'a Path,
+    temporary: Option<PathBuf>,
+}
+
 impl Target {
-    pub fn open(path: &Path, overwrite: bool) -> Result<Self> {
-        let dir = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
-            .map_err(Error::file(path))?;
+    /// Opens the directory, and first makes it and those above it if they do not exist.
+    pub fn open(path: &Path, options: RestoreOptions<'_>) -> Result<Self> {
+        let me = rustix::process::geteuid();
+        let open = |dir: &OwnedFd, name: &OsStr, flags| {
+            rustix::fs::openat(dir, name, flags | OFlags::CLOEXEC, Mode::empty())
+        };
+        let walk = || -> io::Result<OwnedFd> {
+            let mut dir = rustix::fs::open("/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+            for name in &path::absolute(path)? {
+                let made = rustix::fs::mkdirat(&dir, name, Mode::from_raw_mode(0o755));
+                let next = open(&dir, name, OFlags::PATH | OFlags::NOFOLLOW);
+                let next = next.map_err(|error| made.err().unwrap_or(error))?;
+                let found = rustix::fs::fstat(&next)?;
+                dir = match FileType::from_raw_mode(found.st_mode) {
+                    FileType::Symlink if ![0, me.as_raw()].contains(&found.st_uid) => {
+                        let (name, uid) = (name.display(), found.st_uid);
+                        let text = format!("{name} is a symbolic link of uid {uid}. Remove it");
+                        return Err(io::Error::other(text));
+                    }
+                    FileType::Symlink => open(&dir, name, OFlags::PATH)?,
+                    _ => next,
+                };
+            }
+            Ok(open(&dir, ".".as_ref(), OFlags::DIRECTORY)?)
+        };
         Ok(Self {
             path: path.into(),
-            dir,
-            overwrite,
-            is_root: rustix::process::geteuid().is_root(),
+            dir: walk().map_err(Error::file(path))?,
+            overwrite: options.overwrite,
+            keep_going: options.keep_going,
+            skipped: AtomicU64::new(0),
+            is_root: me.is_root(),
         })
+    }
+
+    /// Passes on a failure to restore `path`, unless the restore is to keep going without it.
+    pub fn or_skip<T>(&self, path: &Path, outcome: Result<T>) -> Result<Option<T>> {
+        match (outcome, self.keep_going) {
+            (Err(error), Some(report)) if !matches!(error, Error::Storage { .. }) => {
+                report(&self.path.join(path), &error);
+                self.skipped.fetch_add(1, Relaxed);
+                Ok(None)
+            }
+            (outcome, _) => outcome.map(Some),
+        }
+    }
+
+    pub fn skipped(&self) -> u64 {
+        self.skipped.load(Relaxed)
     }
 
     /// Wraps an error with the whole path of the file that it is about.
@@ -53,16 +106,38 @@ impl Target {
         })
     }
 
-    pub fn make_file(&self, path: &Path) -> Result<File> {
+    pub fn make_file<'a>(&self, path: &'a Path) -> Result<NewFile<'a>> {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let mode = Mode::RUSR | Mode::WUSR;
-        match rustix::fs::openat2(&self.dir, path, flags, mode, RESOLVE) {
-            Err(Errno::EXIST | Errno::NAMETOOLONG) => {
-                self.create(path, |dir, name| rustix::fs::openat(dir, name, flags, mode))
+        let make = |path: &Path| match rustix::fs::openat2(&self.dir, path, flags, mode, RESOLVE) {
+            Err(Errno::NAMETOOLONG) => {
+                self.parent(path).and_then(|(dir, name)| rustix::fs::openat(dir, name, flags, mode))
             }
-            other => other.map_err(self.error(path)),
-        }
-        .map(File::from)
+            other => other,
+        };
+        let (opened, temporary) = match make(path) {
+            Err(Errno::EXIST) if self.overwrite => {
+                let name = format!(".emberfs-restore-{:016x}", rand::random::<u64>());
+                let temporary = path.with_file_name(name);
+                (make(&temporary), Some(temporary))
+            }
+            other => (other, None),
+        };
+        Ok(NewFile { file: opened.map_err(self.error(path))?.into(), path, temporary })
+    }
+
+    /// Gives a complete file its name.
+    pub fn publish(&self, new: &NewFile<'_>) -> Result<()> {
+        let Some(temporary) = &new.temporary else { return Ok(()) };
+        let renamed = self.parent(temporary).and_then(|(dir, from)| {
+            rustix::fs::renameat(&dir, from, &dir, new.path.file_name().ok_or(Errno::INVAL)?)
+        });
+        renamed.map_err(self.error(new.path))
+    }
+
+    /// Removes a file that has only some of its contents.
+    pub fn discard(&self, new: &NewFile<'_>) {
+        _ = self.remove(new.temporary.as_deref().unwrap_or(new.path));
     }
 
     /// Makes a symbolic link to `contents`, a FIFO, a socket or a device.

@@ -1,9 +1,9 @@
 //! Walks one backup's directories, and restores what they hold.
 
 use std::ffi::OsStr;
-use std::mem;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::{io, mem};
 
 use emberfs_types::Name;
 
@@ -18,6 +18,10 @@ const DIRECTORIES_AT_ONCE: usize = 1024;
 /// How many names wait before their files are restored. The more there are, the more of them are
 /// neighbours in a pack. This many take about 100 MB.
 const WAITING_MAX: usize = 1 << 19;
+/// Limits on the path of a directory below the target. Any user can make a deeper tree, whose restore
+/// would overflow the stack, and take time and memory that grow with the square of its depth.
+const PATH_BYTES_MAX: usize = 64 << 10;
+const DEPTH_MAX: usize = 2048;
 
 /// What a directory holds.
 #[derive(Default)]
@@ -79,12 +83,21 @@ impl<'a> Tree<'a> {
         directories.sort_unstable_by_key(|&(inode, _)| inode);
         for group in directories.chunks(DIRECTORIES_AT_ONCE) {
             let (index, target) = (self.index, self.target);
-            let listings = parallel::map(group, |directory| {
-                target.make_directory(&directory.1)?;
-                list(index, directory)
-            })?;
+            let enter = |directory @ (_, path): &Link| {
+                if path.as_os_str().len() > PATH_BYTES_MAX || path.iter().count() > DEPTH_MAX {
+                    let start: PathBuf = path.iter().take(4).chain(["...".as_ref()]).collect();
+                    return Err(target.error(&start)(io::Error::other(format!(
+                        "the path has over {DEPTH_MAX} names or {PATH_BYTES_MAX} bytes. Restore that \
+                         part by itself, by a path that leads further down"
+                    ))));
+                }
+                let listing = list(index, directory)?;
+                target.make_directory(path).map(|()| listing)
+            };
+            let listings = parallel::map(group, |it| target.or_skip(&it.1, enter(it)))?;
             let (mut below, mut made) = (Vec::new(), Vec::new());
             for (link @ (_, path), listing) in group.iter().zip(listings) {
+                let Some(listing) = listing else { continue };
                 match listing.attributes {
                     Some(attributes) if attributes.is_mount_point() => (self.mount_point)(path)?,
                     attributes => made.extend(attributes.map(|it| (link.clone(), it))),
@@ -107,7 +120,9 @@ impl<'a> Tree<'a> {
         self.files.restore(mem::take(&mut self.waiting_files))?;
         for group in self.waiting_directories.drain(..) {
             parallel::map(group, |((inode, path), kept)| {
-                target.finish_directory(&path, &kept, &download_xattrs(index, inode, &kept)?)
+                let xattrs = download_xattrs(index, inode, &kept);
+                let finished = xattrs.and_then(|it| target.finish_directory(&path, &kept, &it));
+                target.or_skip(&path, finished)
             })?;
         }
         self.waiting = 0;

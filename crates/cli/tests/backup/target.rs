@@ -1,0 +1,111 @@
+//! Restores of trees that a user has made awkward, and restores that cannot be whole.
+
+use std::fs;
+use std::os::unix::fs::{lchown, symlink};
+use std::path::Path;
+
+use rustix::fs::{Mode, OFlags};
+
+use crate::tree::{assert_same, describe};
+use crate::{Repo, builder, healthy, noise};
+
+const MARKER: &str = "EMBERFS-RESTORE-INCOMPLETE";
+
+#[test]
+fn a_file_may_have_the_name_of_the_marker() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (mount, into) = (cluster.mount(1), repo.path("into"));
+    fs::write(mount.join(MARKER), "a user's file").unwrap();
+    repo.run(&mount);
+    assert_same(&repo.restore("/", &[]), &describe(&mount));
+    repo.ok(&[&"restore", &"/", &"--into", &into, &"--overwrite"]);
+    assert_same(&describe(&into), &describe(&mount));
+}
+
+#[test]
+fn the_way_to_the_target_leads_through_no_link_of_another_user() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (link, outside) = (repo.path("Maildir"), repo.path("etc"));
+    fs::write(cluster.mount(1).join("crontab"), "a user's commands").unwrap();
+    repo.run(&cluster.mount(1));
+    fs::create_dir(&outside).unwrap();
+    symlink(&outside, &link).unwrap();
+    lchown(&link, Some(5000), None).unwrap();
+    for into in [&link, &link.join("cron.d")] {
+        repo.fails(&[&"restore", &"/", &"--into", into, &"--overwrite"], "link of uid 5000");
+    }
+    assert_eq!(fs::read_dir(&outside).unwrap().count(), 0);
+    lchown(&link, Some(0), None).unwrap();
+    repo.ok(&[&"restore", &"/", &"--into", &link]);
+}
+
+#[test]
+fn a_restore_names_the_volume_that_it_lacks_and_a_dry_run_finds_what_would_stop_it() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (volume, into) = (cluster.mount(1).join("mail"), repo.path("into"));
+    cluster.emberfs(&[&"volume", &"create", &volume]).unwrap();
+    fs::write(volume.join("inbox"), "mail").unwrap();
+    repo.fails(&[&"run", &cluster.mount(1).join("mial")], "does not exist");
+    repo.run(&volume);
+    repo.fails(&[&"restore", &"/mail/eve", &"--into", &into, &"--dry-run"], "not in the backup");
+    repo.fails(&[&"restore", &"/mail", &"--into", &volume, &"--dry-run"], "--overwrite");
+    repo.ok(&[&"restore", &"/mail", &"--into", &into, &"--dry-run"]);
+    assert!(!into.exists());
+    assert_eq!(repo.ok(&[&"restore", &"/", &"--into", &into])["missing_volumes"][0], "/");
+    assert!(into.join("mail/inbox").exists());
+}
+
+#[test]
+fn a_damaged_pack_costs_only_its_own_files_and_destroys_none_in_the_target() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (top, into) = (cluster.mount(1).join("ada"), repo.path("into"));
+    fs::create_dir_all(top.join("cur")).unwrap();
+    for (seed, name) in (0..).zip(["before", "large", "cur/after"]) {
+        fs::write(top.join(name), noise(seed, if name == "large" { 6 << 20 } else { 99 })).unwrap();
+    }
+    fs::hard_link(top.join("large"), top.join("cur/link")).unwrap();
+    repo.run(&top);
+    repo.ok(&[&"restore", &"/ada", &"--into", &into]);
+    let pack = &repo.objects("data")[0];
+    let mut bytes = fs::read(pack).unwrap();
+    bytes[5 << 20] ^= 1;
+    fs::write(pack, bytes).unwrap();
+
+    let mut expected = describe(&top);
+    expected.remove(Path::new(""));
+    let files_in = |dir: &Path| {
+        let mut found = describe(dir);
+        assert!(found.remove(Path::new(MARKER)).and(found.remove(Path::new(""))).is_some());
+        found
+    };
+    repo.fails(&[&"restore", &"/ada", &"--into", &into, &"--overwrite"], "is damaged");
+    repo.fails(
+        &[&"restore", &"/ada", &"--into", &into, &"--overwrite", &"--keep-going"],
+        "1 files",
+    );
+    assert_same(&files_in(&into), &expected);
+
+    let rest = repo.path("rest");
+    repo.fails(&[&"restore", &"/ada", &"--into", &rest, &"--keep-going"], "Skipped");
+    expected.retain(|name, _| !name.ends_with("large") && !name.ends_with("link"));
+    assert_same(&files_in(&rest), &expected);
+    // The success of another restore does not make that one look whole.
+    repo.ok(&[&"restore", &"/ada/cur/after", &"--into", &rest]);
+    assert!(rest.join(MARKER).exists());
+}
+
+#[test]
+fn a_tree_that_is_absurdly_deep_is_refused_and_costs_no_other_file() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (mount, into, name) = (cluster.mount(1), repo.path("into"), "x".repeat(255));
+    let mut dir = rustix::fs::open(&mount, OFlags::DIRECTORY, Mode::empty()).unwrap();
+    for _ in 0..300 {
+        rustix::fs::mkdirat(&dir, &name, Mode::RWXU).unwrap();
+        dir = rustix::fs::openat(&dir, &name, OFlags::DIRECTORY, Mode::empty()).unwrap();
+    }
+    fs::write(mount.join("inbox"), "mail").unwrap();
+    repo.run(&mount);
+    repo.fails(&[&"restore", &"/", &"--into", &into], "--keep-going");
+    repo.fails(&[&"restore", &"/", &"--into", &into, &"--keep-going"], "or 65536 bytes");
+    assert_eq!(fs::read(into.join("inbox")).unwrap(), b"mail");
+}
