@@ -3,6 +3,7 @@
 # make test      formatting, lints and every test
 # make deb       the Debian packages emberfs and emberfs-lab, in target/debian
 # make planted   target/planted/emberfs, in which EMBERFS_PLANT=BUG switches a bug on
+# make next      target/next/release, a stand-in for the next release, to test upgrades with
 #
 # RocksDB takes half an hour of one core to compile, and cargo compiles it again for each profile
 # and each selection of features. So whatever links it is built in the release profile alone, and
@@ -14,12 +15,14 @@ export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
 # Tested in the dev profile, whose assertions allow bugs to be planted. None may link RocksDB.
 PURE := $(notdir $(wildcard crates/core/*)) history sim model
+PACKAGES := emberfs emberfs-daemon $(addprefix emberfs-,$(notdir $(wildcard \
+	crates/core/* crates/io/* crates/frontend/* testing/*)))
 RELEASE := --release --locked --workspace
 
 # Cargo would take the two jobs of `test` for its own limit.
 unexport MAKEFLAGS MFLAGS
 
-.PHONY: run demo build test lint test-pure test-pure-aside test-shell planted tools deb
+.PHONY: run demo build test lint test-pure test-pure-aside test-shell planted next tools deb
 
 run: build
 	target/release/emberfs dev --dir $(DIR)
@@ -56,7 +59,7 @@ test-pure-aside:
 	@printed=$$(nice $(MAKE) --assume-old=tools test-pure 2>&1); status=$$?; \
 		printf '%s\n' "$$printed"; exit $$status
 
-test-shell: tools build
+test-shell: tools build next
 	cargo test $(RELEASE) --no-fail-fast $(PURE:%=--exclude emberfs-%)
 
 deb: build
@@ -67,3 +70,8 @@ planted: build
 		--config profile.release.package.emberfs-types.debug-assertions=true
 	install -D target/release/examples/planted target/planted/emberfs
 	install -t target/planted target/release/emberfs-lab target/release/libemberfs_preload.so
+
+# It shares the compiled dependencies, RocksDB among them, and does not optimize our own crates.
+next: build
+	@CARGO_BUILD_BUILD_DIR=target cargo build $(RELEASE) --target-dir target/next \
+		--features emberfs-engine/next-version $(PACKAGES:%=--config profile.release.package.%.opt-level=0)

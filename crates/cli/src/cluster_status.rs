@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use anyhow::{Context, Result};
+use emberfs_daemon::admin::Protocol;
 use emberfs_daemon::health::{Health, Problem};
 use emberfs_types::{Member, MemberState, NodeId, Placement, VolumeId};
 use serde::Serialize;
@@ -36,6 +37,7 @@ struct Node {
     /// Why the node counts as down.
     error: Option<String>,
     version: Option<String>,
+    protocol: Option<Protocol>,
     available_bytes: Option<u64>,
     disk_full: bool,
     /// The problems that concern the node as a whole, in its own words.
@@ -110,6 +112,15 @@ impl Report {
             volumes(Health::Degraded),
             volumes(Health::Unavailable),
         );
+        let mut versions = BTreeMap::<_, Vec<_>>::new();
+        for node in &self.nodes {
+            if let Some(version) = node.version.as_ref().zip(node.protocol) {
+                versions.entry(version).or_default().push(node.id.to_string());
+            }
+        }
+        for ((version, protocol), nodes) in versions {
+            let _ = writeln!(text, "version  {version}, {protocol}: {}", named("node", &nodes));
+        }
         let down = self.nodes.iter().filter_map(|node| {
             let advice = "Start it, or see \"A dead server\" in the runbook";
             Some((format!("DOWN ({}). {advice}.", node.error.as_ref()?), node.id.to_string()))
@@ -136,15 +147,20 @@ fn section(noun: &str, problems: impl Iterator<Item = (String, String)>) -> Stri
     groups.sort_by_key(|(_, (order, _))| *order);
     let mut text = String::from(if groups.is_empty() { "" } else { "\n" });
     for (problem, (_, names)) in groups.iter().take(LINES_MAX) {
-        let plural = if names.len() == 1 { "" } else { "s" };
-        let _ = write!(text, "  - {noun}{plural} {}", list(names.iter().take(NAMED_MAX)));
-        if names.len() > NAMED_MAX {
-            let _ = write!(text, " and {} more", names.len() - NAMED_MAX);
-        }
-        let _ = writeln!(text, ": {problem}");
+        let _ = writeln!(text, "  - {}: {problem}", named(noun, names));
     }
     if groups.len() > LINES_MAX {
         let _ = writeln!(text, "  and {} more problems: see --json", groups.len() - LINES_MAX);
+    }
+    text
+}
+
+/// `nodes 1, 2 and 5 more`.
+fn named(noun: &str, names: &[String]) -> String {
+    let plural = if names.len() == 1 { "" } else { "s" };
+    let mut text = format!("{noun}{plural} {}", list(names.iter().take(NAMED_MAX)));
+    if names.len() > NAMED_MAX {
+        let _ = write!(text, " and {} more", names.len() - NAMED_MAX);
     }
     text
 }
@@ -160,6 +176,7 @@ impl Node {
             up: answer.is_ok(),
             error: answer.err().cloned(),
             version: answer.ok().map(|summary| summary.version.clone()),
+            protocol: answer.ok().map(|summary| summary.protocol),
             available_bytes: answer.ok().map(|summary| summary.available_bytes),
             disk_full: answer.is_ok_and(|summary| summary.disk_full),
             problems: problems

@@ -287,6 +287,12 @@ fn peers(config: &Config, members: &[Member]) -> Found {
 }
 
 fn node(config: &Config) -> Result<Found> {
+    // This makes the unit refuse a reload into a release that could not start.
+    if let Err(error @ emberfs_daemon::Error::UnknownVersion { .. }) =
+        emberfs_daemon::stored_version(config)
+    {
+        return Err(error.into());
+    }
     match admin::ask_at(&config.runtime_dir(), &Request::Status) {
         Ok(Response::Status(status)) if status.version == env!("CARGO_PKG_VERSION") => {
             let fact = format!("running, version {}", status.version);

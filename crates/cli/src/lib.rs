@@ -15,6 +15,7 @@ mod dovecot;
 mod events;
 mod exec;
 pub mod files;
+mod finalize;
 mod fleet;
 mod fsck;
 mod lab;
@@ -102,6 +103,12 @@ enum Command {
     Node(fleet::Node),
     /// Spread the volumes evenly over the nodes and racks
     Rebalance(fleet::Rebalance),
+    /// End an upgrade, by moving the cluster to the newest protocol version
+    ///
+    /// Until then, upgraded nodes send and store only what the previous release can read, and any
+    /// node can be rolled back. Afterwards none can. The command is refused unless every node is up
+    /// and has been upgraded.
+    Finalize(finalize::Finalize),
     /// Declare a node's copies lost for good, so that recovery stops waiting for them
     ///
     /// When fewer than two copies of a volume have stayed up, as after a power cut, recovery waits
@@ -175,6 +182,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Enroll(arguments) => setup::enroll(arguments)?,
         Command::Node(node) => node.run()?,
         Command::Rebalance(rebalance) => rebalance.run()?,
+        Command::Finalize(finalize) => finalize.run()?,
         Command::AcceptLoss(arguments) => accept_loss::run(&arguments)?,
         Command::ConfirmMap(confirm) => confirm.run()?,
         Command::GiveUp { node, mount } => {

@@ -182,11 +182,13 @@ impl Report {
         let admin::Status { cluster, node, version, mount, space, fsyncs, engine, .. } = &self.node;
         let p99 = fsyncs.percentile(99).map(|p99| format!(", 99% within {}", show::duration(p99)));
         let mut text = format!(
-            "\nnode     {node} of {cluster}, at {}, version {version}, up {}\n\
+            "\nnode     {node} of {cluster}, at {}, up {}\n\
+             version  {version}, {}\n\
              disk     {} available of {}, journal {:.0}% full\n\
              fsyncs   {} since it started, {} failed{}\n",
             mount.display(),
             show::uptime(self.node.uptime),
+            self.node.protocol,
             show::size(space.available),
             show::size(space.total),
             self.node.journal_fill * 100.0,

@@ -94,6 +94,7 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     let signals = StopSignals::catch()?;
     plant_bug();
     let tls = load_tls(config)?;
+    let version = dirs::cluster_version(config)?;
     let (mailboxes, inboxes) = Mailboxes::new(config.engine_threads())?;
 
     let options = emberfs_journal::Options {
@@ -157,9 +158,10 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
         let settings = emberfs_engine::Config { shard, ..settings };
         let (journal, recovery_table, own) =
             (journal.share()?, recovery_table.share(), recovered.split_off(shard));
-        Ok(Engine::new(settings, &node_state, journal, area.clone(), recovery_table, own, opened))
+        Engine::new(settings, &node_state, journal, area.clone(), recovery_table, own, opened)
+            .map_err(|error| Error::Log("journal or recovery table", error.into()))
     };
-    let engines = ShardId::all().map(start_engine).collect::<io::Result<_>>()?;
+    let engines = ShardId::all().map(start_engine).collect::<Result<_, _>>()?;
     let session = Session::resume(io::stdin().as_fd().try_clone_to_owned()?)?
         .with_fail_stop(config.fail_stop());
     let (moves, move_feed) = Moves::start(config, map.scope())?;
@@ -171,6 +173,7 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
         map,
         move_feed,
         tls,
+        version,
         mailboxes,
         inboxes,
         signals,

@@ -1,13 +1,15 @@
 //! Locks a node's directories and checks their owner, so that no two processes share a directory
-//! and no node uses another node's data.
+//! and no node uses another node's data. It also keeps the cluster version in them, so that no build
+//! opens data that it cannot read.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
-use emberfs_types::NodeId;
+use emberfs_net::ClusterVersion;
+use emberfs_types::{NodeId, Version};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
@@ -15,15 +17,14 @@ use tracing::warn;
 use crate::{Config, ConfigError, Error};
 
 const IDENTITY: &str = "identity.toml";
-/// Covers the layout of the directories. The files in them have versions of their own.
-const VERSION: u32 = 1;
 const STICKY: u32 = 0o1000;
 /// An attempt fails only if the name is taken and given up again between two system calls.
 const TAKE_OVER_ATTEMPTS: usize = 1000;
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Identity {
-    version: u32,
+    /// The cluster version. Nothing in the directory is of a later one.
+    version: Version,
     cluster: String,
     node: NodeId,
 }
@@ -31,7 +32,7 @@ struct Identity {
 /// The one field that every version has.
 #[derive(Deserialize)]
 struct Versioned {
-    version: u32,
+    version: Version,
 }
 
 /// Exclusive use of a directory, until this is dropped or the process ends.
@@ -153,26 +154,68 @@ fn lock(dir: &Path, blamed: &Path) -> Result<Claim, Error> {
     }
 }
 
+/// The cluster version that the claimed directories name. Raising it overwrites their identities in
+/// place, which needs no free space and is atomic, because they fit one sector.
+pub fn cluster_version(config: &Config) -> Result<ClusterVersion, Error> {
+    let (current, config) = (stored_version(config)?, config.clone());
+    let data_dir = config.data_dir.clone();
+    let record = move |version| {
+        let text = identity(&config, version);
+        disks(&config).map(|dir| dir.join(IDENTITY)).try_for_each(|path| {
+            if fs::read(&path)? == text.as_bytes() {
+                return Ok(());
+            }
+            let file = File::options().write(true).open(path)?;
+            file.write_all_at(text.as_bytes(), 0)?;
+            file.set_len(text.len() as u64)?;
+            file.sync_data()
+        })
+    };
+    // One of the two directories may be new, or a crash may have come between their updates.
+    record(current).map_err(Error::file(&data_dir))?;
+    Ok(ClusterVersion::new(current, Version::SUPPORTED, record))
+}
+
+/// The cluster version that a node's directories name. Fails if this build may not open them.
+pub fn stored_version(config: &Config) -> Result<Version, Error> {
+    let newest = |so_far: Version, dir| Ok(so_far.max(identified(dir, config)?.unwrap_or(so_far)));
+    disks(config).try_fold(Version::OLDEST, newest)
+}
+
+fn disks(config: &Config) -> impl Iterator<Item = &Path> {
+    [&config.data_dir].into_iter().chain(&config.log_dir).map(AsRef::as_ref)
+}
+
+fn identity(config: &Config, version: Version) -> String {
+    let identity = Identity { version, cluster: config.cluster.clone(), node: config.node };
+    toml::to_string(&identity).expect("an identity is valid TOML")
+}
+
 fn identify(dir: &Path, config: &Config) -> Result<(), Error> {
+    if identified(dir, config)?.is_none() {
+        let path = dir.join(IDENTITY);
+        let written = replace_file(&path, &identity(config, Version::OLDEST));
+        written.and_then(|()| File::open(dir)?.sync_all()).map_err(Error::file(&path))?;
+    }
+    Ok(())
+}
+
+/// The cluster version in a directory of this node's, or `None` if the directory is new.
+fn identified(dir: &Path, config: &Config) -> Result<Option<Version>, Error> {
     let path = dir.join(IDENTITY);
-    let ours = Identity { version: VERSION, cluster: config.cluster.clone(), node: config.node };
     let text = match fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            let text = toml::to_string(&ours).expect("an identity is valid TOML");
-            return replace_file(&path, &text).map_err(Error::file(&path));
-        }
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         text => text.map_err(Error::file(&path))?,
     };
     let damaged = |_| Error::Unidentified(path.clone());
     let Versioned { version } = toml::from_slice(&text).map_err(damaged)?;
-    if version != VERSION {
-        return Err(Error::UnknownVersion { dir: dir.into(), version });
-    }
+    let supported = ClusterVersion::default().check(version);
+    supported.map_err(|error| Error::UnknownVersion { dir: dir.into(), error })?;
     let found: Identity = toml::from_slice(&text).map_err(damaged)?;
-    if found != ours {
+    if (&found.cluster, found.node) != (&config.cluster, config.node) {
         return Err(Error::Foreign { dir: dir.into(), cluster: found.cluster, node: found.node });
     }
-    Ok(())
+    Ok(Some(version))
 }
 
 #[cfg(test)]

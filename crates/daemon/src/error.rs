@@ -16,11 +16,8 @@ pub enum Error {
     Config(#[from] ConfigError),
     #[error("{} is in use by another emberfs node: stop that one first", .0.display())]
     InUse(PathBuf),
-    #[error(
-        "{} is in format version {version}, which this emberfs does not know: upgrade emberfs",
-        dir.display()
-    )]
-    UnknownVersion { dir: PathBuf, version: u32 },
+    #[error("cannot use {}: {error}", dir.display())]
+    UnknownVersion { dir: PathBuf, error: emberfs_net::VersionError },
     #[error(
         "{} belongs to node {node} of the cluster {cluster:?}: correct `node` and `cluster`, or \
          choose another directory",

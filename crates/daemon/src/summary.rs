@@ -4,7 +4,7 @@ use emberfs_replication::RoleName;
 use emberfs_types::{VolumeId, VolumeSpace};
 use serde::{Deserialize, Serialize};
 
-use crate::admin::Status;
+use crate::admin::{Protocol, Status};
 use crate::health::Problem;
 
 /// A node's answer to a [query](emberfs_net::Query), which is sent as JSON.
@@ -13,6 +13,8 @@ use crate::health::Problem;
 pub struct Summary {
     /// The version of emberfs that the daemon runs.
     pub version: String,
+    /// The protocol versions that it uses and knows.
+    pub protocol: Protocol,
     /// The free space on its disk, in bytes.
     pub available_bytes: u64,
     /// Whether its disk is too full for new data.
@@ -31,6 +33,7 @@ impl From<&Status> for Summary {
         let served = copies.filter(|it| it.role == RoleName::Primary && it.waiting_for.is_none());
         Self {
             version: status.version.clone(),
+            protocol: status.protocol,
             available_bytes: status.space.available,
             disk_full: status.engine.replication.space_low,
             problems: status.problems(),

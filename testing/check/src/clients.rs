@@ -97,6 +97,7 @@ pub struct Machine {
     plan: Plan,
     way: Way,
     program: PathBuf,
+    freezes_clients: bool,
     clock: Clock,
     dirs: Vec<PathBuf>,
     out: PathBuf,
@@ -132,10 +133,17 @@ impl Machine {
             plan,
             way,
             program,
+            freezes_clients: true,
             clock,
             dirs,
             out,
         })
+    }
+
+    /// Has clients use the library of whichever build is installed as `command`. None is frozen,
+    /// because a stopping daemon waits only briefly for a process to release its locks.
+    pub fn prepare_for_upgrade(&mut self, command: PathBuf) {
+        (self.program, self.freezes_clients) = (command, false);
     }
 
     pub fn start(&self, role: Role) -> Result<Member> {
@@ -304,7 +312,7 @@ impl Clients<'_> {
             return Ok(());
         }
         let lot = self.rng.random_range(0..4);
-        if lot == 0 {
+        if lot == 0 && self.machine.freezes_clients {
             let longest = if self.rng.random_bool(0.3) { 7.0 } else { 1.0 };
             let timed_fault = Duration::from_secs_f64(self.rng.random_range(0.0..longest));
             self.seated[chair].signal(Signal::STOP)?;

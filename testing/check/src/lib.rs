@@ -25,6 +25,7 @@ mod history_log;
 mod inject;
 mod run;
 mod schedule;
+mod upgrade;
 mod verdict;
 
 use std::process::ExitCode;

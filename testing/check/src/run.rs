@@ -9,7 +9,7 @@ use std::{env, fs, slice, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
-use emberfs_harness::{Cluster, wait_for};
+use emberfs_harness::{Builds, Cluster, installed_command, wait_for};
 use emberfs_history::FaultKind;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -20,7 +20,7 @@ use crate::clock::Clock;
 use crate::history_log::{HistoryLog, Recording};
 use crate::inject::Injector;
 use crate::schedule::{self, Kind, Round};
-use crate::verdict;
+use crate::{upgrade, verdict};
 
 /// Small, so that the journal wraps, caches evict, and a copy that was away needs a snapshot.
 const SIZES: [&str; 2] = ["--journal-mb=16", "--cache-mb=16"];
@@ -44,6 +44,10 @@ pub struct Options {
     /// The maximum number of faults at the same time
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
     at_once: u8,
+    /// Inject no faults, but upgrade to the build with this `emberfs` command, roll back, upgrade
+    /// again and finalize. No call may fail
+    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["faults", "repeats", "at_once"])]
+    upgrade_to: Option<PathBuf>,
     /// The parent directory for the cluster and the history [default: the temporary directory]
     #[arg(long, value_name = "DIR")]
     under: Option<PathBuf>,
@@ -61,16 +65,22 @@ pub fn run(options: &Options) -> Result<bool> {
     ensure!(load.nodes >= 3, "the promises are about three copies: give --nodes 3 or more");
     let under = options.under.clone().unwrap_or_else(env::temp_dir);
     let mut out = tempfile::Builder::new().prefix("emberfs-check-").tempdir_in(&under)?;
-    let builder =
-        Cluster::builder(emberfs_harness::installed_command()?).nodes(load.nodes).under(under);
+    let command = installed_command()?;
+    let stage = |next| Builds::stage(&command, next, &under);
+    let builds = options.upgrade_to.as_deref().map(stage).transpose()?;
+    let command = builds.as_ref().map_or(command, Builds::command);
+    let builder = Cluster::builder(command).nodes(load.nodes).under(under);
     let cluster = builder.options(SIZES).options(&options.dev).start()?;
     let kinds = if options.faults.is_empty() { Kind::value_variants() } else { &options.faults };
+    let kinds = if builds.is_some() { &[] } else { kinds };
     let rounds = schedule::deal(load.seed, kinds, *repeats, (*at_once).into(), load.nodes as usize);
 
-    let outcome = exercise(options, &cluster, &rounds, out.path());
+    let outcome = exercise(options, &cluster, &rounds, builds.as_ref(), out.path());
     let outcome = keep_logs(&cluster, out.path()).and(outcome);
     drop(cluster);
-    let held = verdict::print(&Recording::read(slice::from_ref(&out.path().to_owned()))?);
+    let recording = Recording::read(slice::from_ref(&out.path().to_owned()))?;
+    let held =
+        verdict::print(&recording) & (builds.is_none() || verdict::print_failures(&recording));
     if options.keep || !held || outcome.is_err() {
         out.disable_cleanup(true);
         println!("\nThe record and the nodes' logs are in {}", out.path().display());
@@ -78,11 +88,21 @@ pub fn run(options: &Options) -> Result<bool> {
     outcome.map(|()| held)
 }
 
-fn exercise(options: &Options, cluster: &Cluster, rounds: &[Round], out: &Path) -> Result<()> {
+fn exercise(
+    options: &Options,
+    cluster: &Cluster,
+    rounds: &[Round],
+    builds: Option<&Builds>,
+    out: &Path,
+) -> Result<()> {
     let volumes = make_volumes(cluster, options.volumes)?;
     let machine = |node| {
         let dirs = volumes.iter().map(|path| cluster.mount(node).join(path)).collect();
-        Machine::new(&options.load, node, 0, dirs, out.to_owned())
+        let mut machine = Machine::new(&options.load, node, 0, dirs, out.to_owned())?;
+        if let Some(builds) = builds {
+            machine.prepare_for_upgrade(builds.command());
+        }
+        Ok(machine)
     };
     let machines = cluster.nodes().map(machine).collect::<Result<Vec<_>>>()?;
     let (clock, log) = (Clock::kept_in(out)?, HistoryLog::open(out, "faults")?);
@@ -96,6 +116,7 @@ fn exercise(options: &Options, cluster: &Cluster, rounds: &[Round], out: &Path) 
         let client_groups: Vec<_> = machines.iter().map(work).collect();
         let mut rng = SmallRng::seed_from_u64(!options.load.seed);
         let outcome = begin_without_faults(cluster, &injector, &options.load, &mut rng)
+            .and_then(|()| builds.map_or(Ok(()), |builds| upgrade::play(builds, cluster)))
             .and_then(|()| inject_rounds(cluster, &injector, rounds, &mut rng));
         is_over.store(true, Relaxed);
         outcome?;
@@ -232,7 +253,9 @@ fn summarize(rounds: &[Round], Tally { killed, frozen }: Tally) {
     }
     let counts: Vec<_> = counts.iter().map(|(kind, count)| format!("{count} {kind}")).collect();
     let overlapping = rounds.iter().filter(|round| round.len() > 1).count();
-    println!("faults: {}", counts.join(", "));
-    println!("rounds: {}, of which {overlapping} with several faults at once", rounds.len());
+    if !rounds.is_empty() {
+        println!("faults: {}", counts.join(", "));
+        println!("rounds: {}, of which {overlapping} with several faults at once", rounds.len());
+    }
     println!("clients: {killed} killed, {frozen} frozen");
 }

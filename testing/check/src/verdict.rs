@@ -45,6 +45,19 @@ pub fn print(recording: &Recording) -> bool {
     report.is_clean() && wrong.is_empty() && stopped.is_empty() && audits > 0
 }
 
+/// Prints the calls that failed, in a run in which none may. Returns whether there were none.
+pub fn print_failures(recording: &Recording) -> bool {
+    let operations = recording.history.operations.iter();
+    let failed: Vec<_> = operations.filter(|op| matches!(op.outcome, Outcome::Failed(_))).collect();
+    if failed.is_empty() {
+        println!("no call failed");
+    } else {
+        println!("\nBROKEN  an upgrade fails no call ({} times)", failed.len());
+        failed.iter().take(SHOWN).for_each(|op| println!("    {op}"));
+    }
+    failed.is_empty()
+}
+
 /// Whether a call timed out, or found no room, while nothing was wrong but one disk (R19).
 fn is_stopped_by_one_disk(history: &History, op: &Operation) -> bool {
     let has_failed = match op.outcome {

@@ -6,6 +6,7 @@
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Permissions};
 use std::io::{BufRead, BufReader};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -222,10 +223,7 @@ impl Cluster {
     /// Kills several daemons in the same instant, and returns once they are gone. Fails if one was
     /// down already.
     pub fn kill_together(&self, nodes: &[u32]) -> Result<()> {
-        let open = |&node: &u32| {
-            let pid = Pid::from_raw(self.pid(node)?.cast_signed()).context("its pid is 0")?;
-            pidfd_open(pid, PidfdFlags::empty()).with_context(|| format!("node {node} is down"))
-        };
+        let open = |&node: &u32| self.open_daemon(node);
         let daemons = nodes.iter().map(open).collect::<Result<Vec<_>>>()?;
         daemons.iter().try_for_each(|daemon| pidfd_send_signal(daemon, Signal::KILL))?;
         for daemon in &daemons {
@@ -237,6 +235,19 @@ impl Cluster {
     /// Starts a node's daemon if it is down, and returns before it has caught up.
     pub fn start(&self, node: u32) -> Result<()> {
         self.dev("start", node, &[])
+    }
+
+    /// Replaces a node's daemon as `systemctl reload` does, and returns before it has caught up.
+    pub fn reload(&self, node: u32) -> Result<()> {
+        let daemon = self.open_daemon(node)?;
+        pidfd_send_signal(&daemon, Signal::TERM)?;
+        poll(&mut [PollFd::new(&daemon, PollFlags::IN)], None)?;
+        self.start(node)
+    }
+
+    fn open_daemon(&self, node: u32) -> Result<OwnedFd> {
+        let pid = Pid::from_raw(self.pid(node)?.cast_signed()).context("its pid is 0")?;
+        pidfd_open(pid, PidfdFlags::empty()).with_context(|| format!("node {node} is down"))
     }
 
     /// Freezes a node's daemon.

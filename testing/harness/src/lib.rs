@@ -13,6 +13,7 @@
 //! # anyhow::Ok(())
 //! ```
 
+mod builds;
 mod cluster;
 mod etcd;
 mod launcher;
@@ -29,6 +30,7 @@ use std::{env, thread};
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, kill_process};
 
+pub use builds::Builds;
 pub use cluster::{Builder, Cluster, Direction, Located, SavedDisk};
 pub use etcd::EtcdCluster;
 pub use port::Port;

@@ -59,7 +59,7 @@ fn check_usage(copy: &BTreeMap<Key, Item>) -> Result<(), String> {
     let (mut recorded, mut counted) = (Usage::default(), Usage::default());
     for (key, item) in copy {
         match (key, item) {
-            (Key::Meta(MetaKey::Usage), Item::Meta(value)) => recorded = read_meta(value),
+            (Key::Meta(MetaKey::Usage), Item::Meta(value)) => recorded = read_meta(value).unwrap(),
             (&Key::File(id), Item::File(Some(inode), ..)) if id != InodeId::ROOT => {
                 counted = Usage { bytes: counted.bytes + inode.stored, files: counted.files + 1 };
             }

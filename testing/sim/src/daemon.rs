@@ -200,7 +200,8 @@ impl World {
                 recovery_table.clone(),
                 own,
                 started,
-            );
+            )
+            .unwrap();
             for process in engine.processes() {
                 if !self.processes.contains_key(&process.pid) {
                     engine.handle_exit(process);

@@ -114,15 +114,15 @@ fn a_bad_frame_closes_that_connection_and_nothing_else() {
     cluster.kill(3).unwrap();
     let greeted = |version: u8, frame: &[u8]| {
         let mut bytes = b"emberfs\0".to_vec();
-        bytes.extend([version, 0, 0, 0, 3, 0, 0, 0, 1, 0, 0, 0, 0]);
+        bytes.extend([version, 3, 0, 0, 0, 1, 0, 0, 0, 0]);
         bytes.extend(config(&cluster, 1).cluster.bytes());
-        bytes.resize(84, 0);
+        bytes.resize(81, 0);
         [&bytes, frame].concat()
     };
-    assert_closes(&cluster, &greeted(99, &[]), "version 99 of the wire protocol");
-    assert_closes(&cluster, &greeted(4, &[0xff; 8]), "over the limit");
-    assert_closes(&cluster, &greeted(4, &[1, 0, 0, 0, 9, 9, 9, 9, 0]), "fails its checksum");
-    assert_closes(&cluster, &greeted(4, &[0; 8]), "does not hold one message");
+    assert_closes(&cluster, &greeted(99, &[]), "protocol version 99");
+    assert_closes(&cluster, &greeted(1, &[0xff; 8]), "over the limit");
+    assert_closes(&cluster, &greeted(1, &[1, 0, 0, 0, 9, 9, 9, 9, 0]), "fails its checksum");
+    assert_closes(&cluster, &greeted(1, &[0; 8]), "does not hold one message");
 
     // Only the link to node 2 can commit this.
     deliver(&cluster.mount(1).join("inbox"), b"hello").unwrap();

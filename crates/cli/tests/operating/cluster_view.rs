@@ -128,6 +128,7 @@ fn twelve_hundred_nodes_are_asked_at_once_and_answer_no_other_authority() {
     let stand_in = |id: u32| {
         let node = NodeId(id);
         let settings = Settings {
+            version: emberfs_net::ClusterVersion::default(),
             cluster: "big".into(),
             node,
             shard: ShardId::FIRST,

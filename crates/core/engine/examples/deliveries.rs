@@ -52,7 +52,8 @@ impl Node {
             recovery_table,
             recovered,
             now,
-        );
+        )
+        .unwrap();
         let events = vec![Event::Map(MapEvent::Seen(map.clone()))];
         Self { engine, worker, events, inbox: Vec::new(), flushed }
     }

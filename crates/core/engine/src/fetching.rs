@@ -49,7 +49,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             }
         };
         let epoch = promotion.epoch;
-        self.primaries.insert(volume, Primary::load(volume, promotion, metadata, cache, env));
+        match Primary::load(volume, promotion, metadata, cache, env) {
+            Ok(primary) => self.primaries.insert(volume, primary),
+            Err(error) => return tracing::error!(%volume, "cannot serve the volume: {error}"),
+        };
         self.shared.dentry_generation += 1;
         self.shared.revoke_all();
         let (node, now) = (self.shared.config.node, self.shared.now);

@@ -36,9 +36,10 @@ use emberfs_cache::{Generations, Topic};
 use emberfs_fs::Cache;
 use emberfs_replication::{self as replication, Notice, Replicator};
 use emberfs_types::{
-    Answer, Call, CallId, Damage, Epoch, Event, FileId, Incarnation, Instant, Invalidation,
+    Answer, Call, CallId, Damage, Edit, Epoch, Event, FileId, Incarnation, Instant, Invalidation,
     Journal, JournalCopy, MapEvent, MapRequest, NodeId, PageCacheRole, Placement, ProcessId,
-    RecoveryTable, ShardId, SharedArea, StoreEvent, StoreJob, StoredCopy, Timestamp, VolumeId,
+    RecoveryTable, ShardId, SharedArea, StoreEvent, StoreJob, StoredCopy, Timestamp, Undecodable,
+    Version, VolumeId,
 };
 use rustc_hash::FxHashMap;
 
@@ -136,6 +137,8 @@ struct Shared {
     config: Config,
     now: Instant,
     wall: Timestamp,
+    /// The cluster version. Nothing that a later version has added may be sent or stored.
+    version: Version,
     /// Counts the daemon's batches of inputs.
     batch: u64,
     /// See [`Engine::dentry_generation`].
@@ -238,21 +241,26 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         recovery_table: L,
         recovered: Recovered,
         now: Instant,
-    ) -> Self {
+    ) -> Result<Self, Undecodable> {
         let Config { node, incarnation, log_bytes, .. } = config;
         let Recovered { journal: records, stored, started } = recovered;
+        for record in records.values().flat_map(|copy| &copy.records) {
+            Edit::decode(&record.body)?;
+        }
         let replication = replication::Config { node, incarnation, log_bytes };
-        let writers = Writers::recover(recovery_table, config.shard, node_state.free_slots.clone());
+        let writers =
+            Writers::recover(recovery_table, config.shard, node_state.free_slots.clone())?;
         let mut routes: BTreeMap<_, _> =
             writers.volumes().map(|volume| (volume, Route::new(volume, now, 1))).collect();
         for route in routes.values_mut() {
             route.register_open_files(&writers);
         }
-        Self {
+        Ok(Self {
             shared: Shared {
                 config,
                 now,
                 wall: Timestamp::default(),
+                version: Version::OLDEST,
                 batch: 0,
                 dentry_generation: 0,
                 logged: FxHashMap::default(),
@@ -277,7 +285,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 .sharing(node_state.totals.clone()),
             area,
             cache: node_state.cache.clone(),
-        }
+        })
     }
 
     /// Sets the clocks. They must be read after the calls and messages that are then handed in, so
@@ -297,6 +305,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.shared.now = now;
         self.shared.wall = wall;
         self.shared.batch += 1;
+    }
+
+    /// Sets the cluster version, which never falls.
+    pub const fn set_version(&mut self, version: Version) {
+        self.shared.version = version;
     }
 
     /// Takes a call by a local process. It gets exactly one answer, often at once, or is

@@ -62,6 +62,17 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.writers.is_settled()
     }
 
+    /// Whether a local process holds a lock or a lock file, or may be about to get one. Stopping
+    /// now could fence it.
+    pub fn has_locks(&self) -> bool {
+        self.writers.lockers().next().is_some() || self.routes.values().any(Route::awaits_lock)
+    }
+
+    /// Whether a process holds a lock or a lock file.
+    pub fn is_lock_holder(&self, process: ProcessId) -> bool {
+        self.writers.lockers().any(|locker| locker == Some(process))
+    }
+
     /// The processes that are remembered, and whose exits must be reported.
     pub fn processes(&self) -> Vec<ProcessId> {
         self.writers.processes()

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Arrival, Call, EioCause, Epoch, FileId, Handle, Index, InodeId, LockOwner, Name, Op, Position,
-    ProcessId, RECOVERY_ENTRY_MAX, RecoveryTable, ShardId, VolumeId,
+    ProcessId, RECOVERY_ENTRY_MAX, RecoveryTable, ShardId, Undecodable, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -158,7 +158,11 @@ impl<L: RecoveryTable> Writers<L> {
     /// Reads what the previous incarnation left about a shard's volumes.
     /// Its sessions died with it, so whoever relied on
     /// one for a lock or a leased write is fenced.
-    pub fn recover(recovery_table: L, shard: ShardId, free: FreeSlots) -> Self {
+    pub fn recover(
+        recovery_table: L,
+        shard: ShardId,
+        free: FreeSlots,
+    ) -> Result<Self, Undecodable> {
         let mut this = Self {
             recovery_table,
             free,
@@ -176,8 +180,7 @@ impl<L: RecoveryTable> Writers<L> {
         for slot in (0..this.recovery_table.slots()).rev() {
             let Some(entry) = this.recovery_table.get(slot) else { continue };
             let slot = Slot(slot);
-            let recovery_entry: RecoveryEntry =
-                postcard::from_bytes(&entry).expect("the recovery table holds only facts");
+            let recovery_entry: RecoveryEntry = postcard::from_bytes(&entry)?;
             match recovery_entry {
                 _ if ShardId::of(recovery_entry.volume()) != shard => {}
                 RecoveryEntry::Open(handle, file) => this.track_open(handle, file, Some(slot)),
@@ -205,7 +208,7 @@ impl<L: RecoveryTable> Writers<L> {
         for (volume, locker, slot) in locks {
             this.lose_lock(volume, locker, slot);
         }
-        this
+        Ok(this)
     }
 
     /// Sets a slot aside, unless so few are left that they are kept for fences.
@@ -377,6 +380,12 @@ impl<L: RecoveryTable> Writers<L> {
     /// The process that took an owner's locks on a file, unless it has exited.
     pub fn locker(&self, file: FileId, owner: LockOwner) -> Option<ProcessId> {
         self.locks.get(&(file, owner))?.0.process
+    }
+
+    /// The process that took each lock and each lock file, unless it has exited.
+    pub fn lockers(&self) -> impl Iterator<Item = Option<ProcessId>> {
+        let locks = self.locks.values().map(|(locker, _)| locker.process);
+        locks.chain(self.lock_files.values().map(|&(process, ..)| Some(process)))
     }
 
     /// Whether the owner may hold any lock on the file.

@@ -22,7 +22,8 @@ fn main() {
 
 fn measure(count: usize) {
     let area = Worker::open(MemoryMedium::new()).expect("an empty store opens").reader();
-    let (mut volume, _) = Volume::load(VolumeId::ROOT, Vec::new(), &[], &Cache::new(64 << 20));
+    let (mut volume, _) =
+        Volume::load(VolumeId::ROOT, Vec::new(), &[], &Cache::new(64 << 20)).unwrap();
     let caller = Caller::default();
     let context = Context {
         caller: &caller,

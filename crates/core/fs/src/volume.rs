@@ -10,7 +10,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use emberfs_types::{
     Change, Damage, Edit, Errno, FileId, Fragments, Index, Inode, InodeId, Kind, MetaKey, Name, Op,
-    Query, Reading, Record, Reply, SharedArea, Timestamp, VolumeId, VolumeSpace, read_meta,
+    Query, Reading, Record, Reply, SharedArea, Timestamp, Undecodable, VolumeId, VolumeSpace,
+    read_meta,
 };
 
 use crate::cache::{Cache, Section};
@@ -54,7 +55,7 @@ impl Volume {
         metadata: Vec<(MetaKey, Bytes)>,
         tail: &[Record],
         cache: &Cache,
-    ) -> (Self, BTreeMap<MetaKey, Bytes>) {
+    ) -> Result<(Self, BTreeMap<MetaKey, Bytes>), Undecodable> {
         let mut volume = Self {
             id,
             tail: Tail::default(),
@@ -70,14 +71,14 @@ impl Volume {
         };
         let mut metadata: BTreeMap<_, _> = metadata.into_iter().collect();
         for (&key, value) in &metadata {
-            volume.put_meta(key, value);
+            volume.put_meta(key, value)?;
         }
         let mut fragments = Fragments::default();
         for record in tail {
             // Do not join the fragments, or a takeover would take as long as copying the journal.
-            let (ahead, edit) = fragments.decode_in_place(record);
+            let (ahead, edit) = fragments.decode_in_place(record)?;
             volume.numbers.enter(record.position.epoch);
-            volume.apply_fragments(record.position.index, &ahead, &edit, None);
+            volume.apply_fragments(record.position.index, &ahead, &edit, None)?;
             for change in edit.changes {
                 match change {
                     Change::PutMeta(key, value) => metadata.insert(key, value),
@@ -86,7 +87,7 @@ impl Volume {
                 };
             }
         }
-        (volume, metadata)
+        Ok((volume, metadata))
     }
 
     /// Works out what a call on `inode` would do. The plan may be thrown away.
@@ -124,7 +125,7 @@ impl Volume {
     /// Takes in the next record of the stream. A change without an author is foreign to everyone.
     /// Returns whether it may change which directory a path leads to, or who may follow it.
     pub fn apply(&mut self, index: Index, edit: &Edit, author: Option<Author>) -> bool {
-        self.apply_fragments(index, &[], edit, author)
+        self.apply_fragments(index, &[], edit, author).expect("this process has made the edit")
     }
 
     fn apply_fragments(
@@ -133,7 +134,7 @@ impl Volume {
         ahead: &[Bytes],
         edit: &Edit,
         author: Option<Author>,
-    ) -> bool {
+    ) -> Result<bool, Undecodable> {
         assert!(index > self.applied, "record {index} is applied after {}", self.applied);
         self.applied = index;
         self.fetches.note_applied(edit.data.len() + edit.changes.len() * CHANGE_BYTES);
@@ -141,7 +142,7 @@ impl Volume {
             self.tail.push(index, ahead, edit, author, self.numbers.first_unused());
         for change in &edit.changes {
             match change {
-                Change::PutMeta(key, value) => self.put_meta(*key, value),
+                Change::PutMeta(key, value) => self.put_meta(*key, value)?,
                 Change::RemoveMeta(MetaKey::Orphan(inode)) => _ = self.orphans.remove(inode),
                 _ => {}
             }
@@ -149,19 +150,20 @@ impl Volume {
         // Drop old changes faster than new ones arrive, so that the tail is bounded even if `tidy`
         // is never called.
         self.tail.retire(2 * edit.changes.len(), &self.cache);
-        changes_directory
+        Ok(changes_directory)
     }
 
-    fn put_meta(&mut self, key: MetaKey, value: &[u8]) {
+    fn put_meta(&mut self, key: MetaKey, value: &[u8]) -> Result<(), Undecodable> {
         match key {
             MetaKey::EpochStart(epoch) => self.numbers.enter(epoch),
-            MetaKey::NextInode => self.numbers.restore(read_meta(value)),
-            MetaKey::Usage => self.space.used = read_meta(value),
-            MetaKey::Quota => self.space.quota = read_meta(value),
-            MetaKey::NextVolume => self.next_number = read_meta(value),
+            MetaKey::NextInode => self.numbers.restore(read_meta(value)?),
+            MetaKey::Usage => self.space.used = read_meta(value)?,
+            MetaKey::Quota => self.space.quota = read_meta(value)?,
+            MetaKey::NextVolume => self.next_number = read_meta(value)?,
             MetaKey::Orphan(inode) => _ = self.orphans.insert(inode),
             _ => {}
         }
+        Ok(())
     }
 
     /// The volume's usage and quota, as of the last record that was applied.

@@ -22,7 +22,8 @@
 use std::collections::{BTreeMap, VecDeque, btree_map};
 
 use emberfs_types::{
-    Change, Errno, InodeId, Lock, LockMode, LockOwner, MetaKey, ProcessId, SessionId, read_meta,
+    Change, Errno, InodeId, Lock, LockMode, LockOwner, MetaKey, ProcessId, SessionId, Undecodable,
+    read_meta,
 };
 use serde::{Deserialize, Serialize};
 
@@ -125,8 +126,9 @@ impl<W> Default for LockTable<W> {
 
 impl<W: Clone + Eq> LockTable<W> {
     /// Takes a file's locks from what [`Self::meta_change`] wrote.
-    pub fn restore(&mut self, inode: InodeId, meta: &[u8]) {
-        self.replace(inode, read_meta(meta));
+    pub fn restore(&mut self, inode: InodeId, meta: &[u8]) -> Result<(), Undecodable> {
+        self.replace(inode, read_meta(meta)?);
+        Ok(())
     }
 
     /// The change that records a file's locks as they are now.

@@ -119,7 +119,7 @@ proptest! {
             let meta = table.meta_change(FILE);
             table = Table::default();
             if let Change::PutMeta(_, meta) = meta {
-                table.restore(FILE, &meta);
+                table.restore(FILE, &meta).unwrap();
             }
             prop_assert_eq!(&Model::of(&table), &model);
         }

@@ -33,9 +33,9 @@ impl Digest {
         }
     }
 
-    pub fn fold(&mut self, record: &Record) {
+    pub fn fold(&mut self, record: &Record) -> Result<(), Damage> {
         let (volume, index) = (self.volume, record.position.index);
-        let Edit { changes, data } = self.fragments.decode(record);
+        let Edit { changes, data } = self.fragments.decode(record).map_err(|_| Damage::Store)?;
         for change in changes {
             match change {
                 Change::PutInode(id, inode) => {
@@ -62,6 +62,7 @@ impl Digest {
                 Change::Fragmented(_) => {}
             }
         }
+        Ok(())
     }
 
     pub fn apply(self, view: &impl View, batch: &mut impl Batch) -> Result<(), Damage> {

@@ -119,7 +119,7 @@ impl<M: Medium> Writer<M> {
             for record in records.iter().skip_while(|record| record.position.index <= known) {
                 let expected = copy.digested.index.next();
                 assert_eq!(record.position.index, expected, "a gap in volume {volume}");
-                digest.fold(record);
+                digest.fold(record)?;
                 copy.digested = record.position;
             }
             let medium = this.medium.clone();

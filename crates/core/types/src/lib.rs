@@ -17,6 +17,7 @@ mod quota;
 mod record;
 mod storage;
 mod time;
+mod version;
 mod xattrs;
 
 pub use call::*;
@@ -30,4 +31,5 @@ pub use quota::{Quota, Usage, VolumeSpace};
 pub use record::*;
 pub use storage::*;
 pub use time::*;
+pub use version::{Undecodable, Version};
 pub use xattrs::*;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Epoch, Inode, InodeId, Name, NodeId, Position};
+use crate::{Entry, Epoch, Inode, InodeId, Name, NodeId, Position, Undecodable};
 
 /// The most bytes that one call reads or writes.
 pub const IO_MAX: usize = 1 << 20;
@@ -123,10 +123,9 @@ impl Change {
     }
 }
 
-/// Decodes what [`Change::put_meta`] encoded. Metadata entries are checksummed wherever they are
-/// stored, so one that does not decode is a bug.
-pub fn read_meta<T: DeserializeOwned>(value: &[u8]) -> T {
-    postcard::from_bytes(value).expect("a metadata entry holds what its key says")
+/// Decodes what [`Change::put_meta`] encoded.
+pub fn read_meta<T: DeserializeOwned>(value: &[u8]) -> Result<T, Undecodable> {
+    Ok(postcard::from_bytes(value)?)
 }
 
 /// Reassembles the large writes of a stream from their fragments.
@@ -160,20 +159,20 @@ pub enum Stage {
 
 impl Fragments {
     /// The edit of the stream's next record, with all its data.
-    pub fn decode(&mut self, record: &Record) -> Edit {
-        let (mut data, mut edit) = self.decode_in_place(record);
+    pub fn decode(&mut self, record: &Record) -> Result<Edit, Undecodable> {
+        let (mut data, mut edit) = self.decode_in_place(record)?;
         if !data.is_empty() {
             data.push(edit.data);
             edit.data = data.concat().into();
         }
-        edit
+        Ok(edit)
     }
 
     /// As [`Self::decode`], without copying: returns the fragments that come before the edit's own
     /// data, and the edit. Records are checksummed wherever they are stored, so a length mismatch
     /// is a bug.
-    pub fn decode_in_place(&mut self, record: &Record) -> (Vec<Bytes>, Edit) {
-        let mut edit = Edit::decode(&record.body).expect("a record holds an edit");
+    pub fn decode_in_place(&mut self, record: &Record) -> Result<(Vec<Bytes>, Edit), Undecodable> {
+        let mut edit = Edit::decode(&record.body)?;
         match edit.changes.first() {
             Some(Change::Fragmented(Stage::Fragment)) => {
                 self.0.push(std::mem::take(&mut edit.data));
@@ -182,11 +181,11 @@ impl Fragments {
             Some(&Change::Fragmented(Stage::End(ahead))) => {
                 let len: usize = self.0.iter().map(Bytes::len).sum();
                 assert_eq!(len, ahead as usize, "the fragments of {:?}", record.position);
-                return (std::mem::take(&mut self.0), edit);
+                return Ok((std::mem::take(&mut self.0), edit));
             }
             _ => self.0.clear(),
         }
-        (Vec::new(), edit)
+        Ok((Vec::new(), edit))
     }
 }
 
@@ -212,4 +211,7 @@ pub enum MetaKey {
     Usage,
     /// The volume's [`Quota`](crate::Quota).
     Quota,
+    /// Stands in for what the next release will add, in the build that `make next` makes.
+    #[cfg(feature = "next-version")]
+    NextVersion,
 }

@@ -9,13 +9,14 @@ mod audit;
 mod server;
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use emberfs_placement::Step;
-use emberfs_types::{AdminOp, Answer, EioCause, FileId, NodeId, Placement, VolumeId};
+use emberfs_types::{AdminOp, Answer, EioCause, FileId, NodeId, Placement, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -83,6 +84,8 @@ pub enum Request {
     GiveUp(NodeId),
     /// Lets a volume whose copies have lost data go on without the writes after this position (R17).
     AcceptLoss(VolumeId, emberfs_types::Position),
+    /// Raises this node's cluster version, and tells these peers. The messages may be lost.
+    Finalize(Version, Vec<NodeId>),
     /// Only has the client logged, because it is about to change the map by itself.
     Audit,
     /// Starts the daemon if it is down. The supervisor answers once the new pid is on file.
@@ -154,6 +157,8 @@ pub struct Status {
     pub mount: PathBuf,
     /// The version of emberfs that the daemon runs.
     pub version: String,
+    /// The protocol versions that it uses and knows.
+    pub protocol: Protocol,
     /// The daemon's pid.
     pub pid: u32,
     /// How long the daemon has run.
@@ -185,6 +190,31 @@ pub struct Status {
     pub library: emberfs_shm_server::Status,
     /// What the engine says of its volumes and sessions.
     pub engine: emberfs_engine::Status,
+}
+
+/// A node's protocol versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Protocol {
+    /// The cluster version, as far as the node knows.
+    pub in_use: Version,
+    /// The newest version that the node's build supports.
+    pub newest: Version,
+}
+
+impl Default for Protocol {
+    fn default() -> Self {
+        Self { in_use: Version::OLDEST, newest: Version::OLDEST }
+    }
+}
+
+impl fmt::Display for Protocol {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "protocol {}", self.in_use)?;
+        if self.newest > self.in_use {
+            write!(f, " until `emberfs finalize` raises it to {}", self.newest)?;
+        }
+        Ok(())
+    }
 }
 
 /// The state of the links to one peer.

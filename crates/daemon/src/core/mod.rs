@@ -31,7 +31,7 @@ use std::thread::{self, JoinHandle};
 
 use emberfs_fuse::Session;
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
-use emberfs_net::Tls;
+use emberfs_net::{ClusterVersion, Tls};
 use emberfs_types::planted::{Bug, is_planted, plant};
 use emberfs_types::{Instant, ShardId};
 use tracing::{Span, info};
@@ -59,6 +59,7 @@ pub struct Parts {
     pub map: emberfs_map::Service,
     pub move_feed: MoveFeed,
     pub tls: Option<Tls>,
+    pub version: ClusterVersion,
     pub mailboxes: Mailboxes,
     pub inboxes: Inboxes,
     pub signals: StopSignals,
@@ -71,6 +72,7 @@ struct Common {
     mount: Mount,
     store: emberfs_rocks::Service,
     completions: Completions,
+    version: ClusterVersion,
     /// How many of the library's calls are waiting, in all shards.
     library_calls: Arc<AtomicUsize>,
 }
@@ -94,6 +96,7 @@ impl Core {
             mount,
             store,
             completions,
+            version: parts.version,
             library_calls: Arc::default(),
         });
         for ((id, engine), inbox) in ShardId::all().zip(parts.engines).zip(inboxes.shards) {

@@ -34,6 +34,8 @@ pub enum Control {
     Found(u64, ScrubResult),
     /// For the backup service.
     Backup(Box<crate::backup::Message>),
+    /// Only brings the receiver the sender's cluster version, as every message does.
+    Finalized,
 }
 
 #[cfg(test)]

@@ -76,6 +76,7 @@ pub struct Session {
     /// Replies for [`Self::take_replies`]. Until that is first called, they are sent at once.
     replies: Option<Vec<PendingReply>>,
     fail_stop: FailStop,
+    can_resend: bool,
 }
 
 /// Bounded by the kernel: one for each waiting thread, and its limit on background requests.
@@ -100,7 +101,7 @@ impl Session {
     pub fn resume(device: OwnedFd) -> io::Result<Self> {
         let device = Device::new(device)?;
         if device.resend()? {
-            Ok(Self::reading(device))
+            Ok(Self { can_resend: true, ..Self::reading(device) })
         } else {
             Self::resume_without_resending(device.as_fd())
         }
@@ -125,6 +126,7 @@ impl Session {
             deferred: Vec::new(),
             replies: None,
             fail_stop: FailStop::default(),
+            can_resend: false,
         }
     }
 
@@ -305,6 +307,12 @@ impl Session {
             _ => self.device.reply(unique, body),
         }
         None
+    }
+
+    /// Leaves a call for the next daemon to answer. Returns false, and does nothing, if the kernel
+    /// cannot resend it.
+    pub fn postpone(&mut self, id: CallId) -> bool {
+        self.can_resend && self.unanswered.remove(&id).is_some()
     }
 
     /// Whether any request has been received and not yet answered.

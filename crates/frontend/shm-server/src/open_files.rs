@@ -13,7 +13,9 @@ use std::path::{Path, PathBuf};
 use emberfs_cache::Loggers;
 use emberfs_journal::{MappedRecoveryTable, OpenError};
 use emberfs_shm::OpenId;
-use emberfs_types::{FileId, Handle, ProcessId, RECOVERY_ENTRY_MAX, RecoveryTable, ShardId};
+use emberfs_types::{
+    FileId, Handle, ProcessId, RECOVERY_ENTRY_MAX, RecoveryTable, ShardId, Undecodable,
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -104,8 +106,9 @@ impl OpenFiles {
         for slot in (0..RECOVERY_TABLE_SLOTS).rev() {
             match this.recovery_table.get(slot) {
                 Some(entry) => {
-                    let (id, open) = postcard::from_bytes(&entry)
-                        .expect("the recovery table holds only open files");
+                    let (id, open) = postcard::from_bytes(&entry).map_err(|_| {
+                        io::Error::other(format!("cannot use {DIRECTORY}: {Undecodable}"))
+                    })?;
                     this.insert(id, open, State::Lazy(Some(slot)));
                 }
                 None => this.free.push(slot),

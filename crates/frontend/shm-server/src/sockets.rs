@@ -10,7 +10,7 @@ use std::path::Path;
 
 use emberfs_fuse::Processes;
 use emberfs_shm::{Handshake, SOCKET, fd_passing};
-use emberfs_types::{Errno as Refusal, ProcessId, ShardId};
+use emberfs_types::{Errno as Refusal, ProcessId, ShardId, Version};
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
@@ -72,14 +72,18 @@ impl AsFd for Sockets {
 
 impl Server {
     /// Accepts at most one new process, and handles the doorbells and disconnections of others.
-    /// `identify` is as [`Processes::identify`].
-    pub fn handle_sockets(&mut self, identify: impl Fn(u32) -> Result<ProcessId, Refusal>) {
+    /// `version` is the cluster version, and `identify` is as [`Processes::identify`].
+    pub fn handle_sockets(
+        &mut self,
+        version: Version,
+        identify: impl Fn(u32) -> Result<ProcessId, Refusal>,
+    ) {
         let mut events = [MaybeUninit::uninit(); 64];
         let ready = epoll::wait(&self.sockets.epoll, &mut events, Some(&Timespec::default()));
         for event in ready.map(|(ready, _)| ready).unwrap_or_default() {
             match event.data.u64() {
                 LISTENER => {
-                    if let Err(error) = self.accept(&identify) {
+                    if let Err(error) = self.accept(version, &identify) {
                         debug!("a process gets no channel, and will use the mount: {error}");
                     }
                 }
@@ -88,7 +92,11 @@ impl Server {
         }
     }
 
-    fn accept(&mut self, identify: impl Fn(u32) -> Result<ProcessId, Refusal>) -> io::Result<()> {
+    fn accept(
+        &mut self,
+        version: Version,
+        identify: impl Fn(u32) -> Result<ProcessId, Refusal>,
+    ) -> io::Result<()> {
         let Some(listener) = &self.sockets.listener else { return Ok(()) };
         let socket = OwnedFd::from(listener.accept()?.0);
         let peer = crate::sys::peer(socket.as_fd())?;
@@ -108,7 +116,7 @@ impl Server {
         let ((log, file), authenticator) =
             self.host.shares.spend(tenant, prepare).unwrap_or_else(too_often)?;
         let fail_stop = self.fail_stop.covers(process.pid);
-        let handshake = Handshake { channel: id.0, fail_stop, now: emberfs_shm::now() };
+        let handshake = Handshake { version, channel: id.0, fail_stop, now: emberfs_shm::now() };
         let key = EventData::new_u64(id.0.into());
         let sent = handshake.send(socket.as_fd(), file.as_fd(), self.control.as_fd());
         match sent.and_then(|()| Ok(epoll::add(&self.sockets, &socket, key, EventFlags::IN)?)) {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use emberfs_types::{CopyMetadata, JournalCopy, RECORD_MAX, Record, VolumeId};
+use emberfs_types::{CopyMetadata, JournalCopy, RECORD_MAX, Record, Undecodable, VolumeId};
 use zerocopy::IntoBytes;
 
 use crate::format::{self, Anchor, Cursor, HEADER, Header, LABELS, Label, MAGIC, Ring, VERSION};
@@ -39,6 +39,9 @@ pub enum OpenError {
     /// Another release wrote it.
     #[error("its format is version {0}, and this emberfs reads only version {VERSION}")]
     UnknownVersion(u32),
+    /// Another release wrote an entry.
+    #[error(transparent)]
+    Undecodable(#[from] Undecodable),
     /// The size asked for is too small, at all or for what the journal holds now.
     #[error("a journal of {0} bytes is too small")]
     TooSmall(u64),
@@ -135,14 +138,13 @@ impl Replay<'_> {
     }
 
     /// The live entries of each volume, except the damaged ones.
-    pub fn into_copies(self) -> BTreeMap<VolumeId, JournalCopy> {
+    pub fn into_copies(self) -> Result<BTreeMap<VolumeId, JournalCopy>, Undecodable> {
         let Self { live, mut bodies, .. } = self;
         let copies = live.volumes().map(|(volume, sealed, addresses)| {
             let metadata = live.metadata(volume).and_then(|address| bodies.remove(&address));
-            let metadata =
-                metadata.map(|it| CopyMetadata::decode(&it.body).expect("it is checksummed"));
+            let metadata = metadata.map(|it| CopyMetadata::decode(&it.body)).transpose()?;
             let records = addresses.filter_map(|address| bodies.remove(&address)).collect();
-            (volume, JournalCopy { sealed, metadata: metadata.map(Box::new), records })
+            Ok((volume, JournalCopy { sealed, metadata: metadata.map(Box::new), records }))
         });
         copies.collect()
     }
@@ -160,9 +162,9 @@ pub(crate) fn replay(
     }
     let confirmed = confirmed(ring, anchor, replay.end.address);
     if confirmed > replay.end.address {
-        return Err(OpenError::Damaged(salvage(ring, anchor, replay, confirmed)));
+        return Err(OpenError::Damaged(salvage(ring, anchor, replay, confirmed)?));
     }
-    Ok((replay.end, Recovery { copies: replay.into_copies(), damage: None }))
+    Ok((replay.end, Recovery { copies: replay.into_copies()?, damage: None }))
 }
 
 /// How far the journal had been flushed, going by the anchor and by good entries beyond `end`.

@@ -11,7 +11,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use emberfs_types::{Position, VolumeId};
+use emberfs_types::{Position, Undecodable, VolumeId};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -29,7 +29,7 @@ pub(crate) fn salvage(
     anchor: Anchor,
     mut replay: Replay<'_>,
     confirmed: u64,
-) -> Recovery {
+) -> Result<Recovery, Undecodable> {
     let mut places = 0;
     // The positions of the records whose bodies are damaged, by address.
     let mut damaged = BTreeMap::new();
@@ -74,7 +74,7 @@ pub(crate) fn salvage(
     }
     let ends = replay.live.volumes().map(|(id, _, records)| (id, records.last().map(position_at)));
     let ends: BTreeMap<VolumeId, Option<Position>> = ends.collect();
-    let mut copies = replay.into_copies();
+    let mut copies = replay.into_copies()?;
     for (volume, first) in first_records {
         let is_doubtful = |it: Position| it.index.next() == first.index && it.epoch != first.epoch;
         let records = &mut copies.get_mut(&volume).expect("it has had a record").records;
@@ -88,7 +88,7 @@ pub(crate) fn salvage(
         let mut epoch_ends = epoch_ends.remove(volume).into_iter().flatten();
         integrity.damaged_epoch_ends = std::array::from_fn(|_| epoch_ends.next());
     }
-    Recovery { copies, damage: Some(Damaged::Entries(places)) }
+    Ok(Recovery { copies, damage: Some(Damaged::Entries(places)) })
 }
 
 /// The first sound header after the replay's end, and whether no entry can lie in between.

@@ -38,6 +38,7 @@ impl Node {
         let settings = Settings {
             shard: emberfs_types::ShardId::FIRST,
             send_workers: false,
+            version: emberfs_net::ClusterVersion::default(),
             cluster: "bench".into(),
             node: NodeId(node),
             listen: "127.0.0.1:0".parse().unwrap(),

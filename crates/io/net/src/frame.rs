@@ -1,18 +1,21 @@
 //! Messages as frames in a stream of bytes.
 //!
 //! ```text
-//! ┌──────────────┬──────────────┬────────────────────┐
-//! │ length (u32) │ CRC32C (u32) │ message (postcard) │   little-endian
-//! └──────────────┴──────────────┴────────────────────┘
+//! ┌────────────┬─────────────┬──────────────┬────────────────────┐
+//! │ length (3) │ version (1) │ checksum (4) │ message (postcard) │   little-endian
+//! └────────────┴─────────────┴──────────────┴────────────────────┘
 //! ```
 //!
-//! Under TLS the checksum is zero, since every record is authenticated already.
+//! The version is the sender's [`ClusterVersion`]. The checksum is the exclusive or of the version
+//! and the message's CRC32C. Under TLS it is zero, since every record is authenticated already.
 
+use emberfs_types::Version;
 use postcard::ser_flavors::Size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::send_worker::BULK;
+use crate::{ClusterVersion, VersionError};
 
 /// The most bytes in one encoded message.
 pub const FRAME_MAX: usize = 8 << 20;
@@ -29,10 +32,12 @@ pub enum BadFrame {
     Checksum,
     #[error("a frame does not hold one message")]
     Malformed,
+    #[error(transparent)]
+    Version(#[from] VersionError),
 }
 
-fn checksum(checked: bool, body: &[u8]) -> u32 {
-    if checked { crc_fast::crc32_iscsi(body) } else { 0 }
+fn checksum(checked: bool, version: Version, body: &[u8]) -> u32 {
+    if checked { crc_fast::crc32_iscsi(body) ^ u32::from(version.0) } else { 0 }
 }
 
 /// Messages that wait to be sent.
@@ -49,18 +54,24 @@ pub struct Outbox {
 
 type Encoder = Box<dyn FnOnce(&mut Vec<u8>) + Send>;
 
-fn encode(message: &impl Serialize, checked: bool, bytes: &mut Vec<u8>) {
+fn encode(message: &impl Serialize, version: Version, checked: bool, bytes: &mut Vec<u8>) {
     let start = bytes.len();
     bytes.extend_from_slice(&[0; HEADER]);
     postcard::to_io(message, &mut *bytes).expect("a message can be encoded");
     let (header, body) = bytes[start..].split_at_mut(HEADER);
     header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-    header[4..].copy_from_slice(&checksum(checked, body).to_le_bytes());
+    header[3] = version.0;
+    header[4..].copy_from_slice(&checksum(checked, version, body).to_le_bytes());
 }
 
 impl Outbox {
     /// Appends a message, and returns the size of its frame.
-    pub fn push<M>(&mut self, message: M, checked: bool) -> Result<usize, BadFrame>
+    pub fn push<M>(
+        &mut self,
+        message: M,
+        version: Version,
+        checked: bool,
+    ) -> Result<usize, BadFrame>
     where
         M: Serialize + Send + 'static,
     {
@@ -70,9 +81,9 @@ impl Outbox {
             return Err(BadFrame::Oversized(length));
         }
         if self.deferred.is_empty() && length < BULK {
-            encode(&message, checked, &mut self.bytes);
+            encode(&message, version, checked, &mut self.bytes);
         } else {
-            self.deferred.push(Box::new(move |bytes| encode(&message, checked, bytes)));
+            self.deferred.push(Box::new(move |bytes| encode(&message, version, checked, bytes)));
             self.deferred_len += HEADER + length;
         }
         Ok(HEADER + length)
@@ -117,13 +128,14 @@ impl Outbox {
 /// Finds the messages in a stream. Only a frame that arrives in pieces is copied, and memory is
 /// taken for the bytes that have come, never for a length that is merely claimed.
 pub struct Decoder {
+    version: ClusterVersion,
     checked: bool,
     partial: Vec<u8>,
 }
 
 impl Decoder {
-    pub const fn new(checked: bool) -> Self {
-        Self { checked, partial: Vec::new() }
+    pub const fn new(version: ClusterVersion, checked: bool) -> Self {
+        Self { version, checked, partial: Vec::new() }
     }
 
     /// Takes the next bytes of the stream, and delivers each message that they complete with the
@@ -156,9 +168,11 @@ impl Decoder {
 
     fn decode<M: DeserializeOwned>(&self, frame: &[u8]) -> Result<M, BadFrame> {
         let (header, body) = frame.split_at(HEADER);
-        if header[4..] != checksum(self.checked, body).to_le_bytes() {
+        let version = Version(header[3]);
+        if header[4..] != checksum(self.checked, version, body).to_le_bytes() {
             return Err(BadFrame::Checksum);
         }
+        self.version.raise(version)?;
         match postcard::take_from_bytes(body) {
             Ok((message, [])) => Ok(message),
             _ => Err(BadFrame::Malformed),
@@ -168,7 +182,7 @@ impl Decoder {
 
 /// The size of the frame that starts with `prefix`, as far as can be told from it.
 fn needed(prefix: &[u8]) -> Result<usize, BadFrame> {
-    match prefix.first_chunk().map_or(0, |&length| u32::from_le_bytes(length) as usize) {
+    match prefix.first_chunk().map_or(0, |&[a, b, c]| u32::from_le_bytes([a, b, c, 0]) as usize) {
         length if length > FRAME_MAX => Err(BadFrame::Oversized(length)),
         length => Ok(HEADER + length),
     }
@@ -187,13 +201,14 @@ mod tests {
     fn encode(messages: &[Message], checked: bool) -> Vec<u8> {
         let mut outbox = Outbox::default();
         for message in messages {
-            outbox.push(message.clone(), checked).unwrap();
+            outbox.push(message.clone(), Version::OLDEST, checked).unwrap();
         }
         outbox.pending().to_vec()
     }
 
     fn decode(stream: &[u8], piece: usize, checked: bool) -> (Vec<Message>, Option<BadFrame>) {
-        let (mut decoder, mut messages) = (Decoder::new(checked), Vec::new());
+        let (mut decoder, mut messages) =
+            (Decoder::new(ClusterVersion::default(), checked), Vec::new());
         let error = stream
             .chunks(piece)
             .find_map(|bytes| decoder.feed(bytes, |message, _| messages.push(message)).err());
@@ -246,6 +261,39 @@ mod tests {
     fn bulk_keeps_its_place_among_small_messages() {
         let sent = [10, BULK, 10].map(|len| (0, None, vec![vec![7; len]]));
         assert_eq!(decode(&encode(&sent, true), 1000, true), (sent.to_vec(), None));
+    }
+
+    /// Feeds one frame of each version to a node at version 1. Returns what it recorded and delivered.
+    fn receive(versions: &[u8], newest: u8, disk_works: bool) -> (Vec<String>, Option<BadFrame>) {
+        let (log, logged) = std::sync::mpsc::channel();
+        let disk = log.clone();
+        let record = move |version| {
+            disk_works.then_some(()).ok_or(std::io::ErrorKind::StorageFull)?;
+            disk.send(format!("record {version}")).map_err(std::io::Error::other)
+        };
+        let node = ClusterVersion::new(Version(1), Version(1)..=Version(newest), record);
+        let mut outbox = Outbox::default();
+        for &version in versions {
+            outbox.push(version, Version(version), true).unwrap();
+        }
+        let deliver = |message: u8, _| log.send(format!("deliver {message}")).unwrap();
+        let error = Decoder::new(node, true).feed(outbox.pending(), deliver).err();
+        (logged.try_iter().collect(), error)
+    }
+
+    #[test]
+    fn a_new_version_is_recorded_once_and_before_its_first_message_is_delivered() {
+        let expected = ["deliver 1", "record 2", "deliver 2", "deliver 1", "deliver 2"];
+        assert_eq!(receive(&[1, 2, 1, 2], 2, true), (expected.map(Into::into).into(), None));
+    }
+
+    #[test]
+    fn no_message_is_delivered_in_a_version_that_is_unknown_or_unrecorded() {
+        let refused = |error: VersionError| (vec!["deliver 1".into()], Some(error.into()));
+        let unknown = VersionError::Unsupported(Version(2), Version(1)..=Version(1));
+        assert_eq!(receive(&[1, 2], 1, true), refused(unknown));
+        let unrecorded = VersionError::Unrecorded(Version(2), std::io::ErrorKind::StorageFull);
+        assert_eq!(receive(&[1, 2], 2, false), refused(unrecorded));
     }
 
     #[test]

@@ -2,31 +2,31 @@
 //!
 //! ```text
 //! ┌───────────┬─────────────┬──────────┬────────┬──────────┬─────────────────────────┐
-//! │ magic (8) │ version (4) │ from (4) │ to (4) │ link (1) │ cluster (63, NUL-padded)│
+//! │ magic (8) │ version (1) │ from (4) │ to (4) │ link (1) │ cluster (63, NUL-padded)│
 //! └───────────┴─────────────┴──────────┴────────┴──────────┴─────────────────────────┘
 //! ```
 //!
-//! The link field is twice the shard's number, plus the lane's, or 255 for a query. The magic and
-//! the version keep their offsets in every release, and are checked before the rest has arrived. So
-//! any two versions can at least detect that they are incompatible.
+//! The link field is twice the shard's number, plus the lane's, or 255 for a query. The version is
+//! the sender's cluster version, which the receiver must support. It is checked before the rest has
+//! arrived. A query's version is not checked, so that any release can ask any other for its status.
 
-use emberfs_types::{NodeId, ShardId};
+use emberfs_types::{NodeId, ShardId, Version};
 use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::Lane;
+use crate::{ClusterVersion, Lane, VersionError};
 
 const MAGIC: [u8; 8] = *b"emberfs\0";
-/// Covers the framing and the encoding of every message.
-const VERSION: u32 = 4;
 const CLUSTER_MAX: usize = 63;
 const QUERY_LINK: u8 = u8::MAX;
+/// What every query has in place of a version.
+const QUERY_VERSION: u8 = 0;
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 struct Layout {
     magic: [u8; 8],
-    version: U32,
+    version: u8,
     from: U32,
     to: U32,
     link: u8,
@@ -41,8 +41,8 @@ pub const HELLO_BYTES: usize = size_of::<Layout>();
 pub enum Refusal {
     #[error("it does not speak emberfs, or only one side uses TLS")]
     Protocol,
-    #[error("it speaks version {0} of the wire protocol, and this node only {VERSION}")]
-    Version(u32),
+    #[error(transparent)]
+    Version(#[from] VersionError),
     #[error("it belongs to the cluster {0:?}")]
     Cluster(String),
     #[error("it wants node {0}: check `peers` on both sides")]
@@ -57,9 +57,11 @@ pub enum Refusal {
 
 /// The hello of a query that is sent to `to` with the credentials of `from`.
 pub fn query_hello(cluster: &str, from: NodeId, to: NodeId) -> [u8; HELLO_BYTES] {
-    let sender = Identity { cluster: cluster.into(), node: from, shard: ShardId::FIRST };
+    let version = ClusterVersion::default();
+    let sender = Identity { cluster: cluster.into(), node: from, shard: ShardId::FIRST, version };
     let mut hello = sender.hello(to, Lane::Data);
     hello[std::mem::offset_of!(Layout, link)] = QUERY_LINK;
+    hello[std::mem::offset_of!(Layout, version)] = QUERY_VERSION;
     hello
 }
 
@@ -68,6 +70,7 @@ pub struct Identity {
     pub cluster: String,
     pub node: NodeId,
     pub shard: ShardId,
+    pub version: ClusterVersion,
 }
 
 impl Identity {
@@ -75,7 +78,7 @@ impl Identity {
     pub fn hello(&self, to: NodeId, lane: Lane) -> [u8; HELLO_BYTES] {
         zerocopy::transmute!(Layout {
             magic: MAGIC,
-            version: VERSION.into(),
+            version: self.version.get().0,
             from: self.node.0.into(),
             to: to.0.into(),
             link: 2 * self.shard.index() as u8 + lane as u8,
@@ -88,9 +91,11 @@ impl Identity {
         if heard.iter().zip(MAGIC).any(|(&byte, magic)| byte != magic) {
             return Err(Refusal::Protocol);
         }
-        let version = heard.get(MAGIC.len()..).and_then(<[u8]>::first_chunk).copied();
-        if let Some(version) = version.map(u32::from_le_bytes).filter(|&theirs| theirs != VERSION) {
-            return Err(Refusal::Version(version));
+        match heard.get(MAGIC.len()) {
+            Some(&QUERY_VERSION) if heard.len() < HELLO_BYTES => {}
+            Some(&QUERY_VERSION) => return Err(Refusal::Protocol),
+            Some(&version) => self.version.check(Version(version))?,
+            None => {}
         }
         let Ok(hello) = Layout::ref_from_bytes(heard) else { return Ok(None) };
         let (from, to) = (NodeId(hello.from.get()), NodeId(hello.to.get()));
@@ -126,12 +131,14 @@ mod tests {
     use super::*;
 
     fn node(cluster: &str, node: u32) -> Identity {
-        Identity { cluster: cluster.into(), node: NodeId(node), shard: ShardId::FIRST }
+        let version = ClusterVersion::default();
+        Identity { cluster: cluster.into(), node: NodeId(node), shard: ShardId::FIRST, version }
     }
 
     #[test]
     fn an_unknown_version_is_refused_before_the_rest_arrives() {
-        assert_eq!(node("a", 1).check_hello(b"emberfs\0\x09\0\0\0"), Err(Refusal::Version(9)));
+        let unsupported = VersionError::Unsupported(Version(99), Version::SUPPORTED);
+        assert_eq!(node("a", 1).check_hello(b"emberfs\0\x63"), Err(unsupported.into()));
     }
 
     #[test]

@@ -19,6 +19,7 @@ mod net;
 mod query;
 mod send_worker;
 mod tls;
+mod version;
 
 pub use authority::{Authority, Credentials};
 pub use frame::FRAME_MAX;
@@ -26,3 +27,4 @@ pub use link::{Lane, Traffic};
 pub use net::{Accepted, Net, Settings};
 pub use query::{Querier, Query};
 pub use tls::{CredentialsError, Tls};
+pub use version::{ClusterVersion, VersionError};

@@ -40,6 +40,7 @@ impl End {
             peers,
             tls,
             send_workers: node == ONE,
+            version: emberfs_net::ClusterVersion::default(),
         };
         Self { net: Net::new(settings, epoll.clone(), 100).unwrap(), epoll, inbox: Vec::new() }
     }
@@ -206,24 +207,24 @@ fn a_cut_drops_one_direction_until_it_is_healed() {
 fn bad_bytes_close_that_connection_and_nothing_else() {
     let hello = |version: u8, from: u8, cluster: &[u8]| {
         let mut hello = b"emberfs\0".to_vec();
-        hello.extend([version, 0, 0, 0, from, 0, 0, 0, 2, 0, 0, 0, 0].iter().chain(cluster));
-        hello.resize(84, 0);
+        hello.extend([version, from, 0, 0, 0, 2, 0, 0, 0, 0].iter().chain(cluster));
+        hello.resize(81, 0);
         hello
     };
     let (mut one, mut two) = pair(false);
     assert_reaches(&mut one, &mut two);
     let mut good = TcpStream::connect(two.address()).unwrap();
-    good.write_all(&hello(4, 3, b"mail")).unwrap();
+    good.write_all(&hello(1, 3, b"mail")).unwrap();
     run(&mut one, &mut two, |_, two| {
         two.net.traffic().get(&NodeId(3)).is_some_and(|t| t.connected)
     });
     for bytes in [
         b"GET / HTTP/1.1\r\n\r\n".to_vec(),
         hello(99, 3, b"mail"),
-        hello(4, 3, b"other"),
-        hello(4, 9, b"mail"),
-        [hello(4, 3, b"mail"), vec![0xff; 8]].concat(),
-        [hello(4, 3, b"mail"), vec![1, 0, 0, 0, 1, 2, 3, 4, 0]].concat(),
+        hello(1, 3, b"other"),
+        hello(1, 9, b"mail"),
+        [hello(1, 3, b"mail"), vec![0xff; 8]].concat(),
+        [hello(1, 3, b"mail"), vec![1, 0, 0, 0, 1, 2, 3, 4, 0]].concat(),
     ] {
         let mut socket = TcpStream::connect(two.address()).unwrap();
         socket.write_all(&bytes).unwrap();

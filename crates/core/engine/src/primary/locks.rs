@@ -18,7 +18,7 @@ use emberfs_lease::{GrantReason, Holder, LockTable};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Change, Edit, Errno, FileId, Index, Inode, InodeId, Journal, Kind, Lock, LockMode, NodeId, Op,
-    Reply, SessionId, SharedArea,
+    Reply, SessionId, SharedArea, Undecodable,
 };
 
 use super::execute::{Outcome, Urgency};
@@ -55,8 +55,8 @@ pub(super) struct Locks {
 
 impl Locks {
     /// Loads a file's locks from its metadata entry.
-    pub fn restore(&mut self, inode: InodeId, entry: &[u8]) {
-        self.table.restore(inode, entry);
+    pub fn restore(&mut self, inode: InodeId, entry: &[u8]) -> Result<(), Undecodable> {
+        self.table.restore(inode, entry)
     }
 
     /// Notes which next holders the previous primary left, once all locks have been restored.

@@ -36,7 +36,7 @@ use emberfs_replication::{Refusal, Replicator};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Damage, Edit, Epoch, Fetch, Index, Instant, Journal, LEASE_TERM, MetaKey, NodeId, Position,
-    Query, Reading, SessionId, SharedArea, VolumeId, read_meta,
+    Query, Reading, SessionId, SharedArea, Undecodable, VolumeId, read_meta,
 };
 
 use crate::fetching::Promotion;
@@ -139,9 +139,9 @@ impl Primary {
         metadata: Vec<(MetaKey, Bytes)>,
         cache: &Cache,
         env: &mut Env<'_, J, S>,
-    ) -> Self {
+    ) -> Result<Self, Undecodable> {
         let now = env.shared.now;
-        let (mut fs, metadata) = Volume::load(volume, metadata, &tail, cache);
+        let (mut fs, metadata) = Volume::load(volume, metadata, &tail, cache)?;
         let committed = env.replicator.committed(volume);
         fs.committed(committed);
         let last = tail.last().map_or(committed, |record| record.position.index);
@@ -170,17 +170,17 @@ impl Primary {
         // Metadata entries come in key order, so a session precedes its cached replies.
         for (key, value) in metadata {
             match key {
-                MetaKey::EpochStart(epoch) => this.history.push((epoch, read_meta(&value))),
+                MetaKey::EpochStart(epoch) => this.history.push((epoch, read_meta(&value)?)),
                 MetaKey::Session(node) => {
                     let expires = if fallen == Some(node) { now } else { now + LEASE_TERM };
-                    this.sessions.insert(node, Session::new(read_meta(&value), None, expires));
+                    this.sessions.insert(node, Session::new(read_meta(&value)?, None, expires));
                 }
                 MetaKey::CachedReply(node, slot) => {
                     let session =
                         this.sessions.get_mut(&node).expect("cached replies go with a session");
-                    session.restore_cached_reply(slot, &value);
+                    session.restore_cached_reply(slot, &value)?;
                 }
-                MetaKey::Locks(inode) => this.locks.restore(inode, &value),
+                MetaKey::Locks(inode) => this.locks.restore(inode, &value)?,
                 _ => {}
             }
         }
@@ -195,7 +195,7 @@ impl Primary {
             this.respond(node, moved.clone(), env.shared);
         }
         this.tick(env);
-        this
+        Ok(this)
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -348,6 +348,10 @@ impl Primary {
         author: Option<Author>,
         env: &mut Env<'_, J, S>,
     ) -> Index {
+        #[cfg(feature = "next-version")]
+        if env.shared.version >= emberfs_types::Version::NEWEST && !edit.changes.is_empty() {
+            edit.changes.push(emberfs_types::Change::put_meta(MetaKey::NextVersion, &()));
+        }
         let body = self.encode(&mut edit);
         self.push(body, &edit, author, env)
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Answer, Change, Edit, Index, Instant, Journal, LEASE_TERM, MetaKey, NodeId, Reply, SessionId,
-    SharedArea, read_meta,
+    SharedArea, Undecodable, read_meta,
 };
 
 use super::replay::Owed;
@@ -83,15 +83,16 @@ impl Session {
         }
     }
 
-    pub fn restore_cached_reply(&mut self, slot: u16, meta: &[u8]) {
+    pub fn restore_cached_reply(&mut self, slot: u16, meta: &[u8]) -> Result<(), Undecodable> {
         if slot == LEASED_SLOT {
-            self.leased = read_meta(meta);
+            self.leased = read_meta(meta)?;
         } else if slot == CALLBACK_HOLDER_SLOT {
-            self.is_recorded_holder = read_meta(meta);
+            self.is_recorded_holder = read_meta(meta)?;
         } else {
-            let (request_id, answer) = read_meta(meta);
+            let (request_id, answer) = read_meta(meta)?;
             self.reply_cache.insert(slot, CachedReply { request_id, answer });
         }
+        Ok(())
     }
 
     /// Remembers that a call has been executed.

@@ -120,6 +120,12 @@ impl Route {
         withdrawn
     }
 
+    /// Whether a call for a lock or a lock file is still unanswered.
+    pub fn awaits_lock(&self) -> bool {
+        self.sent.values().any(|sent| sent.lock.is_some())
+            || self.queued.iter().any(|pending| matches!(pending.call.op, Op::Lock { .. }))
+    }
+
     pub(super) fn pending_mut(&mut self) -> impl Iterator<Item = &mut Pending> {
         self.queued.iter_mut().chain(self.sent.values_mut().map(|sent| &mut sent.pending))
     }

@@ -146,7 +146,8 @@ impl Rig {
                 recovery_table,
                 recovered,
                 now,
-            );
+            )
+            .unwrap();
             let (jobs, events, outputs, invalidation, saw_lock_pass) = Default::default();
             (node, Node { engine, worker, jobs, events, outputs, invalidation, saw_lock_pass })
         };

@@ -45,7 +45,7 @@ impl Primary {
         let epoch = Epoch(1);
         let stream = vec![Record::no_op(Position { epoch, index: Index(1) })];
         let cache = Cache::new(cache_bytes);
-        let (volume, _) = Volume::load(VOLUME, Vec::new(), &stream, &cache);
+        let (volume, _) = Volume::load(VOLUME, Vec::new(), &stream, &cache).unwrap();
         let now = Timestamp::default();
         Self {
             volume,
@@ -174,7 +174,7 @@ impl Primary {
         self.stream.push(Record::no_op(Position { epoch: self.epoch, index: self.last().next() }));
         let tail = &self.stream[skipped..];
         let metadata = self.area.reader.metadata(VOLUME).unwrap();
-        let (volume, metadata) = Volume::load(VOLUME, metadata, tail, &self.cache);
+        let (volume, metadata) = Volume::load(VOLUME, metadata, tail, &self.cache).unwrap();
         self.fetches.clear();
         self.volume = volume;
         metadata

@@ -9,14 +9,14 @@ use std::time::Duration;
 use emberfs_rocks::ScrubRequest;
 use emberfs_shm::now;
 use emberfs_types::{
-    Index, Instant, Journal, MapEvent, MapRequest, Name, Placement, ShardId, VolumeId,
+    Index, Instant, Journal, MapEvent, MapRequest, Name, Placement, ShardId, Version, VolumeId,
 };
 use tracing::warn;
 
 use super::Coordinator;
 use crate::Error;
 use crate::activity::{Busiest, Histogram};
-use crate::admin::{FAULTS_FILE, Fault, Outcome, PeerStatus, Request, Response, Status};
+use crate::admin::{FAULTS_FILE, Fault, Outcome, PeerStatus, Protocol, Request, Response, Status};
 use crate::core::Mailboxes;
 use crate::core::shard::Shard;
 use crate::core::wire::Control;
@@ -109,6 +109,15 @@ impl Coordinator {
                 Ok(Response::Done)
             }
             Request::Fault(_) => Err("this node's configuration has `faults` off".into()),
+            Request::Finalize(version, peers) => {
+                let raised = self.common.version.raise(version).map_err(|it| it.to_string());
+                raised.map(|()| {
+                    for peer in peers {
+                        self.send(peer, Control::Finalized);
+                    }
+                    Response::Done
+                })
+            }
             Request::Start | Request::Audit => Ok(Response::Done),
         };
         _ = reply.send(outcome);
@@ -139,6 +148,7 @@ impl Coordinator {
             config: self.about.file.clone(),
             mount: self.about.config.mount.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
+            protocol: Protocol { in_use: self.common.version.get(), newest: Version::NEWEST },
             pid: std::process::id(),
             uptime: now() - self.about.started,
             map_down: self.map.is_down(),

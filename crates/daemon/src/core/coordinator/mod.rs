@@ -205,6 +205,7 @@ impl Coordinator {
             Control::TakeScrub(order, asker) => self.scrubs.note_taken(order.id, asker),
             Control::Backup(message) => self.backups.receive(*message),
             Control::Found(id, finding) => self.scrubs.note_finding(id, from, finding),
+            Control::Finalized => {}
         }
     }
 

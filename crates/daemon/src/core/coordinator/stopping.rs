@@ -1,8 +1,9 @@
 //! Graceful shutdown, in which no call fails and no node waits for a lease to expire.
 //!
-//! The node stops accepting calls, finishes those in progress, and hands over the volumes that it
-//! leads. Safety does not depend on this: any work that is unfinished at the timeout is left as a
-//! crash would leave it.
+//! Locks end with the daemon's sessions, so the node first lets its processes release theirs. Then it
+//! stops accepting calls, finishes those in progress, and hands over the volumes that it leads.
+//! Safety does not depend on this: any work that is unfinished at a timeout is left as a crash would
+//! leave it.
 
 use std::time::Duration;
 
@@ -10,40 +11,48 @@ use emberfs_shm::now;
 use emberfs_types::{Instant, NodeId, ShardId, VolumeId};
 
 use crate::core::Common;
+use crate::core::shard::Shard;
 
 pub const CHECK_EVERY: Duration = Duration::from_millis(5);
 /// How long a node stays after it has finished, for peers that need its vote or acknowledgement.
 const GRACE_PERIOD: Duration = Duration::from_millis(100);
+/// How long processes have to release their locks. Those that ask for a lock meanwhile must wait.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Stopping {
     began: Instant,
     last_busy: Instant,
-    /// Volumes that their successors have yet to claim.
-    leaving: Vec<VolumeId>,
+    /// Volumes that their successors have yet to claim, or `None` while the node waits for locks.
+    leaving: Option<Vec<VolumeId>>,
 }
 
 impl Stopping {
     pub(in crate::core) fn begin(common: &Common) -> Self {
         tracing::info!("stopping");
-        common.mount.stop_reading();
-        let leaving = common.mailboxes.ask_all(|shard| {
-            shard.library().stop();
-            shard.engine().hand_over_all()
-        });
-        Self { began: now(), last_busy: now(), leaving: leaving.concat() }
+        common.mailboxes.ask_all(Shard::begin_stopping);
+        Self { began: now(), last_busy: now(), leaving: None }
     }
 
     pub(in crate::core) fn has_finished(&mut self, me: NodeId, common: &Common) -> bool {
         let Common { mailboxes, mount, .. } = common;
-        self.leaving.retain(|&volume| {
+        let Some(leaving) = &mut self.leaving else {
+            let has_locks = mailboxes.ask_all(|it| it.engine().has_locks()).contains(&true);
+            if !has_locks || now() - self.began >= LOCK_TIMEOUT {
+                mount.stop_reading();
+                let leaving = mailboxes.ask_all(|it| it.engine().hand_over_all()).concat();
+                *self = Self { began: now(), last_busy: now(), leaving: Some(leaving) };
+            }
+            return false;
+        };
+        leaving.retain(|&volume| {
             let placement =
                 mailboxes.ask(ShardId::of(volume), move |it| it.engine().placement(volume));
             placement.is_some_and(|placement| placement.primary == me)
         });
         let settled = mailboxes.ask_all(|it| it.engine().is_settled() && it.library().is_settled());
         let now = now();
-        if settled.contains(&false) || mount.session().owes_answers() || !self.leaving.is_empty() {
+        if settled.contains(&false) || mount.session().owes_answers() || !leaving.is_empty() {
             self.last_busy = now;
         }
         now - self.last_busy >= GRACE_PERIOD || now - self.began >= TIMEOUT

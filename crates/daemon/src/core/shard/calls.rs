@@ -5,7 +5,8 @@ use emberfs_fuse::CallbackView;
 use emberfs_shm::now;
 use emberfs_shm_server::{Intercepted, Server};
 use emberfs_types::{
-    Answer, Call, CallId, Errno, FileId, Instant, Invalidation, PageCacheRole, ShardId, VolumeId,
+    Answer, Call, CallId, Errno, FileId, Instant, Invalidation, LockMode, Op, PageCacheRole,
+    ShardId, VolumeId,
 };
 
 use super::volume_admin::VolumeAdmin;
@@ -36,8 +37,23 @@ impl Shard {
                 self.common.mount.session().adopt(id, call.file, handle);
                 self.admit(id, call);
             }
+            Intercepted::Passed if self.is_stopping && self.postpone_lock(id, &call) => {}
             Intercepted::Passed => self.admit(id, call),
         }
+    }
+
+    /// Sends the library's calls through the mount, and stops giving out new locks.
+    pub(in crate::core) fn begin_stopping(&mut self) {
+        self.is_stopping = true;
+        self.library.stop();
+    }
+
+    /// Leaves a request for a lock to the next daemon, and returns whether it did. A process that
+    /// holds one lock is still given others, because it may need them before it releases the first.
+    fn postpone_lock(&self, id: CallId, call: &Call) -> bool {
+        matches!(call.op, Op::Lock { lock, .. } if lock.mode != LockMode::Unlocked)
+            && !self.engine.is_lock_holder(call.caller.process)
+            && self.common.mount.session().postpone(id)
     }
 
     /// Redirects a call that the engine has found to belong to another shard. Returns whether that

@@ -108,6 +108,7 @@ pub struct Shard {
     /// When the mount next needs attention. All shards share its lock, so it is not taken in every turn.
     tend_at: Instant,
     is_asleep: bool,
+    is_stopping: bool,
 }
 
 impl Shard {
@@ -143,7 +144,9 @@ impl Shard {
 
         let Config { cluster, node, listen, peers, .. } = config.clone();
         let send_workers = polling::helpers_may_poll(config.polling);
-        let settings = Settings { cluster, node, shard: id, listen, peers, tls, send_workers };
+        let version = common.version.clone();
+        let settings =
+            Settings { cluster, node, shard: id, listen, peers, tls, send_workers, version };
         let net = Net::new(settings, epoll.clone(), token::NET).map_err(|error| {
             let fix = "stop the process that uses the port, or give a free port on an address of this machine";
             ConfigError::field("listen", format!("({listen}) cannot be used: {error}"), fix)
@@ -173,6 +176,7 @@ impl Shard {
             deadline: Instant::default(),
             tend_at: Instant::default(),
             is_asleep: false,
+            is_stopping: false,
         })
     }
 
@@ -213,6 +217,7 @@ impl Shard {
         if is_due {
             self.now = now();
             self.engine.set_time(self.now, wall_clock());
+            self.engine.set_version(self.common.version.get());
             self.activity.set_time(self.now);
             self.hand_in(poller)?;
             self.carry_out(poller)?;
@@ -226,7 +231,8 @@ impl Shard {
             match event.data.u64() {
                 token::WAKE => {}
                 token::LIBRARY => {
-                    self.library.handle_sockets(|pid| self.common.mount.processes().identify(pid));
+                    let identify = |pid| self.common.mount.processes().identify(pid);
+                    self.library.handle_sockets(self.common.version.get(), identify);
                 }
                 token => self.net.ready(token, event.flags, now(), &mut self.messages),
             }

@@ -129,8 +129,9 @@ impl Connection {
             return None;
         }
         assert_eq!(self.unread.len(), FRAME, "the invalidator is gone");
-        let report = postcard::from_bytes(&self.unread).expect("it writes only reports");
+        let report = postcard::from_bytes(&self.unread);
         self.unread.clear();
-        Some(report)
+        // The invalidator of a later release outlives a rollback. It can only have added reports.
+        report.ok().or_else(|| self.next_report())
     }
 }

@@ -171,7 +171,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             self.install(token, peer, lane, now)?;
         }
         tracing::debug!(peer = peer.0, ?lane, "connected");
-        let mut decoder = Decoder::new(self.tls.is_none());
+        let mut decoder = Decoder::new(self.identity.version.clone(), self.tls.is_none());
         self.peer(peer).link(lane).waiting_since = None;
         decoder.feed(&early, deliver(peer, &mut self.peer(peer).traffic, inbox))?;
         self.connection(token).phase = Phase::Open(decoder);

@@ -21,7 +21,7 @@ use crate::connection::{Closed, Connection, Phase};
 use crate::hello::Identity;
 use crate::link::{Address, Peer};
 use crate::send_worker::{BULK, BULK_CONTINUED};
-use crate::{Lane, Query, Tls, Traffic};
+use crate::{ClusterVersion, Lane, Query, Tls, Traffic};
 
 /// The most that is read from one connection at a time, so that none starves the others.
 const READ_MAX: usize = 256 << 10;
@@ -45,6 +45,8 @@ pub struct Settings {
     pub tls: Option<Tls>,
     /// Whether there are cores to spare for threads that send bulk.
     pub send_workers: bool,
+    /// The cluster version, which all of a node's shards share.
+    pub version: ClusterVersion,
 }
 
 /// A connection that a peer has made to another shard, on its way to that shard's [`Net::adopt`].
@@ -93,6 +95,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
                 cluster: settings.cluster,
                 node: settings.node,
                 shard: settings.shard,
+                version: settings.version,
             },
             tls: settings.tls,
             send_workers: settings.send_workers,
@@ -122,7 +125,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
 
     /// Queues a message, or drops it if too much is waiting.
     pub fn send(&mut self, to: NodeId, lane: Lane, message: M) {
-        let checked = self.tls.is_none();
+        let (version, checked) = (self.identity.version.get(), self.tls.is_none());
         let Peer { links, traffic, .. } = self.peer(to);
         let outbox = &mut links[lane as usize].outbox;
         if traffic.cut_to {
@@ -132,7 +135,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             traffic.dropped_messages += 1;
             return;
         }
-        match outbox.push(message, checked) {
+        match outbox.push(message, version, checked) {
             Ok(size) => traffic.sent_bytes += size as u64,
             Err(error) => tracing::error!(peer = to.0, "a message cannot be sent: {error}"),
         }

@@ -1,0 +1,133 @@
+//! Upgrades between this build and the stand-in for the next release, which `make next` builds.
+//! Once it is finalized, that build puts a change in its records that this one cannot decode.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::{env, fs};
+
+use emberfs_harness::{Builds, Cluster, deliver, wait_for};
+use emberfs_types::Version;
+
+const EMBERFS: &str = env!("CARGO_BIN_EXE_emberfs");
+const THIS: u8 = Version::NEWEST.0;
+const NEXT: u8 = THIS + 1;
+const SIZES: [&str; 2] = ["--journal-mb=16", "--cache-mb=16"];
+
+fn next_build() -> PathBuf {
+    let next = Path::new(EMBERFS).with_file_name("../next/release/emberfs");
+    assert!(next.exists(), "{} is missing: run `make next`", next.display());
+    next
+}
+
+/// A cluster that runs this build. It must be dropped before the builds.
+fn start() -> (Builds, Cluster) {
+    let builds = Builds::stage(EMBERFS.as_ref(), &next_build(), &env::temp_dir()).unwrap();
+    let cluster = Cluster::builder(builds.command()).options(SIZES).start().unwrap();
+    (builds, cluster)
+}
+
+fn reload(cluster: &Cluster, nodes: &[u32]) {
+    for &node in nodes {
+        cluster.reload(node).unwrap();
+        cluster.wait_until_healthy().unwrap();
+    }
+}
+
+/// Waits until a node logs `text`. It must not have panicked.
+#[track_caller]
+fn wait_for_log(cluster: &Cluster, node: u32, text: &str) {
+    let read = || fs::read_to_string(cluster.node_dir(node).join("log")).unwrap();
+    wait_for(text, || read().contains(text).then_some(())).unwrap();
+    assert!(!read().contains("panicked"));
+}
+
+#[test]
+fn an_upgrade_a_rollback_and_finalizing_fail_no_call() {
+    let mut check = Command::new(EMBERFS);
+    check.args(["check", "--clients=4", "--contenders=2", "--upgrade-to"]).arg(next_build());
+    let output = check.output().unwrap();
+    let [verdict, steps] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    assert!(output.status.success() && verdict.contains("no call failed"), "{steps}{verdict}");
+}
+
+#[test]
+fn after_finalizing_the_old_build_is_refused_by_peers_and_by_its_own_disk() {
+    let (builds, cluster) = start();
+    let inbox = |node| cluster.mount(node).join("inbox");
+    deliver(&inbox(3), b"old").unwrap();
+    builds.install_other().unwrap();
+    reload(&cluster, &[1, 2]);
+    let screen = cluster.emberfs(&[&"status", &"--cluster", &cluster.mount(1)]).unwrap();
+    let upgraded =
+        format!("protocol {THIS} until `emberfs finalize` raises it to {NEXT}: nodes 1, 2");
+    assert!(screen.contains(&upgraded), "{screen}");
+    assert!(screen.contains(&format!("protocol {THIS}: node 3")), "{screen}");
+    let refusal = cluster.emberfs(&[&"finalize", &cluster.mount(1)]).unwrap_err().to_string();
+    assert!(refusal.contains(&format!("do not support protocol version {NEXT}: 3.")), "{refusal}");
+
+    // Node 3 is cut off although it is connected, and even if it is the primary.
+    cluster.move_volume(&cluster.mount(3), 3).unwrap();
+    cluster.emberfs(&[&"finalize", &cluster.mount(1), &"--without", &"3"]).unwrap();
+    let unsupported = format!("the cluster is at protocol version {NEXT}");
+    wait_for_log(&cluster, 3, &unsupported);
+    cluster.wait_for_takeover(1, 3).unwrap();
+    deliver(&inbox(1), b" and new").unwrap();
+    assert_eq!(fs::read(inbox(3)).unwrap_err().raw_os_error(), Some(libc::EIO));
+
+    // Once it is upgraded, it learns the cluster version from its peers.
+    reload(&cluster, &[3]);
+    assert_eq!(fs::read(inbox(3)).unwrap(), b"old and new");
+    assert_eq!(cluster.status(3).unwrap()["protocol"]["in_use"], NEXT);
+
+    builds.install_other().unwrap();
+    let config = cluster.node_dir(2).join("config.toml");
+    let doctor = cluster.command().args(["doctor", "--config"]).arg(config).output().unwrap();
+    assert!(String::from_utf8_lossy(&doctor.stdout).contains(&unsupported), "{doctor:?}");
+    assert!(!doctor.status.success());
+    deliver(&inbox(2), b" and newer").unwrap();
+    cluster.kill(2).unwrap();
+    _ = cluster.start(2);
+    wait_for_log(&cluster, 2, &unsupported);
+
+    // The refusal is needed: behind it lie records that the old build cannot decode.
+    fs::remove_file(cluster.node_dir(2).join("data/identity.toml")).unwrap();
+    _ = cluster.start(2);
+    wait_for_log(&cluster, 2, "cannot decode");
+    builds.install_other().unwrap();
+    wait_for("the new build to start", || cluster.start(2).and(cluster.status(2)).ok()).unwrap();
+    cluster.wait_until_healthy().unwrap();
+    assert_eq!(fs::read(inbox(2)).unwrap(), b"old and new and newer");
+}
+
+#[test]
+fn a_process_keeps_its_old_library_and_its_open_file_through_an_upgrade() {
+    let (builds, cluster) = start();
+    let path = cluster.mount(1).join("log");
+    let mut shell = cluster.command();
+    let script = r#"set -e; exec >>"$0"; while read line; do test -f "$0"; echo "$line"; done"#;
+    shell.args(["exec", "sh", "-c", script]).arg(&path).stdin(Stdio::piped());
+    let (mut shell, mut expected) = (shell.spawn().unwrap(), String::new());
+    let mut append = || {
+        writeln!(shell.stdin.as_ref().unwrap(), "{}", expected.len()).unwrap();
+        expected += &(expected.len().to_string() + "\n");
+        let read = || fs::read_to_string(cluster.mount(2).join("log")).ok();
+        wait_for("the line", || read().filter(|found| *found == expected)).unwrap();
+    };
+    let mut wait_until_served = || {
+        let is_served = || {
+            append();
+            (cluster.served_by_library(1).unwrap() > 0).then_some(())
+        };
+        wait_for("the library to serve a call", is_served).unwrap();
+    };
+    wait_until_served();
+    builds.install_other().unwrap();
+    reload(&cluster, &[1, 2, 3]);
+    wait_until_served();
+    cluster.emberfs(&[&"finalize", &cluster.mount(1)]).unwrap();
+    reload(&cluster, &[1]);
+    wait_until_served();
+    drop(shell.stdin.take());
+    assert!(shell.wait().unwrap().success());
+}

@@ -1,0 +1,43 @@
+//! The protocol version: one number for everything that emberfs sends or stores.
+//!
+//! A build reads every version in [`Version::SUPPORTED`], and writes only what the *cluster
+//! version* allows. That stays where it is while builds are upgraded or rolled back, until the
+//! operator finalizes. A later version only adds to the encodings of an earlier one, so no decoder
+//! needs to know which version it is reading.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+/// A protocol version. `CHANGELOG.md` says which releases support each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Version(pub u8);
+
+impl Version {
+    /// The oldest cluster version at which this build can run.
+    pub const OLDEST: Self = Self(1);
+    /// The newest version that this build knows. `make next` builds a stand-in for the next release,
+    /// which knows one more.
+    pub const NEWEST: Self = Self(1 + cfg!(feature = "next-version") as u8);
+    /// The cluster versions at which this build can run.
+    pub const SUPPORTED: RangeInclusive<Self> = Self::OLDEST..=Self::NEWEST;
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Bytes that pass their checksum but do not decode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("it holds data that this version of emberfs cannot decode, probably from a newer one")]
+pub struct Undecodable;
+
+impl From<postcard::Error> for Undecodable {
+    fn from(_: postcard::Error) -> Self {
+        Self
+    }
+}
