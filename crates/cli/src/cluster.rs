@@ -12,7 +12,9 @@ use anyhow::{Context, Result, bail, ensure};
 use emberfs_daemon::admin::{self, Request, Response};
 use emberfs_daemon::{Config, mounts};
 use emberfs_map::Map;
+use emberfs_map::Swap;
 use emberfs_placement::{Fleet, Step, Target};
+use emberfs_types::Member;
 use emberfs_types::{AdminOp, Answer, FileId, NodeId, Placement, VolumeId};
 
 use crate::presence::absent;
@@ -74,8 +76,12 @@ impl Cluster {
         Ok(Self { map: config.map.open()?, config })
     }
 
+    pub fn members(&self) -> Result<Vec<Member>> {
+        with_retries(|| self.map.members())
+    }
+
     pub fn fleet(&self) -> Result<Fleet> {
-        Ok(Fleet::new(&with_retries(|| self.map.members())?))
+        Ok(Fleet::new(&self.members()?))
     }
 
     pub fn volumes(&self) -> Result<Vec<Placement>> {
@@ -90,8 +96,24 @@ impl Cluster {
             .with_context(|| format!("the map has no volume {volume}"))
     }
 
-    /// Has the node put a step in a volume's stream.
-    pub fn keep(&self, dir: FileId, step: AdminOp) -> Result<Answer> {
+    /// Changes a volume's entry by compare-and-swap, starting from `old`. `change` is applied again
+    /// whenever another writer has won, and returns `None` if there is nothing left to do.
+    pub fn update(
+        &self,
+        mut old: Placement,
+        change: impl Fn(&Placement) -> Option<Placement>,
+    ) -> Result<()> {
+        while let Some(new) = change(&old) {
+            match with_retries(|| self.map.swap(&old, &new))? {
+                Swap::Won => break,
+                Swap::Lost(found) => old = found,
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the volume's primary carry out an administrative operation on `dir`.
+    pub fn administer(&self, dir: FileId, step: AdminOp) -> Result<Answer> {
         match admin::ask_at(&self.config.runtime_dir(), &Request::VolumeAdmin(dir, step))? {
             Response::VolumeAdmin(answer) => Ok(answer),
             other => bail!("the node answered {other:?}"),
@@ -178,8 +200,7 @@ impl Cluster {
         if awaited.is_empty() {
             return Ok(awaited);
         }
-        let members = with_retries(|| self.map.members())?;
-        Ok(absent(members.iter().filter(|member| awaited.contains(&member.node))))
+        Ok(absent(self.members()?.iter().filter(|member| awaited.contains(&member.node))))
     }
 
     /// Asks for the next step if it is time to. Returns whether the volume has arrived.

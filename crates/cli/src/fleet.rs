@@ -108,7 +108,7 @@ impl Node {
 }
 
 fn list(cluster: &Cluster, json: bool) -> Result<()> {
-    let members = with_retries(|| cluster.map.members())?;
+    let members = cluster.members()?;
     let fleet = Fleet::new(&members);
     let survey = Survey::take(&cluster.config, &members)?;
     let shown = |member: Member| {
@@ -141,7 +141,7 @@ impl Subject {
     /// Changes the node's state, and follows the copies that this sets moving.
     fn set(&self, state: MemberState, may_hold_copies: bool) -> Result<()> {
         let (node, cluster) = (self.node, Cluster::behind(&self.mount)?);
-        let members = with_retries(|| cluster.map.members())?;
+        let members = cluster.members()?;
         let member = members.iter().find(|member| member.node == node);
         let member =
             member.with_context(|| format!("there is no node {node}: see `emberfs node list`"))?;

@@ -9,7 +9,7 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use emberfs_map::Swap;
+
 use emberfs_types::{MemberState, NodeId, Placement};
 
 use crate::cluster::{Cluster, with_retries};
@@ -30,7 +30,7 @@ pub struct Confirm {
 impl Confirm {
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.mount)?;
-        let mut members = with_retries(|| cluster.map.members())?;
+        let mut members = cluster.members()?;
         members.retain(|it| it.state != MemberState::Forgotten && !self.without.contains(&it.node));
         let nodes: Vec<_> = members.iter().map(|member| member.node).collect();
         let unheard = with_retries(|| cluster.map.unheard(&nodes))?;
@@ -42,7 +42,7 @@ impl Confirm {
         );
         // A node that has checked in has put back the others that it knows, which may be news.
         let is_known = |node| nodes.contains(&node) || self.without.contains(&node);
-        let now = with_retries(|| cluster.map.members())?;
+        let now = cluster.members()?;
         ensure!(
             now.iter().all(|it| it.state == MemberState::Forgotten || is_known(it.node)),
             "nodes are still being restored to the map; try again"
@@ -63,13 +63,7 @@ impl Confirm {
 }
 
 fn confirm(cluster: &Cluster, entry: &Placement) -> Result<()> {
-    let mut old = entry.clone();
-    while old.is_restored {
-        let new = Placement { is_restored: false, ..old.clone() };
-        old = match with_retries(|| cluster.map.swap(&old, &new))? {
-            Swap::Won => new,
-            Swap::Lost(found) => found,
-        };
-    }
-    Ok(())
+    cluster.update(entry.clone(), |old| {
+        old.is_restored.then(|| Placement { is_restored: false, ..old.clone() })
+    })
 }

@@ -72,7 +72,9 @@ impl Census {
     fn number(&mut self, cluster: &Cluster, around: VolumeId) -> Result<VolumeId> {
         if self.reserved.is_empty() || self.reserved.start <= around.0 {
             let (at_least, count) = (self.next, self.wanted.min(BATCH) as u32);
-            self.reserved = match cluster.keep(FileId::ROOT, AdminOp::Number { at_least, count })? {
+            self.reserved = match cluster
+                .administer(FileId::ROOT, AdminOp::Number { at_least, count })?
+            {
                 Ok(Reply::Numbered(first)) => first.0..first.0 + count,
                 Err(Errno::ENOSPC) => bail!("the cluster has used up its volume ids"),
                 other => {
@@ -114,7 +116,7 @@ impl Create {
 
     /// The fleet, with the nodes that are down left out of the choice if enough others are up.
     fn candidates(&self, cluster: &Cluster) -> Result<Fleet> {
-        let mut members = with_retries(|| cluster.map.members())?;
+        let mut members = cluster.members()?;
         let all = Fleet::new(&members);
         if !self.replicas.is_empty() {
             return Ok(all);
@@ -189,7 +191,7 @@ impl Create {
 /// Closes the directory that a volume is to cover. Of two who race for one path, only one does.
 fn cover(cluster: &Cluster, dir: FileId, volume: VolumeId) -> Result<()> {
     ensure!(dir != FileId::root_of(dir.volume), "it is one already");
-    let owner = match cluster.keep(dir, AdminOp::Close(volume))? {
+    let owner = match cluster.administer(dir, AdminOp::Close(volume))? {
         Ok(Reply::Found(_, closed)) => closed.closed_for().context("it has not been closed")?,
         Err(Errno::ENOTEMPTY) => bail!("it is not empty; choose a new directory, and copy into it"),
         other => bail!("cannot check that it is empty ({other:?}); try again"),
@@ -239,7 +241,7 @@ fn inherit(cluster: &Cluster, covered: &Metadata, placement: &Placement) -> Resu
         format!("{path} is in the map, but are the nodes {nodes} all up?")
     })?;
     let (uid, gid, mode) = (covered.uid(), covered.gid(), covered.mode() as u16);
-    let inherited = cluster.keep(root, AdminOp::Inherit { uid, gid, mode })?;
+    let inherited = cluster.administer(root, AdminOp::Inherit { uid, gid, mode })?;
     inherited
         .map(drop)
         .context("its top directory still belongs to root; set its owner and mode by hand")

@@ -19,7 +19,7 @@ use emberfs_placement::Target;
 use emberfs_types::{NodeId, Placement};
 use serde::Serialize;
 
-use crate::cluster::{Cluster, wait_for, with_retries};
+use crate::cluster::{Cluster, wait_for};
 use crate::survey::Survey;
 use crate::{list, node_id, print, show, status};
 
@@ -96,7 +96,7 @@ struct Listed {
 }
 
 fn list_volumes(cluster: &Cluster, json: bool) -> Result<()> {
-    let members = with_retries(|| cluster.map.members())?;
+    let members = cluster.members()?;
     let served = Survey::take(&cluster.config, &members)?.served();
     let row = |placement: &Placement| {
         let used = served.get(&placement.volume).and_then(|(_, space)| Some(space.as_ref()?.used));

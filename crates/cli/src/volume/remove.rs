@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use emberfs_daemon::admin::{self, Request, Response};
-use emberfs_map::Swap;
+
 use emberfs_types::{AdminOp, Errno, FileId, Placement, VolumeId};
 
 use super::batch::Batch;
@@ -73,7 +73,7 @@ impl Remove {
             return Ok(format!("Would remove volume {volume} ({inside})."));
         }
         if !self.destroy_files {
-            match cluster.keep(FileId::root_of(volume), AdminOp::Close(volume))? {
+            match cluster.administer(FileId::root_of(volume), AdminOp::Close(volume))? {
                 Ok(_) => {}
                 Err(Errno::ENOTEMPTY) => bail!(HOLDS_FILES),
                 Err(errno) => bail!("cannot check that it is empty ({errno}); try again"),
@@ -86,15 +86,13 @@ impl Remove {
 
 /// The new epoch deposes the primary, and with no copies nobody can succeed it.
 fn unlist(cluster: &Cluster, volume: VolumeId) -> Result<()> {
-    let mut old = cluster.placement(volume)?;
-    while !old.is_removed() {
-        let new = Placement { epoch: old.epoch.next(), copies: Vec::new(), ..old.clone() };
-        old = match with_retries(|| cluster.map.swap(&old, &new))? {
-            Swap::Won => new,
-            Swap::Lost(found) => found,
-        };
-    }
-    Ok(())
+    cluster.update(cluster.placement(volume)?, |old| {
+        (!old.is_removed()).then(|| Placement {
+            epoch: old.epoch.next(),
+            copies: Vec::new(),
+            ..old.clone()
+        })
+    })
 }
 
 fn uncover(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<String> {
@@ -106,7 +104,7 @@ fn uncover(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<String> 
             return None;
         }
         let covered = FileId::from_number(fs::symlink_metadata(cluster.path(inside)).ok()?.ino());
-        cluster.keep(covered, AdminOp::Reopen(volume)).ok()?.ok()
+        cluster.administer(covered, AdminOp::Reopen(volume)).ok()?.ok()
     };
     wait_for("the directory under it", reopen)
         .context("the volume is gone, but its directory is still closed; run this command again")?;

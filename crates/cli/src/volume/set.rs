@@ -46,13 +46,14 @@ impl Set {
         let Self { path, quota_bytes: bytes, quota_files: files, json } = self;
         let placement = admin::locate(&path)?;
         let root = FileId::root_of(placement.volume);
-        let space = match Cluster::behind(&path)?.keep(root, AdminOp::SetQuota { bytes, files })? {
-            Ok(Reply::Space(space)) => space,
-            other => bail!(
-                "the primary of {} answered {other:?}. See `emberfs status`, and try again",
-                placement.path
-            ),
-        };
+        let space =
+            match Cluster::behind(&path)?.administer(root, AdminOp::SetQuota { bytes, files })? {
+                Ok(Reply::Space(space)) => space,
+                other => bail!(
+                    "the primary of {} answered {other:?}. See `emberfs status`, and try again",
+                    placement.path
+                ),
+            };
         print(&if json {
             serde_json::to_string(&space)?
         } else {

@@ -10,10 +10,10 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use emberfs_map::Swap;
+
 use emberfs_types::{AdminOp, Ancestor, FileId, Placement, Timestamp, VolumeId};
 
-use crate::cluster::{Cluster, wait_for, with_retries};
+use crate::cluster::{Cluster, wait_for};
 use crate::print;
 
 #[derive(Args)]
@@ -48,22 +48,17 @@ impl SetTop {
         let (uid, gid, mode) = attributes()?;
         let (uid, gid) = (self.uid.unwrap_or(uid), self.gid.unwrap_or(gid));
         let mode = self.mode.unwrap_or(mode);
-        (cluster.keep(FileId::ROOT, AdminOp::Inherit { uid, gid, mode })?)
+        (cluster.administer(FileId::ROOT, AdminOp::Inherit { uid, gid, mode })?)
             .context("the root volume did not accept the change; see `emberfs status`")?;
 
         let now: i64 = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs().try_into()?;
-        let mut old = cluster.placement(VolumeId::ROOT)?;
-        loop {
+        cluster.update(cluster.placement(VolumeId::ROOT)?, |old| {
             // Nodes keep the latest setting, so its time must grow even if this clock is behind.
             let seconds = old.way.first().map_or(now, |last| now.max(last.time.seconds + 1));
             let time = Timestamp { seconds, nanos: 0 };
             let way = vec![Ancestor { dir: FileId::ROOT, mode, uid, gid, time }];
-            let new = Placement { way, ..old.clone() };
-            match with_retries(|| cluster.map.swap(&old, &new))? {
-                Swap::Won => break,
-                Swap::Lost(found) => old = found,
-            }
-        }
+            Some(Placement { way, ..old.clone() })
+        })?;
         let is_shown = || attributes().ok().filter(|&shown| shown == (uid, gid, mode));
         wait_for("this node to see the change in the map", is_shown)?;
         print(&format!("The top directory has owner {uid}, group {gid} and mode {mode:o}."));
