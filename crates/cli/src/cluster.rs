@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use emberfs_daemon::admin::{self, Request, Response};
 use emberfs_daemon::{Config, mounts};
 use emberfs_map::Map;
@@ -116,7 +116,7 @@ impl Cluster {
     pub fn administer(&self, dir: FileId, step: AdminOp) -> Result<Answer> {
         match admin::ask_at(&self.config.runtime_dir(), &Request::VolumeAdmin(dir, step))? {
             Response::VolumeAdmin(answer) => Ok(answer),
-            other => bail!("the node answered {other:?}"),
+            other => Err(other.unexpected().into()),
         }
     }
 

@@ -3,7 +3,7 @@
 //! It changes nothing. Its only writes are a few hundred flushes of a file that has no name.
 
 use std::fs::{self, File};
-use std::net::{TcpListener, TcpStream, ToSocketAddrs};
+use std::net::TcpListener;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -17,14 +17,15 @@ use emberfs_daemon::{Config, certificate};
 use emberfs_types::{Member, MemberState, VolumeId};
 use procfs::{Current, Meminfo};
 
-use crate::{PACKAGED_CONFIG, dovecot, exec, list, print, show};
+use crate::presence;
+use crate::{dovecot, exec, list, packaged_config, print, show};
 
 const FLUSHES: usize = 200;
 const FLUSHING_MAX: Duration = Duration::from_secs(2);
 /// A disk that takes longer has no cache that survives a power cut, or is shared or failing.
 const FLUSH_SLOW: Duration = Duration::from_millis(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const DIALLED_AT_ONCE: usize = 64;
+
 /// The `f_type`s of tmpfs and ramfs, and of NFS, FUSE and CIFS.
 const VOLATILE: [u64; 2] = [0x0102_1994, 0x8584_58f6];
 const REMOTE: [u64; 3] = [0x6969, 0x6573_5546, 0xff53_4d42];
@@ -74,7 +75,7 @@ pub fn run(Arguments { config }: Arguments) -> ExitCode {
     let library = exec::library().map(|path| Found::Fine(path.display().to_string()));
     tally.note("library", library.or_else(|error| Ok(Found::Warning(error.to_string()))));
 
-    let file = config.or_else(|| Some(PathBuf::from(PACKAGED_CONFIG)).filter(|it| it.exists()));
+    let file = config.or_else(packaged_config);
     match file.as_deref().map(Config::load) {
         Some(Ok(config)) => check_node(&mut tally, &config),
         Some(Err(error)) => tally.note("config", Err(error.into())),
@@ -260,26 +261,18 @@ fn members(config: &Config) -> Result<Vec<Member>> {
 }
 
 fn peers(config: &Config, members: &[Member]) -> Found {
-    let answers = |member: &Member| {
-        let address = config.peers.get(&member.node).unwrap_or(&member.address);
-        let mut addresses = address.to_socket_addrs().into_iter().flatten();
-        addresses.any(|it| TcpStream::connect_timeout(&it, CONNECT_TIMEOUT).is_ok())
+    let as_configured = |member: &Member| {
+        let address = config.peers.get(&member.node).unwrap_or(&member.address).clone();
+        Member { address, ..member.clone() }
     };
-    let others: Vec<_> = members.iter().filter(|member| member.node != config.node).collect();
-    let mut unreachable = Vec::new();
-    for some in others.chunks(DIALLED_AT_ONCE) {
-        thread::scope(|scope| {
-            let dials: Vec<_> = some.iter().map(|it| (it, scope.spawn(|| answers(it)))).collect();
-            for (Member { node, address, .. }, dial) in dials {
-                if !dial.join().unwrap_or(false) {
-                    unreachable.push(format!("node {node} at {address}"));
-                }
-            }
-        });
-    }
-    if unreachable.is_empty() {
+    let mut others: Vec<_> =
+        members.iter().filter(|it| it.node != config.node).map(as_configured).collect();
+    let absent = presence::absent_within(&others, CONNECT_TIMEOUT);
+    if absent.is_empty() {
         return Found::Fine(format!("all {} can be reached", others.len()));
     }
+    others.retain(|member| absent.contains(&member.node));
+    let unreachable = others.iter().map(|it| format!("node {} at {}", it.node, it.address));
     Found::Warning(format!(
         "cannot reach {}: start them, or check names and firewalls",
         list(unreachable)

@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
-use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::thread;
@@ -101,9 +100,8 @@ fn follow(path: &Path, id: u64, placement: &Placement) -> Result<Findings> {
         && !placement.copies.iter().all(|it| is_over(&known, it))
     {
         thread::sleep(POLL);
-        let Response::Findings(findings) = admin::ask(path, &Request::Findings(id))? else {
-            bail!("cannot parse the node's reply; is it another version of emberfs?");
-        };
+        let asked = admin::ask(path, &Request::Findings(id))?;
+        let Response::Findings(findings) = asked else { bail!(asked.unexpected()) };
         if findings != known {
             (known, changed) = (findings, Instant::now());
             let read = |it: &ScrubResult| {
@@ -111,9 +109,7 @@ fn follow(path: &Path, id: u64, placement: &Placement) -> Result<Findings> {
             };
             let least = known.values().filter_map(read).min();
             let line = least.map(|bytes| format!("{}: read {}", placement.path, show::size(bytes)));
-            if io::stderr().is_terminal() {
-                eprint!("\x1b[2K{}\r", line.unwrap_or_default());
-            }
+            show::progress(&line.unwrap_or_default());
         }
     }
     Ok(known)

@@ -44,9 +44,6 @@ pub use self::setup::{Tuning, etcd_settings};
 pub use self::status::expect_healthy;
 pub use dovecot::DovecotSettings;
 
-/// Where the Debian package's unit looks for the node's configuration.
-const PACKAGED_CONFIG: &str = "/etc/emberfs/config.toml";
-
 /// A replicated shared file system for mail fleets.
 #[derive(Parser)]
 #[command(version, after_help = "To try it: emberfs dev --dir /tmp/ember")]
@@ -209,4 +206,9 @@ pub fn list<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
 pub fn print(text: &str) {
     use std::io::Write;
     let _ = writeln!(std::io::stdout(), "{}", text.trim_end());
+}
+
+/// The configuration that the Debian package's unit runs the node with, if this machine has one.
+fn packaged_config() -> Option<PathBuf> {
+    Some(PathBuf::from("/etc/emberfs/config.toml")).filter(|file| file.exists())
 }

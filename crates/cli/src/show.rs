@@ -1,6 +1,7 @@
 //! Formats figures and processes for the terminal.
 
 use std::fs;
+use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 /// `350 us`, `1.5 ms`, `2.0 s`.
@@ -35,4 +36,11 @@ pub fn size(bytes: u64) -> String {
 pub fn command(pid: u32) -> String {
     let name = fs::read(format!("/proc/{pid}/comm"));
     name.map_or_else(|_| "(gone)".into(), |name| name.trim_ascii_end().escape_ascii().to_string())
+}
+
+/// Replaces the last line on the terminal, if there is one.
+pub fn progress(line: &str) {
+    if io::stderr().is_terminal() {
+        eprint!("\x1b[2K{line}\r");
+    }
 }

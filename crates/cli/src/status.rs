@@ -22,7 +22,7 @@ use serde::Serialize;
 
 use crate::cluster::Cluster;
 use crate::paths::Paths;
-use crate::{PACKAGED_CONFIG, cluster_status, list, print, show};
+use crate::{cluster_status, list, packaged_config, print, show};
 
 /// So that it fits one screen. The volumes that are worst off come first.
 const ROWS_MAX: usize = 12;
@@ -80,9 +80,8 @@ fn show_node(Arguments { mount, json, .. }: &Arguments) -> Result<Health> {
 }
 
 fn show_cluster(Arguments { mount, config, json, .. }: &Arguments) -> Result<Health> {
-    let packaged = Some(Path::new(PACKAGED_CONFIG)).filter(|it| mount.is_none() && it.exists());
-    let cluster = match config.as_deref().or(packaged) {
-        Some(file) => Cluster::configured_in(file)?,
+    let cluster = match config.clone().or_else(|| packaged_config().filter(|_| mount.is_none())) {
+        Some(file) => Cluster::configured_in(&file)?,
         None => Cluster::for_reading(&or_only_mount(mount.as_deref())?)?,
     };
     let report = cluster_status::Report::gather(&cluster)?;
@@ -108,7 +107,7 @@ pub fn or_only_mount(given: Option<&Path>) -> Result<PathBuf> {
         return Ok(path.into());
     }
     let mut mounts = mounts::all()?;
-    if let Ok(config) = Config::load(Path::new(PACKAGED_CONFIG)) {
+    if let Some(Ok(config)) = packaged_config().as_deref().map(Config::load) {
         mounts.retain(|mount| mount.point == config.mount);
     }
     mounts.sort_by(|a, b| a.runtime_dir.cmp(&b.runtime_dir));
@@ -129,7 +128,7 @@ pub fn or_only_mount(given: Option<&Path>) -> Result<PathBuf> {
 pub fn ask(path: &Path) -> Result<admin::Status> {
     match admin::ask(path, &Request::Status) {
         Ok(Response::Status(status)) => Ok(*status),
-        Ok(other) => bail!("the node answered {other:?}; is it another version of emberfs?"),
+        Ok(other) => Err(other.unexpected().into()),
         Err(error @ admin::Error::Unreachable(_)) => bail!(
             "{error}. Ask another node whether the mail is safe, and see this one's log for why"
         ),

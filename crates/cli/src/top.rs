@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use clap::Args;
 use emberfs_daemon::activity::{Busiest, Usage};
 use emberfs_daemon::admin::{self, Request, Response, Status};
@@ -142,7 +142,7 @@ impl Sample {
                 let names = busiest.files.iter().filter_map(name).collect();
                 Ok(Self { status, busiest, names })
             }
-            other => bail!("the node answered {other:?}; is it another version of emberfs?"),
+            other => Err(other.unexpected().into()),
         }
     }
 

@@ -4,7 +4,6 @@ mod inspect;
 mod restore;
 mod run;
 
-use std::io::{self, IsTerminal};
 use std::path::{self, Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -18,7 +17,7 @@ use emberfs_daemon::backup::Settings;
 use emberfs_daemon::{Config, mounts};
 use serde_json::{Value, json};
 
-use crate::{PACKAGED_CONFIG, print, show, status};
+use crate::{packaged_config, print, show, status};
 
 const REDRAW: Duration = Duration::from_millis(250);
 
@@ -126,11 +125,11 @@ impl Location {
     }
 
     fn settings(&self, near: Option<&Path>) -> Result<Settings> {
-        let file = match &self.config {
-            Some(file) => file.clone(),
-            None if near.is_none() && Path::new(PACKAGED_CONFIG).exists() => PACKAGED_CONFIG.into(),
-            None => status::ask(&status::or_only_mount(near)?)?.config,
-        };
+        let file =
+            match self.config.clone().or_else(|| packaged_config().filter(|_| near.is_none())) {
+                Some(file) => file,
+                None => status::ask(&status::or_only_mount(near)?)?.config,
+            };
         Config::load(&file)?.backup.with_context(|| format!("{} has no [backup]", file.display()))
     }
 }
@@ -156,13 +155,6 @@ fn summary_json(backup: &Summary) -> Value {
     })
 }
 
-/// Replaces the last line on the terminal, if there is one.
-fn show_progress(line: &str) {
-    if io::stderr().is_terminal() {
-        eprint!("\x1b[2K{line}\r");
-    }
-}
-
 /// Shows how far `work` has come until it ends.
 fn with_progress<T>(verb: &str, work: impl FnOnce(&Progress) -> T) -> T {
     let progress = &Progress::default();
@@ -170,9 +162,9 @@ fn with_progress<T>(verb: &str, work: impl FnOnce(&Progress) -> T) -> T {
         let (_running, ended) = mpsc::channel::<()>();
         scope.spawn(move || {
             while ended.recv_timeout(REDRAW) == Err(RecvTimeoutError::Timeout) {
-                show_progress(&format!("{verb} {}", show::size(progress.bytes())));
+                show::progress(&format!("{verb} {}", show::size(progress.bytes())));
             }
-            show_progress("");
+            show::progress("");
         });
         work(progress)
     })

@@ -12,7 +12,7 @@ use emberfs_daemon::admin::{self, Request, Response};
 use emberfs_daemon::backup::{Message, Order, Report, Stage};
 use serde_json::{Value, json};
 
-use super::{Location, show_progress, summary_json, time};
+use super::{Location, summary_json, time};
 use crate::cluster::Cluster;
 use crate::{print, show, status};
 
@@ -113,7 +113,7 @@ fn follow(mut waiting: VecDeque<Task>, json: bool) -> Result<()> {
         running.extend(waiting.drain(..waiting.len().min(ORDERS_MAX - running.len())));
         running.retain_mut(|task| {
             let Some(outcome) = task.advance().transpose() else { return true };
-            show_progress("");
+            show::progress("");
             match outcome {
                 Ok(backup) => {
                     if !json {
@@ -129,10 +129,10 @@ fn follow(mut waiting: VecDeque<Task>, json: bool) -> Result<()> {
             false
         });
         let bytes = running.iter().map(|it| it.bytes).chain(done.iter().map(|it| it.bytes)).sum();
-        show_progress(&format!("{} of {total} volumes, {}", done.len(), show::size(bytes)));
+        show::progress(&format!("{} of {total} volumes, {}", done.len(), show::size(bytes)));
         thread::sleep(POLL);
     }
-    show_progress("");
+    show::progress("");
     if json {
         print(&done.iter().map(summary_json).collect::<Value>().to_string());
     }
@@ -163,9 +163,7 @@ impl Task {
         }
         let asked = admin::ask(&self.path, &Request::BackupReport(self.order.id));
         let asked = asked.context("the backup may still finish: see `emberfs backup list`")?;
-        let Response::BackupReport(report) = asked else {
-            bail!("cannot parse the node's reply; is it another version of emberfs?");
-        };
+        let Response::BackupReport(report) = asked else { bail!(asked.unexpected()) };
         let setback = match report.map(|report| *report) {
             None if self.given.elapsed() < ORDER_TIMEOUT => return Ok(None),
             None => "no node answers. See `emberfs status`".into(),

@@ -133,6 +133,13 @@ pub enum Response {
     BackupReport(Option<Box<backup::Report>>),
 }
 
+impl Response {
+    /// The error for a response that does not belong to the request that was sent.
+    pub fn unexpected(&self) -> Error {
+        Error::Refused(format!("the node answered {self:?}; is it another version of emberfs?"))
+    }
+}
+
 /// A response, or the reason why the node will not give one.
 pub(crate) type Outcome = Result<Response, String>;
 
@@ -267,7 +274,7 @@ pub fn locate(path: &Path) -> Result<Placement, Error> {
     let (mount, inside) = find(path)?;
     match ask_at(&mount.runtime_dir, &Request::Locate(inside))? {
         Response::Located(placement) => Ok(placement),
-        other => Err(Error::Refused(format!("the node answered {other:?}"))),
+        other => Err(other.unexpected()),
     }
 }
 
