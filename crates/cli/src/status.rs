@@ -267,7 +267,7 @@ impl Report {
         for copy in copies.iter().take(ROWS_MAX) {
             let VolumeStatus { role, epoch, committed, .. } = copy;
             let (role, path) = (format!("{role:?}").to_lowercase(), self.node.path_of(copy.volume));
-            let undigested = copy.last.index.0.saturating_sub(copy.digested.0);
+            let undigested = copy.undigested();
             let others = others(copy);
             let age = self.node.backup.of(copy.volume).and_then(|it| it.age_seconds);
             let age = age.map_or_else(|| "-".into(), |age| show::uptime(Duration::from_secs(age)));
@@ -290,7 +290,7 @@ fn others(copy: &VolumeStatus) -> String {
             _ if !replica.live => format!("{} unreachable", replica.node),
             _ if replica.space_low => format!("{} full", replica.node),
             _ if replica.slow => format!("{} slow", replica.node),
-            _ if replica.degraded || !replica.trusted => format!("{} behind", replica.node),
+            _ if !replica.is_in_sync() => format!("{} behind", replica.node),
             _ => format!("{} in sync", replica.node),
         })),
     }

@@ -16,7 +16,6 @@ use anyhow::Result;
 use clap::Args;
 use emberfs_daemon::activity::{Busiest, Usage};
 use emberfs_daemon::admin::{self, Request, Response, Status};
-use emberfs_replication::VolumeStatus;
 use emberfs_types::FileId;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::termios::{self, OptionalActions, Termios};
@@ -189,10 +188,9 @@ impl Sample {
 
     /// Those that are furthest behind.
     fn copies(&self, rows: usize) -> String {
-        let undigested = |copy: &VolumeStatus| copy.last.index.0.saturating_sub(copy.digested.0);
         let mut copies: Vec<_> = self.status.engine.replication.volumes.iter().collect();
         copies.sort_by_key(|copy| {
-            Reverse((copy.replicas.iter().map(|it| it.lag_records).max(), undigested(copy)))
+            Reverse((copy.replicas.iter().map(|it| it.lag_records).max(), copy.undigested()))
         });
         let mut text =
             String::from("ROLE       UNDIGESTED  REPLICA LAG                     VOLUME\n");
@@ -203,7 +201,7 @@ impl Sample {
                 _ => format!("{}: {}", replica.node, show::duration(replica.lag)),
             }));
             let role = format!("{:?}", copy.role).to_lowercase();
-            let (records, path) = (undigested(copy), self.status.path_of(copy.volume));
+            let (records, path) = (copy.undigested(), self.status.path_of(copy.volume));
             let _ = writeln!(text, "{role:<9}  {records:>10}  {lags:<30}  {path}");
         }
         text

@@ -236,7 +236,7 @@ impl Status {
                      its copies: emberfs node drain {node} {}",
                     self.mount.display()
                 ));
-            } else if replica.degraded || !replica.trusted {
+            } else if !replica.is_in_sync() {
                 risks.push(format!(
                     "Node {node} is catching up. Until it has, the volume cannot lose another copy."
                 ));

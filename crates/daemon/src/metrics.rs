@@ -66,7 +66,7 @@ const COPY: &[Family<VolumeStatus>] = &[
     ("volume_available", "Whether this copy knows of a working primary.", |it| it.waiting_for.is_none().into()),
     ("volume_primary", "Whether this copy is the primary.", |it| (it.role == RoleName::Primary).into()),
     ("volume_epoch", "The volume's epoch, which grows with each takeover or move.", |it| it.epoch.0 as f64),
-    ("volume_undigested_records", "Records not yet in the shared area.", |it| it.last.index.0.saturating_sub(it.digested.0) as f64),
+    ("volume_undigested_records", "Records not yet in the shared area.", |it| it.undigested() as f64),
     ("volume_damaged_files", "Files that await repair from a peer.", |it| it.damaged_files as f64),
 ];
 
@@ -86,7 +86,7 @@ const BACKUP: &[Family<VolumeBackup>] = &[
 
 #[rustfmt::skip]
 const REPLICA: &[Family<ReplicaStatus>] = &[
-    ("replica_in_sync", "Whether a replica could take over at once, as its primary sees it.", |it| (it.trusted && !it.degraded).into()),
+    ("replica_in_sync", "Whether a replica could take over at once, as its primary sees it.", |it| it.is_in_sync().into()),
     ("replica_lag_records", "Records that a replica has not flushed.", |it| it.lag_records as f64),
     ("replica_lag_seconds", "The age of the oldest of those.", |it| it.lag.as_secs_f64()),
 ];

@@ -449,7 +449,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     pub fn hand_over_all(&mut self) -> Vec<VolumeId> {
         let copies = self.replicator.status(self.shared.now).volumes;
         let hand_over = |copy: replication::VolumeStatus| {
-            let fit = copy.replicas.iter().filter(|replica| replica.trusted && !replica.degraded);
+            let fit = copy.replicas.iter().filter(|replica| replica.is_in_sync());
             let successor = fit.max_by_key(|replica| replica.flushed)?;
             self.move_volume(copy.volume, successor.node).ok().map(|()| copy.volume)
         };

@@ -118,7 +118,7 @@ pub fn successor(copy: &VolumeStatus, is_willing: impl Fn(NodeId) -> bool) -> Op
 }
 
 fn is_sound(replica: &ReplicaStatus) -> bool {
-    replica.live && replica.trusted && !replica.degraded
+    replica.live && replica.is_in_sync()
 }
 
 /// A node that the map does not list is left alone: the map may just be old.

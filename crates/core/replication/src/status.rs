@@ -271,3 +271,17 @@ impl VolumeCopy {
         }
     }
 }
+
+impl VolumeStatus {
+    /// How many of the copy's records are not yet in the shared area.
+    pub const fn undigested(&self) -> u64 {
+        self.last.index.0.saturating_sub(self.digested.0)
+    }
+}
+
+impl ReplicaStatus {
+    /// Whether the replica has caught up, and is keeping up.
+    pub const fn is_in_sync(&self) -> bool {
+        self.trusted && !self.degraded
+    }
+}
