@@ -5,12 +5,14 @@
 //! is frozen or down.
 
 use std::ffi::OsString;
+use std::fs::File;
+use std::ops::ControlFlow;
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Component, Path, PathBuf};
 use std::{fs, io, path};
 
-/// The type that the mount table shows.
-pub const FILE_SYSTEM_TYPE: &str = "fuse.emberfs";
+use emberfs_shm::mount_table::{self, Escaped};
 
 /// A mount of emberfs.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,7 +27,18 @@ pub struct Mount {
 
 /// Every mount of emberfs that this process can see, oldest first.
 pub fn all() -> io::Result<Vec<Mount>> {
-    Ok(fs::read("/proc/self/mountinfo")?.split(|&byte| byte == b'\n').filter_map(parse).collect())
+    read(&File::open("/proc/self/mountinfo")?)
+}
+
+fn read(table: &File) -> io::Result<Vec<Mount>> {
+    let path = |field: Escaped| PathBuf::from(OsString::from_vec(field.bytes().collect()));
+    let mut mounts = Vec::new();
+    mount_table::read(table.as_fd(), |line| {
+        let (point, root) = (path(line.point), path(line.root));
+        mounts.extend(line.node.map(|node| Mount { point, root, runtime_dir: path(node) }));
+        ControlFlow::Continue(())
+    })?;
+    Ok(mounts)
 }
 
 /// The mount that holds `path`, and the same path within the cluster's namespace. Symbolic links
@@ -51,37 +64,6 @@ pub fn containing(path: &Path) -> io::Result<Option<(Mount, PathBuf)>> {
     }))
 }
 
-/// Reads `36 35 0:52 ROOT POINT OPTIONS... - TYPE SOURCE OPTIONS`.
-fn parse(line: &[u8]) -> Option<Mount> {
-    let mut fields = line.split(|&byte| byte == b' ').skip(3);
-    let (root, point) = (fields.next()?, fields.next()?);
-    let mut fields = fields.skip_while(|&field| field != b"-").skip(1);
-    let (kind, source) = (fields.next()?, fields.next()?);
-    (kind == FILE_SYSTEM_TYPE.as_bytes()).then(|| Mount {
-        point: unescape(point),
-        root: unescape(root),
-        runtime_dir: unescape(source),
-    })
-}
-
-/// The kernel writes white space and backslashes as `\ooo`.
-fn unescape(mut field: &[u8]) -> PathBuf {
-    let mut path = Vec::with_capacity(field.len());
-    loop {
-        field = match field {
-            [b'\\', a @ b'0'..=b'3', b @ b'0'..=b'7', c @ b'0'..=b'7', rest @ ..] => {
-                path.push((a - b'0') << 6 | (b - b'0') << 3 | (c - b'0'));
-                rest
-            }
-            [byte, rest @ ..] => {
-                path.push(*byte);
-                rest
-            }
-            [] => return OsString::from_vec(path).into(),
-        };
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -91,7 +73,8 @@ mod tests {
         let ours = br"9 1 0:5 /a /my\040mail rw shared:7 - fuse.emberfs /dev/shm/e rw,user_id=0";
         let expected =
             Mount { point: "/my mail".into(), root: "/a".into(), runtime_dir: "/dev/shm/e".into() };
-        assert_eq!(parse(ours), Some(expected));
-        assert_eq!(parse(b"9 1 8:1 / / rw - ext4 /dev/sda1 rw"), None);
+        let table = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&table, [&ours[..], b"\n9 1 8:1 / / rw - ext4 /dev/sda1 rw\n"].concat()).unwrap();
+        assert_eq!(read(table.as_file()).unwrap(), [expected]);
     }
 }

@@ -244,7 +244,8 @@ impl Mounts {
         let _ = mount_table::read(file.as_fd(), |line| {
             let Some(node) = line.node else { return ControlFlow::Continue(()) };
             let socket = ShortPath::collect(node.bytes().chain(*b"/").chain(SOCKET.bytes()));
-            let point = ShortPath::collect(line.point.bytes()).filter(|_| line.whole && line.plain);
+            let point =
+                ShortPath::collect(line.point.bytes()).filter(|_| line.is_whole() && line.plain);
             table.add(Mount { device: line.device, socket, point }, wanted);
             ControlFlow::Continue(())
         });

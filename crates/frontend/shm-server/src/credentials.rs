@@ -280,7 +280,7 @@ impl Authenticator {
         let mut allowance = MOUNTS_MAX;
         let visit = |line: mount_table::Line| {
             let point: Arc<[u8]> = line.point.bytes().collect();
-            if line.device == device && line.whole {
+            if line.device == device && line.is_whole() {
                 ours.push((line.id, point.clone()));
                 plain &= line.plain;
             }

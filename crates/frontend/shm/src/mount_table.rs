@@ -1,6 +1,6 @@
 //! Reads `/proc/PID/mountinfo` without allocating.
 //!
-//! A process uses it to find its nodes, and a node to see the mounts as a process sees them.
+//! A process or a command uses it to find its nodes, and a node to see the mounts as a process sees them.
 
 use std::ops::ControlFlow;
 use std::os::fd::BorrowedFd;
@@ -21,10 +21,17 @@ pub struct Line<'a> {
     pub point: Escaped<'a>,
     /// The node's runtime directory, if this is a mount of emberfs.
     pub node: Option<Escaped<'a>>,
-    /// It shows its file system from the top.
-    pub whole: bool,
+    /// The directory of its file system that appears there.
+    pub root: Escaped<'a>,
     /// It has no option that changes what a call on a path does.
     pub plain: bool,
+}
+
+impl Line<'_> {
+    /// Whether the mount shows its file system from the top.
+    pub fn is_whole(&self) -> bool {
+        self.root.0 == b"/"
+    }
 }
 
 /// A path with its white space and backslashes written as `\ooo`.
@@ -89,8 +96,8 @@ fn parse(text: &[u8]) -> Option<Line<'_>> {
     let mut options = [options, fields.next().unwrap_or_default()]
         .into_iter()
         .flat_map(|options| options.split(|&byte| byte == b','));
-    let (whole, plain) = (root == b"/", !options.any(unusual));
-    Some(Line { id, parent, device, point: Escaped(point), node: node.map(Escaped), whole, plain })
+    let (point, root, node) = (Escaped(point), Escaped(root), node.map(Escaped));
+    Some(Line { id, parent, device, point, node, root, plain: !options.any(unusual) })
 }
 
 #[cfg(test)]
@@ -117,7 +124,7 @@ mod tests {
         let visit = |line: Line| {
             ids.push(line.id);
             ours.extend(
-                line.node.map(|node| (text(line.point), text(node), line.whole && line.plain)),
+                line.node.map(|node| (text(line.point), text(node), line.is_whole() && line.plain)),
             );
             ControlFlow::Continue(())
         };
