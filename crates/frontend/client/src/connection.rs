@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Mutex, RwLock};
 use std::time::Duration;
 
+use emberfs_shm::fd_passing;
 use emberfs_shm::{
     ControlView, Counter, ExecCookie, FileCall, Generation, Handshake, Outcome, Published, Refusal,
     Request, Sender, Waiter, Woken, now,
@@ -214,7 +215,8 @@ impl Connection {
         connect(&socket, &SocketAddrUnix::new(path).ok()?).ok()?;
         // Trust only a node that runs as root or as this user. Any user can make a mount, and could
         // then crash this process by truncating its log.
-        sys::peer_uid(socket.as_fd()).filter(|&uid| uid == 0 || uid == geteuid().as_raw())?;
+        let node = sys::preserving_errno(|| fd_passing::peer(socket.as_fd())).ok()?;
+        (node.uid == 0 || node.uid == geteuid().as_raw()).then_some(())?;
         retry_on_intr(|| poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&HANDSHAKE_MAX)))
             .ok()?;
         let (handshake, log, control) = Handshake::receive(socket.as_fd())?;

@@ -118,24 +118,6 @@ pub fn lock(fd: BorrowedFd, kind: c_int, (start, end): (u64, u64)) -> Option<()>
         .map(drop)
 }
 
-/// The user at the other end of a Unix socket.
-pub fn peer_uid(socket: BorrowedFd) -> Option<u32> {
-    let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };
-    let (fd, mut len) = (socket.as_raw_fd(), size_of_val(&peer) as libc::socklen_t);
-    // SAFETY: the kernel writes at most `len` bytes, and any are a valid `ucred`.
-    quietly(|| unsafe {
-        libc::getsockopt(
-            fd,
-            libc::SOL_SOCKET,
-            libc::SO_PEERCRED,
-            (&raw mut peer).cast(),
-            &raw mut len,
-        )
-        .into()
-    })?;
-    Some(peer.uid)
-}
-
 /// Runs as the library is loaded. Later, the C library's lock on its fork handlers might be held.
 #[used]
 #[unsafe(link_section = ".init_array")]

@@ -1,18 +1,18 @@
 //! Mounting and unmounting, and the `FUSE_INIT` handshake that fixes the mount's features for its
 //! lifetime. Root mounts directly, and other users go through `fusermount3`.
 
-use std::io::{self, IoSliceMut};
-use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use emberfs_shm::fd_passing;
 use emberfs_types::IO_MAX;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::mount::{MountFlags, UnmountFlags};
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
+use rustix::net::RecvFlags;
 use rustix::process::{getegid, geteuid};
 use zerocopy::IntoBytes;
 
@@ -130,15 +130,10 @@ fn mount_through_helper(path: &Path, source: &str) -> io::Result<OwnedFd> {
             .env("_FUSE_COMMFD", "0")
             .stdin(OwnedFd::from(theirs)),
     )?;
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let mut control = RecvAncillaryBuffer::new(&mut space);
-    let flags = RecvFlags::CMSG_CLOEXEC;
-    rustix::net::recvmsg(&ours, &mut [IoSliceMut::new(&mut [0])], &mut control, flags)?;
-    let device = control.drain().find_map(|message| match message {
-        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
-        _ => None,
-    });
-    device.ok_or_else(|| io::Error::other("fusermount3 passed no descriptor"))
+    let passed = fd_passing::receive(ours.as_fd(), RecvFlags::CMSG_CLOEXEC);
+    let ([_], [device]) =
+        passed.ok_or_else(|| io::Error::other("fusermount3 passed no descriptor"))?;
+    Ok(device)
 }
 
 fn run_helper(command: &mut Command) -> io::Result<()> {

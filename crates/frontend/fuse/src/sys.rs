@@ -1,12 +1,9 @@
-//! The clock, and the system calls that rustix does not wrap.
+//! The system calls that rustix does not wrap.
 
 #![allow(unsafe_code)]
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
-
-use emberfs_types::Instant;
-use rustix::time::{ClockId, clock_gettime};
 
 /// `_IOR(229, 0, uint32_t)`
 const FUSE_DEV_IOC_CLONE: libc::Ioctl = libc::_IOR::<u32>(229, 0);
@@ -34,10 +31,4 @@ pub fn is_thread_of(tid: u32, pid: u32) -> bool {
     let result = unsafe { libc::syscall(libc::SYS_tgkill, pid, tid, 0) };
     // A thread that this user may not signal exists all the same.
     result == 0 || io::Error::last_os_error().raw_os_error() == Some(libc::EPERM)
-}
-
-/// The engine's clock.
-pub fn now() -> Instant {
-    let now = clock_gettime(ClockId::Boottime);
-    Instant(now.tv_sec.cast_unsigned() * 1_000_000_000 + now.tv_nsec.cast_unsigned())
 }

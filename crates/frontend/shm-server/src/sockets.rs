@@ -99,7 +99,7 @@ impl Server {
     ) -> io::Result<()> {
         let Some(listener) = &self.sockets.listener else { return Ok(()) };
         let socket = OwnedFd::from(listener.accept()?.0);
-        let peer = crate::sys::peer(socket.as_fd())?;
+        let peer = fd_passing::peer(socket.as_fd())?;
         let process = identify(peer.pid.cast_unsigned())?;
         if process == Processes::UNKNOWN {
             return Err(io::Error::other("it is gone, or outside the node's pid namespace"));

@@ -1,9 +1,9 @@
-//! The two system calls that rustix does not wrap in a form that can be used here.
+//! The one system call that rustix does not wrap.
 
 #![allow(unsafe_code)]
 
+use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::{io, mem};
 
 /// The real, effective, saved and file system user, and then the same four groups.
 pub type Ids = [u32; 8];
@@ -33,17 +33,4 @@ pub fn ids(pidfd: BorrowedFd) -> io::Result<Ids> {
         return Err(io::ErrorKind::NotFound.into());
     }
     Ok([0, 2, 4, 6, 1, 3, 5, 7].map(|at| info.ids[at]))
-}
-
-/// The process that connected a socket, and its effective user then. The pid is 0 if it is outside
-/// this pid namespace.
-pub fn peer(socket: BorrowedFd) -> io::Result<libc::ucred> {
-    let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };
-    let mut len = mem::size_of_val(&peer) as libc::socklen_t;
-    let (level, option) = (libc::SOL_SOCKET, libc::SO_PEERCRED);
-    // SAFETY: the kernel writes at most `len` bytes, and any are a valid `ucred`.
-    let result = unsafe {
-        libc::getsockopt(socket.as_raw_fd(), level, option, (&raw mut peer).cast(), &raw mut len)
-    };
-    if result == 0 { Ok(peer) } else { Err(io::Error::last_os_error()) }
 }

@@ -1,4 +1,4 @@
-//! Short messages that carry descriptors over a Unix socket.
+//! Short messages that carry descriptors over a Unix socket, and who is at its other end.
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -54,4 +54,18 @@ pub fn refuse_descriptors(socket: BorrowedFd) -> io::Result<()> {
     // SAFETY: the kernel only reads `no`, which outlives the call.
     let result = unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, SO_PASSRIGHTS, value, len) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// The process at the other end of a socket, and its effective user when it connected or listened.
+/// The pid is 0 if it is outside this pid namespace.
+#[allow(unsafe_code)]
+pub fn peer(socket: BorrowedFd) -> io::Result<libc::ucred> {
+    let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };
+    let mut len = size_of_val(&peer) as libc::socklen_t;
+    let (level, option) = (libc::SOL_SOCKET, libc::SO_PEERCRED);
+    // SAFETY: the kernel writes at most `len` bytes, and any are a valid `ucred`.
+    let result = unsafe {
+        libc::getsockopt(socket.as_raw_fd(), level, option, (&raw mut peer).cast(), &raw mut len)
+    };
+    if result == 0 { Ok(peer) } else { Err(io::Error::last_os_error()) }
 }

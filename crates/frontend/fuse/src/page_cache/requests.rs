@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use emberfs_shm::now;
 use emberfs_types::{
     Answer, CALL_DEADLINE, Call, CallId, EioCause, Errno, FileId, Instant, Kind, LEASE_TERM, Op,
     PageCacheRole, Reply, VolumeId,
@@ -19,7 +20,6 @@ use super::{CallbackView, PageCache};
 use crate::abi::{self, opcode};
 use crate::decode::Arguments;
 use crate::device::PendingReply;
-use crate::sys::now;
 
 /// A deferred answer waits until this long after its volume's callbacks have run out, which is when
 /// the engine fails calls too (R11). But it always waits for at least `DEFER_MIN`.

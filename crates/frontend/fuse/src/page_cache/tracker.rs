@@ -16,6 +16,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
+use emberfs_shm::now;
 use emberfs_types::{
     CallId, FileId, Inode, Instant, Invalidation, Position, ShardId, Timestamp, VolumeId,
 };
@@ -26,7 +27,6 @@ use super::cached_files::{CachedFiles, MARGIN};
 use super::invalidator::process::resume;
 use super::protocol::{self, Command, Connection, FRAME, Report};
 use crate::device::PendingReply;
-use crate::sys::now;
 
 /// How often closed files are forgotten, and deadlines extended.
 const ROUND: Duration = Duration::from_millis(200);

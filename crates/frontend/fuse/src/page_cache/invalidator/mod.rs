@@ -20,6 +20,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{fs, thread};
 
+use emberfs_shm::now;
 use emberfs_types::{EioCause, FileId, Instant, VolumeId};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::ioctl_fionread;
@@ -31,7 +32,6 @@ use super::cached_files::CachedFiles;
 use super::poison::{self, POISONED_SIZE};
 use super::protocol::{Command, InFlightReply, Report, SOCKET, frame, read_command};
 use crate::device::Device;
-use crate::sys::now;
 
 /// The pause between dropping pages and raising the size. A reader that has just taken the last
 /// page reads the size next. If that were already raised, it would take the page's zero padding for
