@@ -97,6 +97,11 @@ impl Inode {
         }
     }
 
+    /// The type and the permission bits together, as `stat` shows them.
+    pub const fn st_mode(&self) -> u32 {
+        self.kind.mode_bits() | self.mode as u32
+    }
+
     /// The volume that covers this directory, or that it is the top of and that is being removed.
     pub fn closed_for(&self) -> Option<VolumeId> {
         (self.kind == Kind::Directory && self.device != 0).then_some(VolumeId(self.device))
@@ -168,4 +173,20 @@ pub struct Entry {
     pub inode: InodeId,
     /// Its type, so that a listing need not read the inode.
     pub kind: Kind,
+}
+
+/// A page of a directory as `readdir` shows it: `.` and `..` if they follow `after`, and then `entries`.
+pub fn with_dots(
+    dir: InodeId,
+    parent: InodeId,
+    after: Cookie,
+    entries: &[(Name, Entry)],
+) -> impl Iterator<Item = (&[u8], Cookie, Entry)> {
+    let directory = |inode| Entry { inode, kind: Kind::Directory };
+    let dots = [
+        (&b"."[..], Cookie::DOT, directory(dir)),
+        (&b".."[..], Cookie::DOT_DOT, directory(parent)),
+    ];
+    let dots = dots.into_iter().filter(move |&(_, cookie, _)| cookie > after);
+    dots.chain(entries.iter().map(|(name, entry)| (name.as_bytes(), name.cookie(), *entry)))
 }

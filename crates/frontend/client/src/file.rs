@@ -174,7 +174,7 @@ pub fn metadata(path: impl AsRef<Path>) -> io::Result<Metadata> {
     let path = path.as_ref();
     let served = at(path).and_then(|at| calls::stat(at, true)).map(|stat| {
         let crate::Stat { file, inode, .. } = stat?;
-        let mode = inode.kind.mode_bits() | u32::from(inode.mode);
+        let mode = inode.st_mode();
         Ok(Metadata { number: file.number(), mode, size: inode.size, modified: inode.mtime })
     });
     or_kernel(served, || {

@@ -1,7 +1,7 @@
 //! Encodes the engine's replies for the kernel. Every cache timeout for a file is zero (R10).
 
 use emberfs_types::{Answer, Errno, Name, Reply, VolumeId};
-use emberfs_types::{Cookie, Entry, FileId, Handle, Inode, InodeId, Kind, Lock, LockMode};
+use emberfs_types::{Cookie, Entry, FileId, Handle, Inode, InodeId, Lock, LockMode, with_dots};
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::abi;
@@ -89,7 +89,7 @@ fn attributes(file: FileId, inode: &Inode) -> abi::Attr {
         atime_nanos: inode.atime.nanos,
         mtime_nanos: inode.mtime.nanos,
         ctime_nanos: inode.ctime.nanos,
-        mode: inode.kind.mode_bits() | u32::from(inode.mode),
+        mode: inode.st_mode(),
         links: inode.links,
         uid: inode.uid,
         gid: inode.gid,
@@ -125,14 +125,7 @@ fn listing(
     room: usize,
     out: &mut Vec<u8>,
 ) {
-    let directory = |inode| Entry { inode, kind: Kind::Directory };
-    let dots = [
-        (&b"."[..], Cookie::DOT, directory(dir.inode)),
-        (&b".."[..], Cookie::DOT_DOT, directory(parent)),
-    ];
-    let dots = dots.into_iter().filter(|&(_, cookie, _)| cookie > after);
-    let names = entries.iter().map(|(name, entry)| (name.as_bytes(), name.cookie(), *entry));
-    for (name, cookie, entry) in dots.chain(names) {
+    for (name, cookie, entry) in with_dots(dir.inode, parent, after, entries) {
         let end = (out.len() + size_of::<abi::Dirent>() + name.len()).next_multiple_of(8);
         if end > room {
             break;

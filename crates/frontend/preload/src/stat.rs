@@ -34,7 +34,7 @@ unsafe fn stat_at(dir: c_int, path: Path, out: Out, flags: c_int) -> Served<()> 
     Some(unsafe { find(dir, path, flags) }?.map(|Stat { device, file, inode }| {
         let mut stat: libc::stat = unsafe { mem::zeroed() };
         (stat.st_dev, stat.st_ino, stat.st_rdev) = (device, file.number(), special_device(&inode));
-        stat.st_mode = inode.kind.mode_bits() | u32::from(inode.mode);
+        stat.st_mode = inode.st_mode();
         (stat.st_nlink, stat.st_uid, stat.st_gid) = (inode.links.into(), inode.uid, inode.gid);
         stat.st_size = inode.size.cast_signed();
         stat.st_blocks = inode.stored.div_ceil(512).cast_signed();
@@ -65,7 +65,7 @@ unsafe fn statx_at(
         let halves = |device| (libc::major(device), libc::minor(device));
         (stat.stx_dev_major, stat.stx_dev_minor) = halves(device);
         (stat.stx_rdev_major, stat.stx_rdev_minor) = halves(special_device(&inode));
-        stat.stx_mode = inode.kind.mode_bits() as u16 | inode.mode;
+        stat.stx_mode = inode.st_mode() as u16;
         (stat.stx_nlink, stat.stx_uid, stat.stx_gid) = (inode.links, inode.uid, inode.gid);
         (stat.stx_size, stat.stx_blocks) = (inode.size, inode.stored.div_ceil(512));
         stat.stx_blksize = Inode::BLOCK_SIZE;

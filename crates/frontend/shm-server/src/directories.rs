@@ -9,7 +9,7 @@ use std::hash::BuildHasher;
 use std::sync::{Mutex, MutexGuard};
 
 use emberfs_shm::READ_MAX;
-use emberfs_types::{Cookie, Entry, Errno, FileId, InodeId, Kind, Name, Op, Reply};
+use emberfs_types::{Cookie, Entry, Errno, FileId, InodeId, Name, Op, Reply, with_dots};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::walk::{Conclusion, Stop, Walker, decline_unless, found};
@@ -123,15 +123,9 @@ pub fn encode_listing(
     entries: &[(Name, Entry)],
 ) -> (Vec<u8>, bool) {
     const HEADER: usize = std::mem::offset_of!(libc::dirent64, d_name);
-    let directory = |inode| Entry { inode, kind: Kind::Directory };
-    let dots = [
-        (&b"."[..], Cookie::DOT, directory(dir.inode)),
-        (&b".."[..], Cookie::DOT_DOT, directory(parent)),
-    ];
-    let dots = dots.into_iter().filter(|&(_, cookie, _)| cookie > after);
-    let names = entries.iter().map(|(name, entry)| (name.as_bytes(), name.cookie(), *entry));
+
     let (mut out, mut is_last) = (Vec::new(), entries.len() < PAGE as usize);
-    for (name, cookie, entry) in dots.chain(names) {
+    for (name, cookie, entry) in with_dots(dir.inode, parent, after, entries) {
         let len = (HEADER + name.len() + 1).next_multiple_of(8);
         let end = out.len() + len;
         if end > READ_MAX {
