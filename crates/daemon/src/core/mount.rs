@@ -44,9 +44,7 @@ impl Mount {
             Ok(invalidator) => watch(&epoll, invalidator, token::INVALIDATOR)?,
             Err(error) => warn!("pages may go stale until the supervisor is restarted: {error}"),
         }
-        // The first call switches the session from delivering replies itself to queueing them for
-        // `take_replies`.
-        session.take_replies().for_each(drop);
+
         let (session, processes) = (Mutex::new(session), Mutex::new(processes));
         Ok(Self { epoll, session, processes, handles: Handles::default() })
     }

@@ -73,8 +73,8 @@ pub struct Session {
     page_cache: PageCache,
     /// Answers that got [`Next::Defer`], each with its deadline.
     deferred: Vec<(CallId, Answer, Instant)>,
-    /// Replies for [`Self::take_replies`]. Until that is first called, they are sent at once.
-    replies: Option<Vec<PendingReply>>,
+    /// Replies for [`Self::take_replies`].
+    replies: Vec<PendingReply>,
     fail_stop: FailStop,
     can_resend: bool,
 }
@@ -124,7 +124,7 @@ impl Session {
             reply: Vec::new(),
             unanswered,
             deferred: Vec::new(),
-            replies: None,
+            replies: Vec::new(),
             fail_stop: FailStop::default(),
             can_resend: false,
         }
@@ -179,10 +179,10 @@ impl Session {
         request.tracked.role
     }
 
-    /// The replies that have been held since the last call. From the first call on, whoever uses
-    /// [`Self::answer`] must deliver them.
+    /// The replies that have been queued since the last call. Whoever uses [`Self::answer`] must
+    /// deliver them.
     pub fn take_replies(&mut self) -> impl Iterator<Item = PendingReply> {
-        self.replies.get_or_insert_default().drain(..)
+        self.replies.drain(..)
     }
 
     /// The next request, without waiting. After `None` the descriptor may still be readable, so it
@@ -300,11 +300,10 @@ impl Session {
         }
         let body = answer.as_ref().map(|reply| encode(reply_kind, reply, &mut self.reply));
         let body = body.map_err(|&errno| errno);
-        match held.or(self.replies.as_mut()) {
-            Some(replies) if body.map_or(0, <[u8]>::len) <= PENDING_MAX => {
-                replies.push(self.device.wrap(unique, body));
-            }
-            _ => self.device.reply(unique, body),
+        if body.map_or(0, <[u8]>::len) <= PENDING_MAX {
+            held.unwrap_or(&mut self.replies).push(self.device.wrap(unique, body));
+        } else {
+            self.device.reply(unique, body);
         }
         None
     }

@@ -144,6 +144,7 @@ fn daemon(mut session: Session, shared: &Shared) {
                 None => drop(waiting.insert(id)),
             }
         }
+        session.take_replies().for_each(emberfs_fuse::PendingReply::deliver);
     }
 }
 
