@@ -11,6 +11,7 @@ use emberfs_types::{Damage, Index, InodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::checksum;
 use crate::chunk::Run;
 use crate::key::{self, Key};
 use crate::{Address, Batch, Owner, View};
@@ -76,7 +77,7 @@ impl<'a> Extent<'a> {
             stamp,
             skip: 0,
             len,
-            checksums: bytes.chunks(CHECKSUM_SPAN).map(checksum).collect(),
+            checksums: bytes.chunks(CHECKSUM_SPAN).map(checksum::of).collect(),
             blob,
         }
     }
@@ -150,7 +151,7 @@ impl<'a> Extent<'a> {
         for (number, bytes) in (first..).zip(buffer.chunks_mut(CHECKSUM_SPAN)) {
             let at = number * CHECKSUM_SPAN;
             // One unreadable sector fails a whole read, so the parts are then read singly.
-            if !(is_loaded || load(at, bytes)) || checksum(bytes) != self.checksums[number] {
+            if !(is_loaded || load(at, bytes)) || checksum::of(bytes) != self.checksums[number] {
                 let end = window.end.min(at + bytes.len());
                 damaged.push(at.saturating_sub(window.start)..end - window.start);
             }
@@ -201,8 +202,4 @@ impl<'a> Extent<'a> {
             Blob::Stored { len, .. } => len as usize,
         }
     }
-}
-
-fn checksum(bytes: &[u8]) -> [u8; 4] {
-    crc_fast::crc32_iscsi(bytes).to_le_bytes()
 }

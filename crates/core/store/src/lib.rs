@@ -16,6 +16,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod checksum;
 mod chunk;
 mod contents;
 mod digest;

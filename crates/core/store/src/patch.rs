@@ -12,6 +12,7 @@ use bytes::Bytes;
 use emberfs_types::{Block, Damage, DamageReport, ExportId, InodeId, Patch, StoreEvent, VolumeId};
 use serde::{Deserialize, Serialize};
 
+use crate::checksum;
 use crate::chunk::Run;
 use crate::contents::Contents;
 use crate::extent::{EXTENT_MAX, Extent};
@@ -171,14 +172,11 @@ impl Body {
 
     /// Encodes the patch with a checksum, which protects it from end to end.
     fn seal(&self) -> Bytes {
-        let encoded = key::encode(self);
-        [&crc_fast::crc32_iscsi(&encoded).to_le_bytes()[..], &encoded].concat().into()
+        checksum::prepend(&key::encode(self)).into()
     }
 
     pub fn open(sealed: &[u8]) -> Option<Self> {
-        let (checksum, encoded) = sealed.split_first_chunk()?;
-        (u32::from_le_bytes(*checksum) == crc_fast::crc32_iscsi(encoded)).then_some(())?;
-        key::decode(encoded).ok()
+        key::decode(checksum::verify(sealed)?).ok()
     }
 
     /// Adds the repair to `batch`, and takes what it covers out of `lost`.

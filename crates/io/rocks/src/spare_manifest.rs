@@ -16,6 +16,8 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use emberfs_store::checksum;
+
 use crate::spare_tables::{SPARES, overwrite};
 
 /// The copy's name, among the spare copies of the tables.
@@ -78,15 +80,11 @@ pub fn restore(index: &Path) -> io::Result<()> {
 }
 
 fn add_piece(pieces: &mut Vec<u8>, bytes: &[u8]) {
-    let checked = [&(bytes.len() as u32).to_le_bytes(), bytes].concat();
-    pieces.extend(crc_fast::crc32_iscsi(&checked).to_le_bytes());
-    pieces.extend(checked);
+    pieces.extend(checksum::prepend(&[&(bytes.len() as u32).to_le_bytes(), bytes].concat()));
 }
 
 fn take_piece<'a>(pieces: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let (checksum, rest) = pieces.split_first_chunk()?;
-    let len = u32::from_le_bytes(*rest.first_chunk()?) as usize;
-    let (checked, rest) = rest.split_at_checked(4 + len)?;
-    *pieces = rest;
-    (u32::from_le_bytes(*checksum) == crc_fast::crc32_iscsi(checked)).then(|| &checked[4..])
+    let len = u32::from_le_bytes(*pieces.get(checksum::LEN..)?.first_chunk()?) as usize;
+    let piece = pieces.split_off(..checksum::LEN + 4 + len)?;
+    Some(&checksum::verify(piece)?[4..])
 }

@@ -16,6 +16,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use emberfs_store::checksum;
 use rocksdb::DB;
 
 use crate::spare_manifest::SPARE_MANIFEST;
@@ -42,11 +43,9 @@ pub fn refresh(index: &DB, bytes_min: usize) -> io::Result<()> {
     }
     for (name, size) in missing {
         let len = (size / SHARE).max(bytes_min).min(size);
-        let (offset, mut spare) = ((size - len) as u64, vec![0; 12 + len]);
-        File::open(index.path().join(name))?.read_exact_at(&mut spare[12..], offset)?;
-        spare[4..12].copy_from_slice(&offset.to_le_bytes());
-        let checksum = crc_fast::crc32_iscsi(&spare[4..]);
-        spare[..4].copy_from_slice(&checksum.to_le_bytes());
+        let (offset, mut end) = ((size - len) as u64, vec![0; len]);
+        File::open(index.path().join(name))?.read_exact_at(&mut end, offset)?;
+        let spare = checksum::prepend(&[&offset.to_le_bytes()[..], &end].concat());
         let path = spares.join(name);
         fs::write(&path, spare).inspect_err(|_| drop(fs::remove_file(&path)))?;
     }
@@ -78,8 +77,6 @@ pub fn overwrite(path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
 }
 
 fn parse(spare: &[u8]) -> Option<(u64, &[u8])> {
-    let (checksum, rest) = spare.split_first_chunk()?;
-    let (offset, bytes) = rest.split_first_chunk()?;
-    (u32::from_le_bytes(*checksum) == crc_fast::crc32_iscsi(rest))
-        .then(|| (u64::from_le_bytes(*offset), bytes))
+    let (offset, bytes) = checksum::verify(spare)?.split_first_chunk()?;
+    Some((u64::from_le_bytes(*offset), bytes))
 }
