@@ -7,23 +7,18 @@ use std::path::Path;
 use std::time::Duration;
 
 use emberfs_types::RECORD_MAX;
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 use rustix::fs::FallocateFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::aio::Aio;
-use crate::format::{self, Ring};
 use crate::mapping::Mapping;
-use crate::medium::SECTOR;
-use crate::recover::{self, Start};
 use crate::{Damaged, FileJournal, Flush, Log, Medium, OpenError, PAGE, Recovery};
 
 pub(crate) const JOURNAL: &str = "journal";
 /// A new journal that is still being written, and will then replace [`JOURNAL`].
 const DRAFT: &str = "journal.new";
-/// The address up to which the journal is flushed, for [`lose_unflushed`] alone.
-const FLUSHED: &str = "journal.flushed";
+/// The address up to which the journal is flushed, for [`crate::lose_unflushed`] alone.
+pub(crate) const FLUSHED: &str = "journal.flushed";
 
 /// How long a flusher that polls waits for another batch. It spans the gaps of ordinary mail traffic.
 const SPIN: Duration = Duration::from_millis(5);
@@ -48,7 +43,7 @@ pub struct Options {
     pub method: FlushMethod,
     /// Whether the flusher has a core of its own, on which to poll for the disk and for batches.
     pub polls: bool,
-    /// Whether to keep what [`lose_unflushed`] needs.
+    /// Whether to keep what [`crate::lose_unflushed`] needs.
     pub faults: bool,
 }
 
@@ -165,34 +160,4 @@ fn fill_draft(
     }
     medium.flush(0..size)?;
     Log::create(medium, rand::random(), recovery)
-}
-
-/// Simulates a power loss on a dead daemon's journal, by corrupting some of its unflushed sectors.
-/// Returns how many. The daemon must have run with [`Options::faults`].
-pub fn lose_unflushed(dir: &Path, seed: u64) -> Result<usize, OpenError> {
-    let _lock = lock(File::open(dir)?)?;
-    let marker = Mapping::volatile(read_write().open(dir.join(FLUSHED))?)?;
-    let file = read_write().open(dir.join(JOURNAL))?;
-    let medium = Mapping::of(read_write().open(dir.join(JOURNAL))?, FlushMethod::Direct)?;
-    let Start::Anchored { salt, anchor } = recover::find_start(&medium)? else { return Ok(0) };
-    let ring = Ring::new(medium, salt);
-    let start = u64::from_le(format::read(&marker, 0)).max(anchor.resumed.get());
-    let end = recover::chain(&ring, anchor, anchor.tail())
-        .last()
-        .map_or(0, |(header, _)| header.end().address);
-
-    let mut dice = SmallRng::seed_from_u64(seed);
-    let harm = [0.02, 0.2, 1.0][dice.random_range(0..3)];
-    let mut ruined = 0;
-    for address in (start..end).step_by(SECTOR) {
-        if dice.random_bool(harm) {
-            for part in ring.locate(address..end.min(address + SECTOR as u64)) {
-                let garbage: Vec<u8> = part.clone().map(|_| dice.random()).collect();
-                file.write_all_at(&garbage, part.start)?;
-            }
-            ruined += 1;
-        }
-    }
-    file.sync_data()?;
-    Ok(ruined)
 }

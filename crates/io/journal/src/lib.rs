@@ -10,6 +10,7 @@
 //! anything.
 
 mod aio;
+mod faults;
 mod file;
 mod format;
 mod live;
@@ -20,12 +21,14 @@ mod recover;
 mod recovery_table;
 mod salvage;
 mod shared;
+mod sim;
 
-pub use file::{FlushMethod, Options, lose_unflushed};
+pub use faults::{RecordPlace, damage_records, lose_unflushed, record_places};
+pub use file::{FlushMethod, Options};
 pub use format::PAGE;
 pub use log::{Flush, Log};
-pub use medium::{Medium, SimMedium};
+pub use medium::Medium;
 pub use recover::{Damaged, OpenError, Recovery};
-pub use recovery_table::{MappedRecoveryTable, MemoryRecoveryTable};
-pub use salvage::{RecordPlace, damage_records, record_places};
+pub use recovery_table::MappedRecoveryTable;
 pub use shared::FileJournal;
+pub use sim::{MemoryRecoveryTable, SimMedium};

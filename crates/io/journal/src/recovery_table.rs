@@ -9,7 +9,6 @@
 //! A slot's length is stored after its entry, so a daemon that is killed leaves the slot either
 //! whole or empty.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -122,41 +121,6 @@ impl RecoveryTable for MappedRecoveryTable {
 
     fn clear(&mut self, slot: u32) {
         self.0.write(offset(slot), &[0]);
-    }
-}
-
-/// A recovery table for the simulator. A clone is what the next daemon finds.
-#[derive(Clone, Debug)]
-pub struct MemoryRecoveryTable {
-    slots: u32,
-    entries: BTreeMap<u32, Vec<u8>>,
-}
-
-impl MemoryRecoveryTable {
-    /// An empty recovery table.
-    pub fn new(slots: u32) -> Self {
-        Self { slots, entries: BTreeMap::new() }
-    }
-}
-
-impl RecoveryTable for MemoryRecoveryTable {
-    fn slots(&self) -> u32 {
-        self.slots
-    }
-
-    fn get(&self, slot: u32) -> Option<Vec<u8>> {
-        self.entries.get(&slot).cloned()
-    }
-
-    fn put(&mut self, slot: u32, entry: &[u8]) {
-        assert!(slot < self.slots, "the slot exists");
-        assert!((1..=RECOVERY_ENTRY_MAX).contains(&entry.len()), "an entry fits its slot");
-        let old = self.entries.insert(slot, entry.to_vec());
-        assert!(old.is_none(), "only an empty slot is filled");
-    }
-
-    fn clear(&mut self, slot: u32) {
-        self.entries.remove(&slot);
     }
 }
 

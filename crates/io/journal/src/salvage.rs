@@ -7,19 +7,11 @@
 //! log ended.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
 
 use emberfs_types::{Position, Undecodable, VolumeId};
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
 
-use crate::file::{JOURNAL, read_write};
 use crate::format::{Anchor, HEADER, Header, Ring, kind};
-use crate::mapping::Mapping;
-use crate::recover::{Replay, Start, chain, find_start};
+use crate::recover::{Replay, chain};
 use crate::{Damaged, Medium, PAGE, Recovery};
 
 /// Continues a replay that has stopped short of `confirmed`, the address up to which the journal
@@ -111,68 +103,4 @@ fn next_header(
     let is_current = |it: &Header| it.run == anchor.run || it.address.get().is_multiple_of(PAGE);
     let addresses = (end.address..=confirmed.next_multiple_of(PAGE)).step_by(HEADER as usize);
     (addresses.filter_map(sound).find(is_current), false)
-}
-
-/// A record in a journal, for tests that damage one on purpose.
-#[derive(Clone, Debug)]
-pub struct RecordPlace {
-    /// Its volume.
-    pub volume: VolumeId,
-    /// Its position there.
-    pub position: Position,
-    /// The offset on the medium of a byte of its body, if it has one and a later entry shows that
-    /// it was flushed. Damage to any other record looks like a crash.
-    pub body_offset: Option<u64>,
-}
-
-/// The records that recovery would read from a medium, including those that it would then discard.
-pub fn record_places(medium: impl Medium) -> Vec<RecordPlace> {
-    let Ok(Start::Anchored { salt, anchor }) = find_start(&medium) else { return Vec::new() };
-    let ring = Ring::new(medium, salt);
-    let headers: Vec<_> = chain(&ring, anchor, anchor.tail()).map(|(header, _)| header).collect();
-    let latest = headers.iter().filter(|header| header.run == anchor.run);
-    let confirmed =
-        latest.map(|header| header.confirmed.get()).fold(anchor.resumed.get(), u64::max);
-    let place = |header: &Header| {
-        let middle = header.address.get() + HEADER + u64::from(header.body_len.get()) / 2;
-        let can_be_damaged = header.body_len != 0 && header.address.get() < confirmed;
-        RecordPlace {
-            volume: VolumeId(header.volume.get()),
-            position: header.position(),
-            body_offset: can_be_damaged.then(|| ring.locate(middle..middle + 1)[0].start),
-        }
-    };
-    headers
-        .iter()
-        .filter(|it| [kind::RECORD, kind::COPY].contains(&it.kind.get()))
-        .map(place)
-        .collect()
-}
-
-/// Damages up to `count` records in each of the journals in `dirs`, whose daemons are dead. Each of
-/// those records stays sound in another of the journals. Returns how many there were in all.
-pub fn damage_records(dirs: &[PathBuf], count: usize, seed: u64) -> io::Result<usize> {
-    let open = |dir: &PathBuf| read_write().open(dir.join(JOURNAL));
-    let list = |dir| Ok(record_places(Mapping::of(open(dir)?, crate::FlushMethod::Direct)?));
-    let journals: Vec<_> = dirs.iter().map(list).collect::<io::Result<_>>()?;
-    let id = |place: &RecordPlace| (place.volume, place.position);
-    let held: Vec<BTreeSet<_>> =
-        journals.iter().map(|places| places.iter().map(id).collect()).collect();
-    let (mut rng, mut damaged) = (SmallRng::seed_from_u64(seed), BTreeSet::new());
-    for (dir, places) in dirs.iter().zip(&journals) {
-        let file = open(dir)?;
-        for place in places.choose_multiple(&mut rng, count) {
-            let holders = held.iter().filter(|records| records.contains(&id(place))).count();
-            if let Some(offset) = place.body_offset
-                && holders > 1
-                && damaged.insert(id(place))
-            {
-                let mut byte = [0];
-                file.read_exact_at(&mut byte, offset)?;
-                file.write_all_at(&[!byte[0]], offset)?;
-            }
-        }
-        file.sync_data()?;
-    }
-    Ok(damaged.len())
 }
