@@ -114,7 +114,7 @@ impl<M: Medium> Reader<M> {
         self.of(volume).list(dir, after, limit)
     }
 
-    /// Copies what is stored from `offset` on into `into`, and leaves holes untouched.
+    /// As [`Query::Bytes`], into the start of `into`.
     pub fn read(
         &self,
         volume: VolumeId,
@@ -122,8 +122,9 @@ impl<M: Medium> Reader<M> {
         offset: u64,
         into: &mut [u8],
     ) -> Result<(), Damage> {
-        let of = self.of(volume);
-        of.extents(inode, offset, into.len(), |at, extent| extent.copy_to(&of.0, &mut into[at]))
+        let bytes = self.of(volume).bytes(inode, offset, into.len())?;
+        into[..bytes.len()].copy_from_slice(&bytes);
+        Ok(())
     }
 
     /// As [`Query::Meta`].
@@ -181,22 +182,6 @@ impl<V: View> VolumeView<V> {
 
     fn bytes(&self, inode: InodeId, offset: u64, len: usize) -> Result<Bytes, Damage> {
         let mut bytes = Vec::new();
-        self.extents(inode, offset, len, |at, extent| {
-            bytes.resize(at.end, 0);
-            extent.copy_to(&self.0, &mut bytes[at])
-        })?;
-        Ok(bytes.into())
-    }
-
-    /// Calls `copy` on each extent of a range in order, trimmed to the range and with its position
-    /// in it. `copy` returns the damaged parts of the extent.
-    fn extents(
-        &self,
-        inode: InodeId,
-        offset: u64,
-        len: usize,
-        mut copy: impl FnMut(Range<usize>, Extent<'_>) -> Vec<Range<usize>>,
-    ) -> Result<(), Damage> {
         let wanted = offset..offset.saturating_add(len as u64);
         let keys = Extent::keys(self.1, inode, &wanted);
         let mut rows = self.0.scan(key::borrow(&keys));
@@ -205,7 +190,9 @@ impl<V: View> VolumeView<V> {
             let Range { start, end } = span.start.max(wanted.start)..span.end.min(wanted.end);
             if start < end {
                 let at = (start - offset) as usize..(end - offset) as usize;
-                let damaged = copy(at, extent.narrow(start - span.start, end - start));
+                bytes.resize(at.end, 0);
+                let damaged =
+                    extent.narrow(start - span.start, end - start).copy_to(&self.0, &mut bytes[at]);
                 if let Some((first, last)) = damaged.first().zip(damaged.last()) {
                     let (start, end) = (start + first.start as u64, start + last.end as u64);
                     return Err(Damage::Block(self.1, Block { inode, start, end }));
@@ -215,7 +202,7 @@ impl<V: View> VolumeView<V> {
                 break;
             }
         }
-        Ok(())
+        Ok(bytes.into())
     }
 
     fn next_data(&self, inode: InodeId, offset: u64) -> Result<Option<Range<u64>>, Damage> {
