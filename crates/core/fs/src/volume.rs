@@ -265,12 +265,7 @@ impl Volume {
         extents.into_iter().flatten().filter_map(|(offset, data)| Some((offset, data?)))
     }
 
-    /// The files that have lost their last name and have not been reclaimed, in order.
-    pub fn orphans(&self) -> impl Iterator<Item = InodeId> {
-        self.orphans_from(InodeId(0))
-    }
-
-    /// Those of [`Self::orphans`] from `first` on.
+    /// The files from `first` on that have lost their last name and have not been reclaimed, in order.
     pub fn orphans_from(&self, first: InodeId) -> impl Iterator<Item = InodeId> {
         self.orphans.range(first..).copied()
     }

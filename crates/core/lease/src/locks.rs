@@ -199,11 +199,6 @@ impl<W: Clone + Eq> LockTable<W> {
         blockers(self.held(inode), &claim).next().map(|blocker| blocker.lock)
     }
 
-    /// Whether the owner holds any lock on the file.
-    pub fn holds(&self, inode: InodeId, session: SessionId, owner: LockOwner) -> bool {
-        self.held(inode).iter().any(|held| held.owner() == (session, owner))
-    }
-
     /// Whether a process has taken an exclusive lock on any of the file.
     pub fn excludes_others(&self, inode: InodeId, holder: Holder) -> bool {
         let is_its =
@@ -280,12 +275,8 @@ impl<W: Clone + Eq> LockTable<W> {
         Some((token, claim.holder, claim.lock))
     }
 
-    /// Drops a session's locks and waiters, and gives the files that had any, in order.
-    pub fn end_session(&mut self, session: SessionId) -> Vec<InodeId> {
-        self.retain_sessions(|other| other != session)
-    }
-
-    /// As [`Self::end_session`], for every session that `keep` does not accept.
+    /// Drops the locks and waiters of every session that `keep` does not accept, and gives the files
+    /// that had any, in order.
     pub fn retain_sessions(&mut self, keep: impl Fn(SessionId) -> bool) -> Vec<InodeId> {
         let ends = |claim: &OwnedLock| !keep(claim.holder.session);
         let locked = self.held.iter().filter(|(_, held)| held.iter().any(ends));

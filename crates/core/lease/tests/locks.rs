@@ -112,7 +112,7 @@ proptest! {
             let expected = if blocked { Err(Errno::EAGAIN) } else { Ok(model != before) };
             prop_assert_eq!(set(&mut table, FILE, lock), expected);
             prop_assert_eq!(
-                table.holds(FILE, holder(lock.pid).session, lock.owner),
+                table.locks().any(|(_, it, held)| (it.session, held.owner) == (holder(lock.pid).session, lock.owner)),
                 model.0.keys().any(|(who, _)| *who == lock.pid)
             );
 
@@ -239,7 +239,7 @@ fn an_ended_session_leaves_no_lock_and_no_waiter() {
     block(&mut table, FILE, whole(1, Exclusive)).unwrap();
     block(&mut table, OTHER_FILE, whole(2, Exclusive)).unwrap();
 
-    assert_eq!(table.end_session(holder(0).session), [FILE, OTHER_FILE]);
+    assert_eq!(table.retain_sessions(|it| it != holder(0).session), [FILE, OTHER_FILE]);
     assert_eq!(table.meta_change(FILE), Change::RemoveMeta(MetaKey::Locks(FILE)));
     assert_eq!(grants(&mut table, FILE), [1]);
     assert_eq!(set(&mut table, OTHER_FILE, whole(3, Unlocked)), Ok(true));

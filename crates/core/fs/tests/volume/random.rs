@@ -165,7 +165,7 @@ impl Run {
     fn reclaim(&mut self) {
         let mut model = self.model().clone();
         let orphans = model.orphans();
-        assert_eq!(self.primary.volume.orphans().collect::<Vec<_>>(), orphans);
+        assert_eq!(self.primary.volume.orphans_from(InodeId(0)).collect::<Vec<_>>(), orphans);
         let asked: Vec<_> = model.nodes.keys().copied().filter(|_| self.rng.random()).collect();
         self.primary.area.is_cold = false;
         self.primary.end_fetches();
