@@ -33,7 +33,7 @@ impl Record {
     /// began, so that a deposed primary can later ask which of its records survived.
     pub fn no_op(position: Position) -> Self {
         let meta = Change::put_meta(MetaKey::EpochStart(position.epoch), &position.index);
-        Self { position, body: Edit { changes: vec![meta], data: Bytes::new() }.encode() }
+        Self { position, body: Edit::of([meta]).encode() }
     }
 
     /// Whether a write is still arriving in [`Fragments`] after this record.
@@ -67,6 +67,11 @@ pub struct Edit {
 }
 
 impl Edit {
+    /// An edit that writes no data.
+    pub fn of(changes: impl IntoIterator<Item = Change>) -> Self {
+        Self { changes: changes.into_iter().collect(), data: Bytes::new() }
+    }
+
     /// The body of a record.
     pub fn encode(&self) -> Bytes {
         let body = Vec::with_capacity(self.data.len() + 96 * self.changes.len());

@@ -66,7 +66,7 @@ impl Primary {
 
     /// Revokes the entries that an edit makes untrue.
     pub(super) fn revoke_changed(&self, edit: &Edit, shared: &Shared) {
-        let file = |inode| FileId { volume: self.volume, inode };
+        let file = |inode| self.file(inode);
         for change in edit.changes.iter().filter(|_| !is_planted(Bug::SkipRevocation)) {
             match change {
                 &Change::PutInode(id, inode) => {

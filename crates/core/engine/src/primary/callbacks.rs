@@ -16,8 +16,8 @@
 use std::collections::BTreeMap;
 
 use emberfs_types::{
-    FileId, Index, InodeId, Instant, Invalidation, Journal, Kind, LockMode, NodeId, Op,
-    PageCacheRole, SharedArea,
+    Index, InodeId, Instant, Invalidation, Journal, Kind, LockMode, NodeId, Op, PageCacheRole,
+    SharedArea,
 };
 
 use super::{Env, Job, Primary};
@@ -277,8 +277,7 @@ impl Primary {
     }
 
     fn invalidation(&self, inode: InodeId, size: u64) -> Invalidation {
-        let (file, position) =
-            (FileId { volume: self.volume, inode }, self.position(self.commits.last()));
+        let (file, position) = (self.file(inode), self.position(self.commits.last()));
         Invalidation { file, size, shrunk: false, foreign: true, start: 0, end: u64::MAX, position }
     }
 
@@ -309,17 +308,19 @@ impl Primary {
         }
     }
 
-    /// As [`Self::hold`], and also waits until the invalidations in `needs` have been acknowledged.
-    pub(super) fn respond_after_invalidations(
+    /// As [`Self::respond_after`], and also waits until the invalidations in `needs` have been
+    /// acknowledged. Those are sent only after their commits, so every record is flushed at once.
+    pub(super) fn respond_after_invalidations<J: Journal, S>(
         &mut self,
         job: &Job,
         (needs, commit_dependency): (Awaited, Index),
         response: Response,
-        shared: &mut Shared,
+        env: &mut Env<'_, J, S>,
     ) {
+        env.replicator.expedite(self.volume, self.commits.last());
         let callbacks = self.callbacks.files.entry(job.request.inode).or_default();
         callbacks.waiting.push(Waiting { needs, commit_dependency, node: job.node, response });
-        self.release_waiting(job.request.inode, shared);
+        self.release_waiting(job.request.inode, env.shared);
     }
 
     fn release_waiting(&mut self, inode: InodeId, shared: &mut Shared) {

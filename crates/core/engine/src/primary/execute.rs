@@ -8,8 +8,8 @@ use emberfs_fs::{Author, Context, Miss, Plan};
 use emberfs_lease::{Access, GrantReason};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, Call, Change, Edit, EioCause, Errno, FileId, Index, Inode, InodeId, Journal, Op,
-    PageCacheRole, Reply, SessionId, SharedArea,
+    Answer, Call, Change, Edit, EioCause, Errno, Index, Inode, InodeId, Journal, Op, PageCacheRole,
+    Reply, SessionId, SharedArea,
 };
 
 use super::{Env, Job, PermitRevocation, Primary, sessions};
@@ -130,9 +130,7 @@ impl Primary {
             Err(Miss::Damaged(damage))
                 if env.replicator.is_unrepairable(damage) && self.may_fail(&job) =>
             {
-                let file = FileId { volume: self.volume, inode: request.inode };
-                let errno = EioCause::Damaged.report(file, request.caller.process.pid);
-                self.conclude(&job, Outcome::plain(Err(errno), Index(0)), env);
+                self.fail(&job, EioCause::Damaged, env);
                 None
             }
             Err(miss) => {
@@ -142,12 +140,23 @@ impl Primary {
         }
     }
 
+    /// Answers a call with `EIO`.
+    pub(super) fn fail<J: Journal, S>(
+        &mut self,
+        job: &Job,
+        cause: EioCause,
+        env: &mut Env<'_, J, S>,
+    ) {
+        let errno = cause.report(self.file(job.request.inode), job.request.caller.process.pid);
+        self.conclude(job, Outcome::plain(Err(errno), Index(0)), env);
+    }
+
     /// Whether a call from another node must wait for a write that a local process has logged and
     /// that has not been applied yet (R2, R9). Local calls wait in their route. A leased write
     /// never waits, because the logged write may be waiting for it.
     fn follows_logged_write(&self, Job { node, request, .. }: &Job, shared: &Shared) -> bool {
         *node != shared.config.node
-            && shared.logged.contains_key(&FileId { volume: self.volume, inode: request.inode })
+            && shared.logged.contains_key(&self.file(request.inode))
             && request.dedup != Dedup::Leased
             && !matches!(request.op, Op::Lock { .. })
     }
@@ -160,7 +169,7 @@ impl Primary {
         touches: &[InodeId],
         shared: &Shared,
     ) -> bool {
-        let has_logged = |inode| shared.logged.contains_key(&FileId { volume: self.volume, inode });
+        let has_logged = |inode| shared.logged.contains_key(&self.file(inode));
         touches.iter().any(|&inode| inode != request.inode && has_logged(inode))
     }
 
@@ -324,7 +333,7 @@ impl Primary {
         let (number, write) = self.leases.grant(shared.now, inode, job.session, reason)?;
         shared.counters.grants += 1;
         if write {
-            shared.revoke(Topic::File(FileId { volume: self.volume, inode }));
+            shared.revoke(Topic::File(self.file(inode)));
         }
         let after = self.sessions[&job.node].leased;
         Some(Grant { inode, number, write, attributes, after, contents: Vec::new() })
@@ -410,8 +419,7 @@ impl Primary {
         }
         let response = Response::In(session, ToSession::CallReply(reply));
         if let Some(needs) = awaited {
-            env.replicator.expedite(self.volume, self.commits.last());
-            self.respond_after_invalidations(job, (needs, commit_dependency), response, env.shared);
+            self.respond_after_invalidations(job, (needs, commit_dependency), response, env);
         } else if urgency == Urgency::Deferred {
             self.hold(commit_dependency, node, response, env.shared);
         } else {

@@ -17,8 +17,8 @@ use bytes::Bytes;
 use emberfs_lease::{GrantReason, Holder, LockTable};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Change, Edit, Errno, FileId, Index, Inode, InodeId, Journal, Kind, Lock, LockMode, NodeId, Op,
-    Reply, SessionId, SharedArea, Undecodable,
+    Change, Edit, Errno, Index, Inode, InodeId, Journal, Kind, Lock, LockMode, NodeId, Op, Reply,
+    SessionId, SharedArea, Undecodable,
 };
 
 use super::execute::{Outcome, Urgency};
@@ -253,10 +253,7 @@ impl Primary {
             self.locks.waits.get_mut(&token).expect("every waiter has its call").named =
                 Some(index);
         }
-        Edit {
-            changes: [self.locks.table.meta_change(inode)].into_iter().collect(),
-            ..Edit::default()
-        }
+        Edit::of([self.locks.table.meta_change(inode)])
     }
 
     /// Replies to a successful lock request. If the caller was the next holder, `named` is the
@@ -316,10 +313,7 @@ impl Primary {
         // yet.
         let has_replay = self.sessions.values().any(Session::may_have_replay);
         // A lock does not wait for a logged write, but what is written under it must (R2).
-        let is_behind = env
-            .shared
-            .logged
-            .contains_key(&FileId { volume: self.volume, inode: job.request.inode });
+        let is_behind = env.shared.logged.contains_key(&self.file(job.request.inode));
         if !exclusive || has_replay || is_behind || !self.may_lease_writes(job, env) {
             return None;
         }

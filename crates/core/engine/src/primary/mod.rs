@@ -35,8 +35,8 @@ use emberfs_lease::LeaseTable;
 use emberfs_replication::{Refusal, Replicator};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Damage, Edit, Epoch, Fetch, Index, Instant, Journal, LEASE_TERM, MetaKey, NodeId, Position,
-    Query, Reading, SessionId, SharedArea, Undecodable, VolumeId, read_meta,
+    Damage, Edit, Epoch, Fetch, FileId, Index, InodeId, Instant, Journal, LEASE_TERM, MetaKey,
+    NodeId, Position, Query, Reading, SessionId, SharedArea, Undecodable, VolumeId, read_meta,
 };
 
 use crate::fetching::Promotion;
@@ -204,6 +204,10 @@ impl Primary {
 
     pub fn position(&self, index: Index) -> Position {
         Position { epoch: self.epoch, index }
+    }
+
+    const fn file(&self, inode: InodeId) -> FileId {
+        FileId { volume: self.volume, inode }
     }
 
     fn is_staying(&self) -> bool {

@@ -4,11 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{
-    CALL_DEADLINE, EioCause, FileId, Index, Instant, Journal, NodeId, SessionId, SharedArea,
-};
+use emberfs_types::{CALL_DEADLINE, EioCause, Instant, Journal, NodeId, SessionId, SharedArea};
 
-use super::execute::Outcome;
 use super::{Env, Job, Primary};
 use crate::message::{Attempt, Dedup};
 
@@ -97,9 +94,7 @@ impl Primary {
             let full_since = self.parked.full_since.filter(|_| job.request.op.mutates());
             let since = full_since.map_or(job.arrived, |since| since.min(job.arrived));
             if self.may_fail(&job) && env.shared.now - since >= PARKED_MAX {
-                let file = FileId { volume: self.volume, inode: job.request.inode };
-                let errno = EioCause::Blocked.report(file, job.request.caller.process.pid);
-                self.conclude(&job, Outcome::plain(Err(errno), Index(0)), env);
+                self.fail(&job, EioCause::Blocked, env);
             } else {
                 self.parked.jobs.push(job);
             }

@@ -243,12 +243,11 @@ impl Primary {
             let response = Response::In(job.session, reply);
             match self.awaited_by(&job) {
                 Some(needs) => {
-                    env.replicator.expedite(self.volume, self.commits.last());
                     self.respond_after_invalidations(
                         &job,
                         (needs, self.commits.last()),
                         response,
-                        env.shared,
+                        env,
                     );
                 }
                 None => self.respond_after(self.commits.last(), job.node, response, env),
@@ -283,8 +282,7 @@ impl Primary {
                     return self.queue_opening(node, (attempt, replaces), env.shared);
                 }
                 let id = SessionId(self.commits.last().next().0);
-                let changes = [Change::put_meta(MetaKey::Session(node), &id)].into_iter().collect();
-                self.append(Edit { changes, ..Edit::default() }, None, env);
+                self.append(Edit::of([Change::put_meta(MetaKey::Session(node), &id)]), None, env);
                 let session = Session::new(id, Some(attempt), env.shared.now + LEASE_TERM);
                 self.sessions.insert(node, Session { keeps_orphans, ..session });
                 self.reaper.start_over();
@@ -343,7 +341,7 @@ impl Primary {
             session.is_recorded_holder = callbacks;
             let change =
                 Change::put_meta(MetaKey::CachedReply(node, CALLBACK_HOLDER_SLOT), &callbacks);
-            self.append(Edit { changes: vec![change], ..Edit::default() }, None, env);
+            self.append(Edit::of([change]), None, env);
         }
         self.sessions[&node].is_recorded_holder || !callbacks
     }
@@ -359,7 +357,7 @@ impl Primary {
         let slots = session.reply_cache.keys().copied().chain([LEASED_SLOT, CALLBACK_HOLDER_SLOT]);
         let metadata =
             slots.map(|slot| MetaKey::CachedReply(node, slot)).chain([MetaKey::Session(node)]);
-        let edit = Edit { changes: metadata.map(Change::RemoveMeta).collect(), ..Edit::default() };
+        let edit = Edit::of(metadata.map(Change::RemoveMeta));
         if !self.has_reserve(edit.encode().len(), env) {
             return false;
         }
