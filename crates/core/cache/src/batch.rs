@@ -4,7 +4,7 @@
 //! only the answers to earlier questions would seldom be hit. The reply to a change therefore brings
 //! the new names and attributes, and the reply to an open brings a small file's contents.
 
-use emberfs_types::{Caller, Create, FileId, Inode, Kind, Name, Op, Reply};
+use emberfs_types::{Caller, Create, FileId, Inode, Kind, Name, Op, R_OK, Reply, W_OK};
 
 use crate::entry::{Entry, Key, Value};
 use crate::{Identity, Loggers, Sequence, StatAhead, Target, Validity};
@@ -14,9 +14,6 @@ const SMALL_FILE: u64 = 16 << 10;
 
 /// Enough for the entries of most replies.
 const USUAL_BYTES: usize = 1000;
-
-const R_OK: u8 = libc::R_OK as u8;
-const W_OK: u8 = libc::W_OK as u8;
 
 /// The engine, as a source of answers that may be cached. No method waits, reads a disk or sends a
 /// message. Each gives `None` unless the caller could have the answer at once, under a lease.

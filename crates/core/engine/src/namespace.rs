@@ -16,13 +16,11 @@ use std::collections::BTreeMap;
 use emberfs_fs::permits;
 use emberfs_types::{
     Ancestor, Answer, Call, Caller, Create, Errno, FileId, Inode, InodeId, Kind, Name, Op,
-    Placement, Reply, SetAttr, Timestamp, VolumeId,
+    Placement, Reply, SetAttr, Timestamp, VolumeId, X_OK,
 };
 
 pub(crate) use table::Row;
 use table::Table;
-
-const X_OK: u8 = 1;
 
 /// The node gives its own meaning to lookups of such names in the top directory, so no file may have one.
 const RESERVED_PREFIX: &[u8] = b".emberfs-";

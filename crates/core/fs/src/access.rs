@@ -3,13 +3,9 @@
 //! A caller without [`Caller::groups`] has already been checked by the kernel, and passes every
 //! test here. Among the other callers, user 0 has every capability and nobody else has any.
 
-use emberfs_types::{Caller, Errno, Inode, Kind, SetAttr, SetTime, Xattrs};
+use emberfs_types::{Caller, Errno, Inode, Kind, R_OK, SetAttr, SetTime, W_OK, X_OK, Xattrs};
 
 use crate::transaction::require;
-
-pub(crate) const READ: u8 = 4;
-pub(crate) const WRITE: u8 = 2;
-pub(crate) const EXECUTE: u8 = 1;
 
 pub(crate) const SET_UID: u16 = 0o4000;
 pub(crate) const SET_GID: u16 = 0o2000;
@@ -54,12 +50,12 @@ pub(crate) fn permit(caller: &Caller, inode: &Inode, wanted: u8) -> Result<(), E
 /// Checks that a name can be added to `dir`.
 pub(crate) fn permit_adding(caller: &Caller, dir: &Inode) -> Result<(), Errno> {
     require(dir.links > 0, Errno::ENOENT)?;
-    permit(caller, dir, WRITE | EXECUTE)
+    permit(caller, dir, W_OK | X_OK)
 }
 
 /// Checks that `victim`'s name can be taken out of `dir`.
 pub(crate) fn permit_removing(caller: &Caller, dir: &Inode, victim: &Inode) -> Result<(), Errno> {
-    permit(caller, dir, WRITE | EXECUTE)?;
+    permit(caller, dir, W_OK | X_OK)?;
     let owns_either = acts_as_owner(caller, dir) || acts_as_owner(caller, victim);
     require(dir.mode & STICKY == 0 || owns_either, Errno::EPERM)
 }
@@ -69,7 +65,7 @@ pub(crate) fn permit_linking(caller: &Caller, target: &Inode) -> Result<(), Errn
     let harmless = target.kind == Kind::File
         && target.mode & SET_UID == 0
         && target.mode & RUNS_AS_GROUP != RUNS_AS_GROUP
-        && permits(caller, target, READ | WRITE);
+        && permits(caller, target, R_OK | W_OK);
     require(harmless || acts_as_owner(caller, target), Errno::EPERM)
 }
 
@@ -79,7 +75,7 @@ pub(crate) fn permit_setting(caller: &Caller, inode: &Inode, set: &SetAttr) -> R
         return Ok(());
     }
     if set.size.is_some() && !set.opened {
-        permit(caller, inode, WRITE)?;
+        permit(caller, inode, W_OK)?;
     }
     let owns = acts_as_owner(caller, inode);
     let may_take = |gid| gid == inode.gid || acts_in_group(caller, gid);
@@ -89,7 +85,7 @@ pub(crate) fn permit_setting(caller: &Caller, inode: &Inode, set: &SetAttr) -> R
     match (set.atime, set.mtime) {
         (None, None) => Ok(()),
         (None, Some(SetTime::Now)) if set.size.is_some() => Ok(()),
-        (Some(SetTime::Now), Some(SetTime::Now)) if !owns => permit(caller, inode, WRITE),
+        (Some(SetTime::Now), Some(SetTime::Now)) if !owns => permit(caller, inode, W_OK),
         _ => require(owns, Errno::EPERM),
     }
 }
@@ -103,13 +99,13 @@ pub(crate) fn permit_xattr(
 ) -> Result<(), Errno> {
     require(Xattrs::is_supported(name), Errno::EOPNOTSUPP)?;
     require(!matches!(name, b"user." | b"trusted."), Errno::EINVAL)?;
-    let refusal = if wanted == WRITE { Errno::EPERM } else { Errno::ENODATA };
+    let refusal = if wanted == W_OK { Errno::EPERM } else { Errno::ENODATA };
     if !Xattrs::is_user(name) {
         return require(is_exempt(caller), refusal);
     }
     require(matches!(inode.kind, Kind::File | Kind::Directory), refusal)?;
     let is_sticky = inode.kind == Kind::Directory && inode.mode & STICKY != 0;
-    require(wanted != WRITE || !is_sticky || acts_as_owner(caller, inode), Errno::EPERM)?;
+    require(wanted != W_OK || !is_sticky || acts_as_owner(caller, inode), Errno::EPERM)?;
     permit(caller, inode, wanted)
 }
 

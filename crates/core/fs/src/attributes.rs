@@ -1,8 +1,8 @@
 //! Calls about an inode itself: opening it, and setting its owner, mode, size and times.
 
-use emberfs_types::{Errno, Kind, Reply, SetAttr, SetTime, SharedArea};
+use emberfs_types::{Errno, Kind, Reply, SetAttr, SetTime, SharedArea, W_OK};
 
-use crate::access::{self, SET_GID, WRITE};
+use crate::access::{self, SET_GID};
 use crate::contents::require_regular;
 use crate::transaction::{File, Outcome, Transaction, require};
 
@@ -10,7 +10,7 @@ impl<A: SharedArea> Transaction<'_, A> {
     /// Checks the right to read, write or list. Those calls come through a handle, and are not
     /// checked again.
     pub fn open(&mut self, file: &File, wanted: u8) -> Outcome<Reply> {
-        require(!file.is_directory() || wanted & WRITE == 0, Errno::EISDIR)?;
+        require(!file.is_directory() || wanted & W_OK == 0, Errno::EISDIR)?;
         access::permit(self.caller(), &file.inode, wanted)?;
         Ok(self.found(file))
     }

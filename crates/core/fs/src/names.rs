@@ -6,10 +6,10 @@
 use bytes::Bytes;
 use emberfs_types::{
     Change, Create, Entry, Errno, Inode, InodeId, Kind, MetaKey, Name, RenameMode, Reply,
-    SharedArea,
+    SharedArea, W_OK, X_OK,
 };
 
-use crate::access::{self, EXECUTE, RUNS_AS_GROUP, SET_GID, WRITE};
+use crate::access::{self, RUNS_AS_GROUP, SET_GID};
 use crate::inode_numbers::InodeNumbers;
 use crate::transaction::{File, Outcome, Transaction, require};
 use crate::{LINK_MAX, TARGET_MAX};
@@ -166,7 +166,7 @@ impl<A: SharedArea> Transaction<'_, A> {
         // A directory that changes parents has its `..` rewritten.
         for moved in [Some(source), target.filter(|_| exchange)].into_iter().flatten() {
             if crosses && moved.is_directory() {
-                access::permit(caller, &moved.inode, WRITE)?;
+                access::permit(caller, &moved.inode, W_OK)?;
             }
         }
         Ok(())
@@ -190,7 +190,7 @@ impl<A: SharedArea> Transaction<'_, A> {
     /// Looks for a name, as one step of a path walk does.
     pub fn search(&mut self, dir: &File, name: &Name) -> Outcome<Option<File>> {
         self.require_open_directory(dir)?;
-        access::permit(self.caller(), &dir.inode, EXECUTE)?;
+        access::permit(self.caller(), &dir.inode, X_OK)?;
         self.child(dir, name)
     }
 

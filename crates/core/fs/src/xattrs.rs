@@ -3,10 +3,11 @@
 
 use bytes::Bytes;
 use emberfs_types::{
-    Change, Errno, Inode, InodeId, Kind, Reply, SetXattr, SharedArea, XattrCondition, Xattrs,
+    Change, Errno, Inode, InodeId, Kind, R_OK, Reply, SetXattr, SharedArea, W_OK, XattrCondition,
+    Xattrs,
 };
 
-use crate::access::{self, READ, WRITE};
+use crate::access::{self};
 use crate::transaction::{File, Outcome, Transaction, require};
 
 /// The most that `listxattr` can return.
@@ -19,7 +20,7 @@ pub(crate) fn removal(file: InodeId) -> Change {
 
 impl<A: SharedArea> Transaction<'_, A> {
     pub fn get_xattr(&mut self, file: &File, name: &[u8]) -> Outcome<Reply> {
-        access::permit_xattr(self.caller(), &file.inode, name, READ)?;
+        access::permit_xattr(self.caller(), &file.inode, name, R_OK)?;
         Ok(Reply::Data(self.xattrs(file)?.get(name).ok_or(Errno::ENODATA)?.clone()))
     }
 
@@ -30,7 +31,7 @@ impl<A: SharedArea> Transaction<'_, A> {
     }
 
     pub fn set_xattr(&mut self, file: &File, set: &SetXattr) -> Outcome<Reply> {
-        access::permit_xattr(self.caller(), &file.inode, &set.name, WRITE)?;
+        access::permit_xattr(self.caller(), &file.inode, &set.name, W_OK)?;
         let mut xattrs = self.xattrs(file)?;
         let exists = xattrs.get(&set.name).is_some();
         require(!exists || set.condition != XattrCondition::Absent, Errno::EEXIST)?;

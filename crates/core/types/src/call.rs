@@ -8,6 +8,13 @@ use crate::{
     Timestamp, VolumeId, VolumeSpace,
 };
 
+/// The right to read, in a mask of access rights as `access` takes it.
+pub const R_OK: u8 = libc::R_OK as u8;
+/// The right to write.
+pub const W_OK: u8 = libc::W_OK as u8;
+/// The right to execute a file, or to search a directory.
+pub const X_OK: u8 = libc::X_OK as u8;
+
 /// One call by a local process.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Call {

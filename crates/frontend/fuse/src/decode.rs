@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use emberfs_types::{
-    Create, Errno, FileId, Handle, InodeId, Kind, Lock, LockMode, LockOwner, Name, Op, RenameMode,
-    SetAttr, SetTime, SetXattr, Timestamp, Write, XattrCondition, Xattrs,
+    Create, Errno, FileId, Handle, InodeId, Kind, Lock, LockMode, LockOwner, Name, Op, R_OK,
+    RenameMode, SetAttr, SetTime, SetXattr, Timestamp, Write, XattrCondition, Xattrs,
 };
 use zerocopy::FromBytes;
 
@@ -102,11 +102,7 @@ pub fn decode(
         opcode::TMPFILE => return Err(Errno::EOPNOTSUPP),
         opcode::OPENDIR => {
             let handle = handles.allocate();
-            through(
-                handle.0,
-                Op::Open { access: libc::R_OK as u8 },
-                ReplyKind::OpenDirectory(handle),
-            )
+            through(handle.0, Op::Open { access: R_OK }, ReplyKind::OpenDirectory(handle))
         }
         opcode::RELEASE | opcode::RELEASEDIR => {
             Decoded::Single(Op::Release, Some(args.handle()?), ReplyKind::Empty)

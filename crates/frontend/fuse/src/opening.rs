@@ -13,7 +13,8 @@
 
 use bytes::Bytes;
 use emberfs_types::{
-    Answer, Create, Errno, FileId, Handle, Inode, Kind, Name, Op, Reply, SetAttr, SetTime,
+    Answer, Create, Errno, FileId, Handle, Inode, Kind, Name, Op, R_OK, Reply, SetAttr, SetTime,
+    W_OK, X_OK,
 };
 
 use crate::abi;
@@ -123,15 +124,15 @@ impl Opening {
     /// The access that the descriptor will have.
     pub fn access(&self) -> u8 {
         match self.flags & libc::O_ACCMODE {
-            _ if self.flags & abi::OPEN_TO_EXECUTE != 0 => libc::X_OK as u8,
-            libc::O_RDONLY => libc::R_OK as u8,
-            libc::O_WRONLY => libc::W_OK as u8,
-            _ => (libc::R_OK | libc::W_OK) as u8,
+            _ if self.flags & abi::OPEN_TO_EXECUTE != 0 => X_OK,
+            libc::O_RDONLY => R_OK,
+            libc::O_WRONLY => W_OK,
+            _ => R_OK | W_OK,
         }
     }
 
     fn plainly_may_open(&self, inode: &Inode, uid: u32) -> bool {
-        let truncates = if self.flags & libc::O_TRUNC == 0 { 0 } else { libc::W_OK as u8 };
+        let truncates = if self.flags & libc::O_TRUNC == 0 { 0 } else { W_OK };
         let needed = u16::from(self.access() | truncates) << 6;
         inode.kind == Kind::File && inode.uid == uid && inode.mode & needed == needed
     }

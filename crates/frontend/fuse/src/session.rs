@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Errno, FileId, Handle, Instant, Name, Op, PageCacheRole,
-    ShardId, VolumeId, VolumeSpace,
+    R_OK, ShardId, VolumeId, VolumeSpace,
 };
 use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
@@ -154,7 +154,7 @@ impl Session {
         let request = &self.unanswered[&id];
         let access = match &request.awaits {
             Awaits::Step(opening, _) => opening.access(),
-            _ => libc::R_OK as u8,
+            _ => R_OK,
         };
         Origin { thread: request.tracked.tid, access }
     }

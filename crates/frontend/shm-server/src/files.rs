@@ -5,7 +5,7 @@ use emberfs_cache::{Sequence, Source};
 use emberfs_shm::{FileCall, OpenId, Outcome, READ_MAX, Slot, WriteToken};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Cookie, Epoch, Errno, FileId, Handle, IO_MAX, Lock,
-    LockOwner, Op, ProcessId, Reply, SetAttr, SetTime, Write,
+    LockOwner, Op, ProcessId, Reply, SetAttr, SetTime, W_OK, Write,
 };
 use tracing::warn;
 
@@ -89,7 +89,7 @@ impl Server {
             self.channel(id).log.receiver.settle(place);
             return self.close(id);
         }
-        let entry = self.open_file(id, (file, open), libc::W_OK as u8);
+        let entry = self.open_file(id, (file, open), W_OK);
         let is_in_time = |entry: &&mut Entry| match &entry.state {
             State::Closed(ends) => ends.iter().any(|&(log, end)| log == id && place < end),
             _ => true,

@@ -11,7 +11,7 @@ use emberfs_fuse::Origin;
 use emberfs_shm::{LockProbe, OpenId, Probe};
 use emberfs_types::{
     Answer, Call, CallId, Caller, Errno, FileId, Handle, Inode, InodeId, Kind, Lock, LockMode,
-    LockOwner, Op, ProcessId, Reply, ShardId, Timestamp, VolumeId,
+    LockOwner, Op, ProcessId, R_OK, Reply, ShardId, Timestamp, VolumeId, W_OK,
 };
 use rustc_hash::FxHashMap;
 
@@ -261,8 +261,8 @@ impl Server {
         let channel = self.probed_channel(probe.channel, &call.caller).ok_or(Errno::ENOLCK)?;
         channel.lock_owner = Some(lock.owner);
         let access = match lock.mode {
-            LockMode::Shared => libc::R_OK as u8,
-            LockMode::Exclusive => libc::W_OK as u8,
+            LockMode::Shared => R_OK,
+            LockMode::Exclusive => W_OK,
             LockMode::Unlocked => 0,
         };
         let (process, file) = (call.caller.process, call.file);

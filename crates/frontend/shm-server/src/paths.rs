@@ -5,7 +5,8 @@ use emberfs_cache::Source;
 use emberfs_fuse::Handles;
 use emberfs_shm::{Attributes, Hints, Outcome, PathCall, Slot, Start};
 use emberfs_types::{
-    Answer, Create, Errno, FileId, Handle, Inode, Kind, Name, Op, RenameMode, SetAttr, SetTime,
+    Answer, Create, Errno, FileId, Handle, Inode, Kind, Name, Op, R_OK, RenameMode, SetAttr,
+    SetTime, W_OK, X_OK,
 };
 
 use crate::channel::ChannelId;
@@ -16,9 +17,6 @@ use crate::{Awaited, Server, Tree};
 
 const SET_ID: u16 = 0o6000;
 const DONE: Conclusion = Conclusion::Outcome(Outcome::Done);
-const READ: u8 = libc::R_OK as u8;
-const WRITE: u8 = libc::W_OK as u8;
-const SEARCH: u8 = libc::X_OK as u8;
 
 /// A path and where it starts.
 struct Place(Reached, Bytes);
@@ -120,7 +118,7 @@ impl Server {
                 let open = self.open_files.add_lazy(open);
                 // The successful create shows that the process has no pending fence, so it may log
                 // writes (R6).
-                let token = (created && access & WRITE != 0).then(|| {
+                let token = (created && access & W_OK != 0).then(|| {
                     self.permits.want(file.volume, self.now);
                     self.allow_logging(id, file, open)
                 });
@@ -149,7 +147,7 @@ impl Walker {
                 decline_unless(effective || self.credentials.is_real)?;
                 let (_, inode) = self.reach(place, follow).await?;
                 // The right to execute a file also depends on the mount.
-                decline_unless(mask & SEARCH == 0 || inode.kind == Kind::Directory)?;
+                decline_unless(mask & X_OK == 0 || inode.kind == Kind::Directory)?;
                 decline_unless(self.permits(&inode, mask)).map(|()| DONE)
             }
             PathCall::ReadLink => {
@@ -165,7 +163,7 @@ impl Walker {
                 if inode.kind != Kind::Directory {
                     return Err(Stop::Fail(Errno::ENOTDIR));
                 }
-                let (_, inode) = self.open_with(dir, handle, Op::Open { access: SEARCH }).await?;
+                let (_, inode) = self.open_with(dir, handle, Op::Open { access: X_OK }).await?;
                 Ok(Conclusion::Opened { inode, access: 0, created: false })
             }
             PathCall::SetAttributes { attributes, follow } => {
@@ -248,9 +246,9 @@ impl Walker {
     ) -> Result<Conclusion, Stop> {
         let has = |flag| flags & flag != 0;
         let access = match flags & libc::O_ACCMODE {
-            libc::O_RDONLY if !has(libc::O_TRUNC) => READ,
-            libc::O_WRONLY => WRITE,
-            libc::O_RDWR => READ | WRITE,
+            libc::O_RDONLY if !has(libc::O_TRUNC) => R_OK,
+            libc::O_WRONLY => W_OK,
+            libc::O_RDWR => R_OK | W_OK,
             _ => return Err(Stop::Decline),
         };
         let (file, inode) = if has(libc::O_CREAT) {
@@ -270,10 +268,10 @@ impl Walker {
             self.reach(place, !has(libc::O_NOFOLLOW)).await?
         };
         match inode.kind {
-            Kind::Directory => decline_unless(access == READ && !has(libc::O_CREAT))?,
+            Kind::Directory => decline_unless(access == R_OK && !has(libc::O_CREAT))?,
             Kind::File if has(libc::O_DIRECTORY) => return Err(Stop::Fail(Errno::ENOTDIR)),
             // The kernel keeps a running program from being written, and judges set-id bits.
-            Kind::File => decline_unless(access == READ || inode.mode & (SET_ID | 0o111) == 0)?,
+            Kind::File => decline_unless(access == R_OK || inode.mode & (SET_ID | 0o111) == 0)?,
             _ => return Err(Stop::Decline),
         }
         let (_, mut inode) = self.open_with(file, handle, Op::Open { access }).await?;

@@ -12,7 +12,7 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use emberfs_shm::Outcome;
 use emberfs_types::{
-    Answer, Arrival, Call, Errno, FileId, Handle, Inode, InodeId, Kind, Name, Op, Reply,
+    Answer, Arrival, Call, Errno, FileId, Handle, Inode, InodeId, Kind, Name, Op, Reply, X_OK,
 };
 
 use crate::credentials::Credentials;
@@ -219,7 +219,7 @@ impl Walker {
 
     async fn search(&self, dir: Reached) -> Result<Inode, Stop> {
         let inode = self.inode(dir).await?;
-        decline_unless(inode.kind == Kind::Directory && self.permits(&inode, libc::X_OK as u8))?;
+        decline_unless(inode.kind == Kind::Directory && self.permits(&inode, X_OK))?;
         Ok(inode)
     }
 

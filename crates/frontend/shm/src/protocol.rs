@@ -1,6 +1,6 @@
 //! The requests that a process puts in its log, and the node's replies.
 
-use emberfs_types::{Epoch, Errno, FileId, Inode, LockMode, SetTime};
+use emberfs_types::{Epoch, Errno, FileId, Inode, LockMode, R_OK, SetTime, W_OK};
 use serde::{Deserialize, Serialize};
 
 use crate::Slot;
@@ -105,12 +105,12 @@ impl FileCall {
             Self::Read { .. }
             | Self::ReadMore
             | Self::List { .. }
-            | Self::Lock { mode: LockMode::Shared, .. } => libc::R_OK as u8,
+            | Self::Lock { mode: LockMode::Shared, .. } => R_OK,
             Self::Write { .. }
             | Self::Stage { .. }
             | Self::Truncate { .. }
             | Self::Allocate { .. }
-            | Self::Lock { mode: LockMode::Exclusive, .. } => libc::W_OK as u8,
+            | Self::Lock { mode: LockMode::Exclusive, .. } => W_OK,
             _ => 0,
         }
     }

@@ -11,15 +11,13 @@ use bytes::Bytes;
 use emberfs_fs::permits;
 use emberfs_lease::GrantNumber;
 use emberfs_types::{
-    Answer, Call, Cookie, Errno, FileId, Inode, InodeId, Instant, LockMode, Name, Op, Reply,
+    Answer, Call, Cookie, Errno, FileId, Inode, InodeId, Instant, LockMode, Name, Op, Reply, X_OK,
 };
 
 use crate::message::{Grant, RequestId};
 
 /// What a lease, or one thing cached under it, is taken to cost beyond its own bytes.
 const OVERHEAD: usize = 256;
-
-const X_OK: u8 = 1;
 
 #[derive(Default)]
 pub(super) struct Cache {
