@@ -18,20 +18,20 @@ pub(crate) struct Promotion {
     pub epoch: Epoch,
     pub tail: Vec<Record>,
     /// The primary before, if it was taken over from.
-    pub fallen: Option<NodeId>,
+    pub failed_primary: Option<NodeId>,
 }
 
 impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     pub(crate) fn promote(&mut self, volume: VolumeId, promotion: Promotion) {
         if let Some(metadata) = self.area.peek(volume, &Query::Meta) {
-            return self.take_up(volume, promotion, metadata);
+            return self.load_primary(volume, promotion, metadata);
         }
         let fetch = Fetch { volume, epoch: promotion.epoch, query: Query::Meta };
         self.replicator.fetch(self.shared.now, fetch);
         self.promotions.insert(volume, promotion);
     }
 
-    fn take_up(
+    fn load_primary(
         &mut self,
         volume: VolumeId,
         promotion: Promotion,
@@ -68,7 +68,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         let &Fetch { volume, epoch, ref query } = fetch;
         if self.promotions.get(&volume).is_some_and(|promotion| promotion.epoch == epoch) {
             let promotion = self.promotions.remove(&volume).expect("it was just found");
-            self.take_up(volume, promotion, found);
+            self.load_primary(volume, promotion, found);
         } else if self.primaries.get(&volume).is_some_and(|primary| primary.epoch() == epoch) {
             // What has met damage is not tried again before the next tick.
             self.fetched.extend(found.is_ok().then_some(volume));

@@ -154,21 +154,21 @@ struct Shared {
     mail_until: Instant,
     /// When timers are next looked at.
     wake: Instant,
-    /// When the engine started, from which beats are counted.
+    /// When the engine started, from which periodic work is timed.
     origin: Instant,
     outputs: VecDeque<Output>,
-    /// Mail from this node to itself.
+    /// Messages from this node to itself.
     loopback: VecDeque<SessionMessage>,
     counters: Counters,
 }
 
 impl Shared {
     fn send(&mut self, to: NodeId, volume: VolumeId, epoch: Epoch, body: Body) {
-        let mail = SessionMessage { volume, epoch, body };
+        let message = SessionMessage { volume, epoch, body };
         if to == self.config.node {
-            self.loopback.push_back(mail);
+            self.loopback.push_back(message);
         } else {
-            self.outputs.push_back(Output::Send(to, mail.into()));
+            self.outputs.push_back(Output::Send(to, message.into()));
         }
     }
 
@@ -201,10 +201,10 @@ impl Shared {
     }
 
     /// When to repeat what is done once in each `period`. Every wake looks at every volume, so they
-    /// all keep one beat: with a phase each, the work would grow with the square of their number.
-    fn next_beat(&self, period: Duration) -> Instant {
-        let beats = (self.now - self.origin).as_nanos() / period.as_nanos() + 1;
-        self.origin + Duration::from_nanos((beats * period.as_nanos()) as u64)
+    /// all share one phase: with a phase each, the work would grow with the square of their number.
+    fn next_period(&self, period: Duration) -> Instant {
+        let periods = (self.now - self.origin).as_nanos() / period.as_nanos() + 1;
+        self.origin + Duration::from_nanos((periods * period.as_nanos()) as u64)
     }
 
     fn wake_soon(&mut self) {
@@ -392,7 +392,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             message::Kind::Replication(message) => {
                 self.replicator.handle_message(self.shared.now, from, message);
             }
-            message::Kind::Session(mail) => self.deliver(from, mail),
+            message::Kind::Session(message) => self.deliver(from, message),
         }
         self.settle();
     }
@@ -577,8 +577,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         match notice {
             Notice::Promoted { volume, epoch, tail, previous, planned } => {
                 tracing::info!(%volume, %epoch, previous = previous.map(|it| it.0), planned, "now the primary");
-                let fallen = previous.filter(|&previous| !planned && previous != node);
-                self.promote(volume, Promotion { epoch, tail, fallen });
+                let failed_primary = previous.filter(|&previous| !planned && previous != node);
+                self.promote(volume, Promotion { epoch, tail, failed_primary });
             }
             Notice::Deposed { volume, planned } => {
                 tracing::info!(%volume, planned, "no longer the primary");
@@ -610,8 +610,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     }
 
     fn deliver_loopback(&mut self) {
-        while let Some(mail) = self.shared.loopback.pop_front() {
-            self.deliver(self.shared.config.node, mail);
+        while let Some(message) = self.shared.loopback.pop_front() {
+            self.deliver(self.shared.config.node, message);
         }
     }
 

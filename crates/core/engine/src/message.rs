@@ -42,8 +42,8 @@ impl From<replication::Message> for Message {
 }
 
 impl From<SessionMessage> for Message {
-    fn from(mail: SessionMessage) -> Self {
-        Self(Kind::Session(mail))
+    fn from(message: SessionMessage) -> Self {
+        Self(Kind::Session(message))
     }
 }
 

@@ -139,7 +139,7 @@ impl Namespace {
 
     /// The directory that a name leads to, if the map says so.
     pub fn target(&self, dir: FileId, name: &Name) -> Option<FileId> {
-        let junction = self.volumes.beyond(dir, name).map(FileId::root_of);
+        let junction = self.volumes.volume_at(dir, name).map(FileId::root_of);
         junction.or_else(|| self.names.get(&dir)?.get(name).copied())
     }
 

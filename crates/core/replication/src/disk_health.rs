@@ -4,7 +4,7 @@
 //! volume's copies are on sound disks, a copy on a sick disk is treated like a dead one:
 //!
 //! - A primary hands the volume over (`handover`).
-//! - A replica slows no writer (`pacing`), and is reported as degraded, so that it is replaced.
+//! - A replica slows no writer (`backpressure`), and is reported as degraded, so that it is replaced.
 //! - A replica whose disk is full is sent no records (`ship`). It still removes the files that the
 //!   others have removed (`import`), because that may be what gives it room again.
 //!
@@ -145,7 +145,7 @@ impl DiskMonitor {
     }
 
     /// Whether this node should stop leading the volumes that can do without it.
-    pub fn wants_relief(&self, now: Instant) -> bool {
+    pub fn should_shed_volumes(&self, now: Instant) -> bool {
         self.sick_since.is_some_and(|since| now - since >= HANDOVER_DELAY)
     }
 }
@@ -175,7 +175,8 @@ impl Leading {
         let is_sound = |peer: &Peer| {
             is_working(cx, peer) && peer.is_trusted && !cx.health_of(peer.node).is_sick()
         };
-        (cx.disk.wants_relief(cx.now) || cx.is_stalled()) && self.has_majority(false, is_sound)
+        (cx.disk.should_shed_volumes(cx.now) || cx.is_stalled())
+            && self.has_majority(false, is_sound)
     }
 
     /// Whether to let the volume lease run out, so that a replica takes over (R7). A handover must

@@ -19,12 +19,12 @@ pub(super) struct Table {
     rows: IndexMap<VolumeId, Row, FxBuildHasher>,
     /// The volumes that have not been removed, by directory and name.
     junctions: HashTable<VolumeId>,
-    sites: FxHashSet<Arc<Site>>,
+    parents: FxHashSet<Arc<Parent>>,
 }
 
 /// A volume's entry.
 pub(crate) struct Row {
-    site: Arc<Site>,
+    parent: Arc<Parent>,
     name: SmallVec<[u8; 16]>,
     pub epoch: Epoch,
     pub primary: NodeId,
@@ -33,7 +33,7 @@ pub(crate) struct Row {
 
 /// What the volumes in one directory have in common.
 #[derive(PartialEq, Eq, Hash)]
-struct Site {
+struct Parent {
     /// With its last `/`.
     path: String,
     dir: Option<FileId>,
@@ -46,7 +46,7 @@ impl Row {
     }
 
     fn junction(&self) -> (Option<FileId>, &[u8]) {
-        (self.site.dir, &self.name)
+        (self.parent.dir, &self.name)
     }
 }
 
@@ -61,12 +61,12 @@ impl Table {
 
     /// Without its version, which matters only to the copies.
     pub fn placement(&self, volume: VolumeId) -> Option<Placement> {
-        let Row { site, name, epoch, primary, copies } = self.row(volume)?;
+        let Row { parent, name, epoch, primary, copies } = self.row(volume)?;
         Some(Placement {
             volume,
-            path: site.path.clone() + &String::from_utf8_lossy(name),
-            junction: site.dir.zip(Name::new(name).ok()),
-            way: site.way.clone(),
+            path: parent.path.clone() + &String::from_utf8_lossy(name),
+            junction: parent.dir.zip(Name::new(name).ok()),
+            way: parent.way.clone(),
             epoch: *epoch,
             primary: *primary,
             copies: copies.to_vec(),
@@ -76,7 +76,7 @@ impl Table {
     }
 
     /// The volume that appears under a name.
-    pub fn beyond(&self, dir: FileId, name: &Name) -> Option<VolumeId> {
+    pub fn volume_at(&self, dir: FileId, name: &Name) -> Option<VolumeId> {
         let wanted = (Some(dir), name.as_bytes());
         let is_there = |volume: &VolumeId| self.rows[volume].junction() == wanted;
         self.junctions.find(FxBuildHasher.hash_one(wanted), is_there).copied()
@@ -90,8 +90,8 @@ impl Table {
             (row.epoch, row.primary, row.copies) = (epoch, primary, copies);
             false
         } else {
-            let (site, name) = self.split(placement);
-            self.rows.insert(volume, Row { site, name, epoch, primary, copies });
+            let (parent, name) = self.split(placement);
+            self.rows.insert(volume, Row { parent, name, epoch, primary, copies });
             true
         };
         let junction = |volume: &VolumeId| self.rows[volume].junction();
@@ -106,13 +106,13 @@ impl Table {
         }
     }
 
-    fn split(&mut self, placement: &Placement) -> (Arc<Site>, SmallVec<[u8; 16]>) {
+    fn split(&mut self, placement: &Placement) -> (Arc<Parent>, SmallVec<[u8; 16]>) {
         let Placement { path, junction, way, .. } = placement;
         let (path, name) = path.split_at(path.rfind('/').map_or(0, |slash| slash + 1));
         let dir = junction.as_ref().map(|&(dir, _)| dir);
-        let site = Site { path: path.into(), dir, way: way.clone() };
-        let site = self.sites.get(&site).cloned().unwrap_or_else(|| Arc::new(site));
-        self.sites.insert(Arc::clone(&site));
-        (site, name.as_bytes().into())
+        let parent = Parent { path: path.into(), dir, way: way.clone() };
+        let parent = self.parents.get(&parent).cloned().unwrap_or_else(|| Arc::new(parent));
+        self.parents.insert(Arc::clone(&parent));
+        (parent, name.as_bytes().into())
     }
 }

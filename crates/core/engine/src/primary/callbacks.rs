@@ -36,7 +36,7 @@ struct Callback {
     since: RequestId,
     /// The node has been sent an invalidation, so a call that its kernel began earlier may still
     /// arrive.
-    disturbed: bool,
+    has_foreign_change: bool,
     owed: Option<Owed>,
 }
 
@@ -71,7 +71,7 @@ impl FileCallbacks {
 
 impl Callback {
     fn owe(&mut self, from: Index, change: Invalidation) -> Invalidation {
-        self.disturbed |= change.foreign;
+        self.has_foreign_change |= change.foreign;
         let owed = self.owed.get_or_insert(Owed { from, all: change });
         owed.all = owed.all.followed_by(change);
         owed.all
@@ -102,7 +102,8 @@ impl Primary {
     pub(super) fn add_callback(&mut self, node: NodeId, inode: InodeId, since: RequestId) -> bool {
         let by = &mut self.callbacks.files.entry(inode).or_default().by;
         let is_new = !by.contains_key(&node);
-        let callback = by.entry(node).or_insert(Callback { since, disturbed: false, owed: None });
+        let callback =
+            by.entry(node).or_insert(Callback { since, has_foreign_change: false, owed: None });
         callback.since = callback.since.max(since);
         is_new
     }
@@ -209,7 +210,7 @@ impl Primary {
         let callback =
             self.callbacks.files.get(&job.request.inode).and_then(|it| it.by.get(&job.node));
         matches!(&job.request.op, Op::Write(write) if write.offset.is_some_and(|at| at != size))
-            && callback.is_some_and(|callback| callback.disturbed)
+            && callback.is_some_and(|callback| callback.has_foreign_change)
     }
 
     pub(super) fn is_refreshing(&self, inode: InodeId) -> bool {

@@ -14,13 +14,13 @@ const BATCH_MAX: usize = 4096;
 
 /// A read is reported again after this long, or after this many other reads, in case the replicas
 /// have evicted it.
-const MEMORY: Duration = Duration::from_secs(30);
-const MEMORY_MAX: usize = 1 << 16;
+const REPEAT_AFTER: Duration = Duration::from_secs(30);
+const REPORTED_MAX: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct Hints {
     batch: Vec<Range>,
-    mentioned: FxHashSet<Range>,
+    reported: FxHashSet<Range>,
     forget_at: Instant,
 }
 
@@ -30,16 +30,16 @@ impl Hints {
         // The directory of a lookup was reported when it was itself looked up.
         if let Some(&inode) = inodes.last()
             && self.batch.len() < BATCH_MAX
-            && self.mentioned.insert((inode, offset, len))
+            && self.reported.insert((inode, offset, len))
         {
             self.batch.push((inode, offset, len));
         }
     }
 
     pub fn take(&mut self, now: Instant) -> Option<Vec<Range>> {
-        if now >= self.forget_at || self.mentioned.len() >= MEMORY_MAX {
-            self.mentioned.clear();
-            self.forget_at = now + MEMORY;
+        if now >= self.forget_at || self.reported.len() >= REPORTED_MAX {
+            self.reported.clear();
+            self.forget_at = now + REPEAT_AFTER;
         }
         (!self.batch.is_empty()).then(|| std::mem::take(&mut self.batch))
     }

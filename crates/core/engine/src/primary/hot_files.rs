@@ -27,7 +27,7 @@ const HOLD_MAX: Duration = Duration::from_millis(500);
 
 /// How long a file counts as contended, or other mail as active, after the last write that showed
 /// it.
-const MEMORY: Duration = Duration::from_millis(100);
+const ACTIVE_FOR: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct HotFiles {
@@ -70,16 +70,16 @@ impl Primary {
         if self.fs.last_change(inode) <= self.commits.committed()
             && !self.hot_files.queues.contains_key(&inode)
         {
-            env.shared.mail_until = now + MEMORY;
+            env.shared.mail_until = now + ACTIVE_FOR;
             return Some(job);
         }
         if job.request.returned || !self.hot_files.count(&job) {
             return Some(job);
         }
-        let is_held = self.is_throttling(env.shared);
-        let (is_hot, queue) = self.hot_files.queues.entry(inode).or_default();
-        *is_hot = now;
-        if queue.is_empty() && !is_held {
+        let is_throttling = self.is_throttling(env.shared);
+        let (contended_at, queue) = self.hot_files.queues.entry(inode).or_default();
+        *contended_at = now;
+        if queue.is_empty() && !is_throttling {
             return Some(job);
         }
         queue.push_back(job);
@@ -90,9 +90,9 @@ impl Primary {
     pub(super) fn admit_hot_files<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         let now = env.shared.now;
         self.hot_files.writers.clear();
-        self.hot_files
-            .queues
-            .retain(|_, (is_hot, queue)| !queue.is_empty() || now - *is_hot < MEMORY);
+        self.hot_files.queues.retain(|_, (contended_at, queue)| {
+            !queue.is_empty() || now - *contended_at < ACTIVE_FOR
+        });
         for inode in self.hot_files.queues.keys().copied().collect::<Vec<_>>() {
             let mut count = 0;
             while (count < SHARE

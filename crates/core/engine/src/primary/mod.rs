@@ -131,11 +131,11 @@ pub(crate) struct Primary {
 }
 
 impl Primary {
-    /// Loads a volume whose epoch has just begun. A `fallen` primary has already been silent for a
+    /// Loads a volume whose epoch has just begun. A `failed_primary` has already been silent for a
     /// lease term, so its session ends at once.
     pub fn load<J: Journal, S: SharedArea>(
         volume: VolumeId,
-        Promotion { epoch, tail, fallen }: Promotion,
+        Promotion { epoch, tail, failed_primary }: Promotion,
         metadata: Vec<(MetaKey, Bytes)>,
         cache: &Cache,
         env: &mut Env<'_, J, S>,
@@ -172,7 +172,7 @@ impl Primary {
             match key {
                 MetaKey::EpochStart(epoch) => this.history.push((epoch, read_meta(&value)?)),
                 MetaKey::Session(node) => {
-                    let expires = if fallen == Some(node) { now } else { now + LEASE_TERM };
+                    let expires = if failed_primary == Some(node) { now } else { now + LEASE_TERM };
                     this.sessions.insert(node, Session::new(read_meta(&value)?, None, expires));
                 }
                 MetaKey::CachedReply(node, slot) => {
@@ -189,7 +189,7 @@ impl Primary {
         this.locks.inherit_next_holders();
         let moved = Response::Moved { primary: env.shared.config.node };
         for (&node, session) in &this.sessions {
-            if session.is_recorded_holder && fallen != Some(node) {
+            if session.is_recorded_holder && failed_primary != Some(node) {
                 this.callbacks.begin_grace_period(node, now + LEASE_TERM);
             }
             this.respond(node, moved.clone(), env.shared);
@@ -304,7 +304,7 @@ impl Primary {
         self.reap(env);
         self.drop_stale_fragments(env);
         if now >= self.housekeeping_at {
-            self.housekeeping_at = env.shared.next_beat(HOUSEKEEPING_INTERVAL);
+            self.housekeeping_at = env.shared.next_period(HOUSEKEEPING_INTERVAL);
             self.leases.cool(now);
             self.permit_revocation.take_if(|it| now >= it.until && !self.leases.has_writers());
             self.leases.repeat_recalls();

@@ -30,11 +30,11 @@ pub(super) struct Reaper {
     round: u64,
     /// The orphans that nobody has claimed in this round, and the sessions yet to answer.
     unclaimed: BTreeSet<InodeId>,
-    unheard: BTreeSet<SessionId>,
+    awaited: BTreeSet<SessionId>,
     /// Where the next batch begins, so that files which stay open do not hide the rest.
     next: InodeId,
     /// Orphans that nobody claimed, and when they may go.
-    doomed: BTreeMap<InodeId, Instant>,
+    reclaimable: BTreeMap<InodeId, Instant>,
 }
 
 impl Reaper {
@@ -49,14 +49,14 @@ impl Reaper {
 
     /// Restarts the round, because the set of sessions has changed.
     pub fn start_over(&mut self) {
-        self.unheard.clear();
-        self.doomed.clear();
+        self.awaited.clear();
+        self.reclaimable.clear();
     }
 
     /// The file is in use after all.
     pub fn spare(&mut self, inode: InodeId) {
         self.unclaimed.remove(&inode);
-        self.doomed.remove(&inode);
+        self.reclaimable.remove(&inode);
     }
 }
 
@@ -64,15 +64,15 @@ impl Primary {
     pub(super) fn reap<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         let now = env.shared.now;
         if now >= self.reaper.ask_at {
-            self.reaper.ask_at = env.shared.next_beat(IDLE);
+            self.reaper.ask_at = env.shared.next_period(IDLE);
             self.ask_about_orphans(env.shared);
         }
         env.shared.wake_at(self.reaper.ask_at);
-        if self.reaper.doomed.is_empty() || !self.can_append(0, env) {
+        if self.reaper.reclaimable.is_empty() || !self.can_append(0, env) {
             return;
         }
-        let doomed = self.reaper.doomed.iter().filter(|&(_, &at)| now >= at);
-        let mut due: Vec<_> = doomed.map(|(&inode, _)| inode).take(BATCH).collect();
+        let reclaimable = self.reaper.reclaimable.iter().filter(|&(_, &at)| now >= at);
+        let mut due: Vec<_> = reclaimable.map(|(&inode, _)| inode).take(BATCH).collect();
         if due.is_empty() {
             return;
         }
@@ -89,17 +89,17 @@ impl Primary {
             Err(miss) => self.handle_miss(miss, env),
         }
         for inode in due {
-            self.reaper.doomed.remove(&inode);
+            self.reaper.reclaimable.remove(&inode);
         }
     }
 
     /// Starts a round, or asks again those who have not answered.
     fn ask_about_orphans(&mut self, shared: &mut Shared) {
-        if self.reaper.unheard.is_empty() {
+        if self.reaper.awaited.is_empty() {
             let is_eligible = |inode: &InodeId| {
                 self.fs.last_change(*inode) <= self.commits.committed()
                     && !self.leases.is_leased(*inode)
-                    && !self.reaper.doomed.contains_key(inode)
+                    && !self.reaper.reclaimable.contains_key(inode)
             };
             let batch: Vec<_> =
                 self.fs.orphans_from(self.reaper.next).filter(is_eligible).take(BATCH).collect();
@@ -110,10 +110,10 @@ impl Primary {
             self.reaper.round += 1;
             self.reaper.unclaimed = batch.into_iter().collect();
             let keepers = self.sessions.values().filter(|session| session.keeps_orphans);
-            self.reaper.unheard = keepers.map(|session| session.id).collect();
+            self.reaper.awaited = keepers.map(|session| session.id).collect();
         }
         for (&node, session) in &self.sessions {
-            if self.reaper.unheard.contains(&session.id) {
+            if self.reaper.awaited.contains(&session.id) {
                 let inodes = self.reaper.unclaimed.iter().copied().collect();
                 let question = ToSession::Orphans { round: self.reaper.round, inodes };
                 self.respond(node, Response::In(session.id, question), shared);
@@ -129,17 +129,19 @@ impl Primary {
         shared: &mut Shared,
     ) {
         let reaper = &mut self.reaper;
-        if round != reaper.round || !reaper.unheard.remove(&session) {
+        if round != reaper.round || !reaper.awaited.remove(&session) {
             return;
         }
         reaper.unclaimed.retain(|inode| !in_use.contains(inode));
-        if reaper.unheard.is_empty() {
+        if reaper.awaited.is_empty() {
             let unclaimed = std::mem::take(&mut reaper.unclaimed);
             if reaper.next != InodeId(0) && !unclaimed.is_empty() {
                 reaper.ask_at = shared.now + BUSY;
                 shared.wake_at(reaper.ask_at);
             }
-            reaper.doomed.extend(unclaimed.into_iter().map(|inode| (inode, shared.now + GRACE)));
+            reaper
+                .reclaimable
+                .extend(unclaimed.into_iter().map(|inode| (inode, shared.now + GRACE)));
         }
     }
 }

@@ -150,7 +150,7 @@ impl Primary {
         let (id, request) = match request {
             Request::Open { attempt, replaces, sent } => {
                 self.open(node, attempt, replaces, env);
-                return self.show_life(node, sent, env);
+                return self.report_opening(node, sent, env);
             }
             Request::In(id, request) => (id, request),
             Request::Search => return,
@@ -295,7 +295,7 @@ impl Primary {
     /// Shows a node that the primary is alive while its session is not committed yet and cannot be
     /// renewed. Otherwise the node would keep failing calls at once, as it did while the primary
     /// was unreachable.
-    fn show_life<J: Journal, S>(&self, node: NodeId, sent: Instant, env: &mut Env<'_, J, S>) {
+    fn report_opening<J: Journal, S>(&self, node: NodeId, sent: Instant, env: &mut Env<'_, J, S>) {
         let is_undecided = |session: &Session| Index(session.id.0) > self.commits.committed();
         if self.sessions.get(&node).is_some_and(is_undecided) && self.holds_lease(env) {
             let now = env.shared.now;

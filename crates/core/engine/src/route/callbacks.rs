@@ -25,7 +25,7 @@ pub(super) struct Callbacks {
     /// handover.
     until: Instant,
     /// The files with callbacks that another writer has changed.
-    disturbed: BTreeSet<InodeId>,
+    with_foreign_change: BTreeSet<InodeId>,
 }
 
 impl Callbacks {
@@ -62,7 +62,7 @@ impl Route {
     /// change.
     pub(super) fn add_callback<L: RecoveryTable>(&mut self, file: FileId, writers: &Writers<L>) {
         if self.callbacks.files.insert(file.inode) && writers.is_open(file) {
-            self.callbacks.disturbed.insert(file.inode);
+            self.callbacks.with_foreign_change.insert(file.inode);
         }
     }
 
@@ -99,7 +99,7 @@ impl Route {
             self.callbacks.files.remove(&inode);
             self.drop_callbacks(vec![inode], shared);
         } else if invalidation.foreign {
-            self.callbacks.disturbed.insert(inode);
+            self.callbacks.with_foreign_change.insert(inode);
         }
     }
 
@@ -112,7 +112,8 @@ impl Route {
             request.inode == inode && request.role == PageCacheRole::Bypassed
         };
         matches!(&call.op, Op::Write(write) if write.offset != size)
-            && (self.callbacks.disturbed.contains(&inode) || self.leased.iter().any(went_around))
+            && (self.callbacks.with_foreign_change.contains(&inode)
+                || self.leased.iter().any(went_around))
     }
 
     /// Drops the callbacks on files that are no longer open, in one message.
@@ -131,7 +132,7 @@ impl Route {
 
     fn drop_callbacks(&mut self, inodes: Vec<InodeId>, shared: &mut Shared) {
         for inode in &inodes {
-            self.callbacks.disturbed.remove(inode);
+            self.callbacks.with_foreign_change.remove(inode);
         }
         let at = self.take_request_id();
         self.tell(InSession::DropCallbacks(at, inodes), shared);

@@ -302,9 +302,9 @@ impl Route {
         let sent = (self.sent.iter_mut()).filter_map(|(&request_id, sent)| {
             is_due(&mut sent.at).then(|| sent.request(request_id))
         });
-        let mut asks: Vec<_> = leased.chain(sent).collect();
-        asks.sort_by_key(|request| request.request_id);
-        for request in asks {
+        let mut requests: Vec<_> = leased.chain(sent).collect();
+        requests.sort_by_key(|request| request.request_id);
+        for request in requests {
             self.tell(InSession::Call(CallRequest { repeated: true, ..request }), shared);
         }
     }

@@ -242,9 +242,9 @@ impl Route {
             );
         }
         self.renewal.renew_at = match (self.liveness.is_unreachable(), self.is_ready()) {
-            (true, _) => shared.next_beat(PROBE_MAX),
-            (false, true) if self.sent.is_empty() => shared.next_beat(RENEW),
-            (false, true) => shared.next_beat(RENEW_BUSY),
+            (true, _) => shared.next_period(PROBE_MAX),
+            (false, true) if self.sent.is_empty() => shared.next_period(RENEW),
+            (false, true) => shared.next_period(RENEW_BUSY),
             (false, false) => {
                 shared.now + ((shared.now - self.renewal.asking_since) / 2).clamp(PROBE, PROBE_MAX)
             }

@@ -3,7 +3,7 @@
 //! Pressure rises smoothly as a journal fills, so writers settle at the speed of digestion and
 //! never meet a cliff. A replica that commits can do without is waited for only while it is seen
 //! to be working on a sound disk, and never to the point of stopping anyone: one that has frozen stops counting
-//! within [`ATTENTION`].
+//! within [`PROGRESS_WINDOW`].
 
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ const FILL_MAX: f64 = 0.94;
 
 /// A volume's uncommitted records may use the journal's size divided by this, so that a volume that
 /// has lost both replicas leaves space for the others.
-const UNDECIDED_SHARE: u64 = 4;
+const UNCOMMITTED_SHARE: u64 = 4;
 
 /// The most that a primary keeps in memory alone while it leaves a sick disk. It is enough for the
 /// writes that several nodes have made under their leases, which must be committed first.
@@ -35,7 +35,7 @@ const UNWRITTEN_MAX: u64 = 32 << 20;
 
 /// A replica that the quorum does not need slows writers only if it has flushed something this
 /// recently.
-const ATTENTION: Duration = Duration::from_millis(20);
+const PROGRESS_WINDOW: Duration = Duration::from_millis(20);
 
 /// The most pressure that a spare replica can cause.
 const SPARE_MAX: f64 = 0.8;
@@ -54,7 +54,7 @@ impl VolumeCopy {
     pub fn has_reserve(&self, cx: &Cx<'_>, len: usize) -> bool {
         let Some(leading) = self.serving().filter(|it| !it.is_draining()) else { return false };
         let weight_after = |index| self.log.weight(index, self.log.last().index);
-        weight_after(self.committed) <= cx.config.log_bytes as u64 / UNDECIDED_SHARE
+        weight_after(self.committed) <= cx.config.log_bytes as u64 / UNCOMMITTED_SHARE
             && (self.fits_journal(cx, len)
                 || (leading.should_leave_sick_disk(cx)
                     && weight_after(self.log.written()) <= UNWRITTEN_MAX))
@@ -69,14 +69,14 @@ impl VolumeCopy {
         let Some(leading) = self.serving() else { return own };
         let keeping_up = || leading.peers.iter().filter(|peer| !peer.is_degraded);
         // A commit needs one replica, so the least loaded one counts in full.
-        let needed = keeping_up().map(|peer| self.strain(cx, peer)).reduce(f64::min);
+        let needed = keeping_up().map(|peer| self.pressure_from(cx, peer)).reduce(f64::min);
         let spare = keeping_up()
-            .filter(|peer| cx.now - peer.progressed < ATTENTION && peer.is_in_sync(cx))
-            .map(|peer| self.strain(cx, peer).min(SPARE_MAX));
+            .filter(|peer| cx.now - peer.progressed < PROGRESS_WINDOW && peer.is_in_sync(cx))
+            .map(|peer| self.pressure_from(cx, peer).min(SPARE_MAX));
         spare.chain(needed).fold(own, f64::max)
     }
 
-    fn strain(&self, cx: &Cx<'_>, peer: &Peer) -> f64 {
+    fn pressure_from(&self, cx: &Cx<'_>, peer: &Peer) -> f64 {
         let fill = ramp(cx.health_of(peer.node).fill.share(), FILL_EASY, FILL_STOP);
         // Lag counts only once the window is full. Before that it is latency, which writing less
         // would not cure.

@@ -33,14 +33,14 @@ pub(crate) struct GroupCommit {
 }
 
 impl VolumeCopy {
-    /// Gives a record the next position. The record is deferred if it `may` be, and is small.
-    pub fn append(&mut self, cx: &mut Cx<'_>, body: Bytes, may: bool) -> Position {
+    /// Gives a record the next position. The record is deferred if that is allowed, and it is small.
+    pub fn append(&mut self, cx: &mut Cx<'_>, body: Bytes, may_defer: bool) -> Position {
         let Role::Leading(leading) = &mut self.role else { panic!("only a primary appends") };
         let GroupCommit { bodies, until } = &mut leading.group_commit;
         if bodies.is_empty() {
             *until = cx.now + GROUP_COMMIT_DELAY;
         }
-        let is_deferred = may && body.len() < SMALL && bodies.len() < RECORDS_MAX;
+        let is_deferred = may_defer && body.len() < SMALL && bodies.len() < RECORDS_MAX;
         bodies.push(body);
         let index = Index(self.log.last().index.0 + bodies.len() as u64);
         if !is_deferred {

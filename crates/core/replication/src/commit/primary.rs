@@ -46,10 +46,10 @@ pub(crate) struct Leading {
     /// Nodes that were replaced in this epoch. None of them may rejoin in the same epoch, because
     /// an acknowledgement from before it erased its copy could still arrive.
     pub departed: Vec<NodeId>,
-    /// For a primary that needs to hand over: whether it has polled its replicas, and when to act
+    /// For a primary that needs to hand over: whether it has probed its replicas, and when to act
     /// next.
-    pub is_inquiring: bool,
-    pub complain_at: Instant,
+    pub has_probed: bool,
+    pub next_check_at: Instant,
 }
 
 /// How a primary came to lead.
@@ -185,8 +185,8 @@ impl VolumeCopy {
                 .map(|it| Replacement::inherit(it, no_op.index)),
             leadership: LeadershipCheck::new(succession.claimed),
             departed: Vec::new(),
-            is_inquiring: false,
-            complain_at: cx.now,
+            has_probed: false,
+            next_check_at: cx.now,
         });
     }
 

@@ -84,7 +84,7 @@ pub(crate) struct Peer {
     unanswered: Option<Instant>,
     pub is_degraded: bool,
     /// Whether the replica must answer once more, even if nothing has changed.
-    is_questioned: bool,
+    owes_reply: bool,
     probe_at: Instant,
     probe_wait: Duration,
 }
@@ -109,7 +109,7 @@ impl Peer {
             progressed: Instant(0),
             unanswered: None,
             is_degraded: true,
-            is_questioned: false,
+            owes_reply: false,
             probe_at: now,
             probe_wait: PROBE_MIN,
         }
@@ -131,7 +131,7 @@ impl Peer {
     pub fn admit(&mut self, now: Instant) {
         self.is_admitted = true;
         self.handle_promise(self.consented);
-        self.question(now);
+        self.probe_now(now);
     }
 
     fn needs_membership(&self, stream: &Stream<'_>) -> bool {
@@ -139,8 +139,8 @@ impl Peer {
     }
 
     /// Probes the replica now.
-    pub fn question(&mut self, now: Instant) {
-        self.is_questioned = true;
+    pub fn probe_now(&mut self, now: Instant) {
+        self.owes_reply = true;
         (self.probe_at, self.probe_wait) = (now, PROBE_MIN);
     }
 
@@ -171,7 +171,7 @@ impl Peer {
             return;
         }
         (self.answered, self.unanswered) = (now, None);
-        self.is_questioned = false;
+        self.owes_reply = false;
         self.is_trusted |= ack.trusted;
         if self.is_trusted && !self.is_admitted {
             // An earlier primary has already admitted it.
@@ -180,7 +180,7 @@ impl Peer {
         self.membership_version = self.membership_version.max(ack.membership_version);
         self.is_streaming |= ack.round == self.round;
         if ack.round > self.round {
-            // A newcomer that was dropped and asked again remembers the rounds of its first time.
+            // A joining node that was dropped and then added again still has its earlier round.
             self.round = ack.round + 1;
         }
         (self.condition, self.held) = (Some(ack.condition), ack.held);
@@ -235,7 +235,7 @@ impl Peer {
         // keep probing it.
         let is_settled = self.is_streaming
             && self.condition == Some(Condition::Sound)
-            && !self.is_questioned
+            && !self.owes_reply
             && !self.needs_membership(stream)
             && self.flushed == last
             && self.committed >= stream.committed;

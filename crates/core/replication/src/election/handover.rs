@@ -27,8 +27,8 @@ const DRAIN_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How long an unhealthy primary waits for its replicas to report their condition, and how often it
 /// then asks the engine for a handover.
-const INQUIRY: Duration = Duration::from_millis(50);
-const COMPLAINT_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_WAIT: Duration = Duration::from_millis(50);
+const HANDOVER_RETRY: Duration = Duration::from_millis(500);
 
 /// Why a handover, or the replacement of a copy, was not begun.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -107,7 +107,7 @@ impl VolumeCopy {
         if !cx.is_live(successor) {
             return Err(Refusal::Unreachable(successor));
         }
-        peer.question(cx.now);
+        peer.probe_now(cx.now);
         leading.handover = Some(Handover {
             successor,
             has_read_map: false,
@@ -136,7 +136,7 @@ impl VolumeCopy {
                 if !(is_fit && successor.is_close(&self.log) && handover.has_read_map) {
                     return handover.deadline.min(now + DRAIN_INTERVAL);
                 }
-                successor.question(now);
+                successor.probe_now(now);
                 handover.phase = Phase::Draining(now);
                 now + DRAIN_TIMEOUT
             }
@@ -183,24 +183,24 @@ impl VolumeCopy {
         };
         if leading.replacement.is_some() {
             return Instant::NEVER;
-        } else if cx.now < leading.complain_at {
-            return leading.complain_at;
+        } else if cx.now < leading.next_check_at {
+            return leading.next_check_at;
         }
         // Only a fresh answer counts: a replica may have just found the same damage, or its report
         // of a repair may have been lost.
-        let is_fresh = |peer: &&Peer| cx.now - peer.answered <= 2 * INQUIRY;
+        let is_fresh = |peer: &&Peer| cx.now - peer.answered <= 2 * PROBE_WAIT;
         let fit = leading.peers.iter().filter(is_fresh).filter(|peer| is_fit(cx, peer, needed));
-        let merit = |it: &&Peer| (it.condition, !cx.health_of(it.node).is_sick(), it.flushed);
-        let best = fit.max_by_key(merit).map(|peer| peer.node);
-        let Some(to) = best.filter(|_| leading.is_inquiring) else {
-            leading.peers.iter_mut().for_each(|peer| peer.question(cx.now));
-            (leading.is_inquiring, leading.complain_at) = (true, cx.now + INQUIRY);
-            return leading.complain_at;
+        let rank = |it: &&Peer| (it.condition, !cx.health_of(it.node).is_sick(), it.flushed);
+        let best = fit.max_by_key(rank).map(|peer| peer.node);
+        let Some(to) = best.filter(|_| leading.has_probed) else {
+            leading.peers.iter_mut().for_each(|peer| peer.probe_now(cx.now));
+            (leading.has_probed, leading.next_check_at) = (true, cx.now + PROBE_WAIT);
+            return leading.next_check_at;
         };
-        (leading.is_inquiring, leading.complain_at) = (false, cx.now + COMPLAINT_INTERVAL);
+        (leading.has_probed, leading.next_check_at) = (false, cx.now + HANDOVER_RETRY);
         if leading.is_serving {
             cx.notify(Notice::WantsHandover { volume: self.volume, to });
-            return leading.complain_at;
+            return leading.next_check_at;
         }
         // Nothing has been served, so there are no file leases to recall first.
         self.begin_handover(cx, to).expect("a fit replica can be handed to");

@@ -71,7 +71,7 @@ pub(crate) struct Takeover {
     release: Option<Release>,
     withdrawn: Option<Epoch>,
     /// The primary that the map named before this copy's own claims replaced it.
-    ousted: Option<NodeId>,
+    former_primary: Option<NodeId>,
     /// As in [`VoterState`].
     pub accepted_loss: Option<Position>,
     /// For the status: when the last promise ran out, and when this copy was last promoted.
@@ -123,8 +123,8 @@ impl Takeover {
         self.asked_for.take_if(|it| *it == epoch).is_some()
     }
 
-    pub const fn ousted(&self) -> Option<NodeId> {
-        self.ousted
+    pub const fn former_primary(&self) -> Option<NodeId> {
+        self.former_primary
     }
 
     pub const fn note_promotion(&mut self, now: Instant) {
@@ -352,7 +352,7 @@ impl VolumeCopy {
             return due;
         }
         takeover.swap_until = cx.now + MAP_TIMEOUT;
-        takeover.ousted.get_or_insert(self.map.entry().primary);
+        takeover.former_primary.get_or_insert(self.map.entry().primary);
         // The pre-votes have raised `epoch` to the greatest that the quorum has seen (R12).
         let (epoch, primary) = (self.epoch.next(), cx.config.node);
         takeover.asked_for = Some(epoch);
@@ -365,7 +365,7 @@ impl VolumeCopy {
     fn better_candidates(&self, cx: &Cx<'_>, own: &VoterState) -> u32 {
         let me = cx.config.node;
         let successor = self.takeover.release.map(|release| release.successor);
-        let merit = |node: NodeId, state: &VoterState| {
+        let rank = |node: NodeId, state: &VoterState| {
             let order = self.members.current().copies.iter().position(|&copy| copy == node);
             let is_named = node == self.map.entry().primary;
             let health = if node == me { cx.health() } else { cx.health_of(node) };
@@ -375,7 +375,7 @@ impl VolumeCopy {
         let better = self.takeover.pre_voters().filter(|&(node, state)| {
             Some(node) != successor
                 && !cx.health_of(node).stalled
-                && merit(node, state) > merit(me, own)
+                && rank(node, state) > rank(me, own)
         });
         // The designated successor of a handover goes first, even before its pre-vote has arrived.
         better.count() as u32 + u32::from(successor.is_some_and(|successor| successor != me))

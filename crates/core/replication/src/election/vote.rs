@@ -148,7 +148,7 @@ impl VolumeCopy {
         let previous = match self.last_primary {
             _ if preceding == Epoch(0) => None,
             Some((epoch, primary)) if epoch == preceding => Some(primary),
-            _ => self.takeover.ousted(),
+            _ => self.takeover.former_primary(),
         };
         Succession { previous, planned: self.takeover.was_planned(preceding), claimed }
     }

@@ -209,7 +209,7 @@ impl VolumeCopy {
         };
         leading.replacement = Some(change);
         if let Some((copies, joint)) = membership {
-            leading.peers.iter_mut().for_each(|peer| peer.question(cx.now));
+            leading.peers.iter_mut().for_each(|peer| peer.probe_now(cx.now));
             self.issue_membership(copies, joint);
             return cx.now;
         }
