@@ -168,7 +168,7 @@ impl Medium for MemoryMedium {
     }
 
     fn batch(&self) -> impl Batch {
-        Draft { memory: self, state: self.snapshot() }
+        MemoryBatch { medium: self, state: self.snapshot() }
     }
 
     fn make_durable(&self) -> Result<(), Fault> {
@@ -226,12 +226,12 @@ impl<I: Iterator<Item = (Key, Bytes)>> Rows for Scan<I> {
 }
 
 /// The state as it will be if the batch is committed.
-struct Draft<'a> {
-    memory: &'a MemoryMedium,
+struct MemoryBatch<'a> {
+    medium: &'a MemoryMedium,
     state: State,
 }
 
-impl Batch for Draft<'_> {
+impl Batch for MemoryBatch<'_> {
     fn put(&mut self, key: &[u8], value: &[u8]) {
         if self.state.rows.contains_key(key) && !self.state.replaced.contains(key) {
             self.state.replaced.insert_mut(key.into());
@@ -274,7 +274,7 @@ impl Batch for Draft<'_> {
         if self.state.damaged {
             return Err(Damage::Store.into());
         }
-        self.memory.disk().now = self.state;
+        self.medium.disk().now = self.state;
         Ok(())
     }
 }

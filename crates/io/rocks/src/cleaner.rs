@@ -37,8 +37,8 @@ impl Cleaner {
     /// Cleans the emptiest segment if that is due, and says whether it was.
     pub fn clean_one(&mut self, shared: &Shared, is_tight: bool) -> bool {
         let (segment_bytes, room) = {
-            let gauge = lock(&shared.gauge);
-            (gauge.sizes.segment, gauge.free() / 2)
+            let space_monitor = lock(&shared.space_monitor);
+            (space_monitor.sizes.segment, space_monitor.free() / 2)
         };
         self.postponed.retain(|_, until| *until > Instant::now());
         let is_possible =
@@ -96,7 +96,7 @@ fn relocate(shared: &Shared, segment: u64, owners: Vec<Owner>, mut is_tight: boo
             (is_tight, last_housekeeping) = (housekeeping(shared), Instant::now());
         }
         // The cleaner sleeps for half of the time, unless space is tight.
-        if step.ended || !shared.rest(if is_tight { Duration::ZERO } else { started.elapsed() }) {
+        if step.ended || !shared.sleep(if is_tight { Duration::ZERO } else { started.elapsed() }) {
             return;
         }
     }

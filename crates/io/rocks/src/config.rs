@@ -45,7 +45,7 @@ pub struct Sizes {
     /// With less than this available, space is tight.
     pub tight: u64,
     /// The lowest rate, in bytes per second, to which digestion is slowed while space is tight.
-    pub trickle: u64,
+    pub digest_rate_min: u64,
     /// With less than this, the disk is full.
     pub full: u64,
     /// With less than this, space is low.
@@ -66,7 +66,7 @@ impl Sizes {
             segment: (disk / 128).clamp(MIB, 64 * MIB),
             ballast: (disk / 16).min(64 * MIB),
             tight: low + 4 * slack,
-            trickle: (slack / 32).max(4 * MIB),
+            digest_rate_min: (slack / 32).max(4 * MIB),
             full: low - slack / 2,
             low,
             ample: low + slack / 4,

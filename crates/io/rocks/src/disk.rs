@@ -32,7 +32,7 @@ use crate::{OpenError, lock, spare_tables, summary, sys};
 pub const INDEX: &str = "index";
 
 /// Stepping over this many tombstones costs a scan some hundreds of microseconds.
-const CLUTTER: u64 = 1024;
+const MANY_TOMBSTONES: u64 = 1024;
 
 /// A handle on an open store. The store closes when the last one is dropped.
 #[derive(Clone)]
@@ -48,7 +48,7 @@ struct Open {
     held_tables: Mutex<HeldTables>,
     spare_manifest: Mutex<SpareManifest>,
     /// Set when a read has had to step over many tombstones.
-    cluttered: AtomicBool,
+    met_tombstones: AtomicBool,
 }
 
 /// The segments as of the last batch that was committed.
@@ -105,7 +105,7 @@ impl Disk {
             table,
             held_tables: Mutex::default(),
             spare_manifest: Mutex::default(),
-            cluttered: false.into(),
+            met_tombstones: false.into(),
         })))
     }
 
@@ -163,13 +163,13 @@ impl Disk {
     }
 
     /// Whether reads have lately been slowed by tombstones that a flush would clear away.
-    pub(crate) fn is_cluttered(&self) -> bool {
-        self.0.cluttered.swap(false, Relaxed)
-            && self.figure(properties::NUM_DELETES_ACTIVE_MEM_TABLE) >= CLUTTER
+    pub(crate) fn has_many_tombstones(&self) -> bool {
+        self.0.met_tombstones.swap(false, Relaxed)
+            && self.property(properties::NUM_DELETES_ACTIVE_MEM_TABLE) >= MANY_TOMBSTONES
     }
 
     /// One of the figures that RocksDB keeps.
-    pub(crate) fn figure(&self, name: &PropName) -> u64 {
+    pub(crate) fn property(&self, name: &PropName) -> u64 {
         self.0.index.property_int_value(name).ok().flatten().unwrap_or(0)
     }
 }
@@ -209,13 +209,16 @@ impl Medium for Disk {
 
     fn snapshot(&self) -> Snapshot {
         let pin = self.0.segments.pin();
-        Snapshot { rows: Frozen::new(Arc::clone(&self.0), |open| open.index.snapshot()), _pin: pin }
+        Snapshot {
+            rows: OwnedSnapshot::new(Arc::clone(&self.0), |open| open.index.snapshot()),
+            _pin: pin,
+        }
     }
 
     fn batch(&self) -> impl Batch {
         let start = lock(&self.0.table).tail;
         let (rows, blobs, owners, freed) = Default::default();
-        Draft { open: &self.0, rows, blobs, owners, freed, start, end: start }
+        DiskBatch { open: &self.0, rows, blobs, owners, freed, start, end: start }
     }
 
     fn make_durable(&self) -> Result<(), Fault> {
@@ -249,8 +252,8 @@ fn tombstones_passed() -> u64 {
 
 impl Drop for Latest<'_> {
     fn drop(&mut self) {
-        if tombstones_passed() - self.tombstones >= CLUTTER {
-            self.open.cluttered.store(true, Relaxed);
+        if tombstones_passed() - self.tombstones >= MANY_TOMBSTONES {
+            self.open.met_tombstones.store(true, Relaxed);
         }
     }
 }
@@ -273,7 +276,7 @@ impl View for Latest<'_> {
 type IndexSnapshot<'a> = rocksdb::Snapshot<'a>;
 
 self_cell::self_cell! {
-    struct Frozen {
+    struct OwnedSnapshot {
         owner: Arc<Open>,
         #[covariant]
         dependent: IndexSnapshot,
@@ -282,7 +285,7 @@ self_cell::self_cell! {
 
 /// The store as it was at one moment.
 pub struct Snapshot {
-    rows: Frozen,
+    rows: OwnedSnapshot,
     _pin: Pin,
 }
 
@@ -356,7 +359,7 @@ impl Rows for Scan<'_> {
 }
 
 /// A batch in memory. Its blobs will lie from `start` to `end`.
-struct Draft<'a> {
+struct DiskBatch<'a> {
     open: &'a Open,
     rows: WriteBatch,
     blobs: Vec<Bytes>,
@@ -367,7 +370,7 @@ struct Draft<'a> {
     end: Address,
 }
 
-impl Batch for Draft<'_> {
+impl Batch for DiskBatch<'_> {
     fn put(&mut self, key: &[u8], value: &[u8]) {
         self.rows.put(key, value);
     }
@@ -420,7 +423,7 @@ impl Batch for Draft<'_> {
     }
 }
 
-impl Draft<'_> {
+impl DiskBatch<'_> {
     /// If the batch then fails, the tail stays where it was and the next writes over these.
     fn write_blobs(&self) -> io::Result<()> {
         if self.blobs.is_empty() {

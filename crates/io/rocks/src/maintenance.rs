@@ -36,12 +36,12 @@ pub fn clean(shared: &Shared) {
         if !emptied {
             next_flush = Instant::now() + CHECKPOINT_WAIT;
         }
-        if emptied && (tight || Instant::now() >= next_flush) || shared.disk.is_cluttered() {
+        if emptied && (tight || Instant::now() >= next_flush) || shared.disk.has_many_tombstones() {
             succeeded(shared, shared.disk.make_durable());
             housekeeping(shared);
         }
         let pause = if tight || shared.disk.segments().retired() > 0 { REAP_EVERY } else { TICK };
-        if !shared.rest(if has_cleaned { Duration::ZERO } else { pause }) {
+        if !shared.sleep(if has_cleaned { Duration::ZERO } else { pause }) {
             return;
         }
     }
@@ -51,41 +51,41 @@ pub fn clean(shared: &Shared) {
 pub fn housekeeping(shared: &Shared) -> bool {
     let disk = &shared.disk;
     count_reclaimable(shared);
-    let tight = lock(&shared.gauge).is_tight();
+    let tight = lock(&shared.space_monitor).is_tight();
     disk.segments().reap(tight);
     disk.free_old_tables(tight);
     count_reclaimable(shared);
     let usage = disk.usage();
-    let index = disk.figure(properties::TOTAL_SST_FILES_SIZE);
+    let index = disk.property(properties::TOTAL_SST_FILES_SIZE);
     if index != lock(&shared.counters).index_bytes {
         disk.refresh_spares();
     }
-    let cache =
-        disk.figure(properties::BLOCK_CACHE_USAGE) + disk.figure(properties::SIZE_ALL_MEM_TABLES);
+    let cache = disk.property(properties::BLOCK_CACHE_USAGE)
+        + disk.property(properties::SIZE_ALL_MEM_TABLES);
     let mut counters = lock(&shared.counters);
     (counters.content_bytes, counters.garbage_bytes) = (usage.used, usage.garbage());
     (counters.index_bytes, counters.cache_bytes) = (index, cache);
     drop(counters);
-    shared.look_at_space();
-    lock(&shared.gauge).is_tight()
+    shared.refresh_space();
+    lock(&shared.space_monitor).is_tight()
 }
 
-/// Tells the gauge how much cleaning and deleting would give back if space were tight.
+/// Tells the space monitor how much cleaning and deleting would give back if space were tight.
 fn count_reclaimable(shared: &Shared) {
     let closed = shared.disk.closed_segments().into_iter().map(|(_, usage)| usage);
     let worth_cleaning = closed.filter(|usage| usage.garbage() >= usage.len / TIGHT_GARBAGE_SHARE);
     let garbage: u64 = worth_cleaning.map(Usage::garbage).sum();
     let retired = shared.disk.segments().retired();
-    let mut gauge = lock(&shared.gauge);
-    let reclaimable = garbage + retired * gauge.sizes.segment;
-    gauge.set_reclaimable(reclaimable);
+    let mut space_monitor = lock(&shared.space_monitor);
+    let reclaimable = garbage + retired * space_monitor.sizes.segment;
+    space_monitor.set_reclaimable(reclaimable);
 }
 
 /// Reads everything over and over, slowly, until the service stops.
 pub fn scrub(shared: &Shared, config: &Config) {
     let rate = config.scrub_bytes_per_second as f64;
     let (mut sweep, mut pause) = (Sweep::default(), config.scrub_rest);
-    while rate > 0.0 && shared.rest(pause) {
+    while rate > 0.0 && shared.sleep(pause) {
         let step = sweep.scrub(&shared.disk.snapshot(), STEP);
         lock(&shared.counters).scrubbed_bytes += step.bytes as u64;
         report(shared, &step);
@@ -107,7 +107,7 @@ pub fn report(shared: &Shared, step: &Step) -> bool {
 pub fn succeeded(shared: &Shared, outcome: Result<(), Fault>) -> bool {
     match outcome {
         Ok(()) => {}
-        Err(Fault::Full) => lock(&shared.gauge).release_ballast(),
+        Err(Fault::Full) => lock(&shared.space_monitor).release_ballast(),
         Err(Fault::Damaged(damage)) => shared.report(StoreEvent::Damaged(damage)),
     }
     outcome.is_ok()

@@ -75,7 +75,7 @@ impl View for InMemory<'_> {
     }
 
     fn scan(&self, keys: Range<&[u8]>) -> impl Rows {
-        Bounded { try_read: self, scan: Scan::new(self.index, without_io(), keys) }
+        Bounded { view: self, scan: Scan::new(self.index, without_io(), keys) }
     }
 
     /// A blob that cannot be read at all is left for a fetch to report.
@@ -88,15 +88,15 @@ impl View for InMemory<'_> {
 }
 
 struct Bounded<'a> {
-    try_read: &'a InMemory<'a>,
+    view: &'a InMemory<'a>,
     scan: Scan<'a>,
 }
 
 impl Rows for Bounded<'_> {
     fn next(&mut self) -> Result<Option<(&[u8], &[u8])>, Damage> {
-        if !self.try_read.spend(ROW) {
+        if !self.view.spend(ROW) {
             return Err(Damage::Store);
         }
-        self.scan.step().map_err(|error| self.try_read.failure(&error))
+        self.scan.step().map_err(|error| self.view.failure(&error))
     }
 }

@@ -54,12 +54,12 @@ pub enum ScrubResult {
 }
 
 /// The digest thread's part: the orders whose positions have not been reached yet, oldest first.
-pub struct Awaited {
+pub struct PendingScrubs {
     orders: VecDeque<ScrubRequest>,
     snapshots: Sender<(ScrubRequest, Snapshot)>,
 }
 
-impl Awaited {
+impl PendingScrubs {
     pub fn new(snapshots: Sender<(ScrubRequest, Snapshot)>) -> Self {
         Self { orders: VecDeque::new(), snapshots }
     }
@@ -85,7 +85,7 @@ impl Awaited {
     }
 
     /// Takes each snapshot whose time has come.
-    pub fn look(&mut self, shared: &Shared) {
+    pub fn take_due_snapshots(&mut self, shared: &Shared) {
         self.orders.retain(|&order| {
             let copy = lock(&shared.writer).stored().remove(&order.volume).unwrap_or_default();
             if copy.digested.index > order.at || copy.incomplete.is_some() {
@@ -142,7 +142,7 @@ fn read_one(shared: &Shared, order: ScrubRequest, snapshot: &Snapshot, cancelled
         }
         let due = Duration::from_secs_f64(cost as f64 / rate);
         cancelled.try_recv() == Err(TryRecvError::Empty)
-            && shared.rest(due.saturating_sub(started.elapsed()))
+            && shared.sleep(due.saturating_sub(started.elapsed()))
     };
     let repair = |block| shared.report(StoreEvent::Damaged(Damage::Block(order.volume, block)));
     let finding = match Scrub::take(snapshot, order.volume, go_on, repair) {

@@ -27,8 +27,8 @@ use emberfs_types::{Fetch, SpaceLevel, StoreEvent, StoreJob, StoredCopy, VolumeI
 use serde::{Deserialize, Serialize};
 
 use crate::disk::INDEX;
-use crate::scrubs::{self, Awaited, ScrubRequest, ScrubResult};
-use crate::space::Gauge;
+use crate::scrubs::{self, PendingScrubs, ScrubRequest, ScrubResult};
+use crate::space::SpaceMonitor;
 use crate::workers::DigestJob;
 use crate::{
     Config, Disk, OpenError, Reader, Space, lock, maintenance, rebuild, spare_manifest, workers,
@@ -92,11 +92,11 @@ struct Queues {
 pub struct Shared {
     pub disk: Disk,
     pub writer: Mutex<Writer<Disk>>,
-    pub gauge: Mutex<Gauge>,
+    pub space_monitor: Mutex<SpaceMonitor>,
     pub counters: Mutex<Counters>,
     /// Bytes a second, or zero for no limit.
     pub digestion_limit: AtomicU64,
-    /// The gauge's last reading. It has a lock of its own, which is never held across a system call.
+    /// The space monitor's last reading. It has a lock of its own, which is never held across a system call.
     space: Mutex<Space>,
     /// If the store could only be opened for reading: the free space at which to try again.
     reopen_at: Option<u64>,
@@ -119,19 +119,19 @@ impl Service {
     ) -> Result<(Reader, Self, BTreeMap<VolumeId, StoredCopy>), OpenError> {
         fs::create_dir_all(dir)?;
         crate::sync_parent(dir)?;
-        let mut gauge = Gauge::new(dir, &config)?;
+        let mut space_monitor = SpaceMonitor::new(dir, &config)?;
         // Opening needs a little room too.
-        gauge.look();
+        space_monitor.refresh();
         if let Err(error) = spare_manifest::restore(&dir.join(INDEX)) {
             tracing::warn!(%error, "cannot restore the manifest of the index");
         }
         let open = || {
-            let disk = Disk::open(dir, INDEX, &config, gauge.sizes)?;
+            let disk = Disk::open(dir, INDEX, &config, space_monitor.sizes)?;
             Ok::<_, OpenError>((Writer::open(disk.clone())?, disk))
         };
         let (writer, disk) = match (!rebuild::is_rebuild_requested(dir)).then(open) {
             None | Some(Err(OpenError::Damaged(_))) => {
-                rebuild::rebuild(dir, &config, gauge.sizes)?;
+                rebuild::rebuild(dir, &config, space_monitor.sizes)?;
                 open()?
             }
             Some(opened) => opened?,
@@ -142,11 +142,12 @@ impl Service {
 
         let (events, received) = mpsc::channel();
         let (found, findings) = mpsc::channel();
-        let reopen_at = disk.is_read_only().then(|| gauge.free() + gauge.sizes.ballast / 2);
+        let reopen_at =
+            disk.is_read_only().then(|| space_monitor.free() + space_monitor.sizes.ballast / 2);
         let shared = Arc::new(Shared {
             disk,
             writer: Mutex::new(writer),
-            gauge: Mutex::new(gauge),
+            space_monitor: Mutex::new(space_monitor),
             counters: Mutex::default(),
             digestion_limit: AtomicU64::new(0),
             space: Mutex::default(),
@@ -159,7 +160,7 @@ impl Service {
             stopping: Default::default(),
             panicked: AtomicBool::new(false),
         });
-        shared.look_at_space();
+        shared.refresh_space();
         let (events, findings) = (Mutex::new(received), Mutex::new(findings));
         let mut service = Self { shared, queues: None, events, findings, threads: Vec::new() };
         service.spawn_all(config, reader.clone())?;
@@ -180,7 +181,7 @@ impl Service {
             self.spawn("fetch", 0, move |it| workers::fetch(it, &reader, &wanted))?;
         }
         self.spawn("digest", 5, move |it| {
-            workers::digest(it, &digests, &to_checkpoint, &to_export, Awaited::new(to_scrub));
+            workers::digest(it, &digests, &to_checkpoint, &to_export, PendingScrubs::new(to_scrub));
         })?;
         self.spawn("checkpoint", 0, move |it| workers::checkpoint(it, &checkpoints))?;
         self.spawn("writeback", 0, |it| it.disk.segments().writeback.run())?;
@@ -306,24 +307,24 @@ impl Shared {
         }
     }
 
-    /// The gauge's last reading.
+    /// The space monitor's last reading.
     pub fn space(&self) -> Space {
         *lock(&self.space)
     }
 
     /// Measures the disk, and reports when its space reaches another level.
-    pub fn look_at_space(&self) -> Space {
+    pub fn refresh_space(&self) -> Space {
         // Held throughout, so that reports come in the order of the readings.
-        let mut gauge = lock(&self.gauge);
-        gauge.pretend_full(self.pretends_full.load(Relaxed));
-        let mut space = gauge.look();
+        let mut space_monitor = lock(&self.space_monitor);
+        space_monitor.pretend_full(self.pretends_full.load(Relaxed));
+        let mut space = space_monitor.refresh();
         if let Some(enough) = self.reopen_at {
             space = Space { available: 0, low: true, level: SpaceLevel::Full, ..space };
-            self.wants_reopening.fetch_or(gauge.free() >= enough, Relaxed);
+            self.wants_reopening.fetch_or(space_monitor.free() >= enough, Relaxed);
         }
         let level = space.level;
         if std::mem::replace(&mut *lock(&self.space), space).level != level {
-            tracing::warn!(?level, free = gauge.free(), "space on the disk has changed");
+            tracing::warn!(?level, free = space_monitor.free(), "space on the disk has changed");
             self.report(StoreEvent::Space(level));
         }
         space
@@ -331,7 +332,7 @@ impl Shared {
 
     /// Sleeps, and says whether to go on afterwards. Stopping the service ends the sleep.
     #[must_use]
-    pub fn rest(&self, span: Duration) -> bool {
+    pub fn sleep(&self, span: Duration) -> bool {
         let (stopping, changed) = &self.stopping;
         let woken = changed.wait_timeout_while(lock(stopping), span, |stopping| !*stopping);
         woken.is_ok_and(|(stopping, _)| !*stopping)

@@ -42,24 +42,24 @@ pub struct Space {
     pub level: SpaceLevel,
 }
 
-pub struct Gauge {
+pub struct SpaceMonitor {
     dir: PathBuf,
     pub sizes: Sizes,
     total: u64,
-    /// What was free at the last look.
+    /// What was free at the last refresh.
     free: u64,
     /// What cleaning and deleting segments would give back, as last counted.
     reclaimable: u64,
     level: SpaceLevel,
-    ballasted: bool,
+    has_ballast: bool,
     pretends_full: bool,
 }
 
-impl Gauge {
+impl SpaceMonitor {
     pub fn new(dir: &Path, config: &Config) -> io::Result<Self> {
         let disk = statvfs(dir)?;
         let total = disk.f_blocks * disk.f_frsize;
-        let (sizes, ballasted) = (Sizes::new(config, total), dir.join(BALLAST).exists());
+        let (sizes, has_ballast) = (Sizes::new(config, total), dir.join(BALLAST).exists());
         let (free, reclaimable, level, pretends_full) = Default::default();
         Ok(Self {
             dir: dir.to_owned(),
@@ -68,19 +68,19 @@ impl Gauge {
             free,
             reclaimable,
             level,
-            ballasted,
+            has_ballast,
             pretends_full,
         })
     }
 
     /// Measures the free space, and allocates or releases the ballast.
-    pub fn look(&mut self) -> Space {
+    pub fn refresh(&mut self) -> Space {
         let Sizes { ballast, full, low, ample, .. } = self.sizes;
         self.measure();
-        if self.ballasted && self.free < ballast {
+        if self.has_ballast && self.free < ballast {
             self.release_ballast();
-        } else if !self.ballasted && self.free > ample + ballast {
-            self.take_on_ballast();
+        } else if !self.has_ballast && self.free > ample + ballast {
+            self.allocate_ballast();
         }
         // Each level has some hysteresis, so that the disk does not flap between two.
         let spare = self.spare();
@@ -99,7 +99,7 @@ impl Gauge {
     /// The free space for clients. It excludes the ballast's space, even while the ballast is
     /// released.
     fn spare(&self) -> u64 {
-        self.free.saturating_sub(if self.ballasted { 0 } else { self.sizes.ballast })
+        self.free.saturating_sub(if self.has_ballast { 0 } else { self.sizes.ballast })
     }
 
     pub fn pretend_full(&mut self, is_full: bool) {
@@ -122,11 +122,11 @@ impl Gauge {
             return Duration::ZERO;
         }
         let left = self.spare().saturating_sub(self.sizes.low) as f64;
-        let rate = (left / RUNWAY.as_secs_f64()).max(self.sizes.trickle as f64);
+        let rate = (left / RUNWAY.as_secs_f64()).max(self.sizes.digest_rate_min as f64);
         Duration::from_secs_f64(bytes as f64 / rate)
     }
 
-    /// What was free at the last look.
+    /// What was free at the last refresh.
     pub fn free(&self) -> u64 {
         self.free
     }
@@ -141,19 +141,19 @@ impl Gauge {
     }
 
     pub fn release_ballast(&mut self) {
-        if std::mem::take(&mut self.ballasted) {
+        if std::mem::take(&mut self.has_ballast) {
             release_ballast(&self.dir);
             self.measure();
         }
     }
 
-    fn take_on_ballast(&mut self) {
+    fn allocate_ballast(&mut self) {
         let allocated = File::create(self.dir.join(BALLAST))
             .and_then(|file| Ok(fallocate(file, FallocateFlags::empty(), 0, self.sizes.ballast)?));
         if let Err(error) = allocated {
             tracing::warn!(%error, "cannot hold back room for a full disk");
         }
-        self.ballasted = true;
+        self.has_ballast = true;
         self.measure();
     }
 

@@ -10,7 +10,7 @@ use emberfs_store::{Exports, Fault, INLINE_MAX, Medium, read_patch};
 use emberfs_types::{Damage, ExportId, Fetch, Record, StoreEvent, StoreJob, VolumeId, Wanted};
 
 use crate::disk::Snapshot;
-use crate::scrubs::Awaited;
+use crate::scrubs::PendingScrubs;
 use crate::service::Shared;
 use crate::{Reader, ScrubRequest, lock};
 
@@ -41,17 +41,17 @@ pub fn digest(
     jobs: &Receiver<DigestJob>,
     once_durable: &Sender<StoreEvent>,
     exports: &Sender<ExportJob>,
-    mut scrub: Awaited,
+    mut scrub: PendingScrubs,
 ) {
-    let run = |job, scrub: &mut Awaited| -> Result<(), Stopped> {
+    let run = |job, scrub: &mut PendingScrubs| -> Result<(), Stopped> {
         match job {
             StoreJob::Digest(volume, records) => {
                 let sizes = || records.iter().map(|record| record.body.len() as u64);
                 let blobs = sizes().filter(|&size| size > INLINE_MAX as u64).sum();
                 hold_to_limit(shared, sizes().sum())?;
-                let pause = lock(&shared.gauge).backpressure(blobs);
+                let pause = lock(&shared.space_monitor).backpressure(blobs);
                 // A service that is stopping finishes its jobs without pauses.
-                _ = pause.is_zero() || shared.rest(pause);
+                _ = pause.is_zero() || shared.sleep(pause);
                 let digest = |records: &[Record]| {
                     with_room(shared, blobs, || lock(&shared.writer).digest(volume, records))
                 };
@@ -59,7 +59,7 @@ pub fn digest(
                 // that they hit.
                 if let Some(prefix) = scrub.prefix(volume, &records) {
                     drop(digest(prefix)?);
-                    scrub.look(shared);
+                    scrub.take_due_snapshots(shared);
                 }
                 let event = digest(&records)?;
                 let mut counters = lock(&shared.counters);
@@ -74,7 +74,7 @@ pub fn digest(
                     with_room(shared, bytes, || lock(&shared.writer).import(volume, &chunk))?;
                 lock(&shared.counters).imported_bytes += bytes;
                 match event.unwrap_or_else(StoreEvent::Damaged) {
-                    event @ StoreEvent::Imported(..) if chunk.last => hand(once_durable, event)?,
+                    event @ StoreEvent::Imported(..) if chunk.last => forward(once_durable, event)?,
                     event => shared.report(event),
                 }
             }
@@ -97,19 +97,19 @@ pub fn digest(
                 let repair = || lock(&shared.writer).repair(volume, &suspects, patch.as_ref());
                 let event = with_room(shared, bytes, repair)?.unwrap_or_else(StoreEvent::Damaged);
                 lock(&shared.counters).imported_bytes += bytes;
-                if patch.is_some() { hand(once_durable, event)? } else { shared.report(event) }
+                if patch.is_some() { forward(once_durable, event)? } else { shared.report(event) }
             }
             StoreJob::ReadPatch(volume, id, request) => {
-                hand(exports, ExportJob::Patch(shared.disk.snapshot(), volume, id, request))?;
+                forward(exports, ExportJob::Patch(shared.disk.snapshot(), volume, id, request))?;
             }
             StoreJob::Checkpoint => {
-                hand(once_durable, StoreEvent::Checkpointed(lock(&shared.writer).digested()))?;
+                forward(once_durable, StoreEvent::Checkpointed(lock(&shared.writer).digested()))?;
             }
             StoreJob::BeginExport(id, volume, wanted) => {
-                hand(exports, ExportJob::Begin(id, shared.disk.snapshot(), volume, wanted))?;
+                forward(exports, ExportJob::Begin(id, shared.disk.snapshot(), volume, wanted))?;
             }
-            StoreJob::Export(id) => hand(exports, ExportJob::Next(id))?,
-            StoreJob::EndExport(id) => hand(exports, ExportJob::End(id))?,
+            StoreJob::Export(id) => forward(exports, ExportJob::Next(id))?,
+            StoreJob::EndExport(id) => forward(exports, ExportJob::End(id))?,
             StoreJob::Fetch(_) | StoreJob::Warm(..) => unreachable!("reads have their own queues"),
         }
         Ok(())
@@ -119,7 +119,7 @@ pub fn digest(
             DigestJob::Store(job) => run(job, &mut scrub)?,
             DigestJob::Scrub(order) => scrub.add(shared, order),
         }
-        scrub.look(shared);
+        scrub.take_due_snapshots(shared);
         Ok(())
     });
 }
@@ -183,7 +183,7 @@ pub fn preload(shared: &Shared, reader: &Reader, mut room: usize) {
     for volume in volumes {
         let go_on = |bytes| {
             room = room.saturating_sub(bytes);
-            room > 0 && shared.rest(Duration::ZERO)
+            room > 0 && shared.sleep(Duration::ZERO)
         };
         if let Err(damage) = reader.preload(volume, go_on) {
             return shared.report(StoreEvent::Damaged(damage));
@@ -201,7 +201,7 @@ pub fn warm(shared: &Shared, reader: &Reader, hints: &Receiver<StoreJob>) {
     }
 }
 
-fn hand<T>(queue: &Sender<T>, job: T) -> Result<(), Stopped> {
+fn forward<T>(queue: &Sender<T>, job: T) -> Result<(), Stopped> {
     queue.send(job).map_err(|_| Stopped)
 }
 
@@ -212,16 +212,16 @@ fn with_room<T>(
     mut job: impl FnMut() -> Result<T, Fault>,
 ) -> Result<Result<T, Damage>, Stopped> {
     loop {
-        shared.look_at_space();
-        if contents == 0 || lock(&shared.gauge).make_room(contents) {
+        shared.refresh_space();
+        if contents == 0 || lock(&shared.space_monitor).make_room(contents) {
             match job() {
                 Ok(done) => return Ok(Ok(done)),
                 Err(Fault::Damaged(damage)) => return Ok(Err(damage)),
-                Err(Fault::Full) => lock(&shared.gauge).release_ballast(),
+                Err(Fault::Full) => lock(&shared.space_monitor).release_ballast(),
             }
         }
         lock(&shared.counters).waits_for_room += 1;
-        shared.rest(RETRY).then_some(()).ok_or(Stopped)?;
+        shared.sleep(RETRY).then_some(()).ok_or(Stopped)?;
     }
 }
 
@@ -234,7 +234,7 @@ fn hold_to_limit(shared: &Shared, bytes: u64) -> Result<(), Stopped> {
             rate => Duration::from_secs_f64(bytes as f64 / rate as f64),
         };
         let Some(left) = due.checked_sub(started.elapsed()) else { return Ok(()) };
-        if !shared.rest(left.min(LIMIT_STEP)) && shared.digestion_limit.load(Relaxed) != 0 {
+        if !shared.sleep(left.min(LIMIT_STEP)) && shared.digestion_limit.load(Relaxed) != 0 {
             return Err(Stopped);
         }
     }
