@@ -25,7 +25,7 @@ const REPEAT: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(20);
 /// Long enough for a takeover to end first, and for the new primary to catch up.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
-/// Nothing tells a slow copy from a stuck one, so the operator is only reminded.
+/// The command cannot tell a slow copy from a stuck one, so the operator is only reminded.
 const REMIND_EVERY: Duration = Duration::from_secs(30);
 /// How long a node that is waited for has to start, before it is looked for.
 const START_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,7 +44,7 @@ struct Move {
     target: Target,
     /// The node that is copied from, and those that are copied to, if any.
     source: NodeId,
-    newcomers: Vec<NodeId>,
+    joining_nodes: Vec<NodeId>,
     step: Option<Step>,
     since: Instant,
     ask_at: Instant,
@@ -243,11 +243,11 @@ impl Cluster {
 impl Move {
     fn new((from, target): (Placement, Target)) -> Self {
         let new = target.copies.iter().copied().filter(|node| !from.copies.contains(node));
-        let (source, newcomers, now) = (from.primary, new.collect(), Instant::now());
+        let (source, joining_nodes, now) = (from.primary, new.collect(), Instant::now());
         Self {
             target,
             source,
-            newcomers,
+            joining_nodes,
             step: None,
             since: now,
             ask_at: now,
@@ -258,20 +258,20 @@ impl Move {
 
     /// The nodes that must be up for it to arrive.
     fn destinations(&self) -> impl Iterator<Item = NodeId> {
-        self.newcomers.iter().copied().chain([self.target.copies[0]])
+        self.joining_nodes.iter().copied().chain([self.target.copies[0]])
     }
 
     /// Whether it can start without any node sending faster than one node takes in.
     fn can_join(&self, under_way: &[Self]) -> bool {
-        let copying = || under_way.iter().filter(|other| !other.newcomers.is_empty());
+        let copying = || under_way.iter().filter(|other| !other.joining_nodes.is_empty());
         let has_room = |node| {
-            copying().filter(|other| other.newcomers.contains(node)).count()
+            copying().filter(|other| other.joining_nodes.contains(node)).count()
                 < COPIES_TO_ONE_NODE_MAX
         };
-        let is_rival =
-            |other: &Self| other.source == self.source && other.newcomers != self.newcomers;
-        self.newcomers.is_empty()
-            || (self.newcomers.iter().all(has_room) && !copying().any(is_rival))
+        let has_other_target =
+            |other: &Self| other.source == self.source && other.joining_nodes != self.joining_nodes;
+        self.joining_nodes.is_empty()
+            || (self.joining_nodes.iter().all(has_room) && !copying().any(has_other_target))
     }
 }
 

@@ -122,8 +122,8 @@ fn check_node(tally: &mut Tally, config: &Config) {
     }
 }
 
-fn fine_unless(is_amiss: bool, fact: String, advice: &str) -> Found {
-    if is_amiss { Found::Warning(format!("{fact}: {advice}")) } else { Found::Fine(fact) }
+fn fine_unless(is_wrong: bool, fact: String, advice: &str) -> Found {
+    if is_wrong { Found::Warning(format!("{fact}: {advice}")) } else { Found::Fine(fact) }
 }
 
 fn kernel() -> Result<Found> {

@@ -173,7 +173,7 @@ fn judge(
             "Node {node} has damaged blocks: {damaged_blocks}, in {named}. {outlook}."
         ));
     }
-    // A damaged file differs too, and has been spoken of.
+    // A damaged file differs too, but has already been reported.
     let is_news =
         |it: &Difference| !matches!(it, Difference::File(inode) if damaged.contains(inode));
     let mut differ = false;

@@ -40,7 +40,7 @@ impl Confirm {
              name the rest with --without",
             list(unheard)
         );
-        // A node that has checked in has put back the others that it knows, which may be news.
+        // A node that has checked in has also restored the nodes that it knows, so the list may have grown.
         let is_known = |node| nodes.contains(&node) || self.without.contains(&node);
         let now = cluster.members()?;
         ensure!(

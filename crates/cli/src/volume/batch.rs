@@ -27,7 +27,7 @@ impl<'a> Batch<'a> {
     }
 
     /// Finishes the jobs if there are enough, or if work on `path` must come after one of them.
-    pub fn make_way_for(&mut self, path: &Path) -> Result<()> {
+    pub fn finish_if_blocking(&mut self, path: &Path) -> Result<()> {
         let is_related =
             |(other, _): &(PathBuf, _)| path.starts_with(other) || other.starts_with(path);
         if self.jobs.len() == BATCH || self.jobs.iter().any(is_related) {

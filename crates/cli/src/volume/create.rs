@@ -47,7 +47,7 @@ pub struct Create {
 
 /// What choosing a number and copies needs to know of the volumes that exist.
 #[derive(Default)]
-struct Census {
+struct KnownVolumes {
     next: VolumeId,
     /// The numbers that this command has been given and has not used, and how many more it may need.
     reserved: Range<u32>,
@@ -57,7 +57,7 @@ struct Census {
     held: BTreeMap<NodeId, usize>,
 }
 
-impl Census {
+impl KnownVolumes {
     fn count(&mut self, placement: &Placement) {
         self.next = self.next.max(placement.volume.next());
         if !placement.is_removed() {
@@ -95,16 +95,16 @@ impl Create {
 
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.paths[0])?;
-        let (fleet, mut census) = (self.candidates(&cluster)?, Census::default());
-        cluster.map.list()?.iter().for_each(|placement| census.count(placement));
+        let (fleet, mut known) = (self.candidates(&cluster)?, KnownVolumes::default());
+        cluster.map.list()?.iter().for_each(|placement| known.count(placement));
         let mut batch = Batch::new(self.quiet);
         let begun = self.paths.iter().enumerate().try_for_each(|(done, path)| {
             let path = cluster.path(&cluster.inside(path)?);
-            batch.make_way_for(&path)?;
-            census.wanted = self.paths.len() - done;
+            batch.finish_if_blocking(&path)?;
+            known.wanted = self.paths.len() - done;
             let failure = format!("cannot make {} a volume", path.display());
             let planned =
-                self.plan(&cluster, &fleet, &mut census, &path).context(failure.clone())?;
+                self.plan(&cluster, &fleet, &mut known, &path).context(failure.clone())?;
             if let Some((covered, placement)) = planned {
                 let cluster = &cluster;
                 batch.add(path, move || start(cluster, &covered, &placement).context(failure));
@@ -135,11 +135,11 @@ impl Create {
         &self,
         cluster: &Cluster,
         fleet: &Fleet,
-        census: &mut Census,
+        known: &mut KnownVolumes,
         path: &Path,
     ) -> Result<Option<(Metadata, Placement)>> {
         let inside = cluster.inside(path)?;
-        if census.paths.contains(&inside) {
+        if known.paths.contains(&inside) {
             ensure!(self.resume, "it is one already");
             return Ok(None);
         }
@@ -155,27 +155,32 @@ impl Create {
         let junction = Some((way[0].dir, name));
         way.reverse();
 
-        let copies = self.copies(cluster, fleet, census)?;
+        let copies = self.copies(cluster, fleet, known)?;
         let mut pairs = copies.iter().flat_map(|&one| copies.iter().map(move |&two| (one, two)));
         if let Some((one, two)) = pairs.find(|&(one, two)| one < two && fleet.share_rack(one, two))
         {
             eprintln!("Warning: {inside} has two copies in one rack, on nodes {one} and {two}.");
         }
-        let volume = census.number(cluster, FileId::from_number(covered.ino()).volume)?;
+        let volume = known.number(cluster, FileId::from_number(covered.ino()).volume)?;
         let (path, primary) = (inside, copies[0]);
         let placement =
             Placement { volume, path, junction, way, primary, copies, ..Placement::default() };
-        census.count(&placement);
+        known.count(&placement);
         Ok(Some((covered, placement)))
     }
 
-    fn copies(&self, cluster: &Cluster, fleet: &Fleet, census: &Census) -> Result<Vec<NodeId>> {
+    fn copies(
+        &self,
+        cluster: &Cluster,
+        fleet: &Fleet,
+        known: &KnownVolumes,
+    ) -> Result<Vec<NodeId>> {
         let count = |tally: &BTreeMap<_, usize>, node| tally.get(&node).copied().unwrap_or(0);
-        let idlest = || fleet.active().min_by_key(|&node| count(&census.led, node));
+        let idlest = || fleet.active().min_by_key(|&node| count(&known.led, node));
         let primary = if self.spread { idlest() } else { self.primary };
         let primary = primary.unwrap_or(cluster.config.node);
         let copies = if self.replicas.is_empty() {
-            fleet.place(census.next, primary, |node| count(&census.held, node)).unwrap_or_default()
+            fleet.place(known.next, primary, |node| count(&known.held, node)).unwrap_or_default()
         } else {
             [&[primary], &self.replicas[..]].concat()
         };

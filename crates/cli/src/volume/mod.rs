@@ -157,7 +157,7 @@ pub fn hand_over(paths: &[PathBuf], to: NodeId, is_dry_run: bool) -> Result<()> 
         moves.insert(placement.path.clone(), (placement, target));
     }
     cluster.carry_out(moves.values().cloned().collect(), is_dry_run)?;
-    // The map shows a claim. An answer shows that it has been made good.
+    // The map shows only that the node has claimed the volume. An answer shows that it serves it.
     for path in moves.keys().filter(|_| !is_dry_run) {
         wait_for("the new primary to answer", || File::open(cluster.path(path)).ok())
             .with_context(|| format!("{path} has moved, but see `emberfs status`"))?;

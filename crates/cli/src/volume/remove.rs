@@ -46,7 +46,7 @@ impl Remove {
             let (cluster, inside) = (&cluster, cluster.inside(path)?);
             let (place, failure) =
                 (PathBuf::from(&inside), format!("cannot remove {}", path.display()));
-            batch.make_way_for(&place)?;
+            batch.finish_if_blocking(&place)?;
             let below = volumes.range(format!("{inside}/")..format!("{inside}0")).next();
             ensure!(below.is_none(), "{failure}: it has volumes inside; remove those first");
             match (volumes.remove(&inside), removed.get(&inside)) {
@@ -79,13 +79,14 @@ impl Remove {
                 Err(errno) => bail!("cannot check that it is empty ({errno}); try again"),
             }
         }
-        unlist(cluster, volume).context("it may be closed already; run this command again")?;
+        remove_from_map(cluster, volume)
+            .context("it may be closed already; run this command again")?;
         uncover(cluster, inside, volume)
     }
 }
 
 /// The new epoch deposes the primary, and with no copies nobody can succeed it.
-fn unlist(cluster: &Cluster, volume: VolumeId) -> Result<()> {
+fn remove_from_map(cluster: &Cluster, volume: VolumeId) -> Result<()> {
     cluster.update(cluster.placement(volume)?, |old| {
         (!old.is_removed()).then(|| Placement {
             epoch: old.epoch.next(),

@@ -29,7 +29,7 @@ use crate::Served;
 use crate::cache::ProcessCache;
 use crate::mounts::{MOUNTS_MAX, MountId};
 use crate::process::Process;
-use crate::sys::{self, Hidden, put_aside};
+use crate::sys::{self, LibrarySocket, move_to_high_number};
 
 /// A call fails when its node has not run for this long (R11).
 const NODE_TIMEOUT: Duration = WAIT_MAX;
@@ -92,7 +92,7 @@ pub struct Connection {
     /// The node's name for the channel.
     pub channel: u32,
     fail_stop: bool,
-    socket: Hidden,
+    socket: LibrarySocket,
     /// Without one, the node takes no call on a path.
     _cookie: Option<ExecCookie>,
     /// Held while staging a write, because the node keeps only one staged write per channel.
@@ -209,8 +209,9 @@ impl Process {
 impl Connection {
     fn connect(key: ChannelKey, path: &[u8]) -> Option<Self> {
         let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
-        let socket =
-            put_aside(socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None).ok()?)?;
+        let socket = move_to_high_number(
+            socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None).ok()?,
+        )?;
         let before = now();
         connect(&socket, &SocketAddrUnix::new(path).ok()?).ok()?;
         // Trust only a node that runs as root or as this user. Any user can make a mount, and could
@@ -229,7 +230,7 @@ impl Connection {
             key,
             channel: handshake.channel,
             fail_stop: handshake.fail_stop,
-            socket: Hidden::new(socket)?,
+            socket: LibrarySocket::new(socket)?,
             _cookie: sys::preserving_errno(|| ExecCookie::new(handshake.channel).ok()),
             staging: Mutex::new(()),
             was_slow: Default::default(),
@@ -381,7 +382,7 @@ impl Connection {
 }
 
 fn close_socket(kept: &AtomicU64) {
-    if let Some(socket) = Hidden::from_bits(kept.swap(0, Relaxed)) {
+    if let Some(socket) = LibrarySocket::from_bits(kept.swap(0, Relaxed)) {
         socket.close();
     }
 }

@@ -17,7 +17,7 @@ use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_getfd, fcntl_setfd};
 
 use crate::connection::Retry;
 use crate::process::Process;
-use crate::sys::{self, put_aside};
+use crate::sys::{self, move_to_high_number};
 use crate::table::{Lazy, LazyFile};
 use crate::{Served, locks, settings, upgrade};
 
@@ -40,7 +40,7 @@ pub fn template() -> Option<BorrowedFd<'static>> {
 
 fn new_template() -> Option<BorrowedFd<'static>> {
     let new = open(c"/proc/self/exe", PLACEHOLDER_FLAGS | OFlags::CLOEXEC, Mode::empty()).ok()?;
-    TEMPLATE.store(put_aside(new)?.into_raw_fd(), Relaxed);
+    TEMPLATE.store(move_to_high_number(new)?.into_raw_fd(), Relaxed);
     template()
 }
 

@@ -12,7 +12,7 @@ use rustix::process::{Resource, getrlimit};
 
 use crate::connection::{conclude, done};
 use crate::descriptors::lazy;
-use crate::open_file::{Backing, OpenFile, look, serve};
+use crate::open_file::{Backing, OpenFile, kernel_stat, serve};
 use crate::process::Process;
 use crate::{Served, Stat};
 
@@ -402,7 +402,7 @@ pub fn refresh(fd: BorrowedFd) -> bool {
     // The kernel returns our result without caching it if it has cached another reply meanwhile,
     // even an older one. That other request was sent before ours, so only a few can be outstanding.
     const TRIES: usize = 16;
-    let remembered = || look(fd).map(|(.., cached)| cached.stx_size);
+    let remembered = || kernel_stat(fd).map(|(.., cached)| cached.stx_size);
     if remembered().is_none() {
         return false;
     }
@@ -417,13 +417,13 @@ pub fn refresh(fd: BorrowedFd) -> bool {
 
 /// Whether a descriptor, lazy or real, is on a mount.
 pub fn is_on_mount(fd: BorrowedFd) -> bool {
-    lazy(fd.as_raw_fd()).is_some() || look(fd).is_some()
+    lazy(fd.as_raw_fd()).is_some() || kernel_stat(fd).is_some()
 }
 
 /// The offset of a descriptor, if its file is on a mount.
 pub fn offset(fd: BorrowedFd) -> Option<u64> {
     match seek(fd, 0, libc::SEEK_CUR) {
         Some(offset) => offset.ok(),
-        None => look(fd).and_then(|_| rustix::fs::tell(fd).ok()),
+        None => kernel_stat(fd).and_then(|_| rustix::fs::tell(fd).ok()),
     }
 }

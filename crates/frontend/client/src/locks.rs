@@ -13,7 +13,7 @@ use emberfs_types::{Errno, FileId, Lock, LockMode};
 
 use crate::Served;
 use crate::connection::{Retry, conclude, done};
-use crate::open_file::{Backing, OpenFile, look, serve};
+use crate::open_file::{Backing, OpenFile, kernel_stat, serve};
 use crate::table::{Entry, Lazy};
 
 const LOCKED_MAX: usize = 64;
@@ -71,7 +71,7 @@ impl LockedFiles {
         let number = entry.last_real().0.number();
         if number != 0
             && self.files.iter().any(|it| it.0.load(SeqCst) == number)
-            && let Some((_, mount, cached)) = look(fd)
+            && let Some((_, mount, cached)) = kernel_stat(fd)
         {
             self.remove(FileId::from_number(cached.stx_ino), mount.device);
         }
@@ -99,7 +99,7 @@ pub fn drop_at_close(lazy: &Lazy) -> Option<()> {
 
 /// Says that the kernel has been given a call that may take an `fcntl` lock.
 pub fn note_kernel_lock(fd: BorrowedFd) {
-    if let Some((process, mount, cached)) = look(fd) {
+    if let Some((process, mount, cached)) = kernel_stat(fd) {
         process.locked.insert(FileId::from_number(cached.stx_ino), mount.device);
     }
 }

@@ -40,7 +40,7 @@ pub enum Backing<'a> {
 }
 
 /// What the kernel knows of a real descriptor without asking the file system, if it is on a mount.
-pub fn look(fd: BorrowedFd) -> Option<(&'static Process, MountId, Statx)> {
+pub fn kernel_stat(fd: BorrowedFd) -> Option<(&'static Process, MountId, Statx)> {
     let process = Process::get()?;
     let entry = process.table.entry(fd.as_raw_fd()).filter(|_| fd.as_raw_fd() >= 0);
     if entry.is_some_and(Entry::is_foreign) {
@@ -68,7 +68,7 @@ pub fn serve<T>(fd: BorrowedFd, call: impl FnOnce(&OpenFile) -> Served<T>) -> Se
             call(&OpenFile { process, connection, fd, file, backing })
         });
     }
-    let (process, mount, cached) = look(fd)?;
+    let (process, mount, cached) = kernel_stat(fd)?;
     let file = FileId::from_number(cached.stx_ino);
     let backing = Backing::Real(process.table.entry(fd.as_raw_fd())?, &cached);
     process.serve(ChannelKey::of(mount, file.volume), |connection| {

@@ -48,7 +48,7 @@ pub fn dup3(from: BorrowedFd, to: RawFd, close_on_exec: bool) {
 
 /// Moves a descriptor to a high number.
 #[expect(clippy::needless_pass_by_value, reason = "the low number is to be closed")]
-pub fn put_aside(fd: OwnedFd) -> Option<OwnedFd> {
+pub fn move_to_high_number(fd: OwnedFd) -> Option<OwnedFd> {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     fcntl_dupfd_cloexec(&fd, HIDDEN_FROM.min(limit / 4 * 3) as i32).ok()
 }
@@ -138,12 +138,12 @@ static ON_LOAD: extern "C" fn() = {
 /// it and reused the number. The library identifies it by its inode, and uses it only while that
 /// matches.
 #[derive(Clone, Copy, Debug)]
-pub struct Hidden {
+pub struct LibrarySocket {
     number: RawFd,
     inode: u32,
 }
 
-impl Hidden {
+impl LibrarySocket {
     /// Takes over a socket.
     pub fn new(socket: OwnedFd) -> Option<Self> {
         let inode = fstat(&socket).ok()?.st_ino as u32;

@@ -237,7 +237,7 @@ hook!(chdir(path: Path) -> c_int, needs [(AT_FDCWD, path)], |next| status(
 hook!(fchdir(fd: c_int) -> c_int, needs [fd],
     |next| status(|| calls::change_directory(At(descriptor(fd)?, b"")), || changed_by_kernel(next())));
 
-// If the upgrade fails, these must not give the path of the kernel's stand-in.
+// If the upgrade fails, these must not give the empty directory that the kernel has meanwhile.
 hook!(getcwd(into: *mut c_char, len: usize) -> *mut c_char, needs [(AT_FDCWD, c".".as_ptr())], |next| next());
 hook!(__getcwd_chk(into: *mut c_char, len: usize, room: usize) -> *mut c_char,
     needs [(AT_FDCWD, c".".as_ptr())], |next| next());

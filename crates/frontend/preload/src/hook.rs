@@ -10,7 +10,10 @@ use emberfs_client::Served;
 use emberfs_client::calls::{self, At};
 use emberfs_types::Errno;
 
-/// Tells the library that this descriptor is about to be closed.
+/// Defines C functions that have one signature and one body. In the body, `$next()` upgrades the
+/// descriptors and paths that `needs` lists, and then makes the call through the C library.
+///
+/// The functions may unwind, because a thread that is cancelled inside `$next()` does.
 macro_rules! hook {
     ($name:ident $(| $alias:ident)+ ($($parameters:tt)*) -> $result:ty, $($rest:tt)*) => {
         hook!($name($($parameters)*) -> $result, $($rest)*);
