@@ -28,7 +28,7 @@ const LATE: Duration = Duration::from_millis(250);
 
 /// How long after a stall a call may have been queued behind it. This is enough for hundreds of
 /// callers to leave the kernel's queue.
-const WAKE: Duration = Duration::from_millis(750);
+const QUEUED_FOR: Duration = Duration::from_millis(750);
 
 /// A wait this long is an outage even if the primary is reachable, because the call is waiting for
 /// a holder's lease to expire.
@@ -37,7 +37,7 @@ const LONG: Duration = Duration::from_millis(LEASE_TERM.as_millis() as u64 * 3 /
 /// How long the queue behind a call that has timed out is given to fail.
 const DRAIN: Duration = Duration::from_millis(300);
 
-const _: () = assert!(CALL_DEADLINE.saturating_add(WAKE).as_nanos() <= WAIT_MAX.as_nanos());
+const _: () = assert!(CALL_DEADLINE.saturating_add(QUEUED_FOR).as_nanos() <= WAIT_MAX.as_nanos());
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Stall {
@@ -83,7 +83,7 @@ pub(crate) struct Stalls {
 
 #[derive(Default)]
 struct Table {
-    /// Those of the last [`WAKE`], by when they ended and also by when they began.
+    /// Those of the last [`QUEUED_FOR`], by when they ended and also by when they began.
     recent: FxHashMap<Scope, VecDeque<Stall>>,
     /// The queues whose first call has timed out, and until when the rest fail.
     draining: FxHashMap<Queue, Instant>,
@@ -97,7 +97,7 @@ impl Stall {
 
     /// Whether a system call that has waited through it may still be under way.
     fn is_recent(self, now: Instant) -> bool {
-        now <= self.ended + WAKE && now < self.began + WAIT_MAX + LATE
+        now <= self.ended + QUEUED_FOR && now < self.began + WAIT_MAX + LATE
     }
 }
 
@@ -122,11 +122,11 @@ impl Stalls {
     }
 
     /// Whether a call may have queued behind one that has just timed out, and would time out too.
-    pub fn is_doomed(&self, call: &Call, role: PageCacheRole, now: Instant) -> bool {
-        let is_doomed = |table: &mut Table| {
+    pub fn would_time_out(&self, call: &Call, role: PageCacheRole, now: Instant) -> bool {
+        let would_time_out = |table: &mut Table| {
             queues(call, role).any(|it| table.draining.get(&it).is_some_and(|&until| now < until))
         };
-        self.if_any(is_doomed).unwrap_or(false)
+        self.if_any(would_time_out).unwrap_or(false)
     }
 
     pub fn note_answer(&self, call: &Call, role: PageCacheRole, wait: Wait, now: Instant) {
@@ -136,7 +136,7 @@ impl Stalls {
         }
         let is_outage = wait.met_silence || waited >= LONG;
         let joined = (wait.behind)
-            .filter(|earlier| waited >= WAKE && (earlier.is_outage || is_outage))
+            .filter(|earlier| waited >= QUEUED_FOR && (earlier.is_outage || is_outage))
             .map(|earlier| Stall { ended: now, is_outage: true, ..earlier })
             .filter(|joined| joined.is_recent(now));
         let stall = joined.unwrap_or(Stall { began: wait.arrived, ended: now, is_outage });

@@ -21,7 +21,7 @@ pub struct Status {
     pub counters: Counters,
 }
 
-/// How a node's processes stand with one volume.
+/// The state of a node's route to one volume.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeUse {
     /// The volume.

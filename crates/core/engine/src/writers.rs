@@ -17,7 +17,7 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
-/// An empty slot of the recovery table, set aside for one fact.
+/// An empty slot of the recovery table, reserved for one entry.
 #[derive(Debug)]
 pub(crate) struct Slot(u32);
 
@@ -38,7 +38,7 @@ impl FreeSlots {
     }
 }
 
-/// A change that a process believes in, and that is not known to be committed.
+/// A change that has returned to its process, and is not known to be committed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Unconfirmed {
     /// `None` once it has exited.
@@ -82,7 +82,7 @@ struct Fence {
     /// Handles up to this one were open at the time, and fail for good.
     upto: Handle,
     /// Until the error has been given once, newer handles fail too.
-    returned: bool,
+    is_reported: bool,
 }
 
 /// An entry of the recovery table.
@@ -108,8 +108,8 @@ impl RecoveryEntry {
     }
 }
 
-/// Takes out of a recovery table what ends with a mount. Returns whether any process that `is_alive` may have
-/// yet to hear of a loss. If none may, the rest is of no use either.
+/// Removes the entries that end with a mount. Returns whether any process that `is_alive` may still
+/// have to get an error for a lost write or lock. If none may, the whole table can be discarded.
 pub fn end_mount(
     recovery_table: &mut impl RecoveryTable,
     mut is_alive: impl FnMut(ProcessId) -> bool,
@@ -118,7 +118,9 @@ pub fn end_mount(
     for slot in 0..recovery_table.slots() {
         let Some(entry) = recovery_table.get(slot) else { continue };
         let process = match postcard::from_bytes(&entry) {
-            Ok(RecoveryEntry::Open(..) | RecoveryEntry::Fence(_, Fence { returned: true, .. }))
+            Ok(
+                RecoveryEntry::Open(..) | RecoveryEntry::Fence(_, Fence { is_reported: true, .. }),
+            )
             | Err(_) => {
                 recovery_table.clear(slot);
                 None
@@ -156,8 +158,8 @@ pub(crate) struct Writers<L> {
 
 impl<L: RecoveryTable> Writers<L> {
     /// Reads what the previous incarnation left about a shard's volumes.
-    /// Its sessions died with it, so whoever relied on
-    /// one for a lock or a leased write is fenced.
+    /// That incarnation's sessions died with it, so whoever relied on one for a lock or a leased write
+    /// is fenced.
     pub fn recover(
         recovery_table: L,
         shard: ShardId,
@@ -197,7 +199,7 @@ impl<L: RecoveryTable> Writers<L> {
             appended.make_contiguous().sort_by_key(|&(position, ..)| position);
         }
         // A crash while a fence was being replaced leaves two. The stricter comes last, and stays.
-        fences.sort_by_key(|(_, fence, _)| (fence.upto, !fence.returned));
+        fences.sort_by_key(|(_, fence, _)| (fence.upto, !fence.is_reported));
         for (scope, fence, slot) in fences {
             this.track_fence(scope, fence, Some(slot));
         }
@@ -228,11 +230,11 @@ impl<L: RecoveryTable> Writers<L> {
         let mut entry = [0; RECOVERY_ENTRY_MAX];
         self.recovery_table.put(
             slot.0,
-            postcard::to_slice(recovery_entry, &mut entry).expect("a fact fits a slot"),
+            postcard::to_slice(recovery_entry, &mut entry).expect("an entry fits a slot"),
         );
     }
 
-    /// The volumes with which there is unfinished business.
+    /// The volumes that have open files, or changes that are not known to be committed.
     pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
         self.open.keys().map(|file| file.volume).chain(self.appended.keys().copied())
     }
@@ -273,7 +275,7 @@ impl<L: RecoveryTable> Writers<L> {
     pub fn closed(&mut self, handle: Handle) {
         let Some((file, slot)) = self.handles.remove(&handle) else { return };
         self.free(slot);
-        self.lift(Scope::Handle(handle, file.volume));
+        self.remove_fence(Scope::Handle(handle, file.volume));
         let count = self.open.get_mut(&file).expect("every handle is counted");
         *count -= 1;
         if *count == 0 {
@@ -423,7 +425,7 @@ impl<L: RecoveryTable> Writers<L> {
         lost as u64
     }
 
-    /// Fences the author of a change that is lost, or may be, and the files that it was to.
+    /// Fences the process and the files of a change that is lost, or may be.
     pub fn lose(&mut self, Unconfirmed { process, volume, inodes }: Unconfirmed) {
         if let Some(process) = process {
             self.fence(Scope::Process(process, volume), false);
@@ -444,13 +446,13 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     /// Fences a process that is about to get `EIO` for a change that may or may not be made.
-    pub fn doubt(&mut self, process: ProcessId, volume: VolumeId) {
+    pub fn fence_in_doubt(&mut self, process: ProcessId, volume: VolumeId) {
         self.fence(Scope::Process(process, volume), true);
     }
 
-    fn fence(&mut self, scope: Scope, returned: bool) {
+    fn fence(&mut self, scope: Scope, is_reported: bool) {
         if !is_planted(Bug::SkipFence) {
-            self.set_fence(scope, Fence { upto: self.newest, returned });
+            self.set_fence(scope, Fence { upto: self.newest, is_reported });
         }
     }
 
@@ -463,7 +465,7 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     fn track_fence(&mut self, scope: Scope, fence: Fence, slot: Option<Slot>) {
-        self.lift(scope);
+        self.remove_fence(scope);
         self.fences.insert(scope, (fence, slot));
         if let Scope::File(file) = scope
             && !self.is_open(file)
@@ -478,7 +480,7 @@ impl<L: RecoveryTable> Writers<L> {
     /// when it evicts an inode.
     fn retire_file_fence(&mut self, file: FileId) {
         match self.fences.get(&Scope::File(file)) {
-            Some((Fence { returned: true, .. }, _)) => self.lift(Scope::File(file)),
+            Some((Fence { is_reported: true, .. }, _)) => self.remove_fence(Scope::File(file)),
             Some((fence, _)) => _ = self.closed_fenced.insert((fence.upto, file)),
             None => {}
         }
@@ -487,11 +489,11 @@ impl<L: RecoveryTable> Writers<L> {
         if (kept > quarter || (kept > quarter / ShardId::COUNT && self.free.lock().len() < quarter))
             && let Some((_, oldest)) = self.closed_fenced.pop_first()
         {
-            self.lift(Scope::File(oldest));
+            self.remove_fence(Scope::File(oldest));
         }
     }
 
-    fn lift(&mut self, scope: Scope) {
+    fn remove_fence(&mut self, scope: Scope) {
         let Some((fence, slot)) = self.fences.remove(&scope) else { return };
         if let Scope::File(file) = scope {
             self.closed_fenced.remove(&(fence.upto, file));
@@ -510,7 +512,7 @@ impl<L: RecoveryTable> Writers<L> {
         let stops = |scope| {
             self.fences.get(&scope).is_some_and(|(fence, _)| {
                 call.handle.is_some_and(|handle| handle <= fence.upto)
-                    || (writes && !fence.returned)
+                    || (writes && !fence.is_reported)
             })
         };
         let stopped = stops(process)
@@ -521,15 +523,15 @@ impl<L: RecoveryTable> Writers<L> {
         }
         // Nobody is waiting to see the error of a logged write.
         if writes && !matches!(call.arrival, Arrival::Logged(_)) {
-            self.tell(process);
-            self.tell(file);
+            self.note_reported(process);
+            self.note_reported(file);
         }
         Err(EioCause::Fenced)
     }
 
-    fn tell(&mut self, scope: Scope) {
-        if let Some(&(fence @ Fence { returned: false, .. }, _)) = self.fences.get(&scope) {
-            self.set_fence(scope, Fence { returned: true, ..fence });
+    fn note_reported(&mut self, scope: Scope) {
+        if let Some(&(fence @ Fence { is_reported: false, .. }, _)) = self.fences.get(&scope) {
+            self.set_fence(scope, Fence { is_reported: true, ..fence });
         }
     }
 
@@ -570,7 +572,7 @@ impl<L: RecoveryTable> Writers<L> {
     /// Forgets a process that has exited, so that no fence is left or later raised for it.
     pub fn forget(&mut self, process: ProcessId) {
         for scope in self.fences_of(process).collect::<Vec<_>>() {
-            self.lift(scope);
+            self.remove_fence(scope);
         }
         let appended = self.appended.values_mut().flatten().map(|(_, it, _)| &mut it.process);
         let leased = self.leased.values_mut().flatten().map(|(it, _)| &mut it.process);

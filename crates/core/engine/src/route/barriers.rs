@@ -77,7 +77,7 @@ impl Route {
         self.queued.iter().chain(self.sent.values().map(|sent| &sent.pending)).any(|it| {
             it.call.op.changes_contents()
                 && it.arrived <= unlock.arrived
-                && (it.crossed || Some(it.call.caller.process) == locker)
+                && (it.has_raced || Some(it.call.caller.process) == locker)
         })
     }
 }

@@ -152,9 +152,4 @@ impl Route {
         (!self.is_ready())
             .then(|| (self.take_request_id(), self.callbacks.files.iter().copied().collect()))
     }
-
-    fn take_request_id(&mut self) -> RequestId {
-        self.next_request_id += 1;
-        self.next_request_id - 1
-    }
 }

@@ -70,7 +70,7 @@ impl Route {
         for pending in self.pending_mut().filter(|it| it.call.handle == Some(handle)) {
             match pending.call.op {
                 _ if is_unlock(&pending.call) => {}
-                Op::Lock { wait: true, .. } => pending.crossed = true,
+                Op::Lock { wait: true, .. } => pending.has_raced = true,
                 Op::Lock { lock, .. } => owners.push(lock.owner),
                 _ => {}
             }
@@ -86,7 +86,7 @@ impl Route {
     pub fn handle_exit(&mut self, process: ProcessId, config: &Config) {
         for pending in self.pending_mut().filter(|it| it.call.caller.process == process) {
             let op = &pending.call.op;
-            pending.crossed |= makes_lock_file(op, config) || op.changes_contents();
+            pending.has_raced |= makes_lock_file(op, config) || op.changes_contents();
         }
     }
 
@@ -142,7 +142,7 @@ impl Route {
         let deadline = self.liveness.deadline(arrived);
         let behind = id.and_then(|_| shared.stalls.behind(&call, role, arrived));
         let deadline = behind.map_or(deadline, |stall| deadline.min(stall.deadline(arrived)));
-        let (interrupted, crossed) = (false, false);
+        let (interrupted, has_raced) = (false, false);
         let pending = Pending {
             id,
             call,
@@ -152,7 +152,7 @@ impl Route {
             behind,
             was_lost: false,
             interrupted,
-            crossed,
+            has_raced,
         };
         let call = &pending.call;
         let blocked = self.barriers.block(call);
@@ -169,7 +169,7 @@ impl Route {
         } else if call.arrival == Arrival::Repeated && call.op.mutates() {
             return self.finish_in_doubt(pending, writers, shared);
         }
-        if self.liveness.is_unreachable() || shared.stalls.is_doomed(call, role, arrived) {
+        if self.liveness.is_unreachable() || shared.stalls.would_time_out(call, role, arrived) {
             self.time_out(pending, writers, shared);
         } else if blocked || !self.can_send(call) || self.outruns_a_write(&pending, writers) {
             self.queued.push_back(pending);
@@ -276,8 +276,7 @@ impl Route {
             unconfirmed,
             lock,
         };
-        let request_id = self.next_request_id;
-        self.next_request_id += 1;
+        let request_id = self.take_request_id();
         self.ship_deferred(shared);
         self.tell(InSession::Call(sent.request(request_id)), shared);
         if sent.pending.waits_for_lock() {
@@ -361,17 +360,18 @@ impl Route {
             (&Op::Lock { lock, wait }, Ok(_)) => match sent.lock.take() {
                 Some(slot) => {
                     writers.locked(slot, call, lock.owner);
-                    undo = sent.pending.crossed.then(|| unlocking(call, lock));
+                    undo = sent.pending.has_raced.then(|| unlocking(call, lock));
                     // An unlock that is still unanswered may have come before this.
                     let key = Some((call.file.inode, lock.owner));
                     let mut is_contended = false;
                     for other in self.sent.values_mut().filter(|_| wait).map(|it| &mut it.pending) {
-                        other.crossed |= is_unlock(&other.call) && lock_barrier(&other.call) == key;
+                        other.has_raced |=
+                            is_unlock(&other.call) && lock_barrier(&other.call) == key;
                         is_contended |= other.call.file == call.file && other.waits_for_lock();
                     }
                     shared.outputs.extend(is_contended.then_some(crate::Output::LockPassed));
                 }
-                None if (lock.start, lock.end) == (0, Lock::END) && !sent.pending.crossed => {
+                None if (lock.start, lock.end) == (0, Lock::END) && !sent.pending.has_raced => {
                     writers.unlocked(call.file, lock.owner);
                 }
                 None => {}
@@ -384,7 +384,7 @@ impl Route {
                 Op::Create(Create { name, .. }) | Op::Link { name, .. },
                 &Ok(Reply::Found(file, _)),
             ) => {
-                if sent.pending.crossed {
+                if sent.pending.has_raced {
                     undo = Some(disowning(call.caller.process, file));
                 } else if let Some(slot) = sent.lock.take() {
                     writers.made_lock_file(slot, call, name, file);

@@ -40,8 +40,7 @@ impl Route {
         if let Op::Write(write) = &call.op {
             return self.write_under_lease(call, write, role, writers, shared).map(Ok);
         }
-        // Only the primary knows whether it has been abandoned.
-        if matches!(&call.op, Op::Lookup(name) if shared.config.is_lock_file(name)) {
+        if looks_up_lock_file(call, shared) {
             return None;
         }
         let answer = self.cache.answer(call, shared.now)?;
@@ -55,9 +54,7 @@ impl Route {
         let is_current = self.is_ready()
             && now < self.liveness.valid_until()
             && !self.barriers.has_logged(call.file.inode);
-        // Only the primary knows whether a lock file has been abandoned.
-        let is_lock = matches!(&call.op, Op::Lookup(name) if shared.config.is_lock_file(name));
-        (is_current && !is_lock).then_some(())?;
+        (is_current && !looks_up_lock_file(call, shared)).then_some(())?;
         Some((self.cache.answer(call, now)?, self.liveness.valid_until()))
     }
 
@@ -78,7 +75,7 @@ impl Route {
         let slot = writers.reserve()?;
         writers.leased(slot, Unconfirmed::of(call));
         let request = CallRequest {
-            request_id: self.next_request_id,
+            request_id: self.take_request_id(),
             after: self.leased.count(),
             dedup: Dedup::Leased,
             caller: call.caller.clone(),
@@ -90,7 +87,7 @@ impl Route {
             repeated: false,
             has_callback: self.has_callback(call.file.inode),
         };
-        self.next_request_id += 1;
+
         shared.revoke(Topic::File(call.file));
         self.cache.written(request.inode, end, request.request_id, shared.now);
         self.leased.push(request, shared.now);
@@ -157,7 +154,7 @@ impl Route {
         self.ship_deferred(shared);
         let mut returns = Vec::new();
         for &(inode, number) in leases {
-            returns.extend(self.surrender(inode, number, shared));
+            returns.extend(self.stop_using_lease(inode, number, shared));
         }
         self.send_returns(returns, shared);
     }
@@ -177,15 +174,16 @@ impl Route {
 
     fn give_back(&mut self, mut inodes: Vec<InodeId>, shared: &mut Shared) {
         inodes.retain(|&inode| self.cache.holds(inode));
-        let returns =
-            inodes.into_iter().filter_map(|it| self.surrender(it, GrantNumber::default(), shared));
+        let returns = inodes
+            .into_iter()
+            .filter_map(|it| self.stop_using_lease(it, GrantNumber::default(), shared));
         let returns = returns.collect();
         self.send_returns(returns, shared);
     }
 
     /// Stops using a lease. It can be returned only when the writes under it are committed (R8);
     /// until then this gives `None`, and it is tried again as they are.
-    fn surrender(
+    fn stop_using_lease(
         &mut self,
         inode: InodeId,
         number: GrantNumber,
@@ -207,4 +205,9 @@ impl Route {
             self.tell(InSession::Return(returns, callbacks), shared);
         }
     }
+}
+
+/// No lease answers such a call, because only the primary knows whether the file has been abandoned.
+fn looks_up_lock_file(call: &Call, shared: &Shared) -> bool {
+    matches!(&call.op, Op::Lookup(name) if shared.config.is_lock_file(name))
 }

@@ -76,13 +76,13 @@ impl Liveness {
         self.valid_until = self.valid_until.max(sent + less_drift(term));
         self.heard = self.heard.max(sent);
         self.unreachable &= now >= self.valid_until;
-        self.note_sign_of_life(sent, term, stuck);
+        self.note_reply(sent, term, stuck);
     }
 
     /// The primary is alive, but has not committed the session yet.
     pub fn opening(&mut self, sent: Instant, term: Duration, stuck: Duration, now: Instant) {
         self.unreachable &= now >= sent + less_drift(term);
-        self.note_sign_of_life(sent, term, stuck);
+        self.note_reply(sent, term, stuck);
     }
 
     /// A call has been answered. That shows only that the primary was alive when the call was `sent`.
@@ -100,14 +100,14 @@ impl Liveness {
         self.valid_until = Instant::default();
     }
 
-    pub fn forgive_silence(&mut self) {
+    pub fn reset(&mut self) {
         (self.unreachable, self.silent_since) = (false, None);
     }
 
     /// Notes the primary's reply to a renewal, with `term` left of its own lease. A primary that
     /// has lost its replicas, or is `stuck`, can commit nothing, so it counts as unreachable from
     /// then on.
-    fn note_sign_of_life(&mut self, sent: Instant, term: Duration, stuck: Duration) {
+    fn note_reply(&mut self, sent: Instant, term: Duration, stuck: Duration) {
         if self.is_silent(sent) {
             self.silence_ended = sent;
         }

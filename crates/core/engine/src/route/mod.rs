@@ -55,7 +55,7 @@ struct Pending {
     /// The call has raced with another event, in one of three ways. It is an unlock, and its
     /// owner's blocking lock request was granted meanwhile. Or it is a blocking lock request, and
     /// its file was closed. Or it creates a lock file or writes, and its process has exited.
-    crossed: bool,
+    has_raced: bool,
 }
 
 /// A call that the primary may have seen.
@@ -184,6 +184,11 @@ impl Route {
 
     pub const fn next_request_id(&self) -> RequestId {
         self.next_request_id
+    }
+
+    fn take_request_id(&mut self) -> RequestId {
+        self.next_request_id += 1;
+        self.next_request_id - 1
     }
 
     fn is_leading(&self) -> bool {

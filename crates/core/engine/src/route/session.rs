@@ -101,7 +101,7 @@ impl Route {
     /// their waits again (R11).
     pub fn follow(&mut self, primary: NodeId, epoch: Epoch, shared: &mut Shared) {
         if epoch > self.epoch || self.primary.is_none() {
-            self.turn_to(primary, epoch, shared);
+            self.switch_primary(primary, epoch, shared);
         }
     }
 
@@ -109,12 +109,12 @@ impl Route {
     /// can name a different node for the same epoch.
     pub fn follow_winner(&mut self, primary: NodeId, epoch: Epoch, shared: &mut Shared) {
         if epoch == self.epoch && self.primary != Some(primary) {
-            self.turn_to(primary, epoch, shared);
+            self.switch_primary(primary, epoch, shared);
         }
         self.follow(primary, epoch, shared);
     }
 
-    fn turn_to(&mut self, primary: NodeId, epoch: Epoch, shared: &mut Shared) {
+    fn switch_primary(&mut self, primary: NodeId, epoch: Epoch, shared: &mut Shared) {
         self.leased.end_epoch(self.epoch);
         self.primary = Some(primary);
         self.epoch = epoch;
@@ -134,7 +134,7 @@ impl Route {
 
     /// This node was itself paused, so the primary's silence does not count.
     pub fn handle_pause(&mut self, now: Instant) {
-        self.liveness.forgive_silence();
+        self.liveness.reset();
         for pending in self.pending_mut() {
             (pending.arrived, pending.behind) = (now, None);
             pending.deadline = pending.deadline.max(now + WAKING_GRACE);
@@ -219,14 +219,13 @@ impl Route {
             || writers.depends_on(self.volume);
         if !needed {
             self.end_session(writers, shared);
-            self.liveness.forgive_silence();
+            self.liveness.reset();
             self.renewal.renew_at = Instant::NEVER;
             return;
         }
         self.liveness.renewal_sent(shared.now);
         if let Session::Closed = self.session {
-            let attempt = (shared.config.incarnation, self.next_request_id);
-            self.next_request_id += 1;
+            let attempt = (shared.config.incarnation, self.take_request_id());
             self.session = Session::Opening { attempt, replaces: None };
         }
         if let Session::Opening { attempt, replaces } = self.session {

@@ -18,7 +18,7 @@ impl Route {
         shared: &mut Shared,
     ) {
         if pending.id.is_some() && !is_unlock(&pending.call) {
-            writers.doubt(pending.call.caller.process, self.volume);
+            writers.fence_in_doubt(pending.call.caller.process, self.volume);
             shared.note_fences(1);
         }
         self.fail(pending, EioCause::UnknownOutcome, writers, shared);
