@@ -129,9 +129,7 @@ impl Cluster {
                 return Ok(());
             }
             for node in &mut self.nodes {
-                // A pid on file with no daemon behind it is one that ended between two looks.
-                let has_started = layout.pid(node.id).exists();
-                if node.has_fallen(layout) || (has_started && !node.up) || !node.is_supervised() {
+                if node.has_fallen(layout) || is_gone(layout, node.id) || !node.is_supervised() {
                     bail!("node {} did not start. {}", node.id, layout.log_tail(node.id));
                 }
             }
@@ -184,6 +182,13 @@ impl Drop for Cluster {
             node.is_supervised();
         }
     }
+}
+
+/// Whether a node's daemon has started and ended, perhaps between two looks. Its command line cannot
+/// tell: the pid is on file a moment before `exec` has set that up.
+fn is_gone(layout: &Layout, node: NodeId) -> bool {
+    let pid = fs::read_to_string(layout.pid(node));
+    pid.is_ok_and(|pid| !Path::new("/proc").join(pid.trim()).exists())
 }
 
 /// Removes every trace of a node's run, but for its data.
