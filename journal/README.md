@@ -73,3 +73,4 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Fault tests that were changed, and whether they are as strict](changed-tests.md)
 - [Auditing the promises on separate machines](audit.md)
 - [From empty servers to moved mail](way-in.md)
+- [Revoking keys, and rotating the authority](keys.md)

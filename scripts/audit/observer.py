@@ -68,7 +68,7 @@ def prepare(site, load, seed):
     run(
         *f"""emberfs init --dir cluster --name {name} --etcd {urls}
             --etcd-ca {site.certificates}/ca.pem --etcd-certificate {site.certificates}/etcd.pem
-            --etcd-key {site.certificates}/etcd.key""".split(),
+            --etcd-key {site.certificates}/etcd.key --share-etcd-credentials""".split(),
         *[f"{host}@{host}" for host in site.servers],
     )
     init = f"emberfs backup init --repo {settings['repo']} --key-file backup.key".split()

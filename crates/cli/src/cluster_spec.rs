@@ -1,23 +1,21 @@
-//! What a cluster's nodes have in common, kept in one directory from which each is set up:
+//! What a cluster's nodes have in common, kept in one directory from which each is set up.
 //!
-//! ```text
-//! cluster.toml   the name, where the map is, and the addresses of the first nodes
-//! ca.pem         the authority's certificate
-//! ca.key         its key, which no node needs
-//! ```
+//! `cluster.toml` has the name, where the map is, and the addresses of the first nodes. The other
+//! files are the certificate authority's.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use emberfs_daemon::Config;
-use emberfs_map::{Location, Map};
-use emberfs_net::Authority;
+use emberfs_daemon::certificate::REVOCATIONS_FILE;
+use emberfs_map::{EtcdSettings, Location, Map};
 use emberfs_placement::{COPIES, Fleet};
 use emberfs_types::{Member, MemberState, NodeId, Placement, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, PUBLIC, SECRET};
+use crate::keys::Issuer;
 
 const FILE: &str = "cluster.toml";
 
@@ -27,6 +25,9 @@ const FILE: &str = "cluster.toml";
 pub struct ClusterSpec {
     /// The name of the cluster.
     pub cluster: String,
+    /// Whether the nodes get copies of the administrator's credentials for etcd.
+    #[serde(default)]
+    pub share_etcd_credentials: bool,
     /// Where its map is kept.
     pub map: Location,
     /// The addresses of the nodes that it was founded with.
@@ -50,6 +51,19 @@ impl ClusterSpec {
         files::write(&dir.join(FILE), &toml::to_string(self)?, PUBLIC)
     }
 
+    /// The administrator's way to etcd, if each node has a user of its own there.
+    pub fn etcd_with_users(&self) -> Option<&EtcdSettings> {
+        let Location::Etcd(etcd) = &self.map else { return None };
+        (etcd.ca.is_some() && !self.share_etcd_credentials).then_some(etcd)
+    }
+
+    /// What to tell the operator if a revoked node keeps its access to etcd.
+    pub fn etcd_warning(&self) -> Option<&'static str> {
+        (matches!(self.map, Location::Etcd(_)) && self.etcd_with_users().is_none()).then_some(
+            "Warning: etcd cannot tell the nodes apart, so a revoked node can still rewrite the map. See SECURITY.md.",
+        )
+    }
+
     /// Makes the authority, the members and the root volume. The cluster specification is saved last, so a
     /// founding that was interrupted can be repeated.
     pub fn found(&self, dir: &Path, map: &dyn Map, racks: &BTreeMap<NodeId, String>) -> Result<()> {
@@ -70,30 +84,32 @@ impl ClusterSpec {
         let copies = Fleet::new(&members).place(VolumeId::ROOT, primary, |node| node.0 as usize);
         let copies = copies.expect("there are enough nodes");
         let root = Placement { path: "/".into(), primary, copies, ..Placement::default() };
-        let authority = Authority::generate(&self.cluster)?;
         if !map.create(&root)? && map.read(VolumeId::ROOT)? != Some(root) {
             bail!("the map already holds a cluster named {}; choose another name", self.cluster);
         }
         members.iter().try_for_each(|member| map.set_member(member))?;
-        files::write(&dir.join("ca.key"), &authority.key_pem(), SECRET)?;
-        files::write(&dir.join("ca.pem"), authority.certificate_pem(), PUBLIC)?;
+        Issuer::create(dir, &self.cluster)?;
         self.save(dir)
     }
 }
 
 /// Writes `config.toml` and a new certificate into `out`, and checks that the node will take them.
 pub fn equip(spec_dir: &Path, config: &Config, out: &Path) -> Result<Config> {
-    let read = |name| files::read(&spec_dir.join(name));
-    let authority = Authority::load(&read("ca.pem")?, &read("ca.key")?)?;
-    let credentials = authority.issue(&config.cluster, config.node)?;
+    equip_from(&mut Issuer::open(spec_dir)?, config, out)
+}
+
+pub(crate) fn equip_from(issuer: &mut Issuer, config: &Config, out: &Path) -> Result<Config> {
     files::make_dir(out)?;
-    files::write(&out.join(&config.tls.authority), &credentials.authority, PUBLIC)?;
-    files::write(&out.join(&config.tls.certificate), &credentials.certificate, PUBLIC)?;
-    files::write(&out.join(&config.tls.key), &credentials.key, SECRET)?;
     // A wrong value must not replace a file that works.
     let draft = tempfile::NamedTempFile::new_in(out)?;
     std::fs::write(&draft, config.to_toml())?;
     let loaded = Config::load(draft.path())?;
+    let (credentials, authority) = (issuer.issue(config.node)?, out.join(&config.tls.authority));
+    let revocations = String::from_utf8_lossy(&issuer.revocations.pem);
+    files::write(&authority, &credentials.authority, PUBLIC)?;
+    files::write(&authority.with_file_name(REVOCATIONS_FILE), &revocations, PUBLIC)?;
+    files::write(&out.join(&config.tls.certificate), &credentials.certificate, PUBLIC)?;
+    files::write(&out.join(&config.tls.key), &credentials.key, SECRET)?;
     // A file that already says the same keeps its comments.
     let file = out.join("config.toml");
     if !Config::load(&file).is_ok_and(|earlier| earlier == loaded) {

@@ -51,6 +51,9 @@ enum Command {
         undo: bool,
     },
     /// Remove a drained node from the cluster, and refuse it if it returns
+    ///
+    /// With --remote, this also revokes the node's certificates. A server cannot do that, so after
+    /// running it on one, run `emberfs keys revoke` on the administrator's machine.
     Forget {
         #[command(flatten)]
         subject: Subject,
@@ -94,6 +97,12 @@ struct Shown {
 }
 
 impl Node {
+    /// The node that the command forgets, if it does.
+    pub fn forgets(&self) -> Option<NodeId> {
+        let Some(Command::Forget { subject, .. }) = &self.command else { return None };
+        (!subject.dry_run).then_some(subject.node)
+    }
+
     pub fn run(self) -> Result<()> {
         match self.command {
             None => Ok(emberfs_daemon::run(&self.config.expect("it is required"))?),
@@ -177,6 +186,11 @@ impl Subject {
         let changed = Member { state, ..member.clone() }.replacing(Some(member));
         with_retries(|| cluster.map.set_member(&changed))?;
         print(&format!("Node {node} is {word}."));
+        if state == MemberState::Forgotten {
+            print(&format!(
+                "Its files can undo this until `emberfs keys revoke {node}` has run, as it does with --remote."
+            ));
+        }
         let total = held.len();
         while !held.is_empty() {
             thread::sleep(POLL);

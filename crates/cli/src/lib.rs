@@ -18,6 +18,7 @@ pub mod files;
 mod finalize;
 mod fleet;
 mod fsck;
+mod keys;
 mod lab;
 mod manual;
 mod paths;
@@ -93,9 +94,12 @@ enum Command {
     Init(setup::Init),
     /// Generate one server's configuration and certificate
     ///
-    /// Run it again to renew the certificate. The settings in the directory of generated files are
-    /// kept, except those that an option changes.
+    /// Enrolling a node again revokes its earlier certificates, unless --renew is given. The settings
+    /// in the directory of generated files are kept, except those that an option changes.
     Enroll(setup::Enroll),
+    /// Revoke or reload certificates, and rotate the certificate authority
+    #[command(subcommand)]
+    Keys(keys::Command),
     /// Run a node on this server; or list, drain or forget nodes
     Node(fleet::Node),
     /// Spread the volumes evenly over the nodes and racks
@@ -145,9 +149,12 @@ enum Command {
 pub fn main() -> ExitCode {
     let Arguments { remote, command } = Arguments::parse();
     exit_code(match (remote, command) {
-        // These two need the authority's key, which is on this machine.
-        (None, command) | (_, command @ (Command::Init(_) | Command::Enroll(_))) => run(command),
-        (Some(dir), _) => remote::run(&dir),
+        (Some(dir), Command::Keys(keys::Command::Reload { .. })) => remote::run(&dir, None),
+        // These need the authority's key, which is on this machine.
+        (None, command)
+        | (_, command @ (Command::Init(_) | Command::Enroll(_) | Command::Keys(_))) => run(command),
+        (Some(dir), Command::Node(command)) => remote::run(&dir, command.forgets()),
+        (Some(dir), _) => remote::run(&dir, None),
     })
 }
 
@@ -177,6 +184,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Volume(command) => volume::run(command)?,
         Command::Init(arguments) => setup::init(arguments)?,
         Command::Enroll(arguments) => setup::enroll(arguments)?,
+        Command::Keys(command) => keys::run(command)?,
         Command::Node(node) => node.run()?,
         Command::Rebalance(rebalance) => rebalance.run()?,
         Command::Finalize(finalize) => finalize.run()?,

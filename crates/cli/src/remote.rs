@@ -12,15 +12,17 @@ use std::path::Path;
 use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result, ensure};
-use emberfs_types::MemberState;
+use emberfs_types::{MemberState, NodeId};
 
 use crate::cluster::with_retries;
 use crate::cluster_spec::ClusterSpec;
+use crate::keys::revoke_node;
 use crate::presence::absent;
 use crate::setup::host_of;
 
 /// Replaces this process with ssh, so the exit code is the remote command's, or 255 if ssh fails.
-pub fn run(dir: &Path) -> Result<ExitCode> {
+/// If the command forgets a node, this process stays, to revoke the node's certificates afterwards.
+pub fn run(dir: &Path, forgets: Option<NodeId>) -> Result<ExitCode> {
     ensure!(
         ClusterSpec::exists(dir),
         "{} holds no cluster; give --remote the directory that `emberfs init` made",
@@ -49,8 +51,12 @@ pub fn run(dir: &Path) -> Result<ExitCode> {
     let arguments = env::args_os().skip(if is_joined { 2 } else { 3 });
     command.args(["--", host, "emberfs"]).args(arguments.map(|it| quoted(it.as_bytes())));
     eprintln!("Running on node {node} ({host}).");
-    Err(command.exec())
-        .with_context(|| format!("cannot run `{ssh}`; install it, or set EMBERFS_SSH"))
+    let cannot_run = || format!("cannot run `{ssh}`; install it, or set EMBERFS_SSH");
+    let Some(forgotten) = forgets else { return Err(command.exec()).with_context(cannot_run) };
+    match command.status().with_context(cannot_run)?.code() {
+        Some(0) => revoke_node(dir, forgotten).map(|()| ExitCode::SUCCESS),
+        code => Ok(code.and_then(|it| u8::try_from(it).ok()).unwrap_or(u8::MAX).into()),
+    }
 }
 
 /// Quotes an argument for the shell that ssh starts on the server.

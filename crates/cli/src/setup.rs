@@ -13,6 +13,8 @@ use emberfs_types::{Member, MemberState, NodeId};
 use crate::cluster::with_retries;
 use crate::cluster_spec::{self, ClusterSpec};
 use crate::files::{self, SECRET};
+use crate::keys::{self, Issuer};
+use crate::presence::absent;
 use crate::{DovecotSettings, node_id, print};
 
 const DEFAULT_PORT: u16 = 7400;
@@ -33,7 +35,7 @@ pub struct Init {
     /// The certificate of the authority that signed etcd's certificates
     #[arg(long, value_name = "FILE")]
     etcd_ca: Option<PathBuf>,
-    /// A client certificate for etcd
+    /// The administrator's client certificate for etcd
     #[arg(long, value_name = "FILE", requires_all = ["etcd_ca", "etcd_key"])]
     etcd_certificate: Option<PathBuf>,
     /// The private key of the client certificate
@@ -45,6 +47,10 @@ pub struct Init {
     /// A file that contains the etcd user's password
     #[arg(long, value_name = "FILE", requires = "etcd_user")]
     etcd_password_file: Option<PathBuf>,
+    /// Copy these etcd credentials to every node, instead of giving each node an etcd user of its own.
+    /// A revoked node then keeps its access to etcd
+    #[arg(long)]
+    share_etcd_credentials: bool,
     /// The servers, which become nodes 1, 2, 3 and so on. The port is 7400 unless given
     #[arg(value_name = "HOST[:PORT][@RACK]", required = true)]
     servers: Vec<String>,
@@ -58,6 +64,9 @@ pub struct Enroll {
     /// The directory that `emberfs init` made
     #[arg(long)]
     dir: PathBuf,
+    /// Leave the node's present certificate valid, so that it keeps running until it has the new one
+    #[arg(long)]
+    renew: bool,
     /// The address at which peers reach the node. Needed if it is new or has moved
     #[arg(long, value_name = "HOST[:PORT]")]
     address: Option<String>,
@@ -172,7 +181,12 @@ pub fn init(arguments: Init) -> Result<()> {
         nodes.insert(node, address);
         racks.extend(rack.map(|rack| (node, rack.to_owned())));
     }
-    let cluster_spec = ClusterSpec { cluster: arguments.name, map, nodes };
+    let cluster_spec = ClusterSpec {
+        cluster: arguments.name,
+        share_etcd_credentials: arguments.share_etcd_credentials,
+        map,
+        nodes,
+    };
     files::make_dir(dir)?;
     cluster_spec.found(dir, &*cluster_spec.map.open()?, &racks)?;
 
@@ -180,6 +194,15 @@ pub fn init(arguments: Init) -> Result<()> {
         "Founded the cluster {}. Keep {} secret.",
         cluster_spec.cluster,
         dir.join("ca.key").display()
+    ));
+    print(&cluster_spec.etcd_warning().map_or_else(
+        || {
+            format!(
+                "Add {} to the --trusted-ca-file of etcd's members, and restart them.",
+                dir.join("ca.pem").display()
+            )
+        },
+        str::to_owned,
     ));
     print("Next, prepare each node:");
     for (node, address) in &cluster_spec.nodes {
@@ -189,17 +212,28 @@ pub fn init(arguments: Init) -> Result<()> {
 }
 
 pub fn enroll(arguments: Enroll) -> Result<()> {
-    let Enroll { node, dir, address, rack, out, mount, data_dir, log_dir, dovecot, mut tuning } =
-        arguments;
-    ensure!(
-        ClusterSpec::exists(&dir),
-        "{} holds no cluster; run `emberfs init` first",
-        dir.display()
-    );
-    let ClusterSpec { cluster, mut map, .. } = ClusterSpec::load(&dir)?;
+    let Enroll {
+        node,
+        dir,
+        renew,
+        address,
+        rack,
+        out,
+        mount,
+        data_dir,
+        log_dir,
+        dovecot,
+        mut tuning,
+    } = arguments;
+    let mut issuer = Issuer::open(&dir)?;
+    let (cluster, mut map) = (issuer.spec.cluster.clone(), issuer.spec.map.clone());
     let out = out.unwrap_or_else(|| dir.join(format!("node/{node}")));
     let earlier = earlier_config(&out, &cluster, node)?;
-    let (is_renewal, has_moved) = (earlier.is_some(), address.is_some());
+    let (has_settings, has_moved) = (earlier.is_some(), address.is_some());
+    let replaced: Vec<_> = issuer.valid().filter(|it| it.node == node && !renew).collect();
+    if !replaced.is_empty() {
+        expect_down(&map, node)?;
+    }
     let address = admit(&map, node, address.as_deref(), rack)?;
     let port =
         port_of(&address).with_context(|| format!("{address:?} needs a port, as in host:7400"))?;
@@ -212,20 +246,10 @@ pub fn enroll(arguments: Enroll) -> Result<()> {
     // The node's directory must work wherever it is copied to.
     files::make_dir(&out)?;
     if let Location::Etcd(etcd) = &mut map {
-        // A node turns to the first member first, so the nodes share the members out.
-        let first = node.0 as usize % etcd.endpoints.len();
-        etcd.endpoints.rotate_left(first);
-        for (file, name) in [
-            (&mut etcd.ca, "etcd-ca.pem"),
-            (&mut etcd.certificate, "etcd.pem"),
-            (&mut etcd.key, "etcd.key"),
-            (&mut etcd.password_file, "etcd.password"),
-        ] {
-            if let Some(file) = file {
-                files::write(&out.join(name), &files::read(file)?, SECRET)?;
-                *file = name.into();
-            }
+        if issuer.spec.etcd_with_users().is_some() {
+            (etcd.certificate, etcd.key, etcd.user, etcd.password_file) = (None, None, None, None);
         }
+        localize(etcd, node, &out)?;
     }
     let listen = SocketAddr::new(any, port);
     let mut config = match earlier {
@@ -246,21 +270,32 @@ pub fn enroll(arguments: Enroll) -> Result<()> {
     }
     tuning.no_tls |= config.plaintext;
     tuning.apply(&mut config);
-    cluster_spec::equip(&dir, &config, &out)?;
+    if let (Location::Etcd(etcd), Some(_)) = (&mut config.map, issuer.spec.etcd_with_users()) {
+        etcd.certificate = Some(config.tls.certificate.clone());
+        etcd.key = Some(config.tls.key.clone());
+    }
+    keys::expect_new_key_trusted(&issuer, node)?;
+    cluster_spec::equip_from(&mut issuer, &config, &out)?;
 
-    if is_renewal {
-        let out = out.display();
+    if has_settings {
+        print(&format!("Node {node} keeps the settings in {}/config.toml.", out.display()));
+    }
+    if renew {
         print(&format!(
-            "Node {node} has a new certificate, and keeps the settings in {out}/config.toml."
+            "Copy node.pem and node.key from {} to /etc/emberfs on the server at {address}, and run \
+             `emberfs keys reload` there.\n\
+             If you have changed a setting, also copy config.toml, and run `systemctl reload emberfs`.\n\
+             The old certificate works until you run `emberfs keys revoke --superseded --dir {}`.",
+            out.display(),
+            dir.display()
         ));
-        print(&format!(
-            "Copy node.pem and node.key from {out} to /etc/emberfs on the server at {address}."
-        ));
-        print(
-            "Copy the other files too if the server is new or you have changed a setting. Then run there:",
-        );
-        print("  systemctl reload-or-restart emberfs");
         return Ok(());
+    }
+    if !replaced.is_empty() {
+        issuer.revoke(&replaced)?;
+        print(&format!(
+            "Node {node}'s earlier certificates are revoked. `emberfs keys check` confirms it."
+        ));
     }
     print(&format!(
         "Copy {} to the server at {address}, say as /etc/emberfs, and run there:",
@@ -269,6 +304,37 @@ pub fn enroll(arguments: Enroll) -> Result<()> {
     print("  emberfs doctor");
     print(
         "  systemctl enable --now emberfs    # or: emberfs node --config /etc/emberfs/config.toml",
+    );
+    Ok(())
+}
+
+/// Copies the files that etcd's settings name into `out`, and names the copies instead.
+fn localize(etcd: &mut EtcdSettings, node: NodeId, out: &Path) -> Result<()> {
+    // A node turns to the first member first, so the nodes share the members out.
+    let first = node.0 as usize % etcd.endpoints.len();
+    etcd.endpoints.rotate_left(first);
+    for (file, name) in [
+        (&mut etcd.ca, "etcd-ca.pem"),
+        (&mut etcd.certificate, "etcd.pem"),
+        (&mut etcd.key, "etcd.key"),
+        (&mut etcd.password_file, "etcd.password"),
+    ] {
+        if let Some(file) = file {
+            files::write(&out.join(name), &files::read(file)?, SECRET)?;
+            *file = name.into();
+        }
+    }
+    Ok(())
+}
+
+/// Refuses to revoke the certificate of a running node by accident.
+fn expect_down(map: &Location, node: NodeId) -> Result<()> {
+    let map = map.open()?;
+    let members = with_retries(|| map.members())?;
+    ensure!(
+        members.iter().filter(|it| it.node == node).all(|it| !absent([it]).is_empty()),
+        "node {node} is running, and enrolling it again would revoke its certificate. Add --renew to keep \
+         it running. If its files are stolen, first run `emberfs keys revoke {node}`"
     );
     Ok(())
 }

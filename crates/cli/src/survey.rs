@@ -22,11 +22,16 @@ const STACK_SIZE: usize = 256 << 10;
 pub struct Survey(BTreeMap<NodeId, Result<Summary, String>>);
 
 impl Survey {
+    /// Asks with the credentials of this server's node.
     pub fn take(config: &Config, members: &[Member]) -> Result<Self> {
+        let (cluster, node) = (config.cluster.clone(), config.node);
+        Self::take_as(Querier { cluster, node, tls: load_tls(config)? }, members)
+    }
+
+    pub fn take_as(querier: Querier, members: &[Member]) -> Result<Self> {
         let limit = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
-        let (cluster, node) = (config.cluster.clone(), config.node);
-        let querier = Arc::new(Querier { cluster, node, tls: load_tls(config)? });
+        let querier = Arc::new(querier);
         let members: Vec<_> =
             members.iter().filter(|member| member.state != MemberState::Forgotten).collect();
         let mut found: BTreeMap<_, _> = members.iter().map(|it| (it.node, Err(late()))).collect();

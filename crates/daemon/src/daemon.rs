@@ -11,7 +11,6 @@ use std::{env, fs, io, panic};
 use emberfs_engine::{Engine, NodeState, Recovered};
 use emberfs_fuse::{DeviceError, Session};
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
-use emberfs_net::{Credentials, Tls};
 use emberfs_shm::now;
 use emberfs_types::planted::{self, Bug};
 use emberfs_types::{Incarnation, ShardId};
@@ -19,6 +18,7 @@ use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use signal_hook::low_level::exit;
 use tracing::{error, info, warn};
 
+use crate::certificate::load_tls;
 use crate::core::{Core, Mailboxes, Parts};
 use crate::moves::Moves;
 use crate::process::{StopSignals, start_logging};
@@ -182,33 +182,6 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
     let core = Core::new(config, fs::canonicalize(path)?, parts)?;
     info!(listen = %config.listen, took = ?(now() - started), "running");
     Ok(core)
-}
-
-/// The node's credentials, checked as its peers will check them.
-pub fn load_tls(config: &Config) -> Result<Option<Tls>, ConfigError> {
-    if config.plaintext {
-        return Ok(None);
-    }
-    let read = |field, path: &Path| {
-        fs::read_to_string(path).map_err(|error| {
-            let problem = format!("({}) cannot be read: {error}", path.display());
-            let fix = "name this node's PEM file, or set `plaintext = true` on a trusted network";
-            ConfigError::field(field, problem, fix)
-        })
-    };
-    let credentials = Credentials {
-        authority: read("tls.authority", &config.tls.authority)?,
-        certificate: read("tls.certificate", &config.tls.certificate)?,
-        key: read("tls.key", &config.tls.key)?,
-    };
-    let Config { cluster, node, .. } = config;
-    let tls = Tls::new(&credentials).and_then(|tls| tls.check(cluster, *node).map(|()| tls));
-    tls.map(Some).map_err(|error| {
-        let fix = format!(
-            "check the clock, or have the authority of {cluster:?} issue new files with `emberfs enroll {node}`"
-        );
-        ConfigError::field("tls", format!("would be refused by the peers ({error})"), fix)
-    })
 }
 
 fn plant_bug() {

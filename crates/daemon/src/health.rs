@@ -50,6 +50,10 @@ impl Status {
         let expiry =
             self.certificate_seconds_left.and_then(|it| certificate::warning(self.node, it));
         found.extend(expiry.map(|what| ((Health::Degraded, what), Vec::new())));
+        if self.keys.as_ref().is_some_and(|keys| keys.is_revoked) {
+            let what = "This node's certificate has been revoked, so its peers refuse it. See \"A node's files are stolen\" in the runbook.";
+            found.insert((Health::Unavailable, what.into()), Vec::new());
+        }
         for copy in &self.engine.replication.volumes {
             let outage = copy.waiting_for.iter().map(|cause| self.outage(copy, cause));
             let lost = copy.unrepairable.iter().map(|_| UNREPAIRABLE.into());

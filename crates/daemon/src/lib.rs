@@ -37,8 +37,8 @@ mod supervisor;
 
 use std::path::Path;
 
+pub use certificate::load_tls;
 pub use config::{Config, ConfigError, LogFormat, Polling, TlsFiles};
-pub use daemon::load_tls;
 pub use dirs::stored_version;
 pub use emberfs_journal::FlushMethod;
 pub use error::Error;

@@ -23,6 +23,8 @@ pub struct Summary {
     pub problems: Vec<Problem>,
     /// The volumes that it serves as their primary, with their usage if it has been read.
     pub serves: Vec<(VolumeId, Option<VolumeSpace>)>,
+    /// Which certificates it uses and trusts.
+    pub keys: Option<emberfs_net::KeyStatus>,
 }
 
 impl From<&Status> for Summary {
@@ -36,6 +38,7 @@ impl From<&Status> for Summary {
             protocol: status.protocol,
             available_bytes: status.space.available,
             disk_full: status.engine.replication.space_low,
+            keys: status.keys.clone(),
             problems: status.problems(),
             serves: served.map(|copy| (copy.volume, spaces.get(&copy.volume).copied())).collect(),
         }

@@ -91,7 +91,7 @@ fn keep_recovery_table(config: &Config) -> bool {
 fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Error> {
     // The daemon will check again, but these mistakes are best reported before anything is mounted.
     drop(dirs::claim_data(config)?);
-    daemon::load_tls(config)?;
+    crate::load_tls(config)?;
     let mut server = Server::bind(&config.runtime_dir().join(admin::SUPERVISOR_SOCKET))?;
     let emptied = if keep_recovery_table(config) {
         Ok(())

@@ -103,7 +103,7 @@ fn configure(dir: &Path, authority: &Authority) {
     let config = "cluster = 'big'\nnode = 1\nlisten = '127.0.0.1:1'\nmount = 'mnt'\n\
                   data_dir = 'data'\n[map]\nembedded = 'map'\n";
     for (name, text) in [
-        ("ca.pem", authority.certificate_pem()),
+        ("ca.pem", &*authority.certificate_pem()),
         ("node.pem", &credentials.certificate),
         ("node.key", &credentials.key),
         ("config.toml", config),
@@ -177,7 +177,7 @@ fn twelve_hundred_nodes_are_asked_at_once_and_answer_no_other_authority() {
         }
 
         let stranger = Authority::generate("big").unwrap().issue("big", NodeId(1)).unwrap();
-        let trusted = authority.certificate_pem().into();
+        let trusted = authority.certificate_pem();
         let tls = Tls::new(&Credentials { authority: trusted, ..stranger }).ok();
         let address = map.members().unwrap().pop().unwrap().address;
         let ask = |node, tls| {

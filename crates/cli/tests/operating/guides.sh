@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs the commands of docs/deploy.md, docs/migration.md and the runbook's renewal as they are printed,
+# Runs the commands of docs/deploy.md, docs/migration.md and the runbook's renewal and rotation as they are printed,
 # and checks the result as a mail client would.
 #
 #   unshare --net --mount-proc --pid --kill-child guides.sh BUILD_DIR
@@ -70,9 +70,16 @@ daemon-reload) ;;
     emberfs node --config /etc/emberfs/config.toml </dev/null >>"$log-emberfs.log" 2>&1 &
     echo $! >/run/emberfs.pid
     while emberfs status >/dev/null 2>&1; [ $? = 3 ]; do kill -0 $!; sleep 0.2; done ;;
-'reload-or-restart emberfs')
-    emberfs doctor
-    pkill -TERM --parent "$(cat /run/emberfs.pid)" ;;
+'restart etcd')
+    cd /run/guides/admin
+    flock --nonblock etcd.lock true || kill "$(cat etcd.pid)"
+    exec 3>etcd.lock && flock 3 && : >../etcd.out
+    etcd --data-dir ../map --listen-client-urls https://10.0.0.100:2379 \
+        --advertise-client-urls https://etcd1:2379 --cert-file member.pem --key-file member.key \
+        --client-cert-auth --trusted-ca-file /etc/etcd/trusted.pem \
+        $([ ! -e /etc/etcd/revoked.pem ] || echo --client-crl-file /etc/etcd/revoked.pem) </dev/null >>../etcd.out 2>&1 &
+    echo $! >etcd.pid
+    until grep -q 'serving client' ../etcd.out; do kill -0 $!; sleep 0.1; done ;;
 'restart dovecot')
     [ ! -e /run/dovecot/master.pid ] || doveadm stop
     echo "log_path = $log-dovecot.log" >>/etc/dovecot/dovecot.conf
@@ -101,12 +108,14 @@ done
 
 key='-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes'
 openssl req -x509 $key -subj /CN=authority -keyout etcd-ca.key -out etcd-ca.pem 2>/dev/null
-openssl req -x509 $key -subj /O=etcd -CA etcd-ca.pem -CAkey etcd-ca.key -keyout etcd.key -out etcd.pem \
-    -addext basicConstraints=CA:FALSE -addext subjectAltName=DNS:etcd1,DNS:etcd2,DNS:etcd3 2>/dev/null
-etcd --data-dir $work/map --listen-client-urls https://10.0.0.100:2379 \
-    --advertise-client-urls https://etcd1:2379 --cert-file etcd.pem --key-file etcd.key \
-    --client-cert-auth --trusted-ca-file etcd-ca.pem >$work/etcd.out 2>&1 &
-eventually grep -q 'serving client' $work/etcd.out
+leaf='-CA etcd-ca.pem -CAkey etcd-ca.key -addext basicConstraints=CA:FALSE'
+openssl req -x509 $key $leaf -subj /CN=root -keyout etcd.key -out etcd.pem 2>/dev/null
+openssl req -x509 $key $leaf -subj /O=etcd -keyout member.key -out member.pem \
+    -addext subjectAltName=DNS:etcd1,DNS:etcd2,DNS:etcd3 2>/dev/null
+# One etcd, on the administrator's machine, stands for all three members.
+for n in 1 2 3; do echo $$ >$work/etcd$n.pid; done
+install -D etcd-ca.pem /etc/etcd/trusted.pem
+systemctl restart etcd
 users=$(echo user{1..12})
 printf '%s:{PLAIN}secret\n' ada bob $users >users
 
@@ -135,7 +144,9 @@ check_routing() {
     [ "$(printf %s "$used" | sort -u | wc -l)" = "$servers" ]
 }
 
-eval "$(guide deploy.md '## Start the cluster')"
+eval "$(guide deploy.md '## Create the cluster')"
+eval "$(guide deploy.md '## Prepare etcd')"
+eval "$(guide deploy.md '## Start the nodes')"
 eval "$(guide deploy.md '## Create volumes')"
 commands=$(guide deploy.md '## Start Dovecot')
 eval "$(head -n 1 <<<"$commands")"
@@ -162,10 +173,11 @@ emberfs --remote cluster volume set /mnt/emberfs/mail/0 --quota-bytes 1G
 [ "$(emberfs --remote cluster status /tmp || echo $?)" = 3 ]
 
 daemon() { ssh mail2 emberfs status --json | grep -oP '"pid":\d+' | head -n 1; }
-is_renewed() { now=$(daemon) && [ -n "$now" ] && [ "$now" != "$before" ] && ssh mail2 emberfs status >/dev/null; }
 before=$(daemon)
 eval "$(guide runbook.md '## A certificate expires')"
-eventually is_renewed
+emberfs keys check --dir cluster
+eval "$(guide runbook.md '## Rotating the authority')"
+[ "$(daemon)" = "$before" ]
 ssh mail2 cat /etc/emberfs/config.toml | cmp - cluster/node/2/config.toml
 
 if [ -z "${DOVECOT_24:-}" ]; then
@@ -233,7 +245,9 @@ END
 fi
 
 emberfs --remote cluster node drain 1 /mnt/emberfs
-emberfs --remote cluster node forget 1 /mnt/emberfs 2>&1 | grep -q 'Running on node 2'
+emberfs --remote cluster node forget 1 /mnt/emberfs >forgotten 2>&1
+grep -q 'Running on node 2' forgotten
+grep -q "Revoked node 1's certificate" forgotten
 emberfs --remote cluster node list /mnt/emberfs | grep -q '^1 *forgotten'
 emberfs --remote cluster fsck "$(home user1)"
 echo "The guides work."

@@ -5,6 +5,7 @@ mod certificates;
 mod cluster_view;
 mod fsck;
 mod guides;
+mod keys;
 mod monitoring;
 mod package;
 mod screens;

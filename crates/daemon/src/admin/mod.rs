@@ -92,6 +92,8 @@ pub enum Request {
     Start,
     /// Injects a fault, if the configuration allows it. It lasts until the daemon ends.
     Fault(Fault),
+    /// Reads the files of `tls` again, and uses them if they are sound.
+    ReloadKeys,
 }
 
 /// A fault to inject.
@@ -177,6 +179,9 @@ pub struct Status {
     /// The seconds until the certificate in use expires, negative once it has. `None` without TLS.
     #[serde(default)]
     pub certificate_seconds_left: Option<i64>,
+    /// Which certificates the node uses and trusts. `None` without TLS.
+    #[serde(default)]
+    pub keys: Option<emberfs_net::KeyStatus>,
     /// The disk under the shared area.
     pub space: emberfs_rocks::Space,
     /// How long this machine's fsyncs have waited in the node.

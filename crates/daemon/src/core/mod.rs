@@ -88,7 +88,6 @@ pub struct Core {
 impl Core {
     pub fn new(config: &Config, file: PathBuf, parts: Parts) -> Result<Self, Error> {
         let Parts { mailboxes, inboxes, session, store, started, .. } = parts;
-        let certificate_expiry = parts.tls.as_ref().map(Tls::expiry);
         let mount = Mount::new(session, &config.runtime_dir())?;
         let completions = Completions::start(polling::completion_threads(config.polling))?;
         let common = Arc::new(Common {
@@ -108,9 +107,10 @@ impl Core {
         let workers = workers
             .map(|(balancer, inbox)| Worker::new(&common, inbox, balancer, dispatcher.take()))
             .collect();
-        let about = About { config: config.clone(), file, started, certificate_expiry };
+        let about = About { config: config.clone(), file, started };
         let (map, move_feed, inbox) = (parts.map, parts.move_feed, inboxes.coordinator);
-        let coordinator = Coordinator::new(about, &common, inbox, map, move_feed, parts.signals)?;
+        let coordinator =
+            Coordinator::new(about, &common, inbox, map, move_feed, parts.signals, parts.tls)?;
         Ok(Self { common, polling: config.polling, workers, coordinator })
     }
 

@@ -7,6 +7,7 @@
 //! DIR/VOLUME/7         the entry's seventh generation; the greatest is the current one
 //! DIR/VOLUME/8.x3Fq    somebody's proposal for the eighth
 //! DIR/node.2           a member, replaced by renaming
+//! DIR/revoked          the list of revoked certificates, likewise
 //! ```
 //!
 //! A swap writes a proposal, checks that its predecessor is still current, and links the proposal
@@ -36,6 +37,7 @@ use crate::format::Era;
 use crate::{Entry, Error, Map, Swap, Watch, format};
 
 const MEMBER_PREFIX: &str = "node.";
+const REVOKED: &str = "revoked";
 
 /// It lies beside the nodes' disks, and is never restored without them.
 const ERA: Era = Era(0);
@@ -100,11 +102,11 @@ impl Embedded {
         Ok(created)
     }
 
-    fn try_set_member(&self, member: &Member) -> io::Result<()> {
+    fn replace_file(&self, name: &str, contents: &[u8]) -> io::Result<()> {
         let mut draft = Builder::new().prefix("new.").tempfile_in(&self.dir)?;
-        draft.write_all(&format::encode(member, ERA))?;
+        draft.write_all(contents)?;
         draft.as_file().sync_all()?;
-        draft.persist(self.dir.join(format!("{MEMBER_PREFIX}{}", member.node)))?;
+        draft.persist(self.dir.join(name))?;
         sync(&self.dir)
     }
 }
@@ -146,7 +148,24 @@ impl Map for Embedded {
         if self.members()?.iter().any(is_later) {
             return Ok(());
         }
-        self.try_set_member(member).map_err(|e| self.failed(e))
+        let name = format!("{MEMBER_PREFIX}{}", member.node);
+        self.replace_file(&name, &format::encode(member, ERA)).map_err(|e| self.failed(e))
+    }
+
+    fn revocations(&self) -> Result<Vec<u8>, Error> {
+        match fs::read(self.dir.join(REVOKED)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            read => read.map_err(|e| self.failed(e)),
+        }
+    }
+
+    /// This is not atomic. If it overwrites a later list, a node that has seen that puts it back.
+    fn set_revocations(&self, old: Option<&[u8]>, new: &[u8]) -> Result<(), Error> {
+        let found = self.revocations()?;
+        if old.is_some_and(|old| old != found) {
+            return Ok(());
+        }
+        self.replace_file(REVOKED, new).map_err(|e| self.failed(e))
     }
 
     fn members(&self) -> Result<Vec<Member>, Error> {
@@ -166,8 +185,15 @@ impl Map for Embedded {
             .map_err(|e| self.failed(e))?;
         inotify::add_watch(&inotify, &self.dir, WatchFlags::MOVED_TO)
             .map_err(|e| self.failed(e))?;
-        let (map, watched) = (self.clone(), BTreeMap::new());
-        Ok(Box::new(Watcher { map, inotify, watched, look_for_new: true, look_for_members: true }))
+        let (map, watched, revocations) = (self.clone(), BTreeMap::new(), Vec::new());
+        Ok(Box::new(Watcher {
+            map,
+            inotify,
+            watched,
+            revocations,
+            look_for_new: true,
+            look_for_members: true,
+        }))
     }
 }
 
@@ -235,7 +261,9 @@ struct Watcher {
     map: Embedded,
     inotify: OwnedFd,
     watched: BTreeMap<i32, VolumeId>,
+    revocations: Vec<Vec<u8>>,
     look_for_new: bool,
+    /// And for the revocations.
     look_for_members: bool,
 }
 
@@ -265,6 +293,7 @@ impl Watcher {
             match self.watched.get(&event.wd()) {
                 Some(&volume) => changed.extend((!is_proposal).then_some(volume)),
                 None if name.starts_with(MEMBER_PREFIX.as_bytes()) => self.look_for_members = true,
+                None if name == REVOKED.as_bytes() => self.look_for_members = true,
                 None => self.look_for_new = true,
             }
         }
@@ -287,9 +316,14 @@ impl Watch for Watcher {
         let mut news = Vec::new();
         if std::mem::take(&mut self.look_for_members) {
             news.extend(self.map.members()?.into_iter().map(Entry::Member));
+            self.revocations.push(self.map.revocations()?);
         }
         news.extend(self.map.read_all(changed)?.into_iter().map(Entry::Placement));
         Ok(news)
+    }
+
+    fn take_revocations(&mut self) -> Vec<Vec<u8>> {
+        std::mem::take(&mut self.revocations)
     }
 }
 

@@ -7,10 +7,11 @@
 //! PREFIX/news/all   the latest change to the nodes or to the paths of volumes
 //! PREFIX/era        when etcd was last restored
 //! PREFIX/heard/N    the era in which node N last checked in
+//! PREFIX/revoked    the list of revoked certificates
 //! ```
 //!
 //! A change also writes its notification keys (`news`) in the same transaction. A watch delivers
-//! every value that a key takes, so each node watches only two keys, and an election or a repair
+//! every value that a key takes, so each node watches only two of them, and an election or a repair
 //! costs three or four notifications however large the fleet is.
 //!
 //! The client keeps a separate connection to each member of etcd, because a load balancer would
@@ -20,6 +21,7 @@
 //! has a leader again, and the swap is resent if the entry is unchanged.
 
 mod era;
+mod users;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -74,7 +76,7 @@ pub struct Etcd {
 
 struct Member {
     url: String,
-    options: ConnectOptions,
+    settings: EtcdSettings,
     client: Mutex<Option<Client>>,
 }
 
@@ -84,10 +86,14 @@ impl Member {
         &self,
         call: impl AsyncFnOnce(Client) -> Result<T, etcd_client::Error>,
     ) -> Result<T, Error> {
+        let cached = self.cached();
+        // The files are read for each connection, since the credentials may have been renewed.
+        let options = cached.is_none().then(|| connect_options(&self.settings)).transpose();
+        let options = options.map_err(|error| self.failed(&error.to_string()))?;
         let attempt = async {
-            let client = match self.cached() {
+            let client = match cached {
                 Some(client) => client,
-                None => Client::connect([&self.url], Some(self.options.clone())).await?,
+                None => Client::connect([&self.url], options).await?,
             };
             self.cache(Some(client.clone()));
             call(client).await
@@ -122,13 +128,13 @@ impl Member {
 }
 
 impl Etcd {
-    /// Reads the credentials. Connections are made when they are first needed.
+    /// Checks the settings. Connections are made when they are first needed.
     pub fn open(settings: &EtcdSettings) -> Result<Self, Error> {
-        let options = connect_options(settings)?;
+        connect_options(settings)?;
         let member = |url: &String| {
             Arc::new(Member {
                 url: url.clone(),
-                options: options.clone(),
+                settings: settings.clone(),
                 client: Mutex::default(),
             })
         };
@@ -158,6 +164,10 @@ impl Etcd {
 
     fn news_for_all(&self) -> String {
         format!("{}/{NEWS}/{EVERYONE}", self.prefix)
+    }
+
+    fn revoked_key(&self) -> String {
+        format!("{}/revoked", self.prefix)
     }
 
     fn last_to_answer(&self) -> &Arc<Member> {
@@ -352,6 +362,25 @@ impl Map for Etcd {
 
     fn members(&self) -> Result<Vec<emberfs_types::Member>, Error> {
         Ok(self.scan(NODES, 0, None, 0)?.into_iter().filter_map(Entry::member).collect())
+    }
+
+    fn revocations(&self) -> Result<Vec<u8>, Error> {
+        let reply = self.get(self.revoked_key().as_bytes(), &GetOptions::new())?;
+        Ok(reply.kvs().first().map(|it| it.value().into()).unwrap_or_default())
+    }
+
+    fn set_revocations(&self, old: Option<&[u8]>, new: &[u8]) -> Result<(), Error> {
+        let key = self.revoked_key();
+        let reply = self.get(key.as_bytes(), &GetOptions::new())?;
+        let stored = reply.kvs().first();
+        let found = stored.map_or(&[][..], KeyValue::value);
+        if found == new || old.is_some_and(|old| old != found) {
+            return Ok(());
+        }
+        let since = stored.map_or(0, KeyValue::mod_revision);
+        let unchanged = old.map(|_| Compare::mod_revision(key.clone(), CompareOp::Equal, since));
+        let txn = Txn::new().when(Vec::from_iter(unchanged)).and_then(puts([key], new));
+        self.call(async |mut client| client.txn(txn).await).map(drop)
     }
 
     /// The first era is no exception: etcd may have been started empty, and filled by the nodes.

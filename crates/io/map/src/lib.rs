@@ -114,6 +114,13 @@ pub trait Map: Send + Sync {
     /// Every member, in order of node.
     fn members(&self) -> Result<Vec<Member>, Error>;
 
+    /// The list of revoked certificates, which the map carries but does not understand. It is empty
+    /// if none has been stored.
+    fn revocations(&self) -> Result<Vec<u8>, Error>;
+
+    /// Stores the list of revoked certificates. If `old` is given, does so only in place of that.
+    fn set_revocations(&self, old: Option<&[u8]>, new: &[u8]) -> Result<(), Error>;
+
     /// Notes that a node has put back all that it knew better than the map.
     fn check_in(&self, _: NodeId) -> Result<(), Error> {
         Ok(())
@@ -135,6 +142,10 @@ pub trait Watch: Send {
     /// At first every entry, and then those that have changed, or none once `timeout` has passed.
     /// An entry that was soon replaced may be skipped.
     fn next(&mut self, timeout: Duration) -> Result<Vec<Entry>, Error>;
+
+    /// The values of [`Map::revocations`] that have been seen since the last call. The first call
+    /// after [`Self::next`] gives at least one.
+    fn take_revocations(&mut self) -> Vec<Vec<u8>>;
 
     /// Whether the listing of every entry has more pages. No volume is on a later page than the one
     /// that holds its junction, as that was made first.

@@ -37,6 +37,7 @@ pub struct Service {
     shared: Arc<Shared>,
     events: mpsc::Receiver<MapEvent>,
     members: mpsc::Receiver<Vec<Member>>,
+    revocations: mpsc::Receiver<Vec<u8>>,
 }
 
 /// A switch that has a service report every claim, even of volumes that are not its node's.
@@ -66,6 +67,7 @@ struct Shared {
     first_pending: Condvar,
     events: mpsc::Sender<MapEvent>,
     members: mpsc::Sender<Vec<Member>>,
+    revocations: mpsc::Sender<Vec<u8>>,
     wake: Box<dyn Fn() + Send + Sync>,
 }
 
@@ -82,6 +84,8 @@ struct Requests {
     /// None is served until the whole map has been reported.
     open: bool,
     stopped: bool,
+    /// A list of revocations that the map has, and the later one that is to replace it.
+    write_back: Option<(Vec<u8>, Vec<u8>)>,
 }
 
 impl Service {
@@ -95,6 +99,7 @@ impl Service {
     ) -> io::Result<Self> {
         let (sender, events) = mpsc::channel();
         let (member_sender, members) = mpsc::channel();
+        let (revocation_sender, revocations) = mpsc::channel();
         let shared = Arc::new(Shared {
             map,
             node,
@@ -106,9 +111,10 @@ impl Service {
             first_pending: Condvar::new(),
             events: sender,
             members: member_sender,
+            revocations: revocation_sender,
             wake: Box::new(wake),
         });
-        let service = Self { shared, events, members };
+        let service = Self { shared, events, members, revocations };
         service.spawn("map-watch", Shared::follow)?;
         service.spawn("map-timer", Shared::expire)?;
         for _ in 0..WORKERS {
@@ -163,6 +169,16 @@ impl Service {
     /// The entries of some nodes, if any are new or may have changed.
     pub fn try_recv_members(&self) -> Option<Vec<Member>> {
         self.members.try_recv().ok()
+    }
+
+    /// The next value that the list of revoked certificates has taken in the map.
+    pub fn try_recv_revocations(&self) -> Option<Vec<u8>> {
+        self.revocations.try_recv().ok()
+    }
+
+    /// Soon replaces the map's list of revoked certificates, if it is still `stale`.
+    pub fn restore_revocations(&self, stale: Vec<u8>, latest: Vec<u8>) {
+        self.shared.lock().write_back = Some((stale, latest));
     }
 }
 
@@ -262,6 +278,8 @@ impl Shared {
             if !self.is_down.swap(true, Relaxed) {
                 warn!("{error}; reads and fsyncs go on, but takeovers and moves wait for the map");
             }
+            // A thief must not be able to hide the list by spoiling the other entries.
+            self.relay_revocations(self.map.revocations());
             thread::sleep(RETRY_PAUSE);
         }
     }
@@ -282,7 +300,13 @@ impl Shared {
             info!("the map answers again");
         }
         while !self.lock().stopped && self.scope.is_watching_all() == is_curious {
-            self.relay(watch.next(WATCH_SLICE)?);
+            let news = watch.next(WATCH_SLICE);
+            self.relay_revocations(watch.take_revocations());
+            self.relay(news?);
+            // If this fails, the watch is resumed, and reports the stale list again.
+            if let Some((stale, latest)) = { self.lock().write_back.take() } {
+                self.map.set_revocations(Some(&stale), &latest)?;
+            }
         }
         Ok(())
     }
@@ -292,11 +316,20 @@ impl Shared {
         let (mut watch, mut gaps) = (self.map.watch(node)?, self.known.gaps());
         loop {
             let page = watch.next(WATCH_SLICE)?;
+            self.relay_revocations(watch.take_revocations());
             gaps.strike_out(&page);
             self.relay(page);
             if !watch.is_listing() {
                 gaps.fill(&*self.map)?;
                 return self.map.check_in(self.node).map(|()| watch);
+            }
+        }
+    }
+
+    fn relay_revocations(&self, lists: impl IntoIterator<Item = Vec<u8>>) {
+        for revocations in lists {
+            if self.revocations.send(revocations).is_ok() {
+                (self.wake)();
             }
         }
     }

@@ -340,6 +340,14 @@ fn a_guarded_etcd_wants_the_certificate_and_the_password() {
 struct Hanging(Embedded, AtomicBool);
 
 impl Map for Hanging {
+    fn revocations(&self) -> Result<Vec<u8>, Error> {
+        self.0.revocations()
+    }
+
+    fn set_revocations(&self, old: Option<&[u8]>, new: &[u8]) -> Result<(), Error> {
+        self.0.set_revocations(old, new)
+    }
+
     fn read(&self, volume: VolumeId) -> Result<Option<Placement>, Error> {
         while volume == VolumeId::ROOT && self.1.load(SeqCst) {
             thread::sleep(Duration::from_millis(10));

@@ -31,6 +31,8 @@ pub enum Closed {
     TimedOut,
     #[error("another connection takes its place")]
     Superseded,
+    #[error("a certificate has been replaced or revoked")]
+    Rekeyed,
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("TLS: {0}")]

@@ -53,6 +53,8 @@ pub enum Refusal {
     Impostor(NodeId),
     #[error("it is node {0}, which has been forgotten")]
     Barred(NodeId),
+    #[error("it claims to be node {0}, with a certificate that has been revoked")]
+    Revoked(NodeId),
 }
 
 /// The hello of a query that is sent to `to` with the credentials of `from`.

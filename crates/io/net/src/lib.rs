@@ -17,14 +17,16 @@ mod hello;
 mod link;
 mod net;
 mod query;
+mod revocations;
 mod send_worker;
 mod tls;
 mod version;
 
-pub use authority::{Authority, Credentials};
+pub use authority::{Authority, Credentials, etcd_user};
 pub use frame::FRAME_MAX;
 pub use link::{Lane, Traffic};
 pub use net::{Accepted, Net, Settings};
 pub use query::{Querier, Query};
-pub use tls::{CredentialsError, Tls};
+pub use revocations::{Revocations, Serial};
+pub use tls::{CredentialsError, KeyStatus, Tls};
 pub use version::{ClusterVersion, VersionError};

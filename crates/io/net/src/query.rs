@@ -41,12 +41,15 @@ impl Querier {
         socket.set_read_timeout(Some(timeout))?;
         let hello = query_hello(&self.cluster, self.node, node);
         let Some(tls) = &self.tls else { return exchange(socket, &hello) };
-        let rustls::Connection::Client(mut session) =
-            tls.dial(&self.cluster, node).map_err(io::Error::other)?
-        else {
+        let mut session = tls.dial(&self.cluster, node).map_err(io::Error::other)?;
+        let rustls::Connection::Client(client) = &mut session else {
             unreachable!("the end that dials is the client");
         };
-        exchange(rustls::Stream::new(&mut session, &mut socket), &hello)
+        let answer = exchange(rustls::Stream::new(client, &mut socket), &hello)?;
+        if tls.has_revoked_peer(&session) {
+            return Err(io::Error::other("its certificate has been revoked"));
+        }
+        Ok(answer)
     }
 }
 

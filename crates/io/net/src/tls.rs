@@ -1,6 +1,7 @@
 //! Mutual TLS 1.3. Each side must present a certificate from the cluster's authority, issued for
-//! the node that it claims to be.
+//! the node that it claims to be, and not revoked.
 
+use std::cmp::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
@@ -14,10 +15,13 @@ use rustls::server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifi
 use rustls::{
     ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection,
 };
-use yasna::{ASN1Error, ASN1ErrorKind, ASN1Result};
+use serde::{Deserialize, Serialize};
+use x509_parser::error::X509Error;
+use x509_parser::{nom, parse_x509_certificate};
 
-use crate::Credentials;
 use crate::authority::certified_name;
+use crate::hello::Refusal;
+use crate::{Credentials, Revocations, Serial};
 
 /// Why credentials cannot be made or used.
 #[derive(Debug, thiserror::Error)]
@@ -31,12 +35,31 @@ pub enum CredentialsError {
     /// The authority's certificate is of no use.
     #[error("the authority's certificate is unusable: {0}")]
     Authority(#[from] VerifierBuilderError),
-    /// A certificate's dates cannot be read.
-    #[error("a certificate's expiry cannot be read: {0}")]
-    Expiry(#[from] ASN1Error),
+    /// A certificate is malformed.
+    #[error("a certificate cannot be read: {0}")]
+    Malformed(#[from] nom::Err<X509Error>),
+    /// The authority's certificate and its key do not belong together.
+    #[error("the key of the authority's certificate is missing")]
+    NoKey,
+    /// The authority has revoked them.
+    #[error("the certificate has been revoked")]
+    Revoked,
     /// They are expired, from another authority, for another node, or not a pair.
     #[error("{0}")]
     Invalid(#[from] rustls::Error),
+}
+
+/// Which certificates a node uses and trusts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyStatus {
+    /// The node's own certificate.
+    pub certificate: Serial,
+    /// Whether that has been revoked.
+    pub is_revoked: bool,
+    /// The authority's certificates.
+    pub authorities: Vec<Serial>,
+    /// The number of the node's list of revocations.
+    pub revocations: u64,
 }
 
 /// A node's credentials, ready for use.
@@ -46,16 +69,18 @@ pub struct Tls {
     server: Arc<ServerConfig>,
     verifier: Arc<dyn ClientCertVerifier>,
     certificate: CertificateDer<'static>,
+    serial: Serial,
     expiry: SystemTime,
+    authorities: Arc<[CertificateDer<'static>]>,
+    revocations: Arc<Revocations>,
 }
 
 impl Tls {
     /// Parses credentials.
     pub fn new(credentials: &Credentials) -> Result<Self, CredentialsError> {
         let mut roots = RootCertStore::empty();
-        for authority in CertificateDer::pem_slice_iter(credentials.authority.as_bytes()) {
-            roots.add(authority.map_err(|error| CredentialsError::Pem("authority", error))?)?;
-        }
+        let authorities = parse_authorities(&credentials.authority)?;
+        authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
         let roots = Arc::new(roots);
         let certificate = CertificateDer::from_pem_slice(credentials.certificate.as_bytes())
             .map_err(|error| CredentialsError::Pem("certificate", error))?;
@@ -79,8 +104,47 @@ impl Tls {
         server.send_tls13_tickets = 0;
         client.resumption = Resumption::disabled();
         // A certificate is still valid during the second that it names.
-        let expiry = not_after(&certificate)? + Duration::from_secs(1);
-        Ok(Self { client: client.into(), server: server.into(), verifier, certificate, expiry })
+        let not_after = parse_x509_certificate(&certificate)?.1.validity().not_after;
+        Ok(Self {
+            client: client.into(),
+            server: server.into(),
+            verifier,
+            serial: Serial::of(&certificate)?,
+            certificate,
+            expiry: SystemTime::from(not_after.to_datetime()) + Duration::from_secs(1),
+            authorities: authorities.into(),
+            revocations: Arc::default(),
+        })
+    }
+
+    /// Adopts a list of revocations from any source, if the authority has signed it and it is later
+    /// than the present one. Returns how the offered list compares with the one that was held. A list
+    /// that lacks a revocation counts as earlier, whatever its number.
+    pub fn offer_revocations(&mut self, pem: &[u8]) -> Ordering {
+        let offered = Revocations::verify(pem, &self.authorities);
+        if !offered.serials.is_superset(&self.revocations.serials) {
+            return Ordering::Less;
+        }
+        let order = offered.number.cmp(&self.revocations.number);
+        if order.is_gt() {
+            self.revocations = offered.into();
+        }
+        order
+    }
+
+    /// The latest list of revocations that has been offered.
+    pub fn revocations(&self) -> &Revocations {
+        &self.revocations
+    }
+
+    /// Which certificates these credentials use and trust.
+    pub fn status(&self) -> KeyStatus {
+        KeyStatus {
+            certificate: self.serial,
+            is_revoked: self.is_revoked(&self.certificate),
+            authorities: self.authorities.iter().flat_map(|it| Serial::of(it)).collect(),
+            revocations: self.revocations.number,
+        }
     }
 
     /// When the node's certificate expires. From then on its peers refuse new connections.
@@ -91,7 +155,41 @@ impl Tls {
     /// Checks these credentials as a peer would, so that a mistake shows at start.
     pub fn check(&self, cluster: &str, node: NodeId) -> Result<(), CredentialsError> {
         self.verifier.verify_client_cert(&self.certificate, &[], UnixTime::now())?;
+        if self.is_revoked(&self.certificate) {
+            return Err(CredentialsError::Revoked);
+        }
         Ok(check_name(&self.certificate, cluster, node)?)
+    }
+
+    /// Checks the certificate that the other end has shown. Its signature is checked again, because
+    /// the handshake may have been made by another shard, before the authority was replaced.
+    pub(crate) fn check_peer(
+        &self,
+        session: &Connection,
+        cluster: &str,
+        node: NodeId,
+    ) -> Result<(), Refusal> {
+        let is_genuine = |certificate: &&CertificateDer| {
+            self.verifier.verify_client_cert(certificate, &[], UnixTime::now()).is_ok()
+                && check_name(certificate, cluster, node).is_ok()
+        };
+        peer_certificate(session).filter(is_genuine).ok_or(Refusal::Impostor(node))?;
+        if self.has_revoked_peer(session) { Err(Refusal::Revoked(node)) } else { Ok(()) }
+    }
+
+    pub(crate) fn has_revoked_peer(&self, session: &Connection) -> bool {
+        peer_certificate(session).is_some_and(|certificate| self.is_revoked(certificate))
+    }
+
+    /// Whether the two differ in nothing but their revocations.
+    pub(crate) fn has_same_certificates(&self, other: &Self) -> bool {
+        self.certificate == other.certificate && self.authorities == other.authorities
+    }
+
+    /// The check in rustls is not used, because it applies a list only to the certificates of the
+    /// key that signed it, and only during a handshake.
+    fn is_revoked(&self, certificate: &[u8]) -> bool {
+        Serial::of(certificate).map_or(true, |serial| self.revocations.serials.contains(&serial))
     }
 
     pub(crate) fn dial(&self, cluster: &str, peer: NodeId) -> Result<Connection, rustls::Error> {
@@ -103,24 +201,15 @@ impl Tls {
     }
 }
 
-/// Reads `tbsCertificate.validity.notAfter` (RFC 5280, section 4.1), which rustls does not expose.
-#[expect(clippy::redundant_closure_for_method_calls, reason = "the method is tied to one lifetime")]
-fn not_after(certificate: &[u8]) -> ASN1Result<SystemTime> {
-    let field = |sequence: &[u8], index| {
-        let fields = yasna::parse_der(sequence, |it| it.collect_sequence_of(|it| it.read_der()))?;
-        fields.into_iter().nth(index).ok_or_else(|| ASN1Error::new(ASN1ErrorKind::Invalid))
-    };
-    let not_after = field(&field(&field(certificate, 0)?, 4)?, 1)?;
-    // Dates from 2050 on have the second form.
-    yasna::parse_der(&not_after, |it| Ok(*it.read_utctime()?.datetime()))
-        .or_else(|_| yasna::parse_der(&not_after, |it| Ok(*it.read_generalized_time()?.datetime())))
-        .map(SystemTime::from)
+/// The certificates in the authority's file, of which there is at least one.
+pub fn parse_authorities(pem: &str) -> Result<Vec<CertificateDer<'static>>, CredentialsError> {
+    let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
+    all.and_then(|all| if all.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(all) })
+        .map_err(|error| CredentialsError::Pem("authority", error))
 }
 
-/// Whether the certificate that the other end has shown names this node.
-pub fn proves(session: &Connection, cluster: &str, node: NodeId) -> bool {
-    let certificate = session.peer_certificates().and_then(<[_]>::first);
-    certificate.is_some_and(|certificate| check_name(certificate, cluster, node).is_ok())
+fn peer_certificate(session: &Connection) -> Option<&CertificateDer<'static>> {
+    session.peer_certificates()?.first()
 }
 
 fn check_name(

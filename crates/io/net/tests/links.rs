@@ -247,9 +247,9 @@ fn silent_clients_neither_stay_nor_keep_a_peer_out() {
 #[test]
 fn only_a_current_certificate_for_that_node_of_this_cluster_opens_the_door() {
     let ours = Authority::generate(CLUSTER).unwrap();
-    let ours = Authority::load(ours.certificate_pem(), &ours.key_pem()).unwrap();
+    let ours = Authority::load(&ours.certificate_pem(), &ours.key_pem()).unwrap();
     let theirs = Authority::generate(CLUSTER).unwrap();
-    let trusting_us = |keys| Credentials { authority: ours.certificate_pem().into(), ..keys };
+    let trusting_us = |keys| Credentials { authority: ours.certificate_pem(), ..keys };
     let an_hour_ago = SystemTime::now() - Duration::from_hours(1);
     let cases = [
         ("genuine", CLUSTER, Some(ours.issue(CLUSTER, ONE).unwrap())),
@@ -280,5 +280,47 @@ fn only_a_current_certificate_for_that_node_of_this_cluster_opens_the_door() {
             }
             assert_eq!(one.inbox.len() + two.inbox.len(), usize::from(genuine), "{case}");
         }
+    }
+}
+
+/// Sends both ways for as long as a connection takes to open, and returns whether anything arrived.
+fn anything_passes(one: &mut End, two: &mut End) -> bool {
+    for _ in 0..100 {
+        one.send(TWO, "in");
+        two.send(ONE, "out");
+        one.turn();
+        two.turn();
+    }
+    one.inbox.drain(..).count() + two.inbox.drain(..).count() > 0
+}
+
+#[test]
+fn a_node_hears_nobody_until_it_has_the_revocations_and_then_closes_a_revoked_connection() {
+    let authority = Authority::generate(CLUSTER).unwrap();
+    let [stolen, ours] = [ONE, TWO].map(|node| authority.issue(CLUSTER, node).unwrap());
+    let (mut one, mut two) =
+        (End::new(CLUSTER, ONE, Some(&stolen)), End::new(CLUSTER, TWO, Some(&ours)));
+    let mut tls = Tls::new(&ours).unwrap();
+    introduce(&mut one, &mut two);
+    two.net.await_revocations();
+    one.send(TWO, "too early");
+    run(&mut one, &mut two, |one, _| one.net.traffic()[&TWO].connected);
+    (0..100).for_each(|_| [&mut one, &mut two].into_iter().for_each(End::turn));
+    assert!(two.inbox.is_empty());
+    two.net.set_tls(tls.clone(), Instant::default());
+    assert!(anything_passes(&mut one, &mut two));
+
+    let serial = Tls::new(&stolen).unwrap().status().certificate;
+    let list = authority.sign_revocations(CLUSTER, 0, &[serial].into()).unwrap();
+    assert!(tls.offer_revocations(list.as_bytes()).is_gt());
+    let later_but_shorter = authority.sign_revocations(CLUSTER, u64::MAX, &[].into()).unwrap();
+    assert!(tls.offer_revocations(later_but_shorter.as_bytes()).is_lt());
+    two.net.set_tls(tls, Instant::default());
+    run(&mut one, &mut two, |one, _| !one.net.traffic()[&TWO].connected);
+    one.inbox.clear();
+    // Long enough for both ends to dial again.
+    let start = std::time::Instant::now();
+    while start.elapsed() < Duration::from_secs(1) {
+        assert!(!anything_passes(&mut one, &mut two));
     }
 }

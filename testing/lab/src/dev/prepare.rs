@@ -75,7 +75,7 @@ fn new_spec(options: &Options) -> ClusterSpec {
     } else {
         Location::Etcd(emberfs::etcd_settings(&cluster, options.etcd.clone()))
     };
-    ClusterSpec { cluster, map, nodes: [].into() }
+    ClusterSpec { cluster, share_etcd_credentials: false, map, nodes: [].into() }
 }
 
 /// The map's location, given the way to the cluster's directory.

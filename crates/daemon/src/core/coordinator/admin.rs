@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
+use emberfs_net::Tls;
 use emberfs_rocks::ScrubRequest;
 use emberfs_shm::now;
 use emberfs_types::{
@@ -13,10 +14,11 @@ use emberfs_types::{
 };
 use tracing::warn;
 
-use super::Coordinator;
+use super::{Coordinator, Keys};
 use crate::Error;
 use crate::activity::{Busiest, Histogram};
 use crate::admin::{FAULTS_FILE, Fault, Outcome, PeerStatus, Protocol, Request, Response, Status};
+use crate::certificate::seconds_until;
 use crate::core::Mailboxes;
 use crate::core::shard::Shard;
 use crate::core::wire::Control;
@@ -118,6 +120,7 @@ impl Coordinator {
                     Response::Done
                 })
             }
+            Request::ReloadKeys => self.reload_keys().map(|()| Response::Done),
             Request::Start | Request::Audit => Ok(Response::Done),
         };
         _ = reply.send(outcome);
@@ -142,6 +145,7 @@ impl Coordinator {
         let report = reports.into_iter().reduce(ShardReport::merged).expect("there are shards");
         let ShardReport { journal_fill, fsyncs, failed_fsyncs, peers, placements, library, engine } =
             report;
+        let tls = self.keys.as_ref().map(Keys::tls);
         Status {
             cluster: self.about.config.cluster.clone(),
             node: self.about.config.node,
@@ -152,10 +156,8 @@ impl Coordinator {
             pid: std::process::id(),
             uptime: now() - self.about.started,
             map_down: self.map.is_down(),
-            certificate_seconds_left: self
-                .about
-                .certificate_expiry
-                .map(crate::certificate::seconds_until),
+            certificate_seconds_left: tls.map(|tls| seconds_until(tls.expiry())),
+            keys: tls.map(Tls::status),
             eio: crate::eio_log::counts(),
             space: self.common.store.space(),
             store: self.common.store.counters(),

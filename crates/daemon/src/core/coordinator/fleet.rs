@@ -43,8 +43,7 @@ impl Coordinator {
                 if !configured.contains_key(&member.node) {
                     shard.net().introduce(member.node, &member.address);
                 }
-                // A forgotten node is barred, because its certificate cannot be revoked and anyone
-                // may now have its disk.
+                // A forgotten node is barred, whether or not its certificate has been revoked.
                 shard.net().bar(member.node, member.state == MemberState::Forgotten, now());
             }
         });

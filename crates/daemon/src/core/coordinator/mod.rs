@@ -6,6 +6,7 @@
 mod admin;
 mod fleet;
 mod helpers;
+mod keys;
 mod liveness;
 mod scrubs;
 mod stopping;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use emberfs_net::{Lane, Query};
+use emberfs_net::{Lane, Query, Tls};
 use emberfs_rocks::ScrubResult;
 use emberfs_shm::now;
 use emberfs_types::{Event, Instant, MapRequest, NodeId, Placement, ShardId};
@@ -34,6 +35,7 @@ use crate::{Config, Error};
 use admin::Lookups;
 use fleet::Members;
 use helpers::{Resolver, Responder};
+use keys::Keys;
 use liveness::Probes;
 use scrubs::Scrubs;
 use stopping::Stopping;
@@ -46,7 +48,6 @@ pub struct About {
     pub config: Config,
     pub file: PathBuf,
     pub started: Instant,
-    pub certificate_expiry: Option<std::time::SystemTime>,
 }
 
 /// What other threads post to the coordinator.
@@ -76,6 +77,8 @@ pub struct Coordinator {
     move_feed: MoveFeed,
     resolver: Resolver,
     responder: Responder,
+    /// `None` without TLS.
+    keys: Option<Keys>,
     lookups: Lookups,
     members: Members,
     probes: Probes,
@@ -92,6 +95,7 @@ impl Coordinator {
         map: emberfs_map::Service,
         move_feed: MoveFeed,
         signals: StopSignals,
+        tls: Option<Tls>,
     ) -> Result<Self, Error> {
         let mailbox = common.mailboxes.coordinator();
         helpers::serve_admin_socket(&about.config.runtime_dir(), mailbox.clone())?;
@@ -103,6 +107,7 @@ impl Coordinator {
             move_feed,
             resolver: Resolver::start(mailbox.clone())?,
             responder: Responder::start(mailbox.clone())?,
+            keys: tls.map(Keys::new),
             lookups: Lookups::default(),
             members: Members::new(&about.config),
             probes: Probes::default(),
@@ -163,7 +168,9 @@ impl Coordinator {
     /// Every engine hears of every volume, since a path can lead from any volume to any other.
     fn hear_map(&mut self) {
         loop {
-            if let Some(members) = self.map.try_recv_members() {
+            if let Some(revocations) = self.map.try_recv_revocations() {
+                self.learn_revocations(revocations);
+            } else if let Some(members) = self.map.try_recv_members() {
                 self.learn_members(members);
             } else if let Some(event) = self.map.try_recv() {
                 self.move_feed.note(&event);

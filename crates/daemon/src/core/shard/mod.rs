@@ -147,10 +147,11 @@ impl Shard {
         let version = common.version.clone();
         let settings =
             Settings { cluster, node, shard: id, listen, peers, tls, send_workers, version };
-        let net = Net::new(settings, epoll.clone(), token::NET).map_err(|error| {
+        let mut net = Net::new(settings, epoll.clone(), token::NET).map_err(|error| {
             let fix = "stop the process that uses the port, or give a free port on an address of this machine";
             ConfigError::field("listen", format!("({listen}) cannot be used: {error}"), fix)
         })?;
+        net.await_revocations();
 
         let remembered = engine.processes().into_iter().chain(library.processes());
         let exited = remembered.filter(|&process| !common.mount.processes().watch(process));

@@ -1,4 +1,5 @@
-//! Follows the map in etcd: one full listing, and then a watch on two notification keys.
+//! Follows the map in etcd: one full listing, and then a watch on two notification keys and on the
+//! list of revoked certificates.
 //!
 //! The listing is the only operation whose cost grows with the fleet, and 1,200 listings at once
 //! would keep etcd from serving takeovers. So a broken watch resumes where it left off, provided
@@ -26,6 +27,8 @@ pub(super) struct Watcher {
     /// The news for everyone, and then that for the node. With no node, every volume is watched.
     bookmarks: Vec<Bookmark>,
     stream: WatchStream,
+    /// The values of the list of revoked certificates that have yet to be taken.
+    revocations: Vec<Vec<u8>>,
     /// The revision last reported of each volume. News on one key can overtake that on the other.
     latest: BTreeMap<VolumeId, i64>,
 }
@@ -81,8 +84,10 @@ impl Watcher {
         let counting = GetOptions::new().with_prefix().with_count_only().with_revision(listed_at);
         let count = map.get(map.table(VOLUMES).as_bytes(), &counting)?.count();
         let from = u32::try_from(count).unwrap_or(0).saturating_sub(PAGE);
+        let (stream, revocations) = subscribe(map, &bookmarks)?;
         Ok(Self {
-            stream: subscribe(map, &bookmarks)?,
+            stream,
+            revocations: vec![revocations],
             map: map.clone(),
             era,
             listed_at,
@@ -129,11 +134,21 @@ impl Watch for Watcher {
             Ok(Ok(None)) => Err(ended("the member closed it")),
             Ok(Ok(Some(news))) if news.canceled() => Err(ended(news.cancel_reason())),
             Ok(Ok(Some(news))) => {
-                let puts = news.events().iter().filter(|e| e.event_type() == EventType::Put);
+                let key = self.map.revoked_key();
+                let (revocations, others): (Vec<_>, Vec<_>) = (news.events().iter())
+                    .partition(|event| event.kv().is_some_and(|it| it.key() == key.as_bytes()));
+                // A deletion has an empty value.
+                let revocations = revocations.into_iter().filter_map(etcd_client::Event::kv);
+                self.revocations.extend(revocations.map(|it| it.value().into()));
+                let puts = others.into_iter().filter(|e| e.event_type() == EventType::Put);
                 let puts = puts.filter_map(etcd_client::Event::kv);
                 puts.filter_map(|put| self.unless_overtaken(put).transpose()).collect()
             }
         }
+    }
+
+    fn take_revocations(&mut self) -> Vec<Vec<u8>> {
+        std::mem::take(&mut self.revocations)
     }
 
     fn is_listing(&self) -> bool {
@@ -152,7 +167,9 @@ impl Watch for Watcher {
                 return Ok(false);
             }
         }
-        self.stream = subscribe(&self.map, &self.bookmarks)?;
+        let revocations;
+        (self.stream, revocations) = subscribe(&self.map, &self.bookmarks)?;
+        self.revocations.push(revocations);
         Ok(true)
     }
 }
@@ -161,8 +178,10 @@ fn is_for_no_node(bookmarks: &[Bookmark]) -> bool {
     bookmarks.len() == 1
 }
 
-/// Asks the member that answered last for all that follows the bookmarks.
-fn subscribe(map: &Etcd, bookmarks: &[Bookmark]) -> Result<WatchStream, Error> {
+/// Asks the member that answered last for all that follows the bookmarks. Also returns the list of
+/// revoked certificates, whose later values the stream brings.
+fn subscribe(map: &Etcd, bookmarks: &[Bookmark]) -> Result<(WatchStream, Vec<u8>), Error> {
+    let revoked = Bookmark::read(map, &map.revoked_key(), 0)?;
     let after = |mark: &Bookmark| WatchOptions::new().with_start_revision(mark.revision + 1);
     let everyone = &bookmarks[0];
     let (key, options) = match bookmarks.get(1) {
@@ -172,6 +191,7 @@ fn subscribe(map: &Etcd, bookmarks: &[Bookmark]) -> Result<WatchStream, Error> {
     map.call(async |mut client: Client| {
         let mut stream = client.watch(everyone.key.clone(), Some(after(everyone))).await?;
         stream.watch(key, Some(options)).await?;
-        Ok(stream)
+        stream.watch(revoked.key.clone(), Some(after(&revoked))).await?;
+        Ok((stream, revoked.last.map(|(_, value)| value).unwrap_or_default()))
     })
 }

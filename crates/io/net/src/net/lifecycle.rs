@@ -25,7 +25,7 @@ use super::{Accepted, Net, deliver};
 use crate::connection::{self, Closed, Connection, Phase, Stream};
 use crate::frame::Decoder;
 use crate::hello::{HELLO_BYTES, Refusal};
-use crate::{Lane, Query, tls};
+use crate::{Lane, Query, Tls};
 
 /// The wait after a connection has ended or been declined.
 const REDIAL: Duration = Duration::from_millis(20);
@@ -116,7 +116,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             };
             self.make_room_to_accept(now);
             let Ok(token) = self.register(socket, address, None, now) else { continue };
-            let tls = self.tls.as_ref().map(tls::Tls::accept).transpose().map_err(Closed::from);
+            let tls = self.tls.as_ref().map(Tls::accept).transpose().map_err(Closed::from);
             if let Err(why) = tls.and_then(|tls| Ok(self.connection(token).stream.begin(tls)?)) {
                 self.close(token, &why, now);
             }
@@ -173,6 +173,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         tracing::debug!(peer = peer.0, ?lane, "connected");
         let mut decoder = Decoder::new(self.identity.version.clone(), self.tls.is_none());
         self.peer(peer).link(lane).waiting_since = None;
+        let inbox = (!self.awaits_revocations).then_some(inbox);
         decoder.feed(&early, deliver(peer, &mut self.peer(peer).traffic, inbox))?;
         self.connection(token).phase = Phase::Open(decoder);
         Ok(())
@@ -209,6 +210,27 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
                 self.close(token, &Refusal::Barred(peer).into(), now);
             }
         }
+    }
+
+    /// Drops every message that arrives until [`Self::set_tls`] is called. A node that has been away
+    /// does not know whose certificates have been revoked.
+    pub const fn await_revocations(&mut self) {
+        self.awaits_revocations = self.tls.is_some();
+    }
+
+    /// Replaces the credentials, and closes the connections of revoked peers. If this node's
+    /// certificate or the authority has changed, it closes them all, and they are dialled again.
+    pub fn set_tls(&mut self, tls: Tls, now: Instant) {
+        let keeps_others = self.tls.as_ref().is_some_and(|old| old.has_same_certificates(&tls));
+        let must_close = |connection: &Connection| {
+            let session = connection.stream.tls.as_ref();
+            session.is_some_and(|it| !keeps_others || tls.has_revoked_peer(&it.lock()))
+        };
+        let closing = self.connections.iter().filter(|(_, connection)| must_close(connection));
+        for token in closing.map(|(&token, _)| token).collect::<Vec<_>>() {
+            self.close(token, &Closed::Rekeyed, now);
+        }
+        (self.tls, self.awaits_revocations) = (Some(tls), false);
     }
 
     /// Ends the connections that have taken too long to open.
@@ -294,9 +316,8 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         } else if self.barred.contains(&peer) {
             return Err(Refusal::Barred(peer));
         }
-        match &connection.stream.tls {
-            Some(session) if tls::proves(&session.lock(), &self.identity.cluster, peer) => Ok(()),
-            Some(_) => Err(Refusal::Impostor(peer)),
+        match self.tls.as_ref().zip(connection.stream.tls.as_ref()) {
+            Some((tls, session)) => tls.check_peer(&session.lock(), &self.identity.cluster, peer),
             None if self.directory.contains_key(&peer) => Ok(()),
             None => Err(Refusal::Unexpected(peer)),
         }

@@ -59,6 +59,7 @@ pub struct Accepted(Box<Connection>);
 pub struct Net<M> {
     identity: Identity,
     tls: Option<Tls>,
+    awaits_revocations: bool,
     send_workers: bool,
     directory: BTreeMap<NodeId, String>,
     epoll: Arc<OwnedFd>,
@@ -98,6 +99,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
                 version: settings.version,
             },
             tls: settings.tls,
+            awaits_revocations: false,
             send_workers: settings.send_workers,
             directory: settings.peers,
             epoll,
@@ -274,6 +276,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         let Peer { traffic, bulk_until, .. } = self.peers.get_mut(from).expect("a link has a peer");
         let before = traffic.received_bytes;
         stream.read(&mut self.scratch, |bytes| {
+            let inbox = (!self.awaits_revocations).then_some(&mut *inbox);
             Ok(decoder.feed(bytes, deliver(*from, traffic, inbox))?)
         })?;
         let bulk = if now < *bulk_until { BULK_CONTINUED } else { BULK };
@@ -314,10 +317,10 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
 fn deliver<M>(
     from: NodeId,
     traffic: &mut Traffic,
-    inbox: &mut Vec<(NodeId, M)>,
+    mut inbox: Option<&mut Vec<(NodeId, M)>>,
 ) -> impl FnMut(M, usize) {
     move |message, size| {
-        if !traffic.cut_from {
+        if let Some(inbox) = inbox.as_mut().filter(|_| !traffic.cut_from) {
             traffic.received_bytes += size as u64;
             inbox.push((from, message));
         }

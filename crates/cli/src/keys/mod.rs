@@ -1,0 +1,289 @@
+//! `emberfs keys`: revoking certificates, and rotating the authority.
+//!
+//! Revocations travel through the map, because they are signed and only move forward. The authority's
+//! own certificate does not: only root on a server can change whom that server trusts.
+
+mod issuer;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand};
+use emberfs_daemon::admin::{self, Request};
+use emberfs_net::KeyStatus;
+use emberfs_types::NodeId;
+
+pub use self::issuer::{Issued, Issuer};
+use crate::cluster::with_retries;
+use crate::survey::Survey;
+use crate::{list, node_id, print, status};
+
+/// How long a node that answers may take to learn of a revocation.
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(200);
+const COPY_AND_RELOAD: &str = "to /etc/emberfs on the server, and run `emberfs keys reload` there";
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Shut out a node's certificates for good, from its peers and from etcd
+    ///
+    /// The command waits until the other nodes have confirmed. With neither NODE nor --superseded, it
+    /// only repeats the earlier revocations and corrects etcd's users, as is needed after etcd has been
+    /// restored.
+    Revoke {
+        /// The node whose files are stolen, or no longer needed
+        #[arg(value_parser = node_id)]
+        node: Option<NodeId>,
+        /// Revoke every certificate whose node is running with a newer one
+        #[arg(long, conflicts_with = "node")]
+        superseded: bool,
+        #[command(flatten)]
+        dir: Dir,
+    },
+    /// Ask every node whether its certificate, authority and revocations are the latest
+    Check(Dir),
+    /// Begin to replace the authority's key. Both keys are valid until `retire`
+    Rotate(Dir),
+    /// Finish a rotation, by destroying the authority's old key
+    Retire(Dir),
+    /// Have this server's node use the certificates in its files, without a restart
+    Reload {
+        /// A mount, or any path inside one [default: this server's mount]
+        mount: Option<PathBuf>,
+    },
+}
+
+#[derive(Args)]
+pub struct Dir {
+    /// The directory that `emberfs init` made
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+/// What each node that has a valid certificate says of its keys, or why it says nothing.
+type Reports = BTreeMap<NodeId, Result<KeyStatus, String>>;
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Revoke { node: Some(node), dir, .. } => revoke_node(&dir.dir, node),
+        Command::Revoke { superseded, dir, .. } => {
+            let mut issuer = Issuer::open(&dir.dir)?;
+            let old = if superseded { find_superseded(&issuer)? } else { Vec::new() };
+            revoke(&mut issuer, &old)
+        }
+        Command::Check(Dir { dir }) => check(&Issuer::open(&dir)?),
+        Command::Rotate(Dir { dir }) => rotate(&mut Issuer::open(&dir)?),
+        Command::Retire(Dir { dir }) => retire(&mut Issuer::open(&dir)?),
+        Command::Reload { mount } => {
+            let mount = status::or_only_mount(mount.as_deref())?;
+            admin::ask(&mount, &Request::ReloadKeys)?;
+            let number = status::ask(&mount)?.keys.map_or(0, |keys| keys.revocations);
+            print(&format!(
+                "The node has reloaded its certificates. Its list of revocations is number {number}."
+            ));
+            Ok(())
+        }
+    }
+}
+
+/// Revokes every certificate of a node.
+pub fn revoke_node(dir: &Path, node: NodeId) -> Result<()> {
+    let mut issuer = Issuer::open(dir)?;
+    ensure!(
+        issuer.knows(node),
+        "{} records no certificate of node {node}; check the number with `emberfs node list`",
+        dir.display()
+    );
+    let certificates: Vec<_> = issuer.valid().filter(|it| it.node == node).collect();
+    if issuer.spec.etcd_with_users().is_some() {
+        print(
+            "If the files are stolen, afterwards copy revoked.pem to etcd's --client-crl-file, and restart etcd's members one at a time.",
+        );
+    }
+    revoke(&mut issuer, &certificates)
+}
+
+fn revoke(issuer: &mut Issuer, certificates: &[Issued]) -> Result<()> {
+    issuer.revoke(certificates)?;
+    for Issued { node, serial, .. } in certificates {
+        print(&format!("Revoked node {node}'s certificate {serial}."));
+    }
+    if let Some(warning) = issuer.spec.etcd_warning() {
+        print(warning);
+    }
+    let (began, latest) = (Instant::now(), issuer.revocations.number);
+    let mut reports = survey(issuer)?;
+    while reports.values().flatten().any(|it| it.revocations < latest)
+        && began.elapsed() < CONFIRM_TIMEOUT
+    {
+        thread::sleep(POLL);
+        reports = survey(issuer)?;
+    }
+    let problems = problems(&reports, |_, keys| revocation_problem(issuer, keys));
+    conclude(
+        &problems,
+        "have not confirmed the revocations; one that is down learns of them as it starts",
+    )?;
+    print(&format!("All {} nodes refuse every revoked certificate.", reports.len()));
+    Ok(())
+}
+
+fn find_superseded(issuer: &Issuer) -> Result<Vec<Issued>> {
+    let mut superseded = Vec::new();
+    for (node, report) in survey(issuer)? {
+        let own: Vec<_> = issuer.valid().filter(|it| it.node == node).collect();
+        let in_use =
+            report.ok().and_then(|keys| own.iter().position(|it| it.serial == keys.certificate));
+        superseded.extend(&own[..in_use.unwrap_or(0)]);
+    }
+    Ok(superseded)
+}
+
+fn check(issuer: &Issuer) -> Result<()> {
+    let (reports, authorities) = (survey(issuer)?, issuer.authority.serials());
+    let problem = |node, keys: &KeyStatus| {
+        let own: Vec<_> = issuer.valid().filter(|it| it.node == node).collect();
+        let newest = own.last().expect("only nodes with a certificate are asked");
+        Some(if keys.authorities != authorities {
+            format!(
+                "trusts other authorities. Copy {} {COPY_AND_RELOAD}",
+                issuer.file("ca.pem").display()
+            )
+        } else if keys.certificate != newest.serial {
+            format!(
+                "does not use its newest certificate. Copy node.pem and node.key {COPY_AND_RELOAD}"
+            )
+        } else if Some(&newest.authority) != authorities.last() {
+            format!("has a certificate from the old key. Run `emberfs enroll {node} --renew`")
+        } else if own.len() > 1 {
+            "has an older certificate that is still valid. Run `emberfs keys revoke --superseded`"
+                .into()
+        } else {
+            revocation_problem(issuer, keys)?
+        })
+    };
+    conclude(&problems(&reports, problem), "need attention")?;
+    print(&format!("All {} nodes have the latest certificates and revocations.", reports.len()));
+    if authorities.len() > 1 {
+        print("Finish the rotation with `emberfs keys retire`.");
+    }
+    Ok(())
+}
+
+fn rotate(issuer: &mut Issuer) -> Result<()> {
+    ensure!(
+        issuer.authority.serials().len() == 1,
+        "a rotation is under way; `emberfs keys check` says what remains to be done"
+    );
+    issuer.add_key()?;
+    print("The authority has a new key, and the old one is still valid.");
+    print_how_to_distribute(issuer);
+    print(
+        "Then renew each node with `emberfs enroll NODE --renew`: see \"Rotating the authority\" in the runbook.",
+    );
+    issuer.revoke(&[])
+}
+
+fn retire(issuer: &mut Issuer) -> Result<()> {
+    let [.., _, newest] = issuer.authority.serials()[..] else {
+        bail!("the authority has only one key; a rotation begins with `emberfs keys rotate`");
+    };
+    let behind: Vec<_> = issuer.valid().filter(|it| it.authority != newest).collect();
+    ensure!(
+        behind.is_empty(),
+        "certificates from the old key are still valid, for nodes {}; `emberfs keys check` says what to do",
+        list(behind.iter().map(|it| it.node))
+    );
+    // Once the nodes trust only the new key, the map must have a list that it has signed.
+    issuer.revoke(&[])?;
+    issuer.retire_old_keys()?;
+    print(
+        "The old key is destroyed, but any copy of it works until the nodes have the new ca.pem.",
+    );
+    print_how_to_distribute(issuer);
+    print("Then confirm with `emberfs keys check`.");
+    Ok(())
+}
+
+fn print_how_to_distribute(issuer: &Issuer) {
+    let file = issuer.file("ca.pem");
+    print(&format!("For each node, copy {} {COPY_AND_RELOAD}.", file.display()));
+    if issuer.spec.etcd_with_users().is_some() {
+        print(
+            "Replace it in etcd's --trusted-ca-file too, and restart etcd's members one at a time.",
+        );
+    }
+}
+
+/// During a rotation, checks that a certificate from the new key would not cut its node off.
+pub fn expect_new_key_trusted(issuer: &Issuer, by_peers_of: NodeId) -> Result<()> {
+    let [.., _, newest] = issuer.authority.serials()[..] else { return Ok(()) };
+    let mut reports = survey(issuer)?;
+    reports.retain(|&node, report| {
+        node != by_peers_of && report.as_ref().is_ok_and(|it| !it.authorities.contains(&newest))
+    });
+    ensure!(
+        reports.is_empty(),
+        "nodes {} do not trust the authority's new key yet; for each, copy {} {COPY_AND_RELOAD}",
+        list(reports.keys()),
+        issuer.file("ca.pem").display()
+    );
+    Ok(())
+}
+
+/// The authority's records say whom to ask, since a thief may have edited the map.
+fn survey(issuer: &Issuer) -> Result<Reports> {
+    let map = issuer.spec.map.open()?;
+    let members = with_retries(|| map.members()).with_context(|| {
+        format!(
+            "the nodes cannot be listed, so check etcd. Meanwhile `emberfs keys reload` on a server shows \
+             whether it has the list of revocations number {}",
+            issuer.revocations.number
+        )
+    })?;
+    let mut querier = issuer.authority.querier(&issuer.spec.cluster)?;
+    querier.tls.iter_mut().for_each(|tls| _ = tls.offer_revocations(&issuer.revocations.pem));
+    let survey = Survey::take_as(querier, &members)?;
+    let report = |node| match survey.of(node) {
+        Some(Ok(summary)) => summary.keys.clone().ok_or("runs an older emberfs. Upgrade it".into()),
+        Some(Err(why)) => {
+            Err(format!("does not answer ({why}). Start it, or revoke it if it is gone"))
+        }
+        None => {
+            Err(format!("is forgotten, or missing from the map. Run `emberfs keys revoke {node}`"))
+        }
+    };
+    Ok(issuer.valid().map(|it| (it.node, report(it.node))).collect())
+}
+
+fn revocation_problem(issuer: &Issuer, keys: &KeyStatus) -> Option<String> {
+    (keys.revocations != issuer.revocations.number).then(|| {
+        let file = issuer.file(emberfs_daemon::certificate::REVOCATIONS_FILE);
+        format!(
+            "has another list of revocations. Run `emberfs keys revoke`, or if it cannot reach etcd, copy {} {COPY_AND_RELOAD}",
+            file.display()
+        )
+    })
+}
+
+fn problems(
+    reports: &Reports,
+    judge: impl Fn(NodeId, &KeyStatus) -> Option<String>,
+) -> Vec<(NodeId, String)> {
+    let problem = |(&node, report): (&NodeId, &Result<KeyStatus, String>)| {
+        Some((node, report.as_ref().map_or_else(|why| Some(why.clone()), |it| judge(node, it))?))
+    };
+    reports.iter().filter_map(problem).collect()
+}
+
+/// Prints each node's problem, and fails if there is any.
+fn conclude(problems: &[(NodeId, String)], summary: &str) -> Result<()> {
+    for (node, problem) in problems {
+        print(&format!("Node {node} {problem}."));
+    }
+    ensure!(problems.is_empty(), "nodes {} {summary}", list(problems.iter().map(|it| it.0)));
+    Ok(())
+}

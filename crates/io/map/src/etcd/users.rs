@@ -1,0 +1,64 @@
+//! etcd's users. Each certificate of a node has one, which may use only the cluster's own keys.
+//!
+//! etcd takes a user's name from the client's certificate, so these users have no passwords. Only
+//! a client with etcd's `root` role can add or remove one.
+
+use std::collections::BTreeSet;
+
+use etcd_client::{Permission, UserAddOptions};
+
+use super::Etcd;
+use crate::{Error, Map};
+
+impl Etcd {
+    /// Whether etcd lets this client read the map. Fails if no member accepts its connection.
+    pub fn may_read(&self) -> Result<bool, Error> {
+        let ask = |member: &std::sync::Arc<super::Member>| {
+            self.runtime.block_on(member.call(async |mut client| {
+                succeeds_unless("permission denied", client.get(self.revoked_key(), None).await)
+            }))
+        };
+        self.members[1..]
+            .iter()
+            .fold(ask(&self.members[0]), |so_far, it| so_far.or_else(|_| ask(it)))
+    }
+
+    /// Removes the `revoked` users, whose open connections lose their rights too. Then adds those of
+    /// the `valid` ones that etcd lacks.
+    pub fn update_users(&self, valid: &[String], revoked: &[String]) -> Result<(), Error> {
+        // A read finds a member that is up.
+        self.revocations()?;
+        let listed = self.call(async |mut client| client.user_list().await)?;
+        let listed: BTreeSet<_> = listed.users().iter().collect();
+        for user in revoked.iter().filter(|user| listed.contains(user)) {
+            self.call(async |mut client| client.user_delete(user).await)?;
+        }
+        valid.iter().filter(|user| !listed.contains(user)).try_for_each(|user| self.add_user(user))
+    }
+
+    /// Lets a user read and write the map.
+    pub fn add_user(&self, user: &str) -> Result<(), Error> {
+        // A read finds a member that is up.
+        self.revocations()?;
+        let role = format!("emberfs:{}", self.prefix);
+        let keys = Permission::read_write(format!("{}/", self.prefix)).with_prefix();
+        self.call(async |mut client| {
+            succeeds_unless("already exists", client.role_add(&role).await)?;
+            client.role_grant_permission(&role, keys).await?;
+            let options = Some(UserAddOptions::new().with_no_pwd());
+            succeeds_unless("already exists", client.user_add(user, "", options).await)?;
+            client.user_grant_role(user, &role).await.map(drop)
+        })
+    }
+}
+
+/// Turns one expected refusal into `false`.
+fn succeeds_unless<T>(
+    refusal: &str,
+    reply: Result<T, etcd_client::Error>,
+) -> Result<bool, etcd_client::Error> {
+    match reply {
+        Err(etcd_client::Error::GRpcStatus(it)) if it.message().contains(refusal) => Ok(false),
+        reply => reply.map(|_| true),
+    }
+}

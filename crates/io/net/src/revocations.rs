@@ -1,0 +1,63 @@
+//! The list of revoked certificates: an X.509 CRL (RFC 5280, section 5), in PEM.
+//!
+//! Only the authority can sign a list, and each has a higher number than the last. So whoever
+//! carries a list need not be trusted: a node keeps the highest that it has verified. While the
+//! authority is being rotated, the text holds the same list twice, signed by each key.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
+use serde::{Deserialize, Serialize};
+use x509_parser::num_bigint::BigUint;
+use x509_parser::{parse_x509_certificate, parse_x509_crl};
+
+use crate::CredentialsError;
+
+/// The low 63 bits of a certificate's serial number, which is all of those that we issue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Serial(pub(crate) u64);
+
+impl Serial {
+    pub(crate) fn of(certificate: &[u8]) -> Result<Self, CredentialsError> {
+        Ok(Self::cut_from(&parse_x509_certificate(certificate)?.1.serial))
+    }
+
+    fn cut_from(number: &BigUint) -> Self {
+        Self(number.iter_u64_digits().next().unwrap_or(0) & (u64::MAX >> 1))
+    }
+}
+
+impl fmt::Display for Serial {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// A list whose signature has been verified. The default is empty, and has the number 0.
+#[derive(Clone, Debug, Default)]
+pub struct Revocations {
+    /// A later list has a higher number.
+    pub number: u64,
+    /// The revoked certificates, whichever authority issued them.
+    pub serials: BTreeSet<Serial>,
+    /// The text from which the list was read.
+    pub pem: Vec<u8>,
+}
+
+impl Revocations {
+    /// The latest list in `pem` that one of the authorities has signed, or else the empty list.
+    pub(crate) fn verify(pem: &[u8], authorities: &[CertificateDer]) -> Self {
+        let verify = |der: CertificateRevocationListDer| {
+            let list = parse_x509_crl(&der).ok()?.1;
+            let mut authorities = authorities.iter().flat_map(|it| parse_x509_certificate(it));
+            authorities.find(|(_, it)| list.verify_signature(it.public_key()).is_ok())?;
+            let serials = list.iter_revoked_certificates().map(|it| Serial::cut_from(it.serial()));
+            let number = list.crl_number()?.try_into().ok()?;
+            Some(Self { number, serials: serials.collect(), pem: pem.into() })
+        };
+        let lists = CertificateRevocationListDer::pem_slice_iter(pem).map_while(Result::ok);
+        lists.filter_map(verify).max_by_key(|list| list.number).unwrap_or_default()
+    }
+}
