@@ -4,6 +4,7 @@
 # make deb       the Debian packages emberfs and emberfs-lab, in target/debian
 # make planted   target/planted/emberfs, in which EMBERFS_PLANT=BUG switches a bug on
 # make next      target/next/release, a stand-in for the next release, to test upgrades with
+# make golden    write the golden bytes and the kept data directory of an unreleased protocol version
 #
 # RocksDB takes half an hour of one core to compile, and cargo compiles it again for each profile
 # and each selection of features. So whatever links it is built in the release profile alone, and
@@ -22,7 +23,7 @@ RELEASE := --release --locked --workspace
 # Cargo would take the two jobs of `test` for its own limit.
 unexport MAKEFLAGS MFLAGS
 
-.PHONY: run demo build test lint test-pure test-pure-aside test-shell planted next tools deb
+.PHONY: run demo build test lint test-pure test-pure-aside test-shell planted next golden tools deb
 
 run: build
 	target/release/emberfs dev --dir $(DIR)
@@ -75,3 +76,6 @@ planted: build
 next: build
 	@CARGO_BUILD_BUILD_DIR=target cargo build $(RELEASE) --target-dir target/next \
 		--features emberfs-engine/next-version $(PACKAGES:%=--config profile.release.package.%.opt-level=0)
+
+golden: build
+	EMBERFS_UPDATE_GOLDEN=1 cargo test $(RELEASE) --quiet --no-fail-fast --lib --test upgrade golden

@@ -243,3 +243,8 @@ mod sticky_directories {
         assert_eq!(claim_sticky(&["journal"]), (0o1777, false));
     }
 }
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("identity").json::<Identity>("identity").check();
+}

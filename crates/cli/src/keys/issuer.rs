@@ -213,3 +213,8 @@ impl Issuer {
 
 const NEEDS_ROOT: &str = "etcd's users cannot be changed. Check that etcd is up, and that the \
     credentials in cluster.toml have its `root` role. Then run the command again";
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("issued").json::<IssuedFile>("issued").check();
+}

@@ -1,6 +1,8 @@
 //! Upgrades between this build and the stand-in for the next release, which `make next` builds.
 //! Once it is finalized, that build puts a change in its records that this one cannot decode.
 
+mod kept;
+
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};

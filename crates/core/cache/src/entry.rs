@@ -115,3 +115,11 @@ pub fn split_first<'a>(batch: &mut &'a [u8]) -> Option<&'a [u8]> {
 pub fn decode(encoded: &[u8]) -> Option<(Entry<'_>, &[u8])> {
     postcard::take_from_bytes(encoded).ok()
 }
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("process-cache")
+        .postcard::<Option<Identity>>("identity")
+        .postcard::<Entry<'_>>("entry")
+        .check();
+}

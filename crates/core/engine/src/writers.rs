@@ -582,3 +582,8 @@ impl<L: RecoveryTable> Writers<L> {
         }
     }
 }
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("recovery-table").postcard::<RecoveryEntry>("entry").check();
+}

@@ -415,3 +415,8 @@ fn with_claim(held: &[OwnedLock], mut claim: OwnedLock) -> Vec<OwnedLock> {
     after.sort_by_key(|held| (held.owner(), held.lock.start));
     after
 }
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("locks").postcard::<Vec<OwnedLock>>("locks").check();
+}

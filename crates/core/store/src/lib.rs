@@ -49,3 +49,19 @@ pub use snapshot::{DataRange, VolumeSnapshot};
 pub use sweep::{Move, Step, Sweep};
 pub use worker::Worker;
 pub use writer::{FORMAT, OpenError, Writer};
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("store")
+        .postcard::<key::Versioned>("inode")
+        .postcard::<emberfs_types::Entry>("entry")
+        .postcard::<extent::Extent<'_>>("extent")
+        .postcard::<lost::CopyRow>("copy")
+        .postcard::<stage::StagedRows>("staged rows")
+        .postcard::<chunk::Body>("chunk")
+        .postcard::<lost::KeyRanges>("patch request")
+        .postcard::<patch::Body>("patch")
+        .postcard::<Vec<Owner>>("segment summary")
+        .text("format", &FORMAT.to_string())
+        .check();
+}

@@ -231,6 +231,15 @@ mod tests {
         Scrub::take(&memory.snapshot(), VOLUME, |_| true, drop).unwrap().unwrap()
     }
 
+    /// Nodes of different releases compare these sums.
+    #[test]
+    fn golden() {
+        let meta = only(Change::put_meta(MetaKey::NextInode, &3));
+        let sums = scrub(&copy(&[write(2, 10, 1), link(b"a"), meta], 1)).sums;
+        let sum = SipHasher13::new().hash(&key::encode(&sums));
+        emberfs_golden::Golden::new("scrub").bytes("sums", sum.to_le_bytes()).check();
+    }
+
     #[test]
     fn copies_that_digested_in_other_batches_are_alike() {
         let edits = [write(2, 0, 1), write(2, 1000, 2), write(2, 503, 3), write(2, 9000, 4)];

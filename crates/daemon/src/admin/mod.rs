@@ -335,3 +335,13 @@ fn line(value: &impl Serialize) -> serde_json::Result<Vec<u8>> {
     line.push(b'\n');
     Ok(line)
 }
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("admin")
+        .json::<Request>("request")
+        .json::<Verdict>("response")
+        .json::<crate::summary::Summary>("summary")
+        .json::<crate::moves::Location>("event")
+        .check();
+}

@@ -38,6 +38,11 @@ pub enum Control {
     Finalized,
 }
 
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("wire").postcard::<Wire>("message").check();
+}
+
 #[cfg(test)]
 mod tests {
     use rand::rngs::SmallRng;

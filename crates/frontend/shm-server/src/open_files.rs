@@ -229,3 +229,8 @@ impl OpenFiles {
         self.by_process.entry(open.process).or_default().insert(id);
     }
 }
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("open-files").postcard::<(OpenId, OpenFile)>("entry").check();
+}

@@ -200,6 +200,22 @@ impl ControlView {
     }
 }
 
+#[test]
+fn golden() {
+    let offsets = [
+        ASLEEP,
+        SPIN,
+        PROCESSOR,
+        BUSY_POLL,
+        HEARTBEAT,
+        LIVENESS,
+        PERMITS_START,
+        COUNTERS_START,
+        BYTES,
+    ];
+    emberfs_golden::Golden::new("control-page").text("offsets", &format!("{offsets:?}")).check();
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -69,6 +69,14 @@ impl Handshake {
     }
 }
 
+#[test]
+fn golden() {
+    let handshake = Handshake { version: Version(2), channel: 3, fail_stop: true, now: Instant(4) };
+    emberfs_golden::Golden::new("handshake")
+        .bytes("handshake", handshake.encode(Version(1)))
+        .check();
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

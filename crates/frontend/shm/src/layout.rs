@@ -183,3 +183,23 @@ impl Header {
         (fits && header.slot.is_none_or(|slot| slot.index() < SLOTS)).then_some(header)
     }
 }
+
+#[test]
+fn golden() {
+    let header = Header { stamp: Instant(1), payload_len: 2, request_len: 3, slot: Some(Slot(4)) };
+    let offsets =
+        [TAIL, GENERATION, TAKEN, FREED, COUNTERS_START, Slot(1).outcome(), RING_START, DATA_START];
+    let limits = [SLOTS, READ_MAX, WRITE_MAX, REQUEST_MAX, OUTCOME_MAX, RECORD_ALIGN];
+    let file = emberfs_types::FileId {
+        volume: emberfs_types::VolumeId(3),
+        inode: emberfs_types::InodeId(4),
+    };
+    emberfs_golden::Golden::new("process-log")
+        .postcard::<crate::Request>("request")
+        .postcard::<crate::Outcome>("outcome")
+        .bytes("header", header.encode())
+        .text("offsets", &format!("{offsets:?}"))
+        .text("limits", &format!("{limits:?}"))
+        .bytes("probe", crate::Probe::Upgrade { file, open: crate::OpenId(2) }.name())
+        .check();
+}

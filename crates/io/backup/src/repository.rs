@@ -275,3 +275,11 @@ impl VolumeStore<'_> {
         if is_sound { Ok(()) } else { Err(Error::Damaged(name)) }
     }
 }
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("backup-repository")
+        .json::<Config>("config")
+        .postcard::<Manifest>("manifest")
+        .check();
+}

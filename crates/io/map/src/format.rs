@@ -54,3 +54,13 @@ pub(crate) fn decode_as<T>(
 ) -> Result<T, Error> {
     kind(decode(bytes, now)?).ok_or_else(|| Error::Damaged("it is in the wrong place".into()))
 }
+
+#[test]
+fn golden() {
+    let stored =
+        Stored { version: VERSION, era: Some(Era(2)), entry: serde_json::json!({"entry": 3}) };
+    emberfs_golden::Golden::new("map")
+        .json::<Entry>("entry")
+        .bytes("envelope", serde_json::to_vec(&stored).unwrap())
+        .check();
+}

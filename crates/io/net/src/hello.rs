@@ -128,6 +128,22 @@ impl Identity {
     }
 }
 
+#[test]
+fn golden() {
+    let version = ClusterVersion::new(Version(1), Version::SUPPORTED, |_| Ok(()));
+    let node = Identity { cluster: "mail".into(), node: NodeId(2), shard: ShardId::FIRST, version };
+    let mut outbox = crate::frame::Outbox::default();
+    outbox.push("message", Version(1), true).unwrap();
+    let shards: Vec<_> =
+        (0..20).map(|id| ShardId::of(emberfs_types::VolumeId(id)).index()).collect();
+    emberfs_golden::Golden::new("connection")
+        .bytes("hello", node.hello(NodeId(3), Lane::Heartbeat))
+        .bytes("query", query_hello("mail", NodeId(2), NodeId(3)))
+        .bytes("frame", outbox.pending())
+        .text("shards", &format!("{shards:?}"))
+        .check();
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -226,3 +226,8 @@ fn for_reading(file: File) -> Arc<File> {
     let _ = fcntl_setfl(&file, OFlags::NOATIME);
     Arc::new(file)
 }
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("segments").postcard::<Usage>("usage").check();
+}

@@ -399,3 +399,23 @@ impl Primary {
         }
     }
 }
+
+#[test]
+fn golden() {
+    use emberfs_types::{CopyMetadata, Epoch, InodeId, Quota, Usage, VolumeId, Xattrs};
+    let mut xattrs = Xattrs::default();
+    xattrs.set("user.name".into(), Some("value".into()));
+    emberfs_golden::Golden::new("records")
+        .postcard::<Vec<Change>>("changes")
+        .postcard::<Index>("epoch start")
+        .postcard::<(Epoch, InodeId)>("next inode")
+        .postcard::<SessionId>("session")
+        .postcard::<(RequestId, Answer)>("cached reply")
+        .postcard::<VolumeId>("next volume")
+        .postcard::<Usage>("usage")
+        .postcard::<Quota>("quota")
+        .postcard::<CopyMetadata>("copy metadata")
+        .text("reserved slots", &format!("{LEASED_SLOT} {CALLBACK_HOLDER_SLOT}"))
+        .bytes("extended attributes", xattrs.encode())
+        .check();
+}

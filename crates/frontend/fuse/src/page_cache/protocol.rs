@@ -135,3 +135,12 @@ impl Connection {
         report.ok().or_else(|| self.next_report())
     }
 }
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("invalidator")
+        .postcard::<Command>("command")
+        .postcard::<Report>("report")
+        .text("frame", &FRAME.to_string())
+        .check();
+}

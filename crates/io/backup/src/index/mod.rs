@@ -219,3 +219,11 @@ impl Cursor<'_> {
         Ok(Some(row))
     }
 }
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("backup-index")
+        .postcard::<Vec<row::Row>>("rows")
+        .postcard::<Footer>("footer")
+        .check();
+}

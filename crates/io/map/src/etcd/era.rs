@@ -102,3 +102,8 @@ fn following(era: Era) -> Era {
 fn decode(stamp: &KeyValue) -> Result<Stamp, Error> {
     serde_json::from_slice(stamp.value()).map_err(|error| Error::Damaged(error.to_string()))
 }
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("era").json::<Stamp>("stamp").check();
+}
