@@ -33,9 +33,9 @@ impl From<Damage> for Miss {
 
 #[derive(Debug)]
 struct Fetch {
-    /// What had been reported as digested when it began, or `None` if it has lapsed.
+    /// What had been reported as digested when it began, or `None` if it has expired.
     since: Option<Index>,
-    lapses_at: u64,
+    expires_at: u64,
     found: Option<Result<Reading, Damage>>,
     used: Cell<bool>,
 }
@@ -52,8 +52,8 @@ impl Fetches {
     /// all its callers.
     pub fn begin(&mut self, query: &Query, digested: Index) -> bool {
         let Entry::Vacant(vacant) = self.all.entry(query.clone()) else { return false };
-        let lapses_at = self.applied + HELD_BACK_MAX;
-        vacant.insert(Fetch { since: Some(digested), lapses_at, found: None, used: false.into() });
+        let expires_at = self.applied + HELD_BACK_MAX;
+        vacant.insert(Fetch { since: Some(digested), expires_at, found: None, used: false.into() });
         true
     }
 
@@ -96,7 +96,7 @@ impl Fetches {
     /// The index up to which the tail may drop changes.
     pub fn allow(&mut self, digested: Index) -> Index {
         self.all.retain(|_, fetch| {
-            fetch.since.take_if(|_| self.applied > fetch.lapses_at);
+            fetch.since.take_if(|_| self.applied > fetch.expires_at);
             fetch.since.is_some() || fetch.found.is_none()
         });
         self.all.values().filter_map(|fetch| fetch.since).fold(digested, Index::min)

@@ -50,7 +50,7 @@ impl<A: SharedArea> Transaction<'_, A> {
         let (caller, now) = (self.caller(), self.context.now);
         let inherited = dir.inode.mode & SET_GID;
         let gid = if inherited == 0 { caller.gid } else { dir.inode.gid };
-        let usurps =
+        let must_drop_set_gid =
             create.mode & RUNS_AS_GROUP == RUNS_AS_GROUP && !access::acts_in_group(caller, gid);
         let is_directory = create.kind == Kind::Directory;
         Inode {
@@ -58,7 +58,7 @@ impl<A: SharedArea> Transaction<'_, A> {
             mode: match create.kind {
                 Kind::Directory => create.mode & 0o1777 | inherited,
                 Kind::Symlink => 0o777,
-                _ if usurps => create.mode & 0o7777 & !SET_GID,
+                _ if must_drop_set_gid => create.mode & 0o7777 & !SET_GID,
                 _ => create.mode & 0o7777,
             },
             uid: caller.uid,

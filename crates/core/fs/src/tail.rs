@@ -73,7 +73,7 @@ pub(crate) struct TailFile {
     pub itself: History,
     pub extents: Extents,
     /// The record that created it, or 0 if that was not in the tail.
-    born: Index,
+    created_at: Index,
 }
 
 /// A name that the tail has changed.
@@ -131,7 +131,7 @@ impl Tail {
     /// Whether the inode was created after the last digest, so that the shared area has nothing
     /// about it.
     pub fn holds_all_of(&self, inode: InodeId) -> bool {
-        self.file(inode).is_some_and(|file| file.born > self.digested)
+        self.file(inode).is_some_and(|file| file.created_at > self.digested)
     }
 
     /// Adds a record, whose data follows the fragments `ahead`. Inodes from `first_unused` up did not
@@ -154,7 +154,7 @@ impl Tail {
                         changes_directory |= inode.kind == Kind::Directory && *id < first_unused;
                     }
                     if *id >= first_unused {
-                        file.born = index;
+                        file.created_at = index;
                     }
                     Key::Inode(*id)
                 }

@@ -7,7 +7,7 @@ use emberfs_types::{
     Xattrs,
 };
 
-use crate::access::{self};
+use crate::access;
 use crate::transaction::{File, Outcome, Transaction, require};
 
 /// The most that `listxattr` can return.

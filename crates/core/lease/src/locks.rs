@@ -56,7 +56,7 @@ struct OwnedLock {
     /// A held `flock` whose owner waits to convert it. Linux drops such a lock at once, so that two
     /// readers can both upgrade. Here it is dropped when a conflicting lock is granted.
     #[serde(skip)]
-    forfeit: bool,
+    is_converting: bool,
     /// If it is a next holder's, the number by which its session knows the call.
     next_holder: Option<u64>,
 }
@@ -69,7 +69,7 @@ impl OwnedLock {
         if lock.start > lock.end || lock.end > Lock::END {
             return Err(Errno::EINVAL);
         }
-        Ok(Self { holder, lock, forfeit: false, next_holder: None })
+        Ok(Self { holder, lock, is_converting: false, next_holder: None })
     }
 
     fn owner(&self) -> Owner {
@@ -249,7 +249,7 @@ impl<W: Clone + Eq> LockTable<W> {
         self.request_ids += 1;
         queue.push_back(Waiter { claim, request_id: self.request_ids, token });
         self.waits.insert((claim.owner(), self.request_ids), (inode, claim));
-        self.set_forfeit(inode, &claim, true);
+        self.set_converting(inode, &claim, true);
         Ok(())
     }
 
@@ -348,14 +348,15 @@ impl<W: Clone + Eq> LockTable<W> {
             self.queues.remove(&inode);
         }
         self.waits.remove(&(waiter.claim.owner(), waiter.request_id));
-        self.set_forfeit(inode, &waiter.claim, false);
+        self.set_converting(inode, &waiter.claim, false);
         waiter
     }
 
-    fn set_forfeit(&mut self, inode: InodeId, waiting: &OwnedLock, forfeit: bool) {
+    fn set_converting(&mut self, inode: InodeId, waiting: &OwnedLock, is_converting: bool) {
         if is_flock(waiting.lock.owner) {
             let held = self.held.get_mut(&inode).into_iter().flatten();
-            held.filter(|held| held.owner() == waiting.owner()).for_each(|c| c.forfeit = forfeit);
+            held.filter(|held| held.owner() == waiting.owner())
+                .for_each(|c| c.is_converting = is_converting);
         }
     }
 
@@ -380,7 +381,7 @@ fn blockers<'a>(
     held: &'a [OwnedLock],
     claim: &'a OwnedLock,
 ) -> impl Iterator<Item = &'a OwnedLock> {
-    held.iter().filter(|held| !held.forfeit && held.conflicts(claim))
+    held.iter().filter(|held| !held.is_converting && held.conflicts(claim))
 }
 
 fn within_limit(held: Vec<OwnedLock>) -> Option<Vec<OwnedLock>> {
@@ -393,7 +394,7 @@ fn with_claim(held: &[OwnedLock], mut claim: OwnedLock) -> Vec<OwnedLock> {
     let asked = claim;
     let Lock { start, end, mode, .. } = asked.lock;
     let mut after = Vec::with_capacity(held.len() + 2);
-    for &old in held.iter().filter(|old| !(old.forfeit && old.conflicts(&asked))) {
+    for &old in held.iter().filter(|old| !(old.is_converting && old.conflicts(&asked))) {
         let lock = old.lock;
         if old.owner() != asked.owner() || lock.end + 1 < start || end + 1 < lock.start {
             after.push(old);

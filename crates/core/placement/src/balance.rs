@@ -58,9 +58,9 @@ impl Target {
 
 /// How many of something each node has.
 #[derive(Default)]
-struct Tally(BTreeMap<NodeId, usize>);
+struct Counts(BTreeMap<NodeId, usize>);
 
-impl Tally {
+impl Counts {
     fn of(&self, node: NodeId) -> usize {
         self.0.get(&node).copied().unwrap_or(0)
     }
@@ -84,9 +84,9 @@ pub fn rebalance(fleet: &Fleet, placements: &[Placement]) -> Vec<Target> {
     let primaries = spread_primaries(fleet, &placements);
     let mut targets: Vec<_> =
         placements.iter().zip(primaries).map(|(now, to)| Target::led_by(fleet, now, to)).collect();
-    let mut held = Tally::default();
+    let mut held = Counts::default();
     targets.iter().flat_map(|target| &target.copies).for_each(|&node| held.add(node));
-    // Each change mends a fault of placement or narrows a gap in load, so this ends.
+    // Each change corrects a fault of placement or narrows a gap in load, so this ends.
     while targets.iter_mut().filter_map(|target| improve(fleet, target, &mut held)).count() > 0 {}
     let moves = targets.into_iter().zip(placements);
     moves.filter(|(target, now)| target.next_step(now).is_some()).map(|(to, _)| to).collect()
@@ -94,7 +94,7 @@ pub fn rebalance(fleet: &Fleet, placements: &[Placement]) -> Vec<Target> {
 
 fn spread_primaries(fleet: &Fleet, placements: &[&Placement]) -> Vec<NodeId> {
     let mut primaries: Vec<_> = placements.iter().map(|placement| placement.primary).collect();
-    let mut led = Tally::default();
+    let mut led = Counts::default();
     for &node in &primaries {
         led.add(node);
     }
@@ -125,7 +125,7 @@ fn spread_primaries(fleet: &Fleet, placements: &[&Placement]) -> Vec<NodeId> {
 }
 
 /// Replaces one of a target's replicas, if another node is better by more than a tie.
-fn improve(fleet: &Fleet, target: &mut Target, held: &mut Tally) -> Option<()> {
+fn improve(fleet: &Fleet, target: &mut Target, held: &mut Counts) -> Option<()> {
     (1..target.copies.len()).find_map(|slot| {
         let mut kept = target.copies.clone();
         let present = kept.remove(slot);

@@ -24,26 +24,26 @@ const OF_ONE_RACK_MAX: usize = 2;
 /// The members, by rack and group.
 #[derive(Clone, Debug, Default)]
 pub struct Fleet {
-    seats: BTreeMap<NodeId, Seat>,
+    locations: BTreeMap<NodeId, Location>,
     groups: Vec<Vec<NodeId>>,
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Seat {
-    /// Named by its first node.
+struct Location {
+    /// A rack is identified by its first node.
     rack: NodeId,
     group: usize,
     state: MemberState,
 }
 
 impl Fleet {
-    /// Seats the members, which must come in order of node.
+    /// Divides the members into groups. They must come in order of node.
     pub fn new<'a>(members: impl IntoIterator<Item = &'a Member>) -> Self {
         let (mut fleet, mut racks) = (Self::default(), BTreeMap::new());
         for Member { node, rack, state, .. } in members {
             let rack = rack.as_ref().map_or(*node, |name| *racks.entry(name).or_insert(*node));
             let has_room = |group: &Vec<NodeId>| {
-                let neighbours = group.iter().filter(|peer| fleet.seats[peer].rack == rack);
+                let neighbours = group.iter().filter(|peer| fleet.locations[peer].rack == rack);
                 group.len() < GROUP_MAX && neighbours.count() < OF_ONE_RACK_MAX
             };
             let group = fleet.groups.iter().position(has_room).unwrap_or(fleet.groups.len());
@@ -51,14 +51,14 @@ impl Fleet {
                 fleet.groups.push(Vec::new());
             }
             fleet.groups[group].push(*node);
-            fleet.seats.insert(*node, Seat { rack, group, state: *state });
+            fleet.locations.insert(*node, Location { rack, group, state: *state });
         }
         fleet
     }
 
     /// What the operator wants of a node, if it is a member.
     pub fn state(&self, node: NodeId) -> Option<MemberState> {
-        self.seats.get(&node).map(|seat| seat.state)
+        self.locations.get(&node).map(|location| location.state)
     }
 
     /// Whether a node may be given copies.
@@ -68,17 +68,17 @@ impl Fleet {
 
     /// The nodes that may be given copies.
     pub fn active(&self) -> impl Iterator<Item = NodeId> {
-        self.seats.keys().copied().filter(|&node| self.is_active(node))
+        self.locations.keys().copied().filter(|&node| self.is_active(node))
     }
 
     /// The number of a node's group of peers.
     pub fn group(&self, node: NodeId) -> Option<usize> {
-        self.seats.get(&node).map(|seat| seat.group)
+        self.locations.get(&node).map(|location| location.group)
     }
 
     /// Whether two nodes may fail together.
     pub fn share_rack(&self, one: NodeId, other: NodeId) -> bool {
-        let rack = |node| self.seats.get(&node).map_or(node, |seat| seat.rack);
+        let rack = |node| self.locations.get(&node).map_or(node, |location| location.rack);
         rack(one) == rack(other)
     }
 
@@ -92,7 +92,7 @@ impl Fleet {
     ) -> Option<NodeId> {
         let home = kept.first().and_then(|&primary| self.group(primary));
         let rank = |&node: &NodeId| {
-            let Seat { group, state, .. } = self.seats[&node];
+            let Location { group, state, .. } = self.locations[&node];
             let cost =
                 cost(node).filter(|_| state == MemberState::Active && !kept.contains(&node))?;
             let clashes = kept.iter().filter(|&&copy| self.share_rack(copy, node)).count();
@@ -102,7 +102,7 @@ impl Fleet {
         };
         let near = home.and_then(|home| self.groups[home].iter().filter_map(rank).min());
         let best = near.filter(|&(clashes, ..)| clashes == 0);
-        best.or_else(|| self.seats.keys().filter_map(rank).min()).map(|(.., node)| node)
+        best.or_else(|| self.locations.keys().filter_map(rank).min()).map(|(.., node)| node)
     }
 
     /// The copies of a new volume, the primary first, unless there are too few nodes. `held` says

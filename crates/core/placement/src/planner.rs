@@ -15,7 +15,7 @@ use crate::fleet::shuffle;
 use crate::{Fleet, Step};
 
 /// How long a node that failed to take a copy is passed over.
-const SHUN: Duration = Duration::from_secs(30);
+const AVOID_TIME: Duration = Duration::from_secs(30);
 
 /// Something for the node to do. It is asked again for as long as it is needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,8 +35,8 @@ pub struct Planner {
     /// Those whose disks have been sick, and that have not caught up since. A slow disk that has
     /// fallen far behind gets little to do, and so does not always look slow.
     sick: BTreeSet<NodeId>,
-    /// The newcomers that came to nothing, and until when that is held against them.
-    shunned: BTreeMap<NodeId, Instant>,
+    /// The nodes on which a new copy failed, and until when no other is placed there.
+    avoided: BTreeMap<NodeId, Instant>,
     /// The copy that was last ordered.
     building: Option<(VolumeId, NodeId)>,
 }
@@ -44,8 +44,8 @@ pub struct Planner {
 impl Planner {
     /// A replica that has been unreachable, or has had a sick disk, for `grace` is replaced.
     pub fn new(node: NodeId, grace: Duration) -> Self {
-        let (failing, sick, shunned) = Default::default();
-        Self { node, grace, failing, sick, shunned, building: None }
+        let (failing, sick, avoided) = Default::default();
+        Self { node, grace, failing, sick, avoided, building: None }
     }
 
     /// What to do now, given how this node's copies are. To be called a few times a second.
@@ -83,14 +83,14 @@ impl Planner {
         let failing = replicas().filter(|it| !it.live || self.sick.contains(&it.node));
         let since = |node| (node, self.failing.get(&node).copied().unwrap_or(now));
         self.failing = failing.map(|replica| since(replica.node)).collect();
-        self.shunned.retain(|_, until| now < *until);
+        self.avoided.retain(|_, until| now < *until);
 
-        let Some((volume, newcomer)) = self.building else { return };
+        let Some((volume, learner)) = self.building else { return };
         let copy = led.iter().find(|copy| copy.volume == volume);
         if copy.is_none_or(|copy| copy.joining.is_none()) {
             self.building = None;
-            if copy.is_some_and(|copy| copy.replicas.iter().all(|it| it.node != newcomer)) {
-                self.shunned.insert(newcomer, now + SHUN);
+            if copy.is_some_and(|copy| copy.replicas.iter().all(|it| it.node != learner)) {
+                self.avoided.insert(learner, now + AVOID_TIME);
             }
         }
     }
@@ -103,7 +103,7 @@ impl Planner {
         let leaving = due.min_by_key(|replica| (replica.live, !replica.degraded))?.node;
         let others = copy.replicas.iter().map(|it| it.node).filter(|&node| node != leaving);
         let kept: Vec<_> = [self.node].into_iter().chain(others).collect();
-        let is_fit = |node| !self.failing.contains_key(&node) && !self.shunned.contains_key(&node);
+        let is_fit = |node| !self.failing.contains_key(&node) && !self.avoided.contains_key(&node);
         let joining = fleet.choose(copy.volume, &kept, |node| is_fit(node).then_some(0))?;
         self.building = Some((copy.volume, joining));
         Some(Order::Step(copy.volume, Step::Replace { leaving, joining }))

@@ -80,12 +80,12 @@ impl VolumeCopy {
                 if cx.now < arrived + DIGEST_DELAY && weight < enough && limit.is_none() {
                     return arrived + DIGEST_DELAY;
                 }
-                let through = self.log.stop_by(through);
+                let through = self.log.boundary_at_or_before(through);
                 if through <= after {
                     return Instant::NEVER;
                 }
                 let count = self.log.batch(after, through, 2 * enough).count();
-                self.log.stop_from(Index(after.0 + count as u64))
+                self.log.boundary_at_or_after(Index(after.0 + count as u64))
             } else {
                 return Instant::NEVER;
             };

@@ -62,7 +62,7 @@ impl VolumeCopy {
         let is_needed = self.integrity.checkpoint == Index(0) || checkpoint >= self.log.written();
         if is_needed && self.is_complete() && checkpoint > self.integrity.checkpoint {
             self.integrity.checkpoint = checkpoint;
-            self.log.keep_unawaited(self.metadata());
+            self.log.queue_unawaited_metadata(self.metadata());
         }
     }
 

@@ -215,7 +215,7 @@ impl Log {
     }
 
     /// The last index up to `index` at which a digest may end, or else the base.
-    pub fn stop_by(&self, mut index: Index) -> Index {
+    pub fn boundary_at_or_before(&self, mut index: Index) -> Index {
         while self.is_between_fragments(index) {
             index.0 -= 1;
         }
@@ -223,7 +223,7 @@ impl Log {
     }
 
     /// The first index from `index` on at which a digest may end, or else the last.
-    pub fn stop_from(&self, mut index: Index) -> Index {
+    pub fn boundary_at_or_after(&self, mut index: Index) -> Index {
         while self.is_between_fragments(index) {
             index = index.next();
         }
@@ -330,13 +330,13 @@ impl Log {
     }
 
     /// Queues metadata for the journal, ahead of any record that has not been written.
-    pub fn keep(&mut self, metadata: CopyMetadata) {
-        self.keep_unawaited(metadata);
+    pub fn queue_metadata(&mut self, metadata: CopyMetadata) {
+        self.queue_unawaited_metadata(metadata);
         self.is_metadata_awaited = true;
     }
 
-    /// As [`Self::keep`], for a change that no acknowledgement or vote depends on.
-    pub fn keep_unawaited(&mut self, metadata: CopyMetadata) {
+    /// As [`Self::queue_metadata`], for a change that no acknowledgement or vote depends on.
+    pub fn queue_unawaited_metadata(&mut self, metadata: CopyMetadata) {
         self.unwritten_metadata = Some(Box::new(metadata));
     }
 

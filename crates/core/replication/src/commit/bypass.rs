@@ -48,7 +48,7 @@ impl VolumeCopy {
     /// digested and would keep the no-op record out of the journal.
     pub fn drop_unwritten(&mut self, cx: &mut Cx<'_>) {
         if matches!(self.role, Role::Waiting | Role::Candidate(_)) && self.write(cx).is_err() {
-            let kept = self.log.written().max(self.log.stop_by(self.irrevocable()));
+            let kept = self.log.written().max(self.log.boundary_at_or_before(self.irrevocable()));
             self.log.truncate(kept);
             self.committed = self.committed.min(kept);
         }
@@ -58,7 +58,8 @@ impl VolumeCopy {
     pub fn bypass(&self) -> Option<Index> {
         let Role::Following(following) = &self.role else { return None };
         let needless = self.log.written().max(self.committed);
-        let through = self.log.stop_by(Some(following.decisive()).filter(|&it| it > needless)?);
+        let through =
+            self.log.boundary_at_or_before(Some(following.decisive()).filter(|&it| it > needless)?);
         let is_possible = through > needless
             && !self.is_ahead_of_commit()
             && self.log.is_seal_flushed()

@@ -36,7 +36,7 @@ pub(crate) enum Erasure {
         serial: u64,
         again: Instant,
     },
-    Dismissed,
+    Permitted,
     Erasing,
     /// The copy has been erased, or is to be kept.
     Ended,
@@ -57,7 +57,7 @@ impl VolumeCopy {
             Erasure::None if holds.max(self.log.last().index) == Index(0) => Erasure::Ended,
             Erasure::None | Erasure::Asking { .. } if is_removed => self.begin_erasing(cx, holds),
             _ if self.has_diverged() => Erasure::None,
-            Erasure::Dismissed => self.begin_erasing(cx, holds),
+            Erasure::Permitted => self.begin_erasing(cx, holds),
             Erasure::None => Erasure::Asking { serial: cx.serial(), again: cx.now + ASK_EVERY },
             Erasure::Asking { serial, again } if again <= cx.now => {
                 // The map notifies only current members of a new primary, so read it.
@@ -106,7 +106,7 @@ impl VolumeCopy {
     pub fn handle_decommission_reply(&mut self, asked: u64, reply: DecommissionReply) {
         if matches!(self.erasure, Erasure::Asking { serial, .. } if serial == asked) {
             self.erasure = match reply {
-                DecommissionReply::Erase => Erasure::Dismissed,
+                DecommissionReply::Erase => Erasure::Permitted,
                 DecommissionReply::Keep => Erasure::Ended,
             };
         }

@@ -25,7 +25,7 @@ use crate::election::handover::is_fit;
 use crate::message::{Condition, RecoveryState};
 
 /// A learner that is unreachable, or whose disk is sick, for this long is given up, unless it is too late.
-const NEWCOMER_TIMEOUT: Duration = Duration::from_secs(4);
+const LEARNER_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// How often a replacement is re-examined when no input triggers that.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,7 +36,7 @@ pub(crate) struct Replacement {
     /// Whether the volume is to be handed over to the new node afterwards.
     pub is_move: bool,
     phase: Phase,
-    /// When the newcomer was last known to be alive and on a sound disk.
+    /// When the incoming copy was last known to be alive and on a sound disk.
     heard: Instant,
 }
 
@@ -64,10 +64,10 @@ impl Replacement {
 
     /// Decides whether the outgoing or the incoming node stays, and returns the remaining copies.
     fn settle(&mut self, cx: &Cx<'_>, joint: &[NodeId]) -> Vec<NodeId> {
-        let (&newcomer, old) = joint.split_last().expect("the newcomer is the last");
+        let (&learner, old) = joint.split_last().expect("the learner is the last");
         let worth = |node| (node == cx.config.node, cx.is_live(node));
-        if worth(self.outgoing) > worth(newcomer) {
-            (self.outgoing, self.incoming, self.is_move) = (newcomer, self.outgoing, false);
+        if worth(self.outgoing) > worth(learner) {
+            (self.outgoing, self.incoming, self.is_move) = (learner, self.outgoing, false);
         }
         old.iter().map(|&node| if node == self.outgoing { self.incoming } else { node }).collect()
     }
@@ -90,7 +90,7 @@ impl Leading {
         self.replacement.as_ref().is_some_and(is_it)
     }
 
-    /// Abandons a replacement whose newcomer counts for nothing yet.
+    /// Abandons a replacement whose learner counts toward no quorum yet.
     pub fn drop_learner(&mut self) {
         if let Some(change) = self.replacement.take_if(|it| matches!(it.phase, Phase::Learning)) {
             self.peers.retain(|peer| peer.node != change.incoming);
@@ -156,10 +156,10 @@ impl VolumeCopy {
         if cx.is_live(change.incoming) && !health.is_sick() {
             change.heard = cx.now;
         }
-        let is_ready = leading.peer(change.incoming).is_some_and(|newcomer| {
+        let is_ready = leading.peer(change.incoming).is_some_and(|learner| {
             health.space == SpaceLevel::Ample
-                && is_fit(cx, newcomer, Condition::Damaged)
-                && newcomer.is_close(&self.log)
+                && is_fit(cx, learner, Condition::Damaged)
+                && learner.is_close(&self.log)
         });
         let (old, new) = (Some(change.incoming), Some(change.outgoing));
         let (own, version) = (self.log.flushed(), Some(self.members.current().version));
@@ -175,7 +175,7 @@ impl VolumeCopy {
         };
         let mut membership = None;
         change.phase = match change.phase {
-            Phase::Learning if cx.now - change.heard > NEWCOMER_TIMEOUT => {
+            Phase::Learning if cx.now - change.heard > LEARNER_TIMEOUT => {
                 let (volume, incoming) = (self.volume.0, change.incoming);
                 tracing::warn!(volume, %incoming, "membership: unchanged, as the new node is unreachable");
                 leading.peers.retain(|peer| peer.node != change.incoming);

@@ -32,18 +32,18 @@ pub(crate) struct Members {
     unclean_elections: Vec<Position>,
     /// The entry to write back if the map is restored without it, and whether that entry has
     /// changed since it was last passed to the daemon.
-    kept: Placement,
-    is_kept_news: bool,
+    remembered: Placement,
+    has_remembered_changed: bool,
 }
 
 impl Members {
     /// Starts from the journal's metadata, or from the map's entry if the journal had none.
     pub fn recover(metadata: Option<Box<CopyMetadata>>, entry: &Placement) -> Self {
-        let (kept, current, unclean_elections) = match metadata {
+        let (remembered, current, unclean_elections) = match metadata {
             Some(it) => (it.placement, it.membership, it.unclean_elections),
             None => (entry.clone(), Membership::from(entry), Vec::new()),
         };
-        Self { current, unclean_elections, kept, is_kept_news: false }
+        Self { current, unclean_elections, remembered, has_remembered_changed: false }
     }
 
     pub const fn current(&self) -> &Membership {
@@ -56,7 +56,7 @@ impl Members {
 
     /// The entry for the daemon to remember, if it has changed since the last call.
     pub fn take_changed_entry(&mut self) -> Option<Placement> {
-        std::mem::take(&mut self.is_kept_news).then(|| self.kept.clone())
+        std::mem::take(&mut self.has_remembered_changed).then(|| self.remembered.clone())
     }
 }
 
@@ -67,12 +67,12 @@ impl VolumeCopy {
             return;
         }
         self.learn_epoch(cx, membership.version.epoch);
-        let is_ousted = match self.role {
+        let must_step_down = match self.role {
             Role::Leading(_) => true,
             Role::Candidate(_) => !membership.copies.contains(&cx.config.node),
             Role::Following(_) | Role::Waiting => membership.is_removed(),
         };
-        if is_ousted {
+        if must_step_down {
             self.step_down(cx);
         }
         if membership.copies != self.map.entry().copies {
@@ -153,15 +153,15 @@ impl VolumeCopy {
         let entry = Placement { epoch: self.epoch, is_restored: true, ..self.entry() };
         // During a joint membership, the entry kept earlier may be newer than the last one read
         // from the map.
-        self.members.kept = entry.mended(&self.members.kept).unwrap_or(entry);
-        self.members.is_kept_news = true;
-        self.log.keep(self.metadata());
+        self.members.remembered = entry.mended(&self.members.remembered).unwrap_or(entry);
+        self.members.has_remembered_changed = true;
+        self.log.queue_metadata(self.metadata());
     }
 
     /// What the journal should hold about this copy.
     pub fn metadata(&self) -> CopyMetadata {
         CopyMetadata {
-            placement: self.members.kept.clone(),
+            placement: self.members.remembered.clone(),
             membership: self.members.current.clone(),
             unclean_elections: self.members.unclean_elections.clone(),
             integrity: self.integrity,

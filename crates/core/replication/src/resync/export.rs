@@ -68,7 +68,7 @@ impl VolumeCopy {
         // far.
         self.learn_epoch(cx, fetch.epoch);
         if matches!(&self.role, Role::Leading(leading) if !leading.is_serving) {
-            self.committed = self.committed.max(self.log.stop_from(fetch.at_least));
+            self.committed = self.committed.max(self.log.boundary_at_or_after(fetch.at_least));
         }
         let is_source = self.area.is_readable() && !self.is_ahead_of_commit();
         match self.exports.running.get_mut(&from) {
