@@ -84,8 +84,8 @@ struct Site {
 }
 
 impl Site {
-    /// Runs `init`. etcd does not yet trust the authority, and its authentication is off.
-    fn found(nodes: usize) -> Self {
+    /// Runs `init` with these options. etcd does not yet trust the authority, and its authentication is off.
+    fn found(nodes: usize, options: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let openssl = |options: &str| {
             let request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
@@ -120,9 +120,9 @@ impl Site {
         let credentials = "--etcd-ca etcd-ca.pem --etcd-certificate root.pem --etcd-key root.key";
         let (urls, addresses) = (site.etcd.endpoints().join(","), addresses.join(" "));
         site.run(
-            &format!("init --dir admin --etcd {urls} {credentials} {addresses}"),
+            &format!("init --dir admin --etcd {urls} {credentials} {addresses}{options}"),
             0,
-            "--trusted-ca-file",
+            "Founded",
         );
         site
     }
@@ -221,7 +221,7 @@ impl Site {
 
 #[test]
 fn revoked_files_open_neither_the_peers_nor_etcd() {
-    let mut site = Site::found(4);
+    let mut site = Site::found(4, "");
     site.run("enroll 1 --dir admin", 1, "add admin/ca.pem to its --trusted-ca-file");
     site.update_etcd();
     site.run("enroll 1 --dir admin", 1, "etcdctl auth enable");
@@ -234,7 +234,9 @@ fn revoked_files_open_neither_the_peers_nor_etcd() {
             .all(|it| fs::read(it.unwrap().path()).unwrap() != root_key)
     );
 
-    // Node 4 holds no copy. It is in the thief's hands, and keeps running with its connections open.
+    // Node 4 is in the thief's hands. It keeps running, leads a volume, and has connections open.
+    site.run("volume create mnt1/led --primary 4 --replicas 1,2", 0, "");
+    deliver(&site.mount(1).join("led/mail"), b"old").unwrap();
     let thief = Thief::rob(&site.path("etc4"));
     deliver(&site.mount(1).join("before"), b"private").unwrap();
     assert_eq!(fs::read(site.mount(4).join("before")).unwrap(), b"private");
@@ -251,6 +253,10 @@ fn revoked_files_open_neither_the_peers_nor_etcd() {
     site.run("keys revoke 4 --dir admin", 0, "All 3 nodes refuse");
     deliver(&site.mount(1).join("after"), b"private").unwrap();
     assert_eq!(fs::read(site.mount(4).join("after")).unwrap_err().raw_os_error(), Some(libc::EIO));
+    wait_for("a takeover", || fs::read(site.mount(1).join("led/mail")).ok()).unwrap();
+    deliver(&site.mount(1).join("led/mail"), b" and new").unwrap();
+    assert_eq!(fs::read(site.mount(2).join("led/mail")).unwrap(), b"old and new");
+    assert!(fs::read(site.mount(4).join("led/mail")).is_err());
     site.run("status mnt4", 2, "has been revoked");
     assert_eq!(site.answering(&thief), [0; 0]);
     for line in ["get PREFIX/revoked", "del PREFIX/revoked", "put PREFIX/node/0000000004 active"] {
@@ -286,6 +292,15 @@ fn revoked_files_open_neither_the_peers_nor_etcd() {
     site.update_etcd();
     assert!(!thief.etcdctl("member list"));
     site.run("doctor --config etc4/config.toml", 0, "lists 4 nodes");
+}
+
+#[test]
+fn shared_credentials_need_no_change_to_etcd_and_bring_a_warning() {
+    let mut site = Site::found(3, " --share-etcd-credentials");
+    site.start(1..=3);
+    let thief = Thief::rob(&site.path("etc3"));
+    site.run("keys revoke 3 --dir admin", 0, "a revoked node can still rewrite the map");
+    assert_eq!(site.answering(&thief), [0; 0]);
 }
 
 #[test]
@@ -383,7 +398,7 @@ fn a_thief_who_can_still_write_the_map_cannot_undo_a_revocation() {
 
 #[test]
 fn the_authority_is_rotated_under_load_and_no_call_fails() {
-    let mut site = Site::found(3);
+    let mut site = Site::found(3, "");
     site.update_etcd();
     site.enable_etcd_auth();
     site.start(1..=3);
