@@ -530,6 +530,8 @@ impl World {
         let Some(daemon) = self.daemon(life) else { return };
         let events = if is_suspect { daemon.worker.scrub() } else { Vec::new() };
         self.report(life, events);
-        self.queue.after(Duration::from_secs(1), Event::Scrub(life));
+        // A pass takes about as long with many volumes, so it ends within the time allowed for recovery.
+        let pause = Duration::from_secs(1) / self.setup.plan.volumes.div_ceil(3);
+        self.queue.after(pause, Event::Scrub(life));
     }
 }
