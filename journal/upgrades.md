@@ -59,6 +59,10 @@ stopping daemon leaves new lock requests unanswered, for the kernel to resend to
 a second for the held locks to be released. A process that holds a lock is still given further ones, as Dovecot
 needs. The test keeps the contending clients.
 
+The first version closed the process logs at the start of that second. One call in 301,797 then failed: a `readdir`
+of a lazy directory, which needs the log even to fall back to the mount. The library waits for the next daemon by
+making a request through the mount, but the old daemon was still answering those. Now both close together.
+
 ## Golden bytes
 
 Samples that are written by hand miss the variant that somebody adds next. `serde-reflection` finds variants, but

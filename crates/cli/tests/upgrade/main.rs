@@ -3,10 +3,10 @@
 
 mod kept;
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::{env, fs};
+use std::{env, fs, thread};
 
 use emberfs_harness::{Builds, Cluster, deliver, wait_for};
 use emberfs_types::Version;
@@ -132,4 +132,26 @@ fn a_process_keeps_its_old_library_and_its_open_file_through_an_upgrade() {
     wait_until_served();
     drop(shell.stdin.take());
     assert!(shell.wait().unwrap().success());
+}
+
+/// A lazy directory cannot be used without the process log, so that must stay open until the daemon
+/// has stopped answering the mount.
+#[test]
+fn a_lazy_working_directory_works_while_a_stopping_daemon_waits_for_a_lock() {
+    let cluster = Cluster::builder(EMBERFS).options(SIZES).start().unwrap();
+    let mut shell = cluster.command();
+    shell.args(["exec", "sh", "-c", r#"cd "$0"; echo ready; read line; echo *"#]);
+    shell.arg(cluster.mount(1)).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut shell = shell.spawn().unwrap();
+    let mut printed = BufReader::new(shell.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert_eq!(printed.next().unwrap(), "ready");
+    let locked = fs::File::create(cluster.mount(1).join("locked")).unwrap();
+    locked.lock().unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| cluster.reload(1).unwrap());
+        wait_for_log(&cluster, 1, "stopping");
+        drop(shell.stdin.take());
+        assert_eq!(printed.next().unwrap(), "locked");
+    });
+    shell.wait().unwrap();
 }

@@ -40,8 +40,11 @@ impl Stopping {
             let has_locks = mailboxes.ask_all(|it| it.engine().has_locks()).contains(&true);
             if !has_locks || now() - self.began >= LOCK_TIMEOUT {
                 mount.stop_reading();
-                let leaving = mailboxes.ask_all(|it| it.engine().hand_over_all()).concat();
-                *self = Self { began: now(), last_busy: now(), leaving: Some(leaving) };
+                let leaving = mailboxes.ask_all(|shard| {
+                    shard.library().stop();
+                    shard.engine().hand_over_all()
+                });
+                *self = Self { began: now(), last_busy: now(), leaving: Some(leaving.concat()) };
             }
             return false;
         };

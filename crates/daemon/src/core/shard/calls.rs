@@ -37,23 +37,23 @@ impl Shard {
                 self.common.mount.session().adopt(id, call.file, handle);
                 self.admit(id, call);
             }
-            Intercepted::Passed if self.is_stopping && self.postpone_lock(id, &call) => {}
+            Intercepted::Passed
+                if self.must_postpone(&call) && self.common.mount.session().postpone(id) => {}
             Intercepted::Passed => self.admit(id, call),
         }
     }
 
-    /// Sends the library's calls through the mount, and stops giving out new locks.
-    pub(in crate::core) fn begin_stopping(&mut self) {
+    /// Leaves requests for new locks to the next daemon.
+    pub(in crate::core) const fn begin_stopping(&mut self) {
         self.is_stopping = true;
-        self.library.stop();
     }
 
-    /// Leaves a request for a lock to the next daemon, and returns whether it did. A process that
-    /// holds one lock is still given others, because it may need them before it releases the first.
-    fn postpone_lock(&self, id: CallId, call: &Call) -> bool {
-        matches!(call.op, Op::Lock { lock, .. } if lock.mode != LockMode::Unlocked)
+    /// A process that holds one lock is still given others, because it may need them before it
+    /// releases the first.
+    fn must_postpone(&self, call: &Call) -> bool {
+        self.is_stopping
+            && matches!(call.op, Op::Lock { lock, .. } if lock.mode != LockMode::Unlocked)
             && !self.engine.is_lock_holder(call.caller.process)
-            && self.common.mount.session().postpone(id)
     }
 
     /// Redirects a call that the engine has found to belong to another shard. Returns whether that
@@ -79,7 +79,12 @@ impl Shard {
     pub(super) fn admit_library_calls(&mut self) -> bool {
         let mut had_any = false;
         while let Some((id, call)) = self.library.next_call() {
-            self.admit(id, call);
+            if self.must_postpone(&call) {
+                // The library then makes the call through the mount.
+                self.library.handle_answer(id, Err(Errno::EINTR), &mut self.engine);
+            } else {
+                self.admit(id, call);
+            }
             had_any = true;
         }
         while let Some(id) = self.library.next_interrupt() {
