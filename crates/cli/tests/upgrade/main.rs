@@ -3,9 +3,11 @@
 
 mod kept;
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{env, fs, thread};
 
 use emberfs_harness::{Builds, Cluster, deliver, wait_for};
@@ -154,4 +156,27 @@ fn a_lazy_working_directory_works_while_a_stopping_daemon_waits_for_a_lock() {
         assert_eq!(printed.next().unwrap(), "locked");
     });
     shell.wait().unwrap();
+}
+
+/// Such a write waits for its own node to invalidate the file, which takes a lookup through the mount.
+#[test]
+fn no_write_fails_in_a_reload_while_another_node_truncates_its_file() {
+    let cluster = Cluster::builder(EMBERFS).options(SIZES).start().unwrap();
+    let open = |node| fs::File::create(cluster.mount(node).join("shared")).unwrap();
+    let (truncated, is_over) = (open(1), AtomicBool::new(false));
+    let _cached = fs::File::open(cluster.mount(2).join("shared")).unwrap();
+    let repeat = |call: &dyn Fn() -> io::Result<()>| {
+        while !is_over.load(SeqCst) {
+            call().unwrap();
+        }
+    };
+    thread::scope(|scope| {
+        let written = open(2);
+        scope.spawn(|| repeat(&|| truncated.set_len(10).and(truncated.set_len(0))));
+        scope.spawn(move || repeat(&|| written.write_all_at(b"mail", 0)));
+        let reload = |_| cluster.reload(2).and_then(|()| cluster.wait_until_healthy());
+        let reloaded = (0..8).try_for_each(reload);
+        is_over.store(true, SeqCst);
+        reloaded.unwrap();
+    });
 }

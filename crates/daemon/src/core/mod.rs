@@ -131,6 +131,7 @@ impl Core {
         for thread in threads {
             thread.join().expect("a panic ends the daemon");
         }
+        common.mount.record_postponed();
         let store = Arc::into_inner(common).expect("every part has been dropped").store;
         let reopens = store.wants_reopening();
         store.shutdown();

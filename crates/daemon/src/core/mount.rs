@@ -4,18 +4,23 @@
 //! the session's lock only to decode or encode: the reply, which wakes the caller and costs most,
 //! is written after the lock has been released.
 
+use std::fs;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
 use emberfs_fuse::{Handles, Processes, Session};
-use emberfs_types::ShardId;
+use emberfs_types::{CallId, ShardId};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use tracing::warn;
 
 use super::Mailboxes;
 use super::shard::Input;
 use crate::Error;
+
+/// A file in the runtime directory, with the ids of the requests that the last daemon postponed. Each
+/// takes eight bytes, little-endian.
+const POSTPONED: &str = "postponed";
 
 /// What the mount's epoll set reports.
 pub mod token {
@@ -33,6 +38,7 @@ pub struct Mount {
     session: Mutex<Session>,
     processes: Mutex<Processes>,
     handles: Handles,
+    postponed: PathBuf,
 }
 
 impl Mount {
@@ -45,8 +51,14 @@ impl Mount {
             Err(error) => warn!("pages may go stale until the supervisor is restarted: {error}"),
         }
 
+        let postponed = runtime_dir.join(POSTPONED);
+        if let Ok(ids) = fs::read(&postponed) {
+            // This daemon will act on those requests, so the next must not find the list.
+            fs::remove_file(&postponed).map_err(Error::file(&postponed))?;
+            session.inherit(ids.as_chunks().0.iter().map(|&id| CallId(u64::from_le_bytes(id))));
+        }
         let (session, processes) = (Mutex::new(session), Mutex::new(processes));
-        Ok(Self { epoll, session, processes, handles: Handles::default() })
+        Ok(Self { epoll, session, processes, handles: Handles::default(), postponed })
     }
 
     pub fn session(&self) -> MutexGuard<'_, Session> {
@@ -61,9 +73,21 @@ impl Mount {
         self.handles.clone()
     }
 
-    /// Leaves further requests in the kernel, for the next daemon or for the unmount.
-    pub fn stop_reading(&self) {
-        epoll::delete(&self.epoll, &*self.session()).expect("the device is in the set");
+    /// Leaves further requests for the next daemon, or for the unmount.
+    pub fn stop_serving(&self) {
+        let mut session = self.session();
+        if !session.postpone_new_requests() {
+            epoll::delete(&self.epoll, &*session).expect("the device is in the set");
+        }
+    }
+
+    /// Tells the next daemon which requests this one has read, but not acted on.
+    pub fn record_postponed(&self) {
+        let ids =
+            self.session().postponed().iter().flat_map(|id| id.0.to_le_bytes()).collect::<Vec<_>>();
+        if let Err(error) = fs::write(&self.postponed, ids) {
+            warn!("waiting changes will fail: cannot write {}: {error}", self.postponed.display());
+        }
     }
 }
 

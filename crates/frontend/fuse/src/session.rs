@@ -5,6 +5,9 @@
 //! resend, so on them each daemon reads through its own descriptor. When that descriptor closes,
 //! the kernel fails its outstanding requests with `ECONNABORTED`, and the supervisor's descriptor
 //! keeps the mount alive.
+//!
+//! A resent change may already have been made, and so fails. But a daemon that stops in good order
+//! tells the next one which requests it only [postponed](Session::postpone_new_requests).
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -14,7 +17,7 @@ use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Errno, FileId, Handle, Instant, Name, Op, PageCacheRole,
     R_OK, ShardId, VolumeId, VolumeSpace,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use zerocopy::IntoBytes;
 
 use crate::abi::{self, opcode};
@@ -77,6 +80,10 @@ pub struct Session {
     replies: Vec<PendingReply>,
     fail_stop: FailStop,
     can_resend: bool,
+    /// The requests that the previous session postponed.
+    inherited: FxHashSet<CallId>,
+    /// The requests that this session has postponed, once it has begun to.
+    postponed: Option<Vec<CallId>>,
 }
 
 /// Bounded by the kernel: one for each waiting thread, and its limit on background requests.
@@ -91,7 +98,7 @@ struct Unanswered {
 #[derive(Debug)]
 enum Awaits {
     Reply(ReplyKind),
-    Step(Opening, Caller),
+    Step(Opening, Caller, Arrival),
     Space,
 }
 
@@ -127,6 +134,8 @@ impl Session {
             replies: Vec::new(),
             fail_stop: FailStop::default(),
             can_resend: false,
+            inherited: FxHashSet::default(),
+            postponed: None,
         }
     }
 
@@ -153,7 +162,7 @@ impl Session {
     pub fn origin(&self, id: CallId) -> Origin {
         let request = &self.unanswered[&id];
         let access = match &request.awaits {
-            Awaits::Step(opening, _) => opening.access(),
+            Awaits::Step(opening, ..) => opening.access(),
             _ => R_OK,
         };
         Origin { thread: request.tracked.tid, access }
@@ -164,7 +173,7 @@ impl Session {
         let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
         request.tracked.file = file;
         match &mut request.awaits {
-            Awaits::Step(opening, _) => opening.adopt(handle),
+            Awaits::Step(opening, ..) => opening.adopt(handle),
             awaits => *awaits = Awaits::Reply(ReplyKind::OpenDirectory(handle)),
         }
     }
@@ -173,7 +182,7 @@ impl Session {
     /// the call's role.
     pub fn skip_callback(&mut self, id: CallId) -> PageCacheRole {
         let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
-        if matches!(&request.awaits, Awaits::Step(opening, _) if !opening.reads()) {
+        if matches!(&request.awaits, Awaits::Step(opening, ..) if !opening.reads()) {
             request.tracked.role = PageCacheRole::Uncached;
         }
         request.tracked.role
@@ -194,10 +203,19 @@ impl Session {
     ) -> Result<Option<Request>, DeviceError> {
         for _ in 0..SETTLED_MAX {
             let Some((header, args)) = self.device.read(&mut self.request)? else { break };
+            let id = call_id(header.unique);
+            let is_new = header.unique & abi::RESENT == 0 || self.inherited.remove(&id);
+            if let Some(postponed) = &mut self.postponed
+                && !is_awaited(&header, Arguments(args.0), &self.page_cache, processes)
+            {
+                postponed.extend(is_new.then_some(id));
+                continue;
+            }
             match admit(
                 &mut self.unanswered,
                 &mut self.page_cache,
                 &header,
+                if is_new { Arrival::Waiting } else { Arrival::Repeated },
                 args,
                 processes,
                 handles,
@@ -288,9 +306,12 @@ impl Session {
         let held = self.page_cache.before_reply(&tracked, &mut answer);
         let (reply_kind, answer) = match awaits {
             Awaits::Reply(reply_kind) => (reply_kind, answer),
-            Awaits::Step(mut opening, caller) => match opening.advance(answer, caller.uid) {
+            Awaits::Step(mut opening, caller, arrival) => match opening.advance(answer, caller.uid)
+            {
                 Some(answer) => (opening.reply_kind(), answer),
-                None => return Some(step(&mut self.unanswered, unique, tid, opening, caller)),
+                None => {
+                    return Some(step(&mut self.unanswered, unique, tid, opening, caller, arrival));
+                }
             },
             Awaits::Space => panic!("request {id} is a statfs, not a call"),
         };
@@ -312,6 +333,24 @@ impl Session {
     /// cannot resend it.
     pub fn postpone(&mut self, id: CallId) -> bool {
         self.can_resend && self.unanswered.remove(&id).is_some()
+    }
+
+    /// Leaves further requests for the next daemon, except those that calls in progress may be waiting
+    /// for. Returns false, and does nothing, if the kernel cannot resend them.
+    pub fn postpone_new_requests(&mut self) -> bool {
+        self.postponed = self.can_resend.then(Vec::new);
+        self.can_resend
+    }
+
+    /// The requests that have been postponed, and that no daemon has acted on.
+    pub fn postponed(&self) -> &[CallId] {
+        self.postponed.as_deref().unwrap_or_default()
+    }
+
+    /// Takes what the previous session had [postponed](Self::postponed). No later session may be
+    /// given the same list.
+    pub fn inherit(&mut self, postponed: impl IntoIterator<Item = CallId>) {
+        self.inherited.extend(postponed);
     }
 
     /// Whether any request has been received and not yet answered.
@@ -375,6 +414,7 @@ fn admit(
     unanswered: &mut Table,
     page_cache: &mut PageCache,
     header: &abi::InHeader,
+    arrival: Arrival,
     mut args: Arguments,
     processes: &mut Processes,
     handles: &mut Handles,
@@ -404,7 +444,7 @@ fn admit(
     let caller = Caller { process, uid: header.uid, gid: header.gid, groups: None };
     let call = match decoded {
         Decoded::Single(op, handle, reply_kind) => {
-            let mut call = Call { caller, file, handle, op, arrival: arrival(unique) };
+            let mut call = Call { caller, file, handle, op, arrival };
             match &mut call.op {
                 Op::SetAttr(change) if change.size.is_none() && header.uid != 0 => {
                     call.caller.groups = capabilities::groups_if_unprivileged(tid);
@@ -417,18 +457,27 @@ fn admit(
             unanswered.insert(id, Unanswered { tracked, awaits: Awaits::Reply(reply_kind) });
             call
         }
-        Decoded::Opening(opening) => step(unanswered, unique, tid, opening, caller),
+        Decoded::Opening(opening) => step(unanswered, unique, tid, opening, caller, arrival),
     };
     Ok(Some(Request::Call(id, call)))
 }
 
-fn step(unanswered: &mut Table, unique: u64, tid: u32, opening: Opening, caller: Caller) -> Call {
+fn step(
+    unanswered: &mut Table,
+    unique: u64,
+    tid: u32,
+    opening: Opening,
+    caller: Caller,
+    arrival: Arrival,
+) -> Call {
     let (file, handle, op) = opening.call();
-    let call = Call { caller: caller.clone(), file, handle, op, arrival: arrival(unique) };
+    let call = Call { caller: caller.clone(), file, handle, op, arrival };
     let found = matches!(opening.reply_kind(), ReplyKind::OpenFile(_));
     let tracked = Tracked::open_step(unique, tid, &call, opening.reads(), found);
-    unanswered
-        .insert(call_id(unique), Unanswered { tracked, awaits: Awaits::Step(opening, caller) });
+    unanswered.insert(
+        call_id(unique),
+        Unanswered { tracked, awaits: Awaits::Step(opening, caller, arrival) },
+    );
     call
 }
 
@@ -436,6 +485,19 @@ const fn call_id(unique: u64) -> CallId {
     CallId(unique & !abi::RESENT)
 }
 
-const fn arrival(unique: u64) -> Arrival {
-    if unique & abi::RESENT == 0 { Arrival::Waiting } else { Arrival::Repeated }
+/// Whether a call that is in progress may be waiting for this request. Its invalidation can need a
+/// lookup by the invalidator, or a page that the kernel is still reading.
+fn is_awaited(
+    header: &abi::InHeader,
+    mut args: Arguments,
+    page_cache: &PageCache,
+    processes: &mut Processes,
+) -> bool {
+    match header.opcode {
+        opcode::INTERRUPT => true,
+        opcode::READ => {
+            args.take().is_ok_and(|io: abi::IoIn| io.io_flags & abi::READ_LOCKOWNER == 0)
+        }
+        _ => processes.identify(header.pid).is_ok_and(|it| page_cache.is_invalidator(it.pid)),
+    }
 }

@@ -39,7 +39,7 @@ impl Stopping {
         let Some(leaving) = &mut self.leaving else {
             let has_locks = mailboxes.ask_all(|it| it.engine().has_locks()).contains(&true);
             if !has_locks || now() - self.began >= LOCK_TIMEOUT {
-                mount.stop_reading();
+                mount.stop_serving();
                 let leaving = mailboxes.ask_all(|shard| {
                     shard.library().stop();
                     shard.engine().hand_over_all()

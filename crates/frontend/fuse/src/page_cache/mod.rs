@@ -90,6 +90,10 @@ impl PageCache {
         self.tracker.poll_invalidator().map(|(id, syscall)| (CallId(id), syscall))
     }
 
+    pub(crate) fn is_invalidator(&self, pid: u32) -> bool {
+        self.tracker.is_invalidator(pid)
+    }
+
     /// Extends deadlines and restores poisoned files, those with `deferred` answers first. Returns
     /// when it must next be called.
     pub(crate) fn tick(
