@@ -63,6 +63,18 @@ The first version closed the process logs at the start of that second. One call 
 of a lazy directory, which needs the log even to fall back to the mount. The library waits for the next daemon by
 making a request through the mount, but the old daemon was still answering those. Now both close together.
 
+A later run failed one write in 104,981 calls. A stopping daemon simply stopped reading the mount. But the write was
+waiting for this node's page cache to be invalidated after a truncation, and that takes a lookup through the mount.
+The daemon gave up after 2 s, and writers of that file on other nodes waited as long. So the daemon now goes on
+reading, serves only the invalidator and reads of pages, and leaves the rest unanswered. It lists those in a file,
+because the next daemon would otherwise take a resent change for one that may have been made.
+
+The third failure was a process that waited 10 s for its own `flock`. The library makes a lazy descriptor real by
+opening a reserved name, which the kernel turns into a lookup and an open. The old daemon had answered the lookup, so
+the new one took the open for an ordinary one, and gave it a second handle. The kernel then locked through one handle,
+and the library unlocked through the other. A crash could always do that. The library now looks the name up again if
+its connection has changed meanwhile. Each of these three failures has a test that failed before its fix.
+
 ## Golden bytes
 
 Samples that are written by hand miss the variant that somebody adds next. `serde-reflection` finds variants, but

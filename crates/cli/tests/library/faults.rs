@@ -8,7 +8,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use emberfs_harness::{Cluster, Signal, send_signal, wait_for};
 use emberfs_shm::{ControlView, Handshake, SOCKET};
@@ -219,5 +219,41 @@ fn a_process_that_has_been_idle_is_heard_again() {
         thread::sleep(Duration::from_secs(4));
         served(dir, || file.write_all(b" later").unwrap());
         in_child(|| assert_eq!(raw_contents(&dir.join("file")), b"synced later"));
+    });
+}
+
+/// An upgrade is a lookup and then an open, and the daemon can change between the two.
+#[test]
+fn an_upgrade_that_spans_a_reload_gives_the_kernel_and_the_library_one_lock_owner() {
+    check_alone_raw(|cluster| {
+        let is_over = AtomicBool::new(false);
+        let open_slowly = |number: u32| {
+            let (path, mut slow) = (cluster.mount(1).join(number.to_string()), Vec::new());
+            drop(create(&path));
+            while !is_over.load(SeqCst) {
+                let (began, file) = (Instant::now(), File::open(&path).unwrap());
+                slow.extend((began.elapsed() > Duration::from_millis(90)).then_some(file));
+            }
+            wait_until_served(&cluster.mount(1), || drop(fs::metadata(&path)));
+            for file in slow {
+                flock(&file, FlockOperation::NonBlockingLockExclusive).unwrap();
+                file.unlock().unwrap();
+                let other = File::open(&path).unwrap();
+                other.try_lock().unwrap();
+                other.unlock().unwrap();
+            }
+        };
+        thread::scope(|scope| {
+            for number in 0..8 {
+                scope.spawn(move || open_slowly(number));
+            }
+            let reload = |_| {
+                thread::sleep(Duration::from_millis(400));
+                cluster.reload(1).and_then(|()| cluster.wait_until_healthy())
+            };
+            let reloaded = (0..4).try_for_each(reload);
+            is_over.store(true, SeqCst);
+            reloaded.unwrap();
+        });
     });
 }

@@ -114,7 +114,16 @@ fn failure(error: Raw) -> Errno {
 pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Errno> {
     let (mount, flags) = (lazy.key().mount, status_flags(lazy) | OFlags::CLOEXEC);
     let probe = Probe::Upgrade { file: lazy.file(), open: lazy.open() };
-    match process.mounts.open_probe(mount, &[probe], flags) {
+    let connection = || process.with_connection(lazy.key(), |it| Some(it.serial));
+    let open = |flags| process.mounts.open_probe(mount, &[probe], flags);
+    let (before, mut opened) = (connection(), open(flags));
+    let may_have_restarted = before.is_none() || before != connection();
+    if opened.is_ok() && may_have_restarted && open(OFlags::PATH | OFlags::CLOEXEC).is_ok() {
+        // The file is still lazy: one daemon answered the lookup, and the next took the open for an
+        // ordinary one. Closing that descriptor would drop the process's locks on the file.
+        std::mem::forget(std::mem::replace(&mut opened, open(flags)));
+    }
+    match opened {
         Err(Raw::ACCESS) => {
             let flags = flags | OFlags::CREATE | OFlags::EXCL;
             let real = process.mounts.open_probe(mount, &[Probe::Directory, probe], flags);
