@@ -56,6 +56,9 @@ pub const CHANNELS_MAX: usize = MOUNTS_MAX * ShardId::COUNT;
 /// inherits.
 static SOCKETS: [AtomicU64; CHANNELS_MAX] = [const { AtomicU64::new(0) }; _];
 static SERIAL: AtomicU32 = AtomicU32::new(1);
+/// The time up to which the process has used its share of busy polling. All its connections draw on
+/// this one budget. With one each, a process that used eight shards busy-polled most of the time.
+static BUSY_POLL_USED: AtomicU64 = AtomicU64::new(0);
 
 /// Says which of a process's channels serves a file.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -101,8 +104,6 @@ pub struct Connection {
     /// longer than the polling time. If so, the next such call sleeps at once, because hundreds of
     /// processes that poll in vain would take every core.
     was_slow: [AtomicBool; 3],
-    /// The time up to which it has used its share of busy polling.
-    busy_poll_used: AtomicU64,
 }
 
 /// An outcome, and the slot that holds any data that came with it.
@@ -234,7 +235,6 @@ impl Connection {
             _cookie: sys::preserving_errno(|| ExecCookie::new(handshake.channel).ok()),
             staging: Mutex::new(()),
             was_slow: Default::default(),
-            busy_poll_used: AtomicU64::new(0),
         })
     }
 
@@ -314,8 +314,8 @@ impl Connection {
     }
 
     fn poll(&self, waiter: &Waiter, began: Instant) -> Option<Outcome> {
-        let unused = (began - Instant(self.busy_poll_used.load(Relaxed)))
-            .min(BUSY_POLL_SHARE * BUSY_POLL_MAX);
+        let unused =
+            (began - Instant(BUSY_POLL_USED.load(Relaxed))).min(BUSY_POLL_SHARE * BUSY_POLL_MAX);
         let busy_poll = || self.control.busy_poll().min(unused / BUSY_POLL_SHARE);
         loop {
             let spent = now() - began;
@@ -326,7 +326,7 @@ impl Connection {
                 None if spent < self.control.spin() => sched_yield(),
                 outcome => {
                     let left = unused.saturating_sub(BUSY_POLL_SHARE * spent);
-                    self.busy_poll_used.store(began.0 - left.as_nanos() as u64, Relaxed);
+                    BUSY_POLL_USED.store(began.0 - left.as_nanos() as u64, Relaxed);
                     return outcome;
                 }
             }
