@@ -26,7 +26,6 @@ mod worker;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::thread::{self, JoinHandle};
 
 use emberfs_fuse::Session;
@@ -73,8 +72,7 @@ struct Common {
     store: emberfs_rocks::Service,
     completions: Completions,
     version: ClusterVersion,
-    /// How many of the library's calls are waiting, in all shards.
-    library_calls: Arc<AtomicUsize>,
+    library: Arc<emberfs_shm_server::NodeWide>,
 }
 
 /// A daemon that is ready to serve.
@@ -96,7 +94,7 @@ impl Core {
             store,
             completions,
             version: parts.version,
-            library_calls: Arc::default(),
+            library: Arc::default(),
         });
         for ((id, engine), inbox) in ShardId::all().zip(parts.engines).zip(inboxes.shards) {
             let shard = Shard::new(id, config, &common, inbox, engine, parts.tls.clone())?;

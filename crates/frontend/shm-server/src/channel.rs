@@ -12,7 +12,7 @@ use tracing::warn;
 
 use crate::Counts;
 use crate::caching::Demand;
-use crate::credentials::Authenticator;
+use crate::credentials::SharedAuthenticator;
 use crate::dentries::Dentries;
 use crate::logs::Log;
 use crate::shares::Tenant;
@@ -58,7 +58,7 @@ pub struct Channel {
     /// The kernel's token for the process as an owner of `fcntl` locks.
     pub lock_owner: Option<LockOwner>,
     /// Without one, no call on a path is served.
-    pub authenticator: Option<Authenticator>,
+    pub authenticator: Option<SharedAuthenticator>,
     /// A call on a path takes this cache, and returns it when the call ends.
     pub dentries: Dentries,
     pub stat_ahead: StatAhead,

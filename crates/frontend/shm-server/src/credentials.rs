@@ -11,17 +11,21 @@
 //!
 //! A channel must also not *gain* a privilege through `exec`. So it is valid only while its process
 //! still has the channel's [`ExecCookie`].
+//!
+//! All of a process's channels share one [`Authenticator`], so `/proc` is read no more often for a
+//! process that uses many shards.
 
 use std::io;
 use std::ops::ControlFlow;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use emberfs_fuse::ProcStatus;
 use emberfs_shm::{ExecCookie, Hints, Outcome, Start, mount_table};
 use emberfs_types::{Caller, FileId, Instant, ProcessId};
+use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, fstat, makedev, open, openat, statx};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
@@ -140,12 +144,40 @@ struct Probed {
     /// The [`Hints::version`] when `/proc` was last read, and when that reading expires.
     version: u32,
     until: Instant,
+    /// The channels whose cookies the process had at that reading.
+    channels: Vec<u32>,
 }
 
-/// Finds out who the process of one channel is.
+/// The authenticators of a node's processes. Each lasts as long as one of its process's channels.
+#[derive(Default)]
+pub struct Authenticators(Mutex<FxHashMap<ProcessId, Weak<Mutex<Authenticator>>>>);
+
+impl Authenticators {
+    pub fn of(&self, process: ProcessId, tenant: Tenant) -> Option<SharedAuthenticator> {
+        let known = emberfs_spin::lock(&self.0).get(&process).and_then(Weak::upgrade);
+        let shared =
+            known.or_else(|| Some(Arc::new(Authenticator::new(process, tenant)?.into())))?;
+        let mut all = emberfs_spin::lock(&self.0);
+        if all.len() == all.capacity() {
+            all.retain(|_, authenticator| authenticator.strong_count() > 0);
+        }
+        all.insert(process, Arc::downgrade(&shared));
+        Some(SharedAuthenticator(shared))
+    }
+}
+
+/// A channel's reference to the authenticator of its process.
+pub struct SharedAuthenticator(Arc<Mutex<Authenticator>>);
+
+impl SharedAuthenticator {
+    pub fn lock(&self) -> MutexGuard<'_, Authenticator> {
+        emberfs_spin::lock(&self.0)
+    }
+}
+
+/// Finds out who a process is.
 pub struct Authenticator {
     process: ProcessId,
-    channel: ChannelId,
     tenant: Tenant,
     pidfd: OwnedFd,
     dir: OwnedFd,
@@ -158,7 +190,7 @@ pub struct Authenticator {
 }
 
 impl Authenticator {
-    pub fn new(process: ProcessId, channel: ChannelId, tenant: Tenant) -> Option<Self> {
+    fn new(process: ProcessId, tenant: Tenant) -> Option<Self> {
         let pid = Pid::from_raw(process.pid.cast_signed())?;
         let dir =
             open(format!("/proc/{pid}"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
@@ -168,7 +200,7 @@ impl Authenticator {
         // If the pid still means this process, it did when the directory was opened.
         (fstat(&pidfd).ok()?.st_ino == process.started).then_some(())?;
         let (view, probed) = (None, Vec::new());
-        Some(Self { process, channel, tenant, pidfd, dir, status, timers, view, probed })
+        Some(Self { process, tenant, pidfd, dir, status, timers, view, probed })
     }
 
     /// Notes that the process has reached the top of the mount as `caller`.
@@ -179,23 +211,27 @@ impl Authenticator {
         {
             self.probed.retain(|probed| probed.identity != identity);
             self.probed.truncate(PROBED_MAX - 1);
-            self.probed.insert(0, Probed { identity, umask, version: 0, until: Instant(0) });
+            let (until, channels) = (Instant(0), Vec::new());
+            self.probed.insert(0, Probed { identity, umask, version: 0, until, channels });
         }
     }
 
     /// The credentials for a call that was published before `now`.
     pub fn check(
         &mut self,
+        channel: ChannelId,
         hints: Hints,
         now: Instant,
         host: &mut Host,
     ) -> Result<Credentials, Outcome> {
         let ids = sys::ids(self.pidfd.as_fd()).ok();
         let latest = self.probed.iter().position(|probed| Some(probed.identity.ids) == ids);
-        let is_fresh = |it: &Probed| it.version == hints.version && now < it.until;
+        let is_fresh = |it: &Probed| {
+            it.version == hints.version && now < it.until && it.channels.contains(&channel.0)
+        };
         let index = match latest.filter(|&index| is_fresh(&self.probed[index])) {
             Some(index) => index,
-            None => self.recheck(hints.version, now, host).map(|()| 0)?,
+            None => self.recheck(channel, hints.version, now, host).map(|()| 0)?,
         };
         let Probed { identity: Identity { ids, groups, permitted, effective }, umask, .. } =
             &self.probed[index];
@@ -216,20 +252,29 @@ impl Authenticator {
     }
 
     /// Reads `/proc`, and moves the credentials that the process has now to the front.
-    fn recheck(&mut self, version: u32, now: Instant, host: &mut Host) -> Result<(), Outcome> {
+    fn recheck(
+        &mut self,
+        channel: ChannelId,
+        version: u32,
+        now: Instant,
+        host: &mut Host,
+    ) -> Result<(), Outcome> {
         self.update_view(host);
         // In a user namespace of its own, a process's ids and capabilities mean something else.
         let status = self.read_status().filter(|_| self.view.is_some() && self.is_native(host));
-        // An `exec` deletes the cookie before it changes the ids, so check the cookie after reading
-        // the ids.
-        let status = status.filter(|_| ExecCookie::is_among(self.timers.as_fd(), self.channel.0));
         let Some((identity, umask)) = status else {
             self.probed.clear();
             return Err(Outcome::Declined);
         };
+        // An `exec` deletes the cookies before it changes the ids, so read the cookies after the ids.
+        let channels = ExecCookie::channels(self.timers.as_fd());
+        if !channels.contains(&channel.0) {
+            self.probed.iter_mut().for_each(|probed| probed.channels.clear());
+            return Err(Outcome::Declined);
+        }
         let index = self.probed.iter().position(|probed| probed.identity == identity);
         self.probed[..=index.ok_or(Outcome::Unproven)?].rotate_right(1);
-        self.probed[0] = Probed { identity, umask, version, until: now + RECHECK_AFTER };
+        self.probed[0] = Probed { identity, umask, version, until: now + RECHECK_AFTER, channels };
         Ok(())
     }
 

@@ -182,8 +182,8 @@ impl Server {
             Probe::Authenticate { channel } => {
                 let channel = self.channels.get_mut(&ChannelId(channel));
                 let own = channel.filter(|channel| channel.process == process);
-                if let Some(authenticator) = own.and_then(|it| it.authenticator.as_mut()) {
-                    authenticator.handle_probe(&call.caller, &mut self.host);
+                if let Some(authenticator) = own.and_then(|it| it.authenticator.as_ref()) {
+                    authenticator.lock().handle_probe(&call.caller, &mut self.host);
                 }
             }
             // Directories are excluded, because the kernel would move a directory to the reserved

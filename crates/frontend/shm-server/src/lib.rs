@@ -48,7 +48,7 @@ use rustc_hash::FxHashMap;
 use rustix::rand::{GetRandomFlags, getrandom};
 
 use channel::{Channel, ChannelId};
-use credentials::Host;
+use credentials::{Authenticators, Host};
 pub use dentries::Tree;
 use directories::Directories;
 use files::FileRequest;
@@ -89,6 +89,14 @@ enum Awaited {
     Nobody,
 }
 
+/// What the servers of all of a node's shards have in common.
+#[derive(Default)]
+pub struct NodeWide {
+    authenticators: Authenticators,
+    /// How many calls are waiting.
+    waiting: AtomicUsize,
+}
+
 /// Serves one shard's volumes to the processes of its machine. As a descriptor, it is readable when
 /// [`Server::handle_sockets`] has something to do.
 pub struct Server {
@@ -103,8 +111,8 @@ pub struct Server {
     permits: Permits,
     host: Host,
     quota: ChannelQuota,
-    /// How many calls wait in all the shards, and this one's part of that.
-    all_waiting: Arc<AtomicUsize>,
+    node: Arc<NodeWide>,
+    /// This shard's part of the node's count of waiting calls.
     waiting: usize,
     open_files: OpenFiles,
     upgrades: Upgrades,
@@ -145,7 +153,7 @@ impl Server {
         mount: &Path,
         spin: Duration,
         fail_stop: FailStop,
-        all_waiting: Arc<AtomicUsize>,
+        node: Arc<NodeWide>,
     ) -> io::Result<Self> {
         let (control, mut key) = (ControlPage::new(spin)?, [0; 16]);
         getrandom(&mut key, GetRandomFlags::empty())?;
@@ -161,7 +169,7 @@ impl Server {
             permits: Permits::default(),
             host: Host::of(mount)?,
             quota: ChannelQuota::default(),
-            all_waiting,
+            node,
             waiting: 0,
             open_files: OpenFiles::recover(runtime_dir, shard)?,
             upgrades: Upgrades::default(),
@@ -382,10 +390,10 @@ impl Server {
         }
         let before = std::mem::replace(&mut self.waiting, self.awaited.len());
         if before != self.waiting {
-            self.all_waiting.fetch_add(self.waiting.wrapping_sub(before), Relaxed);
+            self.node.waiting.fetch_add(self.waiting.wrapping_sub(before), Relaxed);
         }
         let factor =
-            if self.all_waiting.load(Relaxed) <= FEW_WAITING { FEW_WAITING_FACTOR } else { 1 };
+            if self.node.waiting.load(Relaxed) <= FEW_WAITING { FEW_WAITING_FACTOR } else { 1 };
         self.control.set_spin(self.spin * factor);
         // No busy-polling while a size is being raised, because the invalidator may need the
         // waiting process's processor.

@@ -19,7 +19,6 @@ use tracing::{debug, warn};
 
 use crate::Server;
 use crate::channel::{Channel, ChannelId};
-use crate::credentials::Authenticator;
 use crate::status::program_name;
 
 /// The limit on one process's channels. It needs one for each copy of the library, and briefly
@@ -111,7 +110,7 @@ impl Server {
         }
         let id = self.next_channel();
         let prepare =
-            || Ok((self.logs.create(process, id)?, Authenticator::new(process, id, tenant)));
+            || Ok((self.logs.create(process, id)?, self.node.authenticators.of(process, tenant)));
         let too_often = || Err(io::Error::other("its user connects too often"));
         let ((log, file), authenticator) =
             self.host.shares.spend(tenant, prepare).unwrap_or_else(too_often)?;

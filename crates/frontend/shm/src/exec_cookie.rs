@@ -28,15 +28,17 @@ impl ExecCookie {
         let result = unsafe {
             let mut event: libc::sigevent = mem::zeroed();
             event.sigev_notify = libc::SIGEV_NONE;
-            event.sigev_value.sival_ptr = ptr::without_provenance_mut(value(channel) as usize);
+            event.sigev_value.sival_ptr =
+                ptr::without_provenance_mut((TAG | u64::from(channel)) as usize);
             let clock = libc::CLOCK_MONOTONIC;
             libc::syscall(libc::SYS_timer_create, clock, &raw const event, &raw mut timer)
         };
         if result == 0 { Ok(Self(timer)) } else { Err(io::Error::last_os_error()) }
     }
 
-    /// Whether a process has the cookie, given its open `timers`. Only its newest fifty are read.
-    pub fn is_among(timers: BorrowedFd, channel: u32) -> bool {
+    /// The channels whose cookies a process has, given its open `timers`. Only its newest fifty
+    /// timers are read.
+    pub fn channels(timers: BorrowedFd) -> Vec<u32> {
         let mut text = [0; 4096];
         let len = rustix::io::pread(timers, &mut text, 0).unwrap_or(0);
         let value_in = |line: &[u8]| {
@@ -44,12 +46,9 @@ impl ExecCookie {
                 str::from_utf8(line.strip_prefix(b"signal:")?).ok()?.split_once('/')?;
             u64::from_str_radix(digits, 16).ok()
         };
-        text[..len].split(|&byte| byte == b'\n').any(|line| value_in(line) == Some(value(channel)))
+        let values = text[..len].split(|&byte| byte == b'\n').filter_map(value_in);
+        values.filter_map(|value| u32::try_from(value ^ TAG).ok()).collect()
     }
-}
-
-const fn value(channel: u32) -> u64 {
-    TAG | channel as u64
 }
 
 impl Drop for ExecCookie {
@@ -69,7 +68,7 @@ mod tests {
     #[test]
     fn a_cookie_is_seen_for_its_own_channel_and_for_as_long_as_it_lasts() {
         let timers = File::open("/proc/self/timers").unwrap();
-        let seen = || [7, 8].map(|channel| ExecCookie::is_among(timers.as_fd(), channel));
+        let seen = || [7, 8].map(|channel| ExecCookie::channels(timers.as_fd()).contains(&channel));
         let cookie = ExecCookie::new(7).unwrap();
         assert_eq!(seen(), [true, false]);
         drop(cookie);

@@ -129,7 +129,7 @@ impl Shard {
             &config.mount,
             spin,
             config.fail_stop(),
-            common.library_calls.clone(),
+            common.library.clone(),
         )?;
         engine.allow_caching(library.generations());
         if !spin.is_zero() {
