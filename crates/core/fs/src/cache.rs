@@ -1,6 +1,7 @@
-//! The inode and dentry cache in front of the shared area. It also caches the absence of a name.
+//! The cache in front of the shared area. It holds inodes, names, the absence of names, and the
+//! range of each file that was last read.
 //!
-//! An item may be stale while the tail has a newer value. The cache is updated when that value
+//! An item, or a byte of a range, may be stale while the tail has a newer value. The cache is updated when that value
 //! leaves the tail.
 //!
 //! All the volumes that an engine leads share one cache, so its size does not grow with their
@@ -8,10 +9,12 @@
 //! are evicted in due course.
 
 use std::hash::{BuildHasher, Hash};
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use bytes::Bytes;
 use emberfs_types::{Entry, Inode, InodeId, Name};
 use quick_cache::{Equivalent, Weighter, unsync};
 use rustc_hash::FxBuildHasher;
@@ -19,8 +22,14 @@ use rustc_hash::FxBuildHasher;
 /// What an item costs beyond its key and value: links, a table slot, and room for both to grow.
 const OVERHEAD: usize = 64;
 
-/// Each stripe has its own lock, and stops its users while it grows or rehashes, so none is larger than this.
+/// Each stripe has its own lock, and stops its users while it grows or rehashes, so a stripe of
+/// small items is no larger than this.
 const STRIPE_BYTES: usize = 128 << 10;
+
+/// The longest range of a file that is cached. It holds the index log of a busy Dovecot mailbox.
+const RANGE_MAX: usize = 128 << 10;
+/// A stripe of ranges has few items, so it can be large enough for several of the longest.
+const RANGE_STRIPE_BYTES: usize = 16 * RANGE_MAX;
 
 /// A cache of bounded size, which allocates only as it fills. Clones share it.
 #[derive(Clone, Debug)]
@@ -31,6 +40,40 @@ struct Tables {
     sections: AtomicU64,
     inodes: Table<(u64, InodeId), Option<Inode>>,
     entries: Table<Named<Box<[u8]>>, Option<Entry>>,
+    ranges: Table<(u64, InodeId), CachedRange>,
+}
+
+/// Consecutive bytes of a file, with zeros for holes.
+#[derive(Debug)]
+struct CachedRange {
+    start: u64,
+    bytes: Vec<u8>,
+}
+
+impl CachedRange {
+    fn end(&self) -> u64 {
+        self.start + self.bytes.len() as u64
+    }
+
+    /// Lays data, or a hole, over `range`. Data that runs past the end lengthens the cached range,
+    /// so that a log which is being appended to stays cached.
+    fn update(&mut self, range: Range<u64>, data: Option<&[u8]>) {
+        if data.is_some()
+            && (range.start..range.end).contains(&self.end())
+            && range.end - self.start <= RANGE_MAX as u64
+        {
+            self.bytes.resize((range.end - self.start) as usize, 0);
+        }
+        let (from, to) = (range.start.max(self.start), range.end.min(self.end()));
+        if from < to {
+            let relative_to = |base: u64| (from - base) as usize..(to - base) as usize;
+            let target = &mut self.bytes[relative_to(self.start)];
+            match data {
+                Some(data) => target.copy_from_slice(&data[relative_to(range.start)]),
+                None => target.fill(0),
+            }
+        }
+    }
 }
 
 /// A section, a directory and a name. The name is a copy, as a call's may share a whole path's
@@ -47,8 +90,10 @@ impl Equivalent<Named<Box<[u8]>>> for Named<&[u8]> {
 impl Cache {
     /// An empty cache that may grow to this size.
     pub fn new(bytes: usize) -> Self {
-        let (inodes, entries) = (Table::new(bytes / 2), Table::new(bytes / 2));
-        Self(Arc::new(Tables { sections: AtomicU64::new(0), inodes, entries }))
+        let inodes = Table::new(bytes / 3, STRIPE_BYTES);
+        let entries = Table::new(bytes / 3, STRIPE_BYTES);
+        let ranges = Table::new(bytes / 3, RANGE_STRIPE_BYTES);
+        Self(Arc::new(Tables { sections: AtomicU64::new(0), inodes, entries, ranges }))
     }
 
     pub(crate) fn section(&self) -> Section {
@@ -81,6 +126,48 @@ impl Section {
     pub fn put_entry(&self, dir: InodeId, name: &Name, entry: Option<Entry>) {
         self.tables.entries.put(Named(self.id, dir, name.as_bytes().into()), entry);
     }
+
+    /// The cached bytes at the start of `range`, which may be fewer than all of it.
+    pub fn bytes(&self, id: InodeId, range: &Range<u64>) -> Option<Vec<u8>> {
+        let key = (self.id, id);
+        let stripe = self.tables.ranges.stripe(&key);
+        let cached = stripe.get(&key)?;
+        let rest = cached.bytes.get(range.start.checked_sub(cached.start)? as usize..)?;
+        Some(rest[..rest.len().min((range.end - range.start) as usize)].to_vec())
+    }
+
+    /// Caches what has been read. A read that continues the cached range is added to it.
+    pub fn put_bytes(&self, id: InodeId, start: u64, bytes: &[u8]) {
+        let (key, end) = ((self.id, id), start + bytes.len() as u64);
+        let mut stripe = self.tables.ranges.stripe(&key);
+        if let Some(mut cached) = stripe.peek_mut(&key)
+            && (cached.start..=cached.end()).contains(&start)
+        {
+            cached.update(start..end, Some(bytes));
+        } else if bytes.len() <= RANGE_MAX {
+            stripe.insert(key, CachedRange { start, bytes: bytes.to_vec() });
+        }
+    }
+
+    /// Applies the writes and holes that are leaving the tail to the file's cached range, if it has
+    /// one.
+    pub fn update_bytes(
+        &self,
+        id: InodeId,
+        extents: impl Iterator<Item = (Range<u64>, Option<Bytes>)>,
+    ) {
+        let key = (self.id, id);
+        for (range, data) in extents {
+            if let Some(mut cached) = self.tables.ranges.stripe(&key).peek_mut(&key) {
+                cached.update(range, data.as_deref());
+            }
+        }
+    }
+
+    pub fn remove_bytes(&self, id: InodeId) {
+        let key = (self.id, id);
+        self.tables.ranges.stripe(&key).remove(&key);
+    }
 }
 
 type Stripe<K, V> = unsync::Cache<K, V, Size, FxBuildHasher>;
@@ -88,12 +175,12 @@ type Stripe<K, V> = unsync::Cache<K, V, Size, FxBuildHasher>;
 #[derive(Debug)]
 struct Table<K, V>(Box<[Mutex<Stripe<K, V>>]>);
 
-impl<K: Eq + Hash, V: Copy> Table<K, V>
+impl<K: Eq + Hash, V> Table<K, V>
 where
     Size: Weighter<K, V>,
 {
-    fn new(bytes: usize) -> Self {
-        let count = bytes.div_ceil(STRIPE_BYTES).max(1);
+    fn new(bytes: usize, stripe_bytes: usize) -> Self {
+        let count = bytes.div_ceil(stripe_bytes).max(1);
         let (each, lifecycle) = ((bytes / count) as u64, unsync::DefaultLifecycle::default);
         Self(
             (0..count)
@@ -108,7 +195,10 @@ where
         self.0[(middle as usize * self.0.len()) >> 32].lock().expect("a panic ends the daemon")
     }
 
-    fn get(&self, key: &(impl Hash + Equivalent<K>)) -> Option<V> {
+    fn get(&self, key: &(impl Hash + Equivalent<K>)) -> Option<V>
+    where
+        V: Copy,
+    {
         self.stripe(key).get(key).copied()
     }
 
@@ -129,5 +219,11 @@ impl Weighter<(u64, InodeId), Option<Inode>> for Size {
 impl Weighter<Named<Box<[u8]>>, Option<Entry>> for Size {
     fn weight(&self, key: &Named<Box<[u8]>>, entry: &Option<Entry>) -> u64 {
         (size_of_val(key) + size_of_val(entry) + OVERHEAD + key.2.len()) as u64
+    }
+}
+
+impl Weighter<(u64, InodeId), CachedRange> for Size {
+    fn weight(&self, key: &(u64, InodeId), range: &CachedRange) -> u64 {
+        (size_of_val(key) + size_of_val(range) + OVERHEAD + range.bytes.capacity()) as u64
     }
 }

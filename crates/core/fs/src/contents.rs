@@ -46,8 +46,13 @@ impl<A: SharedArea> Transaction<'_, A> {
         if let Some(shared) = extents.and_then(|extents| extents.share(range)) {
             return Ok(shared);
         }
-        let mut buffer = Vec::new();
-        if !tail.holds_all_of(file.id) && !extents.is_some_and(|extents| extents.cover(range)) {
+        let len = (range.end - range.start) as usize;
+        let mut buffer = self.volume.cache.bytes(file.id, range).unwrap_or_default();
+        let rest = &(offset + buffer.len() as u64..range.end);
+        let is_known = rest.is_empty()
+            || tail.holds_all_of(file.id)
+            || extents.is_some_and(|extents| extents.cover(rest));
+        if !is_known {
             // The length is not clipped to the file's size. Otherwise each append would change the
             // query, and the call would wait for another fetch.
             let query = Query::Bytes { inode: file.id, offset, len: asked };
@@ -55,8 +60,10 @@ impl<A: SharedArea> Transaction<'_, A> {
                 unreachable!()
             };
             buffer = stored.into();
+            buffer.resize(len, 0);
+            self.volume.cache.put_bytes(file.id, offset, &buffer);
         }
-        buffer.resize((range.end - range.start) as usize, 0);
+        buffer.resize(len, 0);
         if let Some(extents) = extents {
             extents.overlay(range, &mut buffer);
         }

@@ -48,9 +48,15 @@ impl Extents {
         }
     }
 
-    /// Drops what is left of the extent that the record at `index` laid over `range`.
-    pub fn retire(&mut self, range: Range<u64>, index: Index) {
-        self.0.extract_if(range, |_, extent| extent.index == index).for_each(drop);
+    /// Takes out the extents that start in `range` and are from records up to `index`, in order.
+    /// They stay unless the result is consumed.
+    pub fn retire(
+        &mut self,
+        range: Range<u64>,
+        index: Index,
+    ) -> impl Iterator<Item = (Range<u64>, Option<Bytes>)> {
+        let retired = self.0.extract_if(range, move |_, extent| extent.index <= index);
+        retired.map(|(start, extent)| (start..extent.end, extent.data))
     }
 
     /// The bytes of `range` without a copy, if one write holds them all.

@@ -256,7 +256,12 @@ impl Tail {
                 if let hash_map::Entry::Occupied(file) = self.files.entry(id)
                     && file.get().whole.last == index
                 {
-                    cache.put_inode(id, file.remove().inode);
+                    let TailFile { inode, mut extents, .. } = file.remove();
+                    cache.put_inode(id, inode);
+                    match inode {
+                        Some(_) => cache.update_bytes(id, extents.retire(0..u64::MAX, index)),
+                        None => cache.remove_bytes(id),
+                    }
                 }
             }
             Key::Name(place) => {
@@ -269,7 +274,7 @@ impl Tail {
             }
             Key::Bytes(id, range) => {
                 if let Some(file) = self.files.get_mut(&id) {
-                    file.extents.retire(range, index);
+                    cache.update_bytes(id, file.extents.retire(range, index));
                 }
             }
         }

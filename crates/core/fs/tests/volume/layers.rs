@@ -24,6 +24,28 @@ fn hot_files_do_not_reach_the_area() {
 }
 
 #[test]
+fn a_log_that_is_read_after_each_change_reaches_the_area_once() {
+    let mut primary = Primary::new();
+    let log = primary.make(ROOT, "log", Kind::File);
+    primary.run(log, &write(None, "abc")).unwrap();
+    primary.digest_all();
+    primary.run(log, &read(0, 9)).unwrap();
+
+    for (change, contents) in [
+        (write(None, "de"), "abcde"),
+        (write(Some(1), "X"), "aXcde"),
+        (truncate(2), "aX"),
+        (write(Some(4), "fg"), "aX\0\0fg"),
+    ] {
+        primary.run(log, &change).unwrap();
+        primary.digest_all();
+        primary.area.work.set(0);
+        assert_eq!(primary.run(log, &read(0, 9)), Ok(Reply::Data(contents.into())));
+        assert_eq!(primary.area.work.get(), 0);
+    }
+}
+
+#[test]
 fn what_was_born_in_the_tail_does_not_reach_the_area() {
     let mut primary = Primary::with_cache(0);
     let dir = primary.make(ROOT, "dir", Kind::Directory);
