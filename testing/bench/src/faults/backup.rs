@@ -16,6 +16,8 @@ use std::{env, thread};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
 use emberfs_harness::{Cluster, S3Server};
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::Pid;
 use serde_json::Value;
 
 use super::report::Report;
@@ -37,6 +39,10 @@ pub struct Options {
     /// The parent directory for the S3 server's objects. It should be on another disk
     #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
     objects_dir: PathBuf,
+    /// How many processors the S3 server has to itself, since a real one runs on other machines. With
+    /// 0 it shares all of them with the nodes [default: a quarter]
+    #[arg(long, value_name = "N")]
+    s3_cpus: Option<usize>,
     /// How many mailboxes the volume has
     #[arg(long, default_value_t = 750_000, value_parser = value_parser!(u64).range(1000..))]
     mailboxes: u64,
@@ -50,11 +56,26 @@ pub struct Options {
 
 /// Runs the benchmark, and prints its figures.
 pub fn run(options: &Options) -> Result<()> {
+    let allowed = sched_getaffinity(Pid::this())?;
+    let cpus: Vec<_> =
+        (0..CpuSet::count()).filter(|&cpu| allowed.is_set(cpu) == Ok(true)).collect();
+    let apart = options.s3_cpus.unwrap_or(cpus.len() / 4);
+    ensure!(apart < cpus.len(), "--s3-cpus must leave the nodes one of {} processors", cpus.len());
+    let (theirs, ours) = cpus.split_at(apart);
+    run_on(if apart == 0 { ours } else { theirs })?;
     let server = S3Server::start(&options.objects_dir)?;
+    run_on(ours)?;
     let cluster = options.cluster.start(CACHE_MB)?;
     let bench = Bench { options, cluster: &cluster, server: &server };
     bench.measure().with_context(|| cluster.logs())?.print(options.cluster.json);
     Ok(())
+}
+
+/// Confines the main thread, and so whatever it starts from now on, to these processors.
+fn run_on(cpus: &[usize]) -> Result<()> {
+    let mut set = CpuSet::new();
+    cpus.iter().try_for_each(|&cpu| set.set(cpu))?;
+    Ok(sched_setaffinity(Pid::this(), &set)?)
 }
 
 struct Bench<'a> {
