@@ -122,7 +122,7 @@ impl Report {
             let _ = writeln!(text, "version  {version}, {protocol}: {}", named("node", &nodes));
         }
         let down = self.nodes.iter().filter_map(|node| {
-            let advice = "Start it, or see \"A dead server\" in the runbook";
+            let advice = "Bring it back, or see \"A dead server\" in the runbook";
             Some((format!("DOWN ({}). {advice}.", node.error.as_ref()?), node.id.to_string()))
         });
         let own = self.nodes.iter().flat_map(|node| {

@@ -13,6 +13,7 @@ use emberfs_daemon::admin::{self, Request};
 use emberfs_types::{MemberState, NodeId, Version};
 
 use crate::cluster::{Cluster, with_retries};
+use crate::status::or_only_mount;
 use crate::survey::Survey;
 use crate::{list, node_id, print};
 
@@ -21,8 +22,8 @@ const TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Args)]
 pub struct Finalize {
-    /// The mount of any node that is up
-    mount: PathBuf,
+    /// The mount of any node that is up [default: this server's mount]
+    mount: Option<PathBuf>,
     /// Continue without these nodes. Each is refused by its peers until it has been upgraded
     #[arg(long, value_name = "NODES", value_delimiter = ',', value_parser = node_id)]
     without: Vec<NodeId>,
@@ -30,7 +31,7 @@ pub struct Finalize {
 
 impl Finalize {
     pub fn run(&self) -> Result<()> {
-        let cluster = Cluster::behind(&self.mount)?;
+        let cluster = Cluster::behind(&or_only_mount(self.mount.as_deref())?)?;
         let me = cluster.config.node;
         ensure!(!self.without.contains(&me), "this is node {me}; run the command on another");
         let mut members = with_retries(|| cluster.map.members())?;
@@ -66,7 +67,10 @@ impl Finalize {
                  and run the command again",
                 list(behind)
             );
-            admin::ask(&self.mount, &Request::Finalize(version, behind))?;
+            admin::ask(
+                &or_only_mount(self.mount.as_deref())?,
+                &Request::Finalize(version, behind),
+            )?;
             thread::sleep(POLL);
             survey = Survey::take(&cluster.config, &members)?;
         }

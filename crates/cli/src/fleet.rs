@@ -17,6 +17,7 @@ use emberfs_types::{Member, MemberState, NodeId, Placement};
 use serde::Serialize;
 
 use crate::cluster::{Cluster, with_retries};
+use crate::status::or_only_mount;
 use crate::survey::Survey;
 use crate::{node_id, print};
 
@@ -36,8 +37,8 @@ pub struct Node {
 enum Command {
     /// List the nodes, with whether they are up, their racks and the number of copies on each
     List {
-        /// A mount, or any path inside one
-        mount: PathBuf,
+        /// A mount, or any path inside one [default: this server's mount]
+        mount: Option<PathBuf>,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -69,8 +70,8 @@ struct Subject {
     /// The node's number
     #[arg(value_parser = node_id)]
     node: NodeId,
-    /// The mount of any node that is up
-    mount: PathBuf,
+    /// The mount of any node that is up [default: this server's mount]
+    mount: Option<PathBuf>,
     /// Show what would be done, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -78,8 +79,8 @@ struct Subject {
 
 #[derive(Args)]
 pub struct Rebalance {
-    /// The mount of any node that is up
-    mount: PathBuf,
+    /// The mount of any node that is up [default: this server's mount]
+    mount: Option<PathBuf>,
     /// Show what would be moved, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -106,7 +107,9 @@ impl Node {
     pub fn run(self) -> Result<()> {
         match self.command {
             None => Ok(emberfs_daemon::run(&self.config.expect("it is required"))?),
-            Some(Command::List { mount, json }) => list(&Cluster::for_reading(&mount)?, json),
+            Some(Command::List { mount, json }) => {
+                list(&Cluster::for_reading(&or_only_mount(mount.as_deref())?)?, json)
+            }
             Some(Command::Drain { subject, undo: true }) => subject.set(MemberState::Active, true),
             Some(Command::Drain { subject, .. }) => subject.set(MemberState::Draining, true),
             Some(Command::Forget { subject, abandon_copies }) => {
@@ -149,7 +152,7 @@ fn list(cluster: &Cluster, json: bool) -> Result<()> {
 impl Subject {
     /// Changes the node's state, and follows the copies that this sets moving.
     fn set(&self, state: MemberState, may_hold_copies: bool) -> Result<()> {
-        let (node, cluster) = (self.node, Cluster::behind(&self.mount)?);
+        let (node, cluster) = (self.node, Cluster::behind(&or_only_mount(self.mount.as_deref())?)?);
         let members = cluster.members()?;
         let member = members.iter().find(|member| member.node == node);
         let member =
@@ -168,7 +171,7 @@ impl Subject {
                 held.len()
             );
             if state == MemberState::Forgotten && !held.is_empty() {
-                admin::ask(&self.mount, &Request::CheckDown(node))?;
+                admin::ask(&or_only_mount(self.mount.as_deref())?, &Request::CheckDown(node))?;
             }
             ensure!(
                 Fleet::new(&members).active().filter(|&other| other != node).count() >= COPIES,
@@ -212,7 +215,7 @@ impl Subject {
 
 impl Rebalance {
     pub fn run(&self) -> Result<()> {
-        let cluster = Cluster::behind(&self.mount)?;
+        let cluster = Cluster::behind(&or_only_mount(self.mount.as_deref())?)?;
         let volumes = cluster.volumes()?;
         let targets = emberfs_placement::rebalance(&cluster.fleet()?, &volumes);
         if targets.is_empty() {

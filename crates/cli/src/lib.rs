@@ -76,8 +76,8 @@ enum Command {
     Locate(volume::Locate),
     /// Print each volume's location, and then each move, as lines of JSON
     Events {
-        /// A mount, or any path inside one
-        mount: PathBuf,
+        /// A mount, or any path inside one [default: this server's mount]
+        mount: Option<PathBuf>,
     },
     /// Create, list, move, configure and remove volumes
     #[command(subcommand)]
@@ -120,8 +120,8 @@ enum Command {
         /// The number of the lost node
         #[arg(value_parser = node_id)]
         node: NodeId,
-        /// The mount of a node that is waiting for the lost one
-        mount: PathBuf,
+        /// The mount of a node that is waiting for the lost one [default: this server's mount]
+        mount: Option<PathBuf>,
     },
     /// Restart a volume from the remaining data, after two or more of its copies have lost data
     ///
@@ -180,7 +180,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Completions { shell } => manual::print_completions(shell),
         Command::Manual { dir } => manual::write_pages(Arguments::command(), &dir)?,
         Command::Locate(arguments) => volume::locate(&arguments)?,
-        Command::Events { mount } => events::run(&mount)?,
+        Command::Events { mount } => events::run(&status::or_only_mount(mount.as_deref())?)?,
         Command::Volume(command) => volume::run(command)?,
         Command::Init(arguments) => setup::init(arguments)?,
         Command::Enroll(arguments) => setup::enroll(arguments)?,
@@ -191,7 +191,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::AcceptLoss(arguments) => accept_loss::run(&arguments)?,
         Command::ConfirmMap(confirm) => confirm.run()?,
         Command::GiveUp { node, mount } => {
-            admin::ask(&mount, &Request::GiveUp(node))?;
+            admin::ask(&status::or_only_mount(mount.as_deref())?, &Request::GiveUp(node))?;
             print(&format!(
                 "Recovery continues without node {node}. Follow it with `emberfs status`."
             ));

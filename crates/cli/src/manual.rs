@@ -1,14 +1,13 @@
 //! Manual pages and shell completions, generated from the argument definitions so that they stay
 //! current.
 
-use std::io;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use clap::CommandFactory;
 use clap_complete::Shell;
 
-use crate::{Arguments, files};
+use crate::{Arguments, files, print};
 
 /// Writes a page for `command`, and one for each of its subcommands.
 pub fn write_pages(command: clap::Command, dir: &Path) -> Result<()> {
@@ -18,5 +17,8 @@ pub fn write_pages(command: clap::Command, dir: &Path) -> Result<()> {
 }
 
 pub fn print_completions(shell: Shell) {
-    clap_complete::generate(shell, &mut Arguments::command(), "emberfs", &mut io::stdout());
+    // The generator would panic at a closed pipe.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "emberfs", &mut script);
+    print(&String::from_utf8_lossy(&script));
 }

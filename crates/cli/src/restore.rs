@@ -13,6 +13,7 @@ use clap::Args;
 use emberfs_types::{MemberState, NodeId, Placement};
 
 use crate::cluster::{Cluster, with_retries};
+use crate::status::or_only_mount;
 use crate::{list, node_id, print};
 
 /// How many entries are written side by side.
@@ -20,8 +21,8 @@ const AT_ONCE: usize = 32;
 
 #[derive(Args)]
 pub struct Confirm {
-    /// The mount of any node that is up
-    mount: PathBuf,
+    /// The mount of any node that is up [default: this server's mount]
+    mount: Option<PathBuf>,
     /// Continue without these nodes. A volume loses writes if only they know its current copies
     #[arg(long, value_name = "NODES", value_delimiter = ',', value_parser = node_id)]
     without: Vec<NodeId>,
@@ -29,7 +30,7 @@ pub struct Confirm {
 
 impl Confirm {
     pub fn run(&self) -> Result<()> {
-        let cluster = Cluster::behind(&self.mount)?;
+        let cluster = Cluster::behind(&or_only_mount(self.mount.as_deref())?)?;
         let mut members = cluster.members()?;
         members.retain(|it| it.state != MemberState::Forgotten && !self.without.contains(&it.node));
         let nodes: Vec<_> = members.iter().map(|member| member.node).collect();

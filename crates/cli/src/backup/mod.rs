@@ -96,7 +96,7 @@ fn init(location: &Location, json: bool) -> Result<()> {
         format!(
             "Created the repository {repo}. Nothing can be restored without {key_file}, so keep a \
              copy of it away from the cluster.\nFor a backup every hour, put that file on every \
-             node, add this to their configuration, and restart them:\n\n\
+             node, add this to their configuration, and reload them:\n\n\
              [backup]\nrepo = {repo:?}\nkey_file = {key_file:?}"
         )
     });

@@ -15,11 +15,12 @@ use emberfs_types::{AdminOp, Ancestor, FileId, Placement, Timestamp, VolumeId};
 
 use crate::cluster::{Cluster, wait_for};
 use crate::print;
+use crate::status::or_only_mount;
 
 #[derive(Args)]
 pub struct SetTop {
-    /// A mount, or any path inside one
-    mount: PathBuf,
+    /// A mount, or any path inside one [default: this server's mount]
+    mount: Option<PathBuf>,
     /// The new mode, in octal
     #[arg(long, value_parser = octal_mode, required_unless_present_any = ["uid", "gid"])]
     mode: Option<u16>,
@@ -40,7 +41,7 @@ fn octal_mode(text: &str) -> Result<u16, &'static str> {
 
 impl SetTop {
     pub fn run(&self) -> Result<()> {
-        let cluster = Cluster::behind(&self.mount)?;
+        let cluster = Cluster::behind(&or_only_mount(self.mount.as_deref())?)?;
         let attributes = || {
             let top = fs::metadata(&cluster.config.mount)?;
             anyhow::Ok((top.uid(), top.gid(), (top.mode() & 0o7777) as u16))

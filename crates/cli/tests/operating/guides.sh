@@ -248,6 +248,13 @@ emberfs --remote cluster node drain 1 /mnt/emberfs
 emberfs --remote cluster node forget 1 /mnt/emberfs >forgotten 2>&1
 grep -q 'Running on node 2' forgotten
 grep -q "Revoked node 1's certificate" forgotten
-emberfs --remote cluster node list /mnt/emberfs | grep -q '^1 *forgotten'
+emberfs --remote cluster node list | grep -q '^1 *forgotten'
 emberfs --remote cluster fsck "$(home user1)"
+emberfs completions bash 2>complaints | true
+[ ! -s complaints ]
+
+# A command on a server takes the S3 variables from the node's file.
+printf '%s\n' AWS_ACCESS_KEY_ID=id 'AWS_SECRET_ACCESS_KEY="secret"' AWS_ENDPOINT_URL=http://127.0.0.1:1 |
+    ssh mail2 'cat >/etc/emberfs/backup.env'
+ssh mail2 emberfs backup init --repo s3://bucket --key-file /etc/emberfs/backup.key 2>&1 | grep -q 127.0.0.1:1/bucket
 echo "The guides work."

@@ -15,7 +15,7 @@ pub const DEFAULT_RATE_MB: u32 = 256;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
-    /// A directory, or `s3://bucket/prefix`. The `AWS_*` variables come from the environment.
+    /// A directory, or `s3://bucket/prefix`. See [`Access::from_env`] for the `AWS_*` variables.
     pub repo: String,
     /// The file that holds the repository's key.
     pub key_file: PathBuf,

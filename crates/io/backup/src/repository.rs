@@ -12,6 +12,8 @@ use crate::{Error, Result, parallel};
 
 /// The version of everything that is stored. It changes with any type that is.
 const FORMAT: u32 = 1;
+/// Lines of `NAME=value`, which a server's node and its commands both use.
+const VARIABLES_FILE: &str = "/etc/emberfs/backup.env";
 const CONFIG: &str = "config";
 /// The last component of a volume's prefix. The others are hexadecimal, so it cannot be one of them.
 const VOLUME_MARKER: &str = "/volume";
@@ -28,11 +30,17 @@ pub struct Access {
 }
 
 impl Access {
-    /// Takes the `AWS_*` variables from this process's environment.
+    /// Takes the `AWS_*` variables from this process's environment. Unless that has an access key,
+    /// `/etc/emberfs/backup.env` supplies those that it lacks.
     pub fn from_env(url: String, secret: Secret) -> Self {
-        let variables = env::vars_os()
-            .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
-            .filter(|(name, _)| name.starts_with("AWS_"));
+        let has_key = env::var_os("AWS_ACCESS_KEY_ID").is_some();
+        let file = fs::read_to_string(VARIABLES_FILE).ok().filter(|_| !has_key).unwrap_or_default();
+        let stored = file.lines().filter_map(|line| line.split_once('=')).map(|(name, value)| {
+            (name.trim().to_owned(), value.trim().trim_matches(['"', '\'']).to_owned())
+        });
+        let own = env::vars_os()
+            .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
+        let variables = stored.chain(own).filter(|(name, _)| name.starts_with("AWS_"));
         Self { url, secret, variables: variables.collect() }
     }
 }
