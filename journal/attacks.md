@@ -478,3 +478,45 @@ Each has a test in `library/corners`, which fails without its fix.
 
 Not reached: new attacks by a hostile process (the existing ones pass, but use one shard), a whole machine paused
 (the existing test passes), and io_uring.
+
+# Attacking revocation, renewal and the rotation of the authority
+
+Someone who had not written them listed the promises in SECURITY.md, deploy.md and the runbook, and attacked each on local
+clusters with TLS and authentication in etcd 3.4.23.
+
+## Found and fixed
+
+The first six have tests in `crates/cli/tests/operating/keys.rs`.
+
+1. **A stolen authority disabled revocation for good.** The thief signed a list with the greatest number, and `keys revoke`
+   copied that number. Even after a rotation, no later list could exceed it. The nodes kept answering a revoked certificate,
+   while the command said that all refused it. The directory now follows the map's number only up to half the range.
+2. **A rotation from an old backup gave a thief's user back in etcd.** Once the new key existed, the map's list no longer
+   counted, so its revocations were lost. The nodes then refused every later list. `keys rotate` now merges that list first.
+3. **`keys revoke` reported success for a node whose certificate was not in `issued.toml`**, though the node kept working. Such a
+   node did not hold up `retire` either, which would have cut it off. Every node that answers is now checked.
+4. **`--remote` ran its commands on a revoked server**, which was still active in the map and listening.
+5. **`enroll --renew` let a revoked node back in**, as the runbook's loop over all nodes would do in a rotation. It now refuses.
+6. **A user that was added to etcd without its role never got one**, so an interrupted `keys revoke` could lock a node out of the map.
+7. By reading: if one read of the map failed, `keys revoke` from an old backup also gave revoked users back. `update_etcd` went on
+   to restart the other members after one had failed to start. A refused `keys reload` did not say that new connections to
+   etcd use the bad files.
+
+## Open
+
+- **Deleting a user does not keep a certificate out of etcd 3.4.23.** A `Put` inside a transaction inside another is not checked.
+  Sent with `curl --http2`, it wrote outside the cluster's prefix before the revocation, and to the map after it. etcd refused
+  the connection once it had been restarted with the list. The documents had promised more, and now require that restart.
+- `volume create` put copies on a revoked node that still listened, and `rebalance` was still waiting for it after 25 s. Both
+  probe with a plain TCP connection. An authenticated probe would count a slow node as down, so the runbook gives the order instead.
+- By reading: two nodes whose lists each lack a revocation of the other's overwrite the map's list in turn, without end.
+
+## Tried, and held
+
+| attack | what was seen |
+| --- | --- |
+| Revoking a running primary, and enrolling it again | Another node took over with the confirmed file. The revoked node got `EIO`, and came back without a restart. |
+| Three renewals and two revocations at once | Every certificate was recorded, and `keys check` passed after the reloads. |
+| `keys rotate` and `keys retire`, killed after 0, 2, 4 ms and so on until they took effect | The directory stayed usable, and the rotation finished. |
+| A node that was down for a whole rotation, and one that was restarted instead of reloaded | Both joined again by the runbook's steps. |
+| By reading: resumed TLS sessions, a node's certificate used as an authority, and a revocation during a handshake or a handoff between shards | Resumption is off, the chain is refused, and each shard checks the certificate when the hello arrives. |

@@ -16,7 +16,7 @@ use emberfs_types::{MemberState, NodeId};
 
 use crate::cluster::with_retries;
 use crate::cluster_spec::ClusterSpec;
-use crate::keys::revoke_node;
+use crate::keys::{Issuer, revoke_node};
 use crate::presence::absent;
 use crate::setup::host_of;
 
@@ -29,8 +29,12 @@ pub fn run(dir: &Path, forgets: Option<NodeId>) -> Result<ExitCode> {
         dir.display()
     );
     let map = ClusterSpec::load(dir)?.map.open()?;
-    let members = with_retries(|| map.members())
+    let mut members = with_retries(|| map.members())
         .context("the nodes cannot be listed; check etcd, or run the command on a server")?;
+    // A revoked node may be in a thief's hands. The directory need not have the authority's files.
+    if let Ok(issuer) = Issuer::open(dir) {
+        members.retain(|member| !issuer.has_shut_out(member.node));
+    }
     // Every node can write to the map, so an address must be well formed before ssh sees it.
     let (node, host) = (members.iter())
         .filter(|member| member.state == MemberState::Active && absent([*member]).is_empty())

@@ -226,6 +226,10 @@ pub fn enroll(arguments: Enroll) -> Result<()> {
         mut tuning,
     } = arguments;
     let mut issuer = Issuer::open(&dir)?;
+    ensure!(
+        !renew || !issuer.has_shut_out(node),
+        "node {node}'s certificates are revoked. If you trust that server, enroll it without --renew"
+    );
     let (cluster, mut map) = (issuer.spec.cluster.clone(), issuer.spec.map.clone());
     let out = out.unwrap_or_else(|| dir.join(format!("node/{node}")));
     let earlier = earlier_config(&out, &cluster, node)?;
@@ -292,7 +296,7 @@ pub fn enroll(arguments: Enroll) -> Result<()> {
         return Ok(());
     }
     if !replaced.is_empty() {
-        issuer.revoke(&replaced)?;
+        keys::revoke_unconfirmed(&mut issuer, &replaced)?;
         print(&format!(
             "Node {node}'s earlier certificates are revoked. `emberfs keys check` confirms it."
         ));

@@ -23,6 +23,9 @@ use crate::cluster_spec::ClusterSpec;
 use crate::files::{self, PUBLIC, SECRET};
 
 const ISSUED_FILE: &str = "issued.toml";
+/// A thief with the authority's key can sign a list with the greatest number. If this directory
+/// followed it, no later list would be adopted, even after a rotation.
+const FOLLOWED_NUMBER_MAX: u64 = u64::MAX / 2;
 
 /// A cluster's authority, with its records. Only one command has it at a time.
 pub struct Issuer {
@@ -109,6 +112,16 @@ impl Issuer {
         self.issued.certificate.iter().any(|it| it.node == node)
     }
 
+    /// Whether the records have this certificate, and it has not been revoked.
+    pub fn is_valid(&self, serial: Serial) -> bool {
+        self.valid().any(|it| it.serial == serial)
+    }
+
+    /// Whether a node has had certificates, and all are revoked.
+    pub fn has_shut_out(&self, node: NodeId) -> bool {
+        self.knows(node) && self.valid().all(|it| it.node != node)
+    }
+
     /// Makes a certificate, and its user in etcd.
     pub fn issue(&mut self, node: NodeId) -> Result<Credentials> {
         let credentials = self.authority.issue(&self.spec.cluster, node)?;
@@ -153,31 +166,34 @@ impl Issuer {
     pub fn revoke(&mut self, certificates: &[Issued]) -> Result<()> {
         let map = self.spec.map.open()?;
         // This directory may have been restored from a backup.
-        let in_map = self.authority.verify_revocations(&map.revocations().unwrap_or_default());
+        let read = with_retries(|| map.revocations());
+        let in_map = self.authority.verify_revocations(read.as_deref().unwrap_or_default());
         let mut serials = &self.revocations.serials | &in_map.serials;
         serials.extend(certificates.iter().map(|it| it.serial));
         if serials != self.revocations.serials || in_map.number > self.revocations.number {
-            self.sign(in_map.number, &serials)?;
+            self.sign(in_map.number.min(FOLLOWED_NUMBER_MAX), &serials)?;
         }
-        // The users go first, so that their holders cannot overwrite the list.
-        let removed = self.spec.etcd_with_users().map_or(Ok(()), |etcd| {
-            let users = |is_revoked| -> Vec<_> {
-                let all = self.issued.certificate.iter();
-                let chosen = all.filter(|it| serials.contains(&it.serial) == is_revoked);
-                chosen.map(|it| etcd_user(it.node, it.serial)).collect()
-            };
-            let etcd = Etcd::open(etcd)?;
-            with_retries(|| etcd.update_users(&users(false), &users(true))).context(NEEDS_ROOT)
-        });
-        with_retries(|| map.set_revocations(None, &self.revocations.pem)).with_context(|| {
+        let untold = || {
             format!(
                 "the nodes have not been told. Repair etcd, and run `emberfs keys revoke` again. Until \
                  then, copy {} to /etc/emberfs on each server, and run `emberfs keys reload` there, which must show the number {}",
                 self.file(REVOCATIONS_FILE).display(),
                 self.revocations.number
             )
-        })?;
-        removed
+        };
+        read.with_context(untold)?;
+        let etcd = self.spec.etcd_with_users().map(Etcd::open).transpose()?;
+        let change_users = |is_revoked, change: fn(&Etcd, &[String]) -> _| {
+            let all = self.issued.certificate.iter();
+            let chosen = all.filter(|it| serials.contains(&it.serial) == is_revoked);
+            let users: Vec<_> = chosen.map(|it| etcd_user(it.node, it.serial)).collect();
+            etcd.iter().try_for_each(|it| with_retries(|| change(it, &users))).context(NEEDS_ROOT)
+        };
+        // The users go first, so that their holders cannot overwrite the list.
+        let removed = change_users(true, Etcd::remove_users);
+        with_retries(|| map.set_revocations(None, &self.revocations.pem)).with_context(untold)?;
+        removed?;
+        change_users(false, Etcd::restore_users)
     }
 
     fn sign(&mut self, above: u64, serials: &BTreeSet<Serial>) -> Result<()> {

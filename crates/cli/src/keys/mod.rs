@@ -25,6 +25,8 @@ use crate::{list, node_id, print, status};
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(200);
 const COPY_AND_RELOAD: &str = "to /etc/emberfs on the server, and run `emberfs keys reload` there";
+const UNRECORDED: &str = "uses a certificate that issued.toml lacks, so it cannot be revoked. Restore \
+    the latest issued.toml, or see \"Rotating the authority\" in the runbook";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -63,7 +65,7 @@ pub struct Dir {
     dir: PathBuf,
 }
 
-/// What each node that has a valid certificate says of its keys, or why it says nothing.
+/// What each node that has a valid certificate, or answers, says of its keys, or why it says nothing.
 type Reports = BTreeMap<NodeId, Result<KeyStatus, String>>;
 
 pub fn run(command: Command) -> Result<()> {
@@ -98,22 +100,27 @@ pub fn revoke_node(dir: &Path, node: NodeId) -> Result<()> {
         dir.display()
     );
     let certificates: Vec<_> = issuer.valid().filter(|it| it.node == node).collect();
-    if issuer.spec.etcd_with_users().is_some() {
-        print(
-            "If the files are stolen, afterwards copy revoked.pem to etcd's --client-crl-file, and restart etcd's members one at a time.",
-        );
-    }
     revoke(&mut issuer, &certificates)
 }
 
-fn revoke(issuer: &mut Issuer, certificates: &[Issued]) -> Result<()> {
+/// Revokes certificates, and says what remains to be done in etcd.
+pub fn revoke_unconfirmed(issuer: &mut Issuer, certificates: &[Issued]) -> Result<()> {
     issuer.revoke(certificates)?;
     for Issued { node, serial, .. } in certificates {
         print(&format!("Revoked node {node}'s certificate {serial}."));
     }
     if let Some(warning) = issuer.spec.etcd_warning() {
         print(warning);
+    } else if issuer.spec.etcd_with_users().is_some() {
+        print(
+            "A revoked certificate can still write to etcd, until you copy revoked.pem to its --client-crl-file, and restart its members one at a time.",
+        );
     }
+    Ok(())
+}
+
+fn revoke(issuer: &mut Issuer, certificates: &[Issued]) -> Result<()> {
+    revoke_unconfirmed(issuer, certificates)?;
     let (began, latest) = (Instant::now(), issuer.revocations.number);
     let mut reports = survey(issuer)?;
     while reports.values().flatten().any(|it| it.revocations < latest)
@@ -122,7 +129,7 @@ fn revoke(issuer: &mut Issuer, certificates: &[Issued]) -> Result<()> {
         thread::sleep(POLL);
         reports = survey(issuer)?;
     }
-    let problems = problems(&reports, |_, keys| revocation_problem(issuer, keys));
+    let problems = problems(issuer, &reports, |_, keys| revocation_problem(issuer, keys));
     conclude(
         &problems,
         "have not confirmed the revocations; one that is down learns of them as it starts",
@@ -146,17 +153,17 @@ fn check(issuer: &Issuer) -> Result<()> {
     let (reports, authorities) = (survey(issuer)?, issuer.authority.serials());
     let problem = |node, keys: &KeyStatus| {
         let own: Vec<_> = issuer.valid().filter(|it| it.node == node).collect();
-        let newest = own.last().expect("only nodes with a certificate are asked");
+        let newest = own.last().filter(|it| it.serial == keys.certificate);
         Some(if keys.authorities != authorities {
             format!(
                 "trusts other authorities. Copy {} {COPY_AND_RELOAD}",
                 issuer.file("ca.pem").display()
             )
-        } else if keys.certificate != newest.serial {
+        } else if newest.is_none() {
             format!(
                 "does not use its newest certificate. Copy node.pem and node.key {COPY_AND_RELOAD}"
             )
-        } else if Some(&newest.authority) != authorities.last() {
+        } else if newest.map(|it| &it.authority) != authorities.last() {
             format!("has a certificate from the old key. Run `emberfs enroll {node} --renew`")
         } else if own.len() > 1 {
             "has an older certificate that is still valid. Run `emberfs keys revoke --superseded`"
@@ -165,7 +172,7 @@ fn check(issuer: &Issuer) -> Result<()> {
             revocation_problem(issuer, keys)?
         })
     };
-    conclude(&problems(&reports, problem), "need attention")?;
+    conclude(&problems(issuer, &reports, problem), "need attention")?;
     print(&format!("All {} nodes have the latest certificates and revocations.", reports.len()));
     if authorities.len() > 1 {
         print("Finish the rotation with `emberfs keys retire`.");
@@ -178,6 +185,8 @@ fn rotate(issuer: &mut Issuer) -> Result<()> {
         issuer.authority.serials().len() == 1,
         "a rotation is under way; `emberfs keys check` says what remains to be done"
     );
+    // This directory may be an old backup, and from now on it ignores the list that is in the map.
+    issuer.revoke(&[])?;
     issuer.add_key()?;
     print("The authority has a new key, and the old one is still valid.");
     print_how_to_distribute(issuer);
@@ -191,11 +200,15 @@ fn retire(issuer: &mut Issuer) -> Result<()> {
     let [.., _, newest] = issuer.authority.serials()[..] else {
         bail!("the authority has only one key; a rotation begins with `emberfs keys rotate`");
     };
-    let behind: Vec<_> = issuer.valid().filter(|it| it.authority != newest).collect();
+    let mut behind = survey(issuer)?;
+    behind.retain(|&node, report| {
+        issuer.valid().any(|it| it.node == node && it.authority != newest)
+            || report.as_ref().is_ok_and(|keys| !issuer.is_valid(keys.certificate))
+    });
     ensure!(
         behind.is_empty(),
         "certificates from the old key are still valid, for nodes {}; `emberfs keys check` says what to do",
-        list(behind.iter().map(|it| it.node))
+        list(behind.keys())
     );
     // Once the nodes trust only the new key, the map must have a list that it has signed.
     issuer.revoke(&[])?;
@@ -234,7 +247,8 @@ pub fn expect_new_key_trusted(issuer: &Issuer, by_peers_of: NodeId) -> Result<()
     Ok(())
 }
 
-/// The authority's records say whom to ask, since a thief may have edited the map.
+/// The authority's records say who must answer, since a thief may have edited the map. Other nodes
+/// count if they do answer, since the records may be an old backup.
 fn survey(issuer: &Issuer) -> Result<Reports> {
     let map = issuer.spec.map.open()?;
     let members = with_retries(|| map.members()).with_context(|| {
@@ -256,7 +270,8 @@ fn survey(issuer: &Issuer) -> Result<Reports> {
             Err(format!("is forgotten, or missing from the map. Run `emberfs keys revoke {node}`"))
         }
     };
-    Ok(issuer.valid().map(|it| (it.node, report(it.node))).collect())
+    let nodes = issuer.valid().map(|it| it.node).chain(survey.answers().map(|(node, _)| node));
+    Ok(nodes.map(|node| (node, report(node))).collect())
 }
 
 fn revocation_problem(issuer: &Issuer, keys: &KeyStatus) -> Option<String> {
@@ -270,11 +285,17 @@ fn revocation_problem(issuer: &Issuer, keys: &KeyStatus) -> Option<String> {
 }
 
 fn problems(
+    issuer: &Issuer,
     reports: &Reports,
     judge: impl Fn(NodeId, &KeyStatus) -> Option<String>,
 ) -> Vec<(NodeId, String)> {
     let problem = |(&node, report): (&NodeId, &Result<KeyStatus, String>)| {
-        Some((node, report.as_ref().map_or_else(|why| Some(why.clone()), |it| judge(node, it))?))
+        let problem = match report {
+            Err(why) => why.clone(),
+            Ok(keys) if !issuer.is_valid(keys.certificate) => UNRECORDED.into(),
+            Ok(keys) => judge(node, keys)?,
+        };
+        Some((node, problem))
     };
     reports.iter().filter_map(problem).collect()
 }

@@ -127,6 +127,15 @@ impl Site {
         site
     }
 
+    /// Goes on until the nodes run, each with its own user in etcd.
+    fn running(nodes: u32) -> Self {
+        let mut site = Self::found(nodes as usize, "");
+        site.update_etcd();
+        site.enable_etcd_auth();
+        site.start(1..=nodes);
+        site
+    }
+
     fn path(&self, name: impl AsRef<Path>) -> PathBuf {
         self.dir.path().join(name)
     }
@@ -193,6 +202,11 @@ impl Site {
 
     fn reload(&self, node: u32) {
         self.run(&format!("keys reload mnt{node}"), 0, "reloaded");
+    }
+
+    fn send(&self, from: &str, node: u32) {
+        self.copy(from, node);
+        self.reload(node);
     }
 
     fn start(&mut self, nodes: impl Iterator<Item = u32> + Clone) {
@@ -266,8 +280,7 @@ fn revoked_files_open_neither_the_peers_nor_etcd() {
     // New files bring the running node back. Enrolling it once more revokes those too.
     site.run("doctor --config etc4/config.toml", 1, "has been revoked");
     site.run("enroll 4 --dir admin", 0, "Copy");
-    site.copy("node/4/*", 4);
-    site.reload(4);
+    site.send("node/4/*", 4);
     wait_for("node 4", || fs::read(site.mount(4).join("after")).ok()).unwrap();
     let second_thief = Thief::rob(&site.path("etc4"));
     assert_eq!(site.answering(&second_thief), [1, 2, 3]);
@@ -398,10 +411,7 @@ fn a_thief_who_can_still_write_the_map_cannot_undo_a_revocation() {
 
 #[test]
 fn the_authority_is_rotated_under_load_and_no_call_fails() {
-    let mut site = Site::found(3, "");
-    site.update_etcd();
-    site.enable_etcd_auth();
-    site.start(1..=3);
+    let mut site = Site::running(3);
     let (node_thief, authority_thief) =
         (Thief::rob(&site.path("etc2")), Thief::rob(&site.path("etc2")));
     // Whoever has the old key can make certificates that no list names, even for etcd's root.
@@ -460,8 +470,7 @@ fn rotate(site: &mut Site, progress: impl Fn()) {
     let distribute_authority = |site: &mut Site| {
         site.run("keys check --dir admin", 1, "Node 3 trusts other authorities");
         for node in 1..=3 {
-            site.copy("ca.pem", node);
-            site.reload(node);
+            site.send("ca.pem", node);
             progress();
         }
         site.update_etcd();
@@ -479,8 +488,7 @@ fn rotate(site: &mut Site, progress: impl Fn()) {
         site.run("keys revoke --superseded --dir admin", 0, "All 3 nodes refuse");
         site.copy(&format!("node/{node}/node.pem"), node);
         site.run(&format!("keys reload mnt{node}"), 1, "keeps its present certificates");
-        site.copy(&format!("node/{node}/node.key"), node);
-        site.reload(node);
+        site.send(&format!("node/{node}/node.key"), node);
         progress();
     }
     site.run("keys retire --dir admin", 1, "still valid, for nodes 3");
@@ -489,4 +497,108 @@ fn rotate(site: &mut Site, progress: impl Fn()) {
     distribute_authority(site);
     site.run("keys check --dir admin", 0, "All 3 nodes have the latest");
     progress();
+}
+
+#[test]
+fn a_revoked_primary_stays_out_until_it_is_enrolled_on_purpose() {
+    let site = Site::running(4);
+    deliver(&site.mount(1).join("before"), b"private").unwrap();
+    site.run("keys revoke 1 --dir admin", 0, "All 3 nodes refuse");
+    assert_eq!(fs::read(site.mount(2).join("before")).unwrap(), b"private");
+    deliver(&site.mount(2).join("after"), b"private").unwrap();
+    assert_eq!(fs::read(site.mount(1).join("after")).unwrap_err().raw_os_error(), Some(libc::EIO));
+
+    // Node 1 is still active in the map, and still listens.
+    let mut remote = site.emberfs("--remote admin node list mnt2");
+    expect(remote.env("EMBERFS_SSH", "true"), 0, &["Running on node 2"]);
+    // The runbook's rotation renews the nodes in a loop.
+    site.run("enroll 1 --dir admin --renew", 1, "are revoked");
+    site.run("enroll 1 --dir admin", 0, "Copy");
+    site.send("node/1/*", 1);
+    wait_for("node 1", || fs::read(site.mount(1).join("after")).ok()).unwrap();
+}
+
+#[test]
+fn a_rotation_from_an_old_backup_keeps_the_revocations() {
+    let site = Site::running(4);
+    let (thief, old) = (Thief::rob(&site.path("etc4")), fs::read(site.path("admin/revoked.pem")));
+    site.run("keys revoke 4 --dir admin", 0, "All 3 nodes refuse");
+    fs::write(site.path("admin/revoked.pem"), old.unwrap()).unwrap();
+    site.run("keys rotate --dir admin", 0, "new key");
+    assert!(!thief.etcdctl("get PREFIX/revoked"));
+    site.run("keys revoke 3 --dir admin", 0, "All 2 nodes refuse");
+}
+
+#[test]
+fn a_certificate_that_the_records_lack_is_not_overlooked() {
+    let mut site = Site::running(3);
+    let backup = fs::read(site.path("admin/issued.toml")).unwrap();
+    site.run("enroll 3 --dir admin --renew", 0, "keys reload");
+    site.send("node/3/*", 3);
+    fs::write(site.path("admin/issued.toml"), backup).unwrap();
+    site.run("keys revoke 3 --dir admin", 1, "Node 3 uses a certificate that issued.toml lacks");
+
+    site.run("keys rotate --dir admin", 0, "new key");
+    site.update_etcd();
+    for node in 1..=3 {
+        site.run("enroll 1 --dir admin --renew", 1, "3 do not trust");
+        site.send("ca.pem", node);
+    }
+    site.run("enroll 3 --dir admin", 0, "Copy");
+    for node in 1..=2 {
+        site.run(&format!("enroll {node} --dir admin --renew"), 0, "keys reload");
+        site.send(&format!("node/{node}/*"), node);
+    }
+    site.run("keys revoke --superseded --dir admin", 1, "Revoked node 2's");
+    site.run("keys retire --dir admin", 1, "for nodes 3");
+    site.send("node/3/*", 3);
+    site.run("keys retire --dir admin", 0, "destroyed");
+}
+
+#[test]
+fn a_stolen_authority_cannot_disable_revocation_beyond_its_rotation() {
+    let mut site = Site::running(3);
+    let read = |name| fs::read_to_string(site.path(name)).unwrap();
+    let stolen = Authority::load(&read("admin/ca.pem"), &read("admin/ca.key")).unwrap();
+    let last = stolen.sign_revocations("mail", u64::MAX, &[].into()).unwrap();
+    let map = Config::load(&site.path("etc1/config.toml")).unwrap().map.open().unwrap();
+    map.set_revocations(None, last.as_bytes()).unwrap();
+    for node in 1..=3 {
+        let status = || outcome(&mut site.emberfs(&format!("status --json mnt{node}"))).1;
+        let adopted = format!("\"revocations\":{}", u64::MAX);
+        wait_for("the thief's list", || status().contains(&adopted).then_some(())).unwrap();
+    }
+    site.run("keys revoke --dir admin", 1, "has another list");
+
+    site.run("keys rotate --dir admin", 0, "new key");
+    (1..=3).for_each(|node| site.send("ca.pem", node));
+    site.update_etcd();
+    for node in 1..=3 {
+        site.run(&format!("enroll {node} --dir admin --renew"), 0, "keys reload");
+        site.send(&format!("node/{node}/node.*"), node);
+    }
+    site.run("keys revoke --superseded --dir admin", 1, "has another list");
+    site.run("keys retire --dir admin", 0, "destroyed");
+    (1..=3).for_each(|node| site.send("ca.pem", node));
+    site.run("keys revoke --dir admin", 0, "All 3 nodes refuse");
+
+    let thief = Thief::rob(&site.path("etc3"));
+    site.run("keys revoke 3 --dir admin", 0, "All 2 nodes refuse");
+    assert!(!site.answering(&thief).iter().any(|node| [1, 2].contains(node)));
+}
+
+#[test]
+fn a_user_that_an_interrupted_command_left_without_rights_gets_them() {
+    let mut site = Site::found(3, "");
+    site.update_etcd();
+    site.enable_etcd_auth();
+    site.run("enroll 1 --dir admin", 0, "Copy");
+    let (node, endpoints) =
+        (Thief::rob(&site.path("admin/node/1")), site.etcd.endpoints().join(","));
+    let users = site.etcdctl_as_root(&endpoints, "user list").1;
+    let user = users.lines().find(|it| it.starts_with("emberfs-node-1-")).unwrap();
+    site.etcdctl_as_root(&endpoints, &format!("user revoke-role {user} emberfs:/emberfs/mail"));
+    assert!(!node.etcdctl("get PREFIX/revoked"));
+    site.run("keys revoke --dir admin", 1, "Node 1 does not answer");
+    assert!(node.etcdctl("get PREFIX/revoked"));
 }

@@ -45,7 +45,12 @@ impl Coordinator {
     }
 
     pub(super) fn reload_keys(&mut self) -> Result<(), String> {
-        let refused = |error| format!("the node keeps its present certificates, because {error}");
+        let refused = |error| {
+            format!(
+                "the node keeps its present certificates. Correct the files at once, since a restart or a \
+                 new connection to etcd reads them: {error}"
+            )
+        };
         let loaded = load_tls(&self.about.config).map_err(refused)?;
         let Some((keys, mut tls)) = self.keys.as_mut().zip(loaded) else {
             return Err("this node has no certificates, because `plaintext` is on".into());

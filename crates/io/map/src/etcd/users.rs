@@ -23,17 +23,33 @@ impl Etcd {
             .fold(ask(&self.members[0]), |so_far, it| so_far.or_else(|_| ask(it)))
     }
 
-    /// Removes the `revoked` users, whose open connections lose their rights too. Then adds those of
-    /// the `valid` ones that etcd lacks.
-    pub fn update_users(&self, valid: &[String], revoked: &[String]) -> Result<(), Error> {
+    /// Removes these users, whose open connections lose their rights too.
+    pub fn remove_users(&self, users: &[String]) -> Result<(), Error> {
+        let listed = self.users()?;
+        for user in users.iter().filter(|user| listed.contains(*user)) {
+            self.call(async |mut client| client.user_delete(user).await)?;
+        }
+        Ok(())
+    }
+
+    /// Adds those of these users that etcd lacks, or that an interrupted command left without a role.
+    pub fn restore_users(&self, users: &[String]) -> Result<(), Error> {
+        let listed = self.users()?;
+        for user in users {
+            if !listed.contains(user)
+                || self.call(async |mut client| client.user_get(user).await)?.roles().is_empty()
+            {
+                self.add_user(user)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn users(&self) -> Result<BTreeSet<String>, Error> {
         // A read finds a member that is up.
         self.revocations()?;
         let listed = self.call(async |mut client| client.user_list().await)?;
-        let listed: BTreeSet<_> = listed.users().iter().collect();
-        for user in revoked.iter().filter(|user| listed.contains(user)) {
-            self.call(async |mut client| client.user_delete(user).await)?;
-        }
-        valid.iter().filter(|user| !listed.contains(user)).try_for_each(|user| self.add_user(user))
+        Ok(listed.users().iter().cloned().collect())
     }
 
     /// Lets a user read and write the map.
