@@ -90,9 +90,9 @@ impl Equivalent<Named<Box<[u8]>>> for Named<&[u8]> {
 impl Cache {
     /// An empty cache that may grow to this size.
     pub fn new(bytes: usize) -> Self {
-        let inodes = Table::new(bytes / 3, STRIPE_BYTES);
-        let entries = Table::new(bytes / 3, STRIPE_BYTES);
-        let ranges = Table::new(bytes / 3, RANGE_STRIPE_BYTES);
+        let inodes = Table::new(bytes / 8 * 3, STRIPE_BYTES);
+        let entries = Table::new(bytes / 8 * 3, STRIPE_BYTES);
+        let ranges = Table::new(bytes / 4, RANGE_STRIPE_BYTES);
         Self(Arc::new(Tables { sections: AtomicU64::new(0), inodes, entries, ranges }))
     }
 
@@ -139,13 +139,14 @@ impl Section {
     /// Caches what has been read. A read that continues the cached range is added to it.
     pub fn put_bytes(&self, id: InodeId, start: u64, bytes: &[u8]) {
         let (key, end) = ((self.id, id), start + bytes.len() as u64);
-        let mut stripe = self.tables.ranges.stripe(&key);
-        if let Some(mut cached) = stripe.peek_mut(&key)
-            && (cached.start..=cached.end()).contains(&start)
-        {
+        let continues = |cached: &CachedRange| {
+            (cached.start..=cached.end()).contains(&start) && end - cached.start <= RANGE_MAX as u64
+        };
+        if bytes.len() <= RANGE_MAX {
+            let cached = self.tables.ranges.take(&key).filter(continues);
+            let mut cached = cached.unwrap_or(CachedRange { start, bytes: Vec::new() });
             cached.update(start..end, Some(bytes));
-        } else if bytes.len() <= RANGE_MAX {
-            stripe.insert(key, CachedRange { start, bytes: bytes.to_vec() });
+            self.tables.ranges.put(key, cached);
         }
     }
 
@@ -158,15 +159,16 @@ impl Section {
     ) {
         let key = (self.id, id);
         for (range, data) in extents {
-            if let Some(mut cached) = self.tables.ranges.stripe(&key).peek_mut(&key) {
+            // A range that grew in place would not make its stripe evict anything.
+            if let Some(mut cached) = self.tables.ranges.take(&key) {
                 cached.update(range, data.as_deref());
+                self.tables.ranges.put(key, cached);
             }
         }
     }
 
     pub fn remove_bytes(&self, id: InodeId) {
-        let key = (self.id, id);
-        self.tables.ranges.stripe(&key).remove(&key);
+        self.tables.ranges.take(&(self.id, id));
     }
 }
 
@@ -200,6 +202,10 @@ where
         V: Copy,
     {
         self.stripe(key).get(key).copied()
+    }
+
+    fn take(&self, key: &K) -> Option<V> {
+        self.stripe(key).remove(key).map(|(_, value)| value)
     }
 
     fn put(&self, key: K, value: V) {
