@@ -186,7 +186,7 @@ impl Drop for Cluster {
 
 /// Whether a node's daemon has started and ended, perhaps between two looks. Its command line cannot
 /// tell: the pid is on file a moment before `exec` has set that up.
-fn is_gone(layout: &Layout, node: NodeId) -> bool {
+pub fn is_gone(layout: &Layout, node: NodeId) -> bool {
     let pid = fs::read_to_string(layout.pid(node));
     pid.is_ok_and(|pid| !Path::new("/proc").join(pid.trim()).exists())
 }

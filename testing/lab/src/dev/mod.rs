@@ -202,6 +202,13 @@ impl Node {
             Ok(daemon) if daemon.is_frozen() => Some(true),
             Ok(_) => admin::ask_at(&runtime_dir, &Request::Status).ok().map(|_| true),
             Err(_) if config.awaits_index_rebuild() => None,
+            // Its command line cannot be read until `exec` has set that up.
+            Err(_)
+                if self.layout.pid(self.id).exists()
+                    && !cluster::is_gone(&self.layout, self.id) =>
+            {
+                None
+            }
             Err(_) => Some(false),
         };
         ensure!(
