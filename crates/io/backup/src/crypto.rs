@@ -167,7 +167,9 @@ impl Cipher {
     }
 
     pub fn open_value<T: DeserializeOwned>(&self, offset: u32, sealed: &[u8]) -> Result<T> {
-        postcard::from_bytes(&self.open(offset, sealed)?).map_err(|_| self.damaged())
+        // The block is authentic, so this is not damage, which `prune` would be free to delete.
+        postcard::from_bytes(&self.open(offset, sealed)?)
+            .map_err(|_| Error::Undecodable(self.object.clone()))
     }
 
     pub fn damaged(&self) -> Error {

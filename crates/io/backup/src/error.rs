@@ -38,6 +38,10 @@ pub enum Error {
          are still good"
     )]
     Damaged(String),
+    #[error(
+        "the object {0} in the repository is from a newer release of emberfs. Upgrade this one"
+    )]
+    Undecodable(String),
     #[error("this node's copy cannot be backed up until it has been repaired ({0})")]
     Source(#[from] Damage),
     #[error(

@@ -178,6 +178,25 @@ fn has_good_successor<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Access, Secret};
+
+    #[test]
+    fn a_manifest_of_a_later_release_is_not_taken_for_a_damaged_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let access = Access::from_env(dir.path().to_str().unwrap().into(), Secret::generate());
+        Repository::init(&access, || Ok(())).unwrap();
+        let repository = Repository::open(&access).unwrap();
+        let volume = repository.volume(b"/mail");
+        for second in [1, 2] {
+            let id = BackupId::new(DateTime::from_timestamp(second, 0).unwrap(), None);
+            let (name, mut object) = (volume.manifest_name(id), Vec::new());
+            repository.key.cipher(name.clone()).append_value(&mut object, &id);
+            volume.storage().put(&name, object).unwrap();
+        }
+        let pruned = repository.prune_volume("/mail", Retention { last: 1, daily: 0, monthly: 0 });
+        assert_eq!(volume.backups().unwrap().len(), 2);
+        assert!(pruned.unwrap_err().to_string().contains("newer release"));
+    }
 
     #[test]
     fn each_rule_keeps_the_newest_backup_of_its_periods() {

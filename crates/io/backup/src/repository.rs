@@ -71,7 +71,7 @@ impl Config {
 /// An open repository.
 pub struct Repository {
     pub(crate) storage: Storage,
-    key: MasterKey,
+    pub(crate) key: MasterKey,
 }
 
 impl Repository {
