@@ -120,8 +120,7 @@ pub fn end_mount(
         let process = match postcard::from_bytes(&entry) {
             Ok(
                 RecoveryEntry::Open(..) | RecoveryEntry::Fence(_, Fence { is_reported: true, .. }),
-            )
-            | Err(_) => {
+            ) => {
                 recovery_table.clear(slot);
                 None
             }
@@ -131,6 +130,11 @@ pub fn end_mount(
             Ok(RecoveryEntry::Lock(_, locker)) => locker.process,
             Ok(RecoveryEntry::Fence(Scope::Process(process, _), _)) => Some(process),
             Ok(RecoveryEntry::Fence(..)) => None,
+            // A supervisor keeps its release through upgrades, and this may be a later one's fence.
+            Err(_) => {
+                is_needed = true;
+                None
+            }
         };
         is_needed = is_needed || process.is_some_and(&mut is_alive);
     }
@@ -586,4 +590,12 @@ impl<L: RecoveryTable> Writers<L> {
 #[test]
 fn golden() {
     emberfs_golden::Golden::new("recovery-table").postcard::<RecoveryEntry>("entry").check();
+}
+
+#[test]
+fn an_old_supervisor_keeps_the_entries_of_a_later_release() {
+    let (mut recovery_table, unknown) = (emberfs_journal::MemoryRecoveryTable::new(1), vec![127]);
+    recovery_table.put(0, &unknown);
+    assert!(end_mount(&mut recovery_table, |_| false));
+    assert_eq!(recovery_table.get(0), Some(unknown));
 }
