@@ -7,7 +7,7 @@ use std::fmt::Write;
 use anyhow::{Context, Result};
 use emberfs_daemon::admin::Protocol;
 use emberfs_daemon::health::{Health, Problem};
-use emberfs_types::{Member, MemberState, NodeId, Placement, VolumeId};
+use emberfs_types::{Member, MemberState, NodeId, Placement, Version, VolumeId};
 use serde::Serialize;
 
 use crate::cluster::Cluster;
@@ -68,7 +68,9 @@ impl Report {
         });
         let (survey, placements) = (survey?, placements.context(advice)?);
 
-        let nodes: Vec<_> = members.into_iter().filter_map(|it| Node::new(it, &survey)).collect();
+        let in_use = survey.answers().map(|(_, summary)| summary.protocol.in_use).max();
+        let nodes: Vec<_> =
+            members.into_iter().filter_map(|it| Node::new(it, &survey, in_use)).collect();
         let mut reported = BTreeMap::<_, Vec<_>>::new();
         for (node, summary) in survey.answers() {
             for problem in &summary.problems {
@@ -166,9 +168,17 @@ fn named(noun: &str, names: &[String]) -> String {
 }
 
 impl Node {
-    fn new(Member { node, address, state, .. }: Member, survey: &Survey) -> Option<Self> {
+    fn new(
+        Member { node, address, state, .. }: Member,
+        survey: &Survey,
+        in_use: Option<Version>,
+    ) -> Option<Self> {
         let answer = survey.of(node)?.as_ref();
         let problems = answer.iter().flat_map(|summary| &summary.problems);
+        let unsupported = in_use.filter(|&it| answer.is_ok_and(|node| node.protocol.newest < it));
+        let refusal = unsupported.map(|version| {
+            format!("Its peers refuse it. Install a release that supports protocol version {version}, and reload.")
+        });
         Some(Self {
             id: node,
             address,
@@ -182,6 +192,7 @@ impl Node {
             problems: problems
                 .filter(|it| it.volumes.is_empty())
                 .map(|it| it.what.clone())
+                .chain(refusal)
                 .collect(),
         })
     }

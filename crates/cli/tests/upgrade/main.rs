@@ -78,6 +78,9 @@ fn after_finalizing_the_old_build_is_refused_by_peers_and_by_its_own_disk() {
     cluster.wait_for_takeover(1, 3).unwrap();
     deliver(&inbox(1), b" and new").unwrap();
     assert_eq!(fs::read(inbox(3)).unwrap_err().raw_os_error(), Some(libc::EIO));
+    let status = cluster.command().args(["status", "--cluster"]).arg(cluster.mount(1)).output();
+    let screen = String::from_utf8(status.unwrap().stdout).unwrap();
+    assert!(screen.contains("node 3: Its peers refuse it"), "{screen}");
 
     // Once it is upgraded, it learns the cluster version from its peers.
     reload(&cluster, &[3]);
