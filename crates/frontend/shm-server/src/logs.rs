@@ -108,3 +108,17 @@ fn author(log: &Path) -> Option<ProcessId> {
     let mut parts = log.file_name()?.to_str()?.split('-');
     Some(ProcessId { pid: parts.next()?.parse().ok()?, started: parts.next()?.parse().ok()? })
 }
+
+/// The next daemon must find the writes that are left in a log, and accept their tokens.
+#[test]
+fn golden() {
+    let (dir, shard) = (tempfile::tempdir().unwrap(), ShardId::of_number(1));
+    let logs = Logs { key: [7; 16], ..Logs::open(dir.path(), shard).unwrap() };
+    let process = ProcessId { pid: 2, started: 3 };
+    let (log, file) = logs.create(process, ChannelId(4)).unwrap();
+    let name = log.path.strip_prefix(dir.path()).unwrap().display();
+    emberfs_golden::Golden::new("process-log-file")
+        .text("file", &format!("{name} {} {KEY}", file.metadata().unwrap().len()))
+        .bytes("token", logs.write_token(process, FileId::from_number(5)).0.to_le_bytes())
+        .check();
+}

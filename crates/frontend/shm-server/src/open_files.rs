@@ -232,5 +232,8 @@ impl OpenFiles {
 
 #[test]
 fn golden() {
-    emberfs_golden::Golden::new("open-files").postcard::<(OpenId, OpenFile)>("entry").check();
+    emberfs_golden::Golden::new("open-files")
+        .postcard::<(OpenId, OpenFile)>("entry")
+        .text("file", &format!("{DIRECTORY} {RECOVERY_TABLE_SLOTS}"))
+        .check();
 }

@@ -58,6 +58,11 @@ impl Drop for ExecCookie {
     }
 }
 
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("exec-cookie").bytes("tag", TAG.to_le_bytes()).check();
+}
+
 #[cfg(test)]
 mod tests {
     use std::fs::File;

@@ -194,6 +194,7 @@ fn golden() {
         volume: emberfs_types::VolumeId(3),
         inode: emberfs_types::InodeId(4),
     };
+    let lock_probe = crate::LockProbe { channel: 5, number: 6 };
     emberfs_golden::Golden::new("process-log")
         .postcard::<crate::Request>("request")
         .postcard::<crate::Outcome>("outcome")
@@ -201,5 +202,12 @@ fn golden() {
         .text("offsets", &format!("{offsets:?}"))
         .text("limits", &format!("{limits:?}"))
         .bytes("probe", crate::Probe::Upgrade { file, open: crate::OpenId(2) }.name())
+        .bytes("authentication probe", crate::Probe::Authenticate { channel: 5 }.name())
+        .bytes("directory probe", crate::Probe::Directory.name())
+        .bytes("lock owner probe", crate::Probe::LockOwner { channel: 5 }.name())
+        .text("lock probe", &format!("{:?}", (lock_probe.range(), lock_probe.open_id().0)))
+        .text("tail", &format!("{:?}", [Tail::IDLE, Tail::CLOSED, Tail::REVOKED]))
+        .text("slot states", &format!("{:?}", [Slot::WAITING, Slot::ASLEEP, Slot::ANSWERED]))
+        .text("socket", crate::SOCKET)
         .check();
 }

@@ -26,7 +26,7 @@ use crate::{Medium, OpenError};
 
 const RECOVERY_TABLE: &str = "ledger";
 const MAGIC: &[u8; 16] = b"emberfs ledger\n\0";
-/// Covers the layout, and the encoding of what the engine puts in it.
+/// Covers the layout. Raising it would make a reload into the new release fail.
 const VERSION: u32 = 4;
 const SLOT: usize = 1 + RECOVERY_ENTRY_MAX;
 const SLOTS: u32 = 131_072;
@@ -127,6 +127,17 @@ impl RecoveryTable for MappedRecoveryTable {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn golden() {
+        let dir = tempfile::tempdir().unwrap();
+        MappedRecoveryTable::open_in_boot(dir.path(), SLOTS, b"boot").unwrap().put(0, b"entry");
+        let file = fs::read(dir.path().join(RECOVERY_TABLE)).unwrap();
+        emberfs_golden::Golden::new("recovery-table-file")
+            .text("file", &format!("{RECOVERY_TABLE} {}", file.len()))
+            .bytes("start", &file[..2 * SLOT])
+            .check();
+    }
 
     #[test]
     fn a_recovery_table_outlives_its_daemon_but_not_a_reboot() {

@@ -449,3 +449,9 @@ fn connect_options(settings: &EtcdSettings) -> Result<ConnectOptions, Error> {
         _ => wrong("give `user` and `password_file` together"),
     }
 }
+
+#[test]
+fn golden() {
+    let tables = [NODES, VOLUMES, HEARD, NEWS, EVERYONE].join(" ");
+    emberfs_golden::Golden::new("etcd").text("tables", &tables).check();
+}
