@@ -520,3 +520,47 @@ The first six have tests in `crates/cli/tests/operating/keys.rs`.
 | `keys rotate` and `keys retire`, killed after 0, 2, 4 ms and so on until they took effect | The directory stayed usable, and the rotation finished. |
 | A node that was down for a whole rotation, and one that was restarted instead of reloaded | Both joined again by the runbook's steps. |
 | By reading: resumed TLS sessions, a node's certificate used as an authority, and a revocation during a handshake or a handoff between shards | Resumption is off, the chain is refused, and each shard checks the certificate when the hello arrives. |
+
+# Attacking upgrades
+
+Someone who wrote none of it listed the promises of R20, the runbook and "Changing a format", and tried to break
+them on three local nodes, with the two builds of `make build next`.
+
+The promises are these. Two releases run together, and any node can be rolled back until `finalize`. That command is refused
+while a node is down or old. Afterwards no old release gets or opens newer data, and its refusal damages nothing. An old
+supervisor and an old library work with a new daemon. Later releases open earlier backups. No format changes unnoticed.
+
+## Found and fixed
+
+The stand-in for the next release adds nothing to backups or to the recovery table. So the tests of 1 and 2 write the
+unknown bytes themselves. Both were seen to fail before their fixes.
+
+1. **An old `prune` would delete a later release's expired backups without looking for a good successor.** A manifest that was
+   authentic but did not decode counted as damaged. It now stops the command, with advice to upgrade.
+2. **An old supervisor would drop a later release's fences.** It keeps its release through reloads, and when it stopped it
+   cleared each entry of the recovery table that it could not decode. It now keeps them.
+3. **`status --cluster` did not say that a node was refused for its release.** It blamed the network, and
+   suggested `give-up` or `node drain`. It now names the node and the version to install.
+4. **The golden files missed much that outlives a reload.** A change to the size of the recovery table would have emptied it
+   silently, and one to the names of process logs would have hidden their writes. A shorter lease term would have let an old
+   primary answer after a takeover. These are now guarded, as are the probes, write tokens, exec cookie and size limits.
+5. **The advice for a damaged `identity.toml` broke R20.** It was to delete the file, which resets the cluster version. With the
+   other upgraded node given up, that node sent newer data to an old one, which took it for damage and restarted to rebuild its
+   index. Nothing was lost. The advice is now to copy a peer's file.
+
+[Known issues](../docs/known-issues.md) lists what is left of 3, 4 and 5, and two limits that only a future release can meet: a new
+node can finalize a cluster, and an old command can drop new fields from the map.
+
+## Tried, and held
+
+| attack | what was seen |
+| --- | --- |
+| A node rolled back 0 to 150 ms after `finalize` began, under fsynced appends, four times | The old build refused its disk, and the new one then started. None of 7,436 confirmed appends was lost. |
+| The node that served `finalize` killed at the same moments | All nodes stayed at version 1, or all reached 2. Running it again worked. None of 1,716 appends was lost. |
+| A node that was down during `finalize` returned with the old build | It gave `EIO`, and caught up once it was upgraded. |
+| A map from before `finalize` restored, and a disk wiped | Every node was at version 2, and the file was whole. |
+| Every `identity.toml` deleted to undo `finalize` | The old build did not start, and the new one read the file. |
+| A full backup at version 1 and an incremental one at 2 | The old build verified and restored them. |
+
+Not reached: etcd, power cuts, and a library of another protocol, which the stand-in does not have. The existing test of an
+old library in a running process passes.

@@ -25,7 +25,8 @@ pub enum Error {
     )]
     Foreign { dir: PathBuf, cluster: String, node: NodeId },
     #[error(
-        "{} is damaged: if the directory is this node's, delete the file and start again",
+        "{} is damaged: if the directory is this node's, copy the file from another node, correct \
+         `node` in it, and start again",
         .0.display()
     )]
     Unidentified(PathBuf),
