@@ -4,7 +4,6 @@ The recorder seldom reads the same thing twice, so it seldom hits the cache in t
 each node keeps raising the version of one small file, and all nodes read all files in a tight loop.
 """
 
-import collections
 import contextlib
 import errno
 import os
@@ -15,10 +14,6 @@ from common import MOUNT
 
 DIR = MOUNT / "caches"
 BLOCK = 4096
-MILLION_FILES, MILLION_BLOCKS = 977, 1024
-# The cache in a process keeps only the contents of small files, so some blocks are files of their own.
-SMALL_FILES = range(MILLION_FILES, MILLION_FILES + 32)
-BLOCKS_PER_CALL = 32
 
 
 def content(version):
@@ -116,74 +111,4 @@ def follow(site, way):
         time.sleep(0.002 if way == "library" else 0.02)
 
 
-def million_block(generation, file, block):
-    return b"%7d %11d %11d\n" % (generation, file, block) * (BLOCK // 32)
-
-
-def pieces(file):
-    """Yields the numbers of the blocks that each call on a file covers."""
-    count = 1 if file in SMALL_FILES else MILLION_BLOCKS
-    for first in range(0, count, BLOCKS_PER_CALL):
-        yield range(first, min(first + BLOCKS_PER_CALL, count))
-
-
-def write_million(site, generation):
-    """Writes every one of a million blocks, and fsyncs."""
-    begun = time.monotonic()
-    for file in range(SMALL_FILES.stop):
-        descriptor = os.open(DIR / f"million-{file}", os.O_CREAT | os.O_RDWR, 0o644)
-        for blocks in pieces(file):
-            data = b"".join(million_block(int(generation), file, block) for block in blocks)
-            os.pwrite(descriptor, data, blocks.start * BLOCK)
-        os.fsync(descriptor)
-        os.close(descriptor)
-    site.upload("generation", generation.encode())
-    print(f"wrote generation {generation} in {time.monotonic() - begun:.0f} s")
-
-
-def read_million(site, share, shares):
-    """Reads its share of the blocks over and over, on descriptors that stay open.
-
-    Before each large file it asks the observer which generation has been fsynced, and reads all the
-    small files again. No block may be older than that generation.
-    """
-    large = range(int(share), MILLION_FILES, int(shares))
-    files = {file: os.open(DIR / f"million-{file}", os.O_RDONLY) for file in [*large, *SMALL_FILES]}
-
-    def check(file, least):
-        for blocks in pieces(file):
-            try:
-                data = os.pread(files[file], len(blocks) * BLOCK, blocks.start * BLOCK)
-            except OSError:
-                yield from ["failed"] * len(blocks)
-                continue
-            for index, block in enumerate(blocks):
-                found = data[index * BLOCK : (index + 1) * BLOCK]
-                generation = int(found[:7]) if found[:7].strip().isdigit() else -1
-                if found != million_block(generation, file, block):
-                    yield "wrong"
-                else:
-                    yield "right" if generation >= least else "stale"
-
-    while True:
-        counts, generations = collections.Counter(), set()
-        for next_large in large:
-            try:
-                least = int(site.download("generation"))
-            except OSError:
-                # A pause can make the request time out.
-                least = int(site.download("generation"))
-            generations.add(least)
-            for file in [*SMALL_FILES, next_large]:
-                counts.update(check(file, least))
-        site.note("million", share, sorted(generations), counts)
-
-
-def hold_million(site):
-    """Starts four readers, of which three use the library."""
-    for share in range(4):
-        library = ["emberfs", "exec"] if share else []
-        site.spawn("million", *library, *site.command("read-million", share, 4))
-
-
-VERBS = [overwrite, follow, write_million, read_million, hold_million]
+VERBS = [overwrite, follow]

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import time
 import urllib.request
@@ -25,10 +26,25 @@ class Site:
         self.certificates = Path(site["certificates"])
         self.node = self.servers.index(host) + 1 if host in self.servers else None
         self.out = self.work / "out"
+        self.bin, self.first_bin = Path(site["bin"]), Path(site.get("previous_bin", site["bin"]))
+        self.racks = site.get("racks") or {host: host for host in self.servers}
         if site["bin"] not in os.environ["PATH"]:
-            os.environ["PATH"] = f"{site['bin']}:{os.environ['PATH']}:/usr/sbin"
+            os.environ["PATH"] = f"{self.work}/bin:{self.bin}:{os.environ['PATH']}:/usr/sbin"
         os.environ.update(S3_KEYS, AWS_REGION="us-east-1")
         os.environ["AWS_ENDPOINT_URL"] = f"http://{self.observer}:{S3_PORT}"
+
+    def erase(self):
+        """Empties the work directory, and installs the programs that a run begins with."""
+        shutil.rmtree(self.work, ignore_errors=True)
+        self.out.mkdir(parents=True)
+        self.install_programs(self.first_bin)
+
+    def install_programs(self, source):
+        """Replaces each program by a rename, as a package manager does."""
+        (self.work / "bin").mkdir(exist_ok=True)
+        for name in ("emberfs", "emberfs-lab", "libemberfs_preload.so"):
+            shutil.copy(source / name, self.work / "bin/new")
+            (self.work / "bin/new").rename(self.work / "bin" / name)
 
     def settings(self):
         """The settings of the present run."""
@@ -86,7 +102,7 @@ def run(*command, check=True, timeout=None):
         timeout=timeout,
     )
     if check and done.returncode:
-        raise SystemExit(f"{command} failed: {done.stdout}")
+        raise SystemExit(f"{command[:4]} failed: {done.stdout}")
     return done
 
 

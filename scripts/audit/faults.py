@@ -1,5 +1,6 @@
 """The faults that a server can inflict on itself. Each records when it began and ended."""
 
+import collections
 import contextlib
 import os
 import random
@@ -8,9 +9,10 @@ import signal
 import time
 
 import server
-from common import MOUNT, run, wait_for
+from common import MOUNT, records, run, wait_for
 
 BYTES_PER_FLIP = 64 << 10
+CROWD = 300
 
 
 @contextlib.contextmanager
@@ -58,8 +60,20 @@ def kill(site):
 
 
 def reload(site):
-    """Replaces the daemon as an upgrade does."""
+    """Installs the programs under audit, which may be there already, and replaces the daemon."""
+    site.install_programs(site.bin)
     replace_daemon(site, signal.SIGTERM)
+
+
+def roll_back(site):
+    site.install_programs(site.first_bin)
+    replace_daemon(site, signal.SIGTERM)
+
+
+def finalize(site):
+    """Ends an upgrade, after which the nodes use the new protocol."""
+    done = run("emberfs", "finalize", MOUNT, check=False)
+    site.note("checks", "finalize", done.returncode, done.stdout)
 
 
 def freeze(site, seconds):
@@ -128,9 +142,52 @@ def write_heavily(site, writer, seconds):
     site.note("bursts", count / elapsed)
 
 
+def crowd(site, seconds, way):
+    """Starts 300 processes that append to one file and fsync it, without a rest."""
+    library = ["emberfs", "exec"] if way == "library" else []
+    site.spawn("burst", *library, *site.command("append-in-a-crowd", seconds, way))
+
+
+def append_in_a_crowd(site, seconds, way):
+    path, deadline = MOUNT / f"caches/crowd-{os.getpid()}", time.monotonic() + float(seconds)
+    file = None
+
+    def timed(call, *arguments):
+        begun = time.monotonic()
+        try:
+            call(file, *arguments)
+        finally:
+            waits.append(round(time.monotonic() - begun, 3))
+
+    for process in range(CROWD):
+        if os.fork() == 0:
+            waits, confirmed, errors = [], [], 0
+            while time.monotonic() < deadline:
+                line = f"{process}-{len(waits)}"
+                try:
+                    file = file or os.open(path, os.O_CREAT | os.O_WRONLY | os.O_APPEND, 0o644)
+                    timed(os.write, f"{line}\n".encode())
+                    timed(os.fsync)
+                    confirmed.append(line)
+                except OSError:
+                    file, errors = None, errors + 1
+                    time.sleep(0.1)
+            site.note(path.name, waits, confirmed, errors)
+            os._exit(0)
+    for _ in range(CROWD):
+        os.wait()
+    waits, confirmed, errors = zip(*records(site.out / path.name))
+    lines = collections.Counter(path.read_text().split())
+    wrong = [line for process in confirmed for line in process if lines[line] != 1]
+    waits = sorted(wait for process in waits for wait in process)
+    late = sum(wait > 5 for wait in waits)
+    site.note("crowds", way, len(waits), sum(errors), waits[len(waits) // 2], waits[-1], late, wrong)
+
+
 def later(site, *verb):
     """Starts a verb, and returns at once."""
     site.spawn("faults", *site.command(*verb))
 
 
-VERBS = [boot, kill, reload, freeze, fill, rot, move, burst, write_heavily, later]
+VERBS = [boot, kill, reload, roll_back, finalize, freeze, fill, rot, move, later]
+VERBS += [burst, write_heavily, crowd, append_in_a_crowd]

@@ -7,7 +7,7 @@ reference clock, the S3 server and the mail clients.
 import http.server
 import json
 import os
-import shutil
+import signal
 import socket
 import tarfile
 import threading
@@ -36,53 +36,76 @@ def certify(site):
     names = ",".join(["IP:127.0.0.1"] + [f"DNS:{host}" for host in site.etcd])
     run(
         *request,
-        *"-subj /CN=etcd -keyout etcd.key -out etcd.pem -CA ca.pem -CAkey ca.key".split(),
+        *"-subj /CN=root -keyout etcd.key -out etcd.pem -CA ca.pem -CAkey ca.key".split(),
         *["-addext", f"subjectAltName={names}", "-addext", "basicConstraints=CA:FALSE"],
     )
 
 
 def etcd(site):
     """Starts this host's member of etcd."""
+    trusted = [site.certificates / "ca.pem", *site.work.glob("authority-*")]
+    site.work.mkdir(parents=True, exist_ok=True)
+    (site.work / "trusted.pem").write_text("".join(path.read_text() for path in trusted))
     members = ",".join(f"{host}=http://{host}:2380" for host in site.etcd)
     options = f"""--name {site.host} --data-dir {site.data}/etcd --initial-cluster {members}
         --listen-peer-urls http://0.0.0.0:2380 --initial-advertise-peer-urls http://{site.host}:2380
         --listen-client-urls https://0.0.0.0:2379 --advertise-client-urls https://{site.host}:2379
         --cert-file {site.certificates}/etcd.pem --key-file {site.certificates}/etcd.key
-        --client-cert-auth --trusted-ca-file {site.certificates}/ca.pem"""
-    site.spawn("etcd", "etcd", *options.split())
+        --client-cert-auth --trusted-ca-file {site.work}/trusted.pem"""
+    (site.work / "pid").write_text(str(site.spawn("etcd", "etcd", *options.split()).pid))
+
+
+def trust(site):
+    """Restarts this member of etcd, so that it accepts the certificates of the new cluster's nodes."""
+    (site.work / f"authority-{site.observer}").write_bytes(site.download("cluster/ca.pem"))
+    os.kill(int((site.work / "pid").read_text()), signal.SIGKILL)
+    time.sleep(0.5)
+    etcd(site)
 
 
 def prepare(site, load, seed):
-    """Founds a new cluster, and serves its nodes' configurations."""
-    shutil.rmtree(site.work, ignore_errors=True)
-    site.out.mkdir(parents=True)
+    """Makes the settings of a run, a repository for backups, and the nodes' configurations."""
     os.chdir(site.work)
-    site.spawn("observer", *site.command("serve"))
     start_s3(site)
-    name = f"{site.observer}-{int(time.time())}"
     volumes, journal_mb, options = LOADS[load]
     options += f" --seed {seed} --nodes {len(site.servers)}"
-    settings = {"load": load, "volumes": volumes, "options": options, "repo": f"s3://audit/{name}"}
+    settings = {"load": load, "volumes": volumes, "options": options, "repo": "s3://audit/mail"}
     Path("run.json").write_text(json.dumps(settings))
+    init = f"emberfs backup init --repo {settings['repo']} --key-file backup.key".split()
+    wait_for("the backup repository", lambda: run(*init, check=False).returncode == 0, step=1)
+    enroll(site, f"--journal-mb {journal_mb} --engine-threads 3 --dovecot")
+
+
+def found(site):
+    """Creates a cluster with a new name, and starts to serve files."""
+    site.erase()
+    os.chdir(site.work)
+    site.spawn("observer", *site.command("serve"))
+    name = f"{site.observer}-{int(time.time())}"
     urls = ",".join(f"https://{host}:2379" for host in site.etcd)
     run(
         *f"""emberfs init --dir cluster --name {name} --etcd {urls}
             --etcd-ca {site.certificates}/ca.pem --etcd-certificate {site.certificates}/etcd.pem
-            --etcd-key {site.certificates}/etcd.key --share-etcd-credentials""".split(),
-        *[f"{host}@{host}" for host in site.servers],
+            --etcd-key {site.certificates}/etcd.key""".split(),
+        *[f"{host}@{site.racks[host]}" for host in site.servers],
     )
-    init = f"emberfs backup init --repo {settings['repo']} --key-file backup.key".split()
-    wait_for("the backup repository", lambda: run(*init, check=False).returncode == 0, step=1)
+
+
+def enroll(site, options):
+    """Gives each server a user in etcd, and makes an archive with its configuration."""
+    etcdctl = f"""etcdctl --endpoints https://{site.etcd[0]}:2379 --cacert {site.certificates}/ca.pem
+        --cert {site.certificates}/etcd.pem --key {site.certificates}/etcd.key""".split()
+    wait_for("etcd", lambda: run(*etcdctl, "endpoint", "health", check=False).returncode == 0)
+    run(*etcdctl, "user", "add", "root", "--no-password", check=False)
+    run(*etcdctl, "auth", "enable")
+    options = f"--dir cluster --mount {MOUNT} --data-dir {site.data}/emberfs {options}"
     for node in range(1, len(site.servers) + 1):
-        run(
-            *f"""emberfs enroll {node} --dir cluster --mount {MOUNT} --data-dir {site.data}/emberfs
-                --journal-mb {journal_mb} --engine-threads 3 --fail-stop /usr/lib/dovecot/
-                --lock-file dovecot-uidlist.lock --lock-file dovecot*.log.newlock""".split()
-        )
+        run("emberfs", "enroll", node, *options.split())
         with tarfile.open(f"{node}.tar", "w") as archive:
             archive.add(f"cluster/node/{node}", "etc")
-            archive.add("backup.key", "etc/backup.key")
             archive.add("run.json")
+            if Path("backup.key").exists():
+                archive.add("backup.key", "etc/backup.key")
 
 
 def start_s3(site):
@@ -104,10 +127,16 @@ def start_s3(site):
     wait_for("the bucket", lambda: run(*create, check=False).returncode == 0, step=0.5)
 
 
+class Server(http.server.ThreadingHTTPServer):
+    request_queue_size = 256
+
+
 class Files(http.server.SimpleHTTPRequestHandler):
     def do_PUT(self):
         data = self.rfile.read(int(self.headers["Content-Length"]))
-        Path(Path(self.path).name).write_bytes(data)
+        name = Path(self.path).name
+        Path(f".{name}").write_bytes(data)
+        Path(f".{name}").rename(name)
         self.send_response(200)
         self.end_headers()
 
@@ -115,7 +144,7 @@ class Files(http.server.SimpleHTTPRequestHandler):
 def serve(site):
     """Serves files over HTTP, and the time over UDP."""
     os.chdir(site.work)
-    files = http.server.ThreadingHTTPServer(("", FILES_PORT), Files)
+    files = Server(("", FILES_PORT), Files)
     threading.Thread(target=files.serve_forever, daemon=True).start()
     now, udp = site.clock(), socket.socket(type=socket.SOCK_DGRAM)
     udp.bind(("", CLOCK_PORT))
@@ -131,4 +160,4 @@ def announce(site, seconds):
     site.spawn("mail", *site.command("use-mail"))
 
 
-VERBS = [certify, etcd, prepare, serve, announce]
+VERBS = [certify, etcd, found, trust, prepare, serve, announce]

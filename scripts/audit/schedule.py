@@ -7,8 +7,8 @@ from pathlib import Path
 
 # What the hosts' operator must do, and how the judge classes it.
 EXTERNAL = {
-    "power-off": None,
-    "pause": None,
+    "power-off": "stopped",
+    "pause": "stopped",
     "isolate": "cut",
     "mute": "cut",
     "deafen": "cut",
@@ -27,6 +27,6 @@ def read(path):
 def unrecorded_faults(path, nodes):
     """Yields the time, node, kind and length of each fault that no server records itself."""
     for at, target, action, arguments in read(path):
-        if EXTERNAL.get(action) and not target.startswith("etcd"):
+        if action in EXTERNAL and not target.startswith("etcd"):
             for node in range(1, nodes + 1) if target == "all" else map(int, target.split(",")):
-                yield at, node, EXTERNAL[action], float(arguments[0])
+                yield at, node, EXTERNAL[action], float(arguments[0]) if arguments else 0

@@ -17,8 +17,8 @@ from common import CLOCK_PORT, MOUNT, NOBODY, records, run, wait_for
 
 RUNTIME_DIR = "/dev/shm/emberfs-audit"
 BACKUP_INTERVAL_SECONDS = 20
-# A machine that has not run the clock comparison for this long was stopped.
-STOPPED_SECONDS = 0.7
+# A machine that has not run the clock comparison for this long was stopped, or overloaded.
+SILENT_SECONDS = 0.7
 # One run is sure to repair only 1,024 blocks of a copy, and `rot` damages up to 12,000.
 FSCK_RUNS_MAX = 15
 
@@ -27,17 +27,23 @@ def volumes(site):
     return [MOUNT / f"v{number}" for number in range(site.settings()["volumes"])]
 
 
-def install(site):
-    """Erases this server's data, and starts it as a node of the cluster that was last prepared."""
-    shutil.rmtree(site.work, ignore_errors=True)
+def configure(site, tables=""):
+    """Erases this server's data, and makes it a node of the cluster that was last prepared."""
+    site.erase()
     shutil.rmtree(site.data / "emberfs", ignore_errors=True)
-    site.out.mkdir(parents=True)
     tarfile.open(fileobj=io.BytesIO(site.download(f"{site.node}.tar"))).extractall(site.work)
     config = site.work / "etc/config.toml"
-    config.write_text(
-        f'pid_file = "{site.work}/pid"\nruntime_dir = "{RUNTIME_DIR}"\n{config.read_text()}\n'
-        f'[backup]\nrepo = "{site.settings()["repo"]}"\nkey_file = "backup.key"\n'
-        f"interval_s = {BACKUP_INTERVAL_SECONDS}\nkeep = {{ last = 3, daily = 0, monthly = 0 }}\n"
+    paths = f'pid_file = "{site.work}/pid"\nruntime_dir = "{RUNTIME_DIR}"'
+    config.write_text(f"{paths}\n{config.read_text()}\n{tables}")
+
+
+def install(site):
+    """Starts this server with an empty disk. The first server creates the volumes."""
+    configure(
+        site,
+        f'[backup]\nrepo = "{json.loads(site.download("run.json"))["repo"]}"\n'
+        f'key_file = "backup.key"\ninterval_s = {BACKUP_INTERVAL_SECONDS}\n'
+        "keep = { last = 3, daily = 0, monthly = 0 }\n",
     )
     mail.configure(site)
     start(site)
@@ -58,15 +64,19 @@ def is_answering():
     return run("emberfs", "status", MOUNT, check=False).returncode != 3
 
 
-def start(site):
-    """Starts everything, as a machine does when it boots."""
+def start_node(site):
     run("umount", "-f", "-l", MOUNT, check=False)
     shutil.rmtree(RUNTIME_DIR, ignore_errors=True)
-    site.clock()
-    site.spawn("clock", *site.command("compare-clocks"))
     site.spawn("node", "emberfs", "node", "--config", site.work / "etc/config.toml")
     wait_for("the mount", lambda: f" {MOUNT} " in Path("/proc/mounts").read_text())
     wait_for("the daemon", is_answering)
+
+
+def start(site):
+    """Starts everything, as a machine does when it boots."""
+    site.clock()
+    site.spawn("clock", *site.command("compare-clocks"))
+    start_node(site)
     mail.start(site)
     if "start" in site.settings():
         start_load(site)
@@ -140,7 +150,7 @@ def collect(site):
     correct = Correction(samples)
     ticks = [sample[0] for sample in samples]
     faults = list(records(site.out / "faults"))
-    faults += [("stopped", a, b) for a, b in zip(ticks, ticks[1:]) if b - a > STOPPED_SECONDS]
+    faults += [("silent", a, b) for a, b in zip(ticks, ticks[1:]) if b - a > SILENT_SECONDS]
     copy = site.work / "corrected"
     shutil.rmtree(copy, ignore_errors=True)
     shutil.copytree(site.out, copy)
