@@ -120,6 +120,20 @@ The listing comes in pages from the greatest number down, which reports a volume
 without holding them all. Reading that code showed that the order had not been enough: a lookup made
 before the map was heard waited in the parent's route, and went on to its primary.
 
+## An overloaded etcd must recover
+
+In the audit, 120 nodes ran `volume create` at once, against three members of etcd with two cores each. The commands
+failed after 24 s. Seven minutes later etcd still got 12,000 reads a second, and on the node that we looked at, 26 of 97
+copies were still waiting for their first answer. A whole fleet that starts at once makes the same reads.
+
+It was a congestion collapse. Each node had 16 reads under way, each slow read was also sent to the other two members,
+and a read took about a second. A request expires 2 s after it is made, and the oldest was served first. So nearly every
+answer came too late, and the copy asked again.
+
+Swaps now go first, the newest request goes before older ones, and a node has four reads under way. We did not try
+exponential backoff, which would delay takeovers after a short outage of etcd.
+[scale.md](../docs/scale.md) has the same test after the change.
+
 ## What is not done
 
 A starting node still lists the whole map. A copy on its disk would spare that, and let it start with

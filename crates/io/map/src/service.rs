@@ -6,6 +6,10 @@
 //! the map is down, a request is retried until its time is up, so an engine that asks again at once
 //! after a failure does not spin.
 //!
+//! An overloaded map must be able to recover, although every request that fails is made again. So
+//! swaps go before reads, few reads run at once, and the newest request goes first. The oldest
+//! would expire while it is served, and then no request would ever succeed.
+//!
 //! A volume is reported only after the mount points inside it are known. Otherwise a lookup could
 //! find a directory that another volume covers. After each listing, the service writes back the
 //! node's [`KnownEntries`] that the map has lost.
@@ -26,6 +30,8 @@ use crate::{Entry, Error, KnownEntries, Map, Swap, Watch};
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 const WORKERS: usize = 16;
+/// How many workers may read at once. A starting node reads the entry of every copy that it holds.
+const READERS: usize = 4;
 /// Further requests fail at once.
 const MAX_PENDING: usize = 1 << 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -79,6 +85,8 @@ struct Requests {
     last_request_id: RequestId,
     /// Not yet taken by a worker.
     queue: VecDeque<(RequestId, MapRequest)>,
+    /// How many workers are serving a read.
+    readers: usize,
     /// Not yet answered. Whoever removes a request gives the answer.
     pending: BTreeMap<RequestId, (VolumeId, Instant)>,
     /// None is served until the whole map has been reported.
@@ -86,6 +94,15 @@ struct Requests {
     stopped: bool,
     /// A list of revocations that the map has, and the later one that is to replace it.
     write_back: Option<(Vec<u8>, Vec<u8>)>,
+}
+
+impl Requests {
+    /// The place in the queue of the request to serve next, if any may be served now.
+    fn next(&self) -> Option<usize> {
+        let swap = self.queue.iter().rposition(|(_, it)| matches!(it, MapRequest::Swap { .. }));
+        let read = self.queue.len().checked_sub(1).filter(|_| self.readers < READERS);
+        swap.or(read).filter(|_| self.open)
+    }
 }
 
 impl Service {
@@ -203,13 +220,18 @@ impl Shared {
 
     fn serve(&self) {
         loop {
-            let idle = |requests: &mut Requests| {
-                (requests.queue.is_empty() || !requests.open) && !requests.stopped
-            };
-            let next =
-                self.submitted.wait_while(self.lock(), idle).expect(UNPOISONED).queue.pop_front();
+            let idle = |requests: &mut Requests| requests.next().is_none() && !requests.stopped;
+            let mut requests = self.submitted.wait_while(self.lock(), idle).expect(UNPOISONED);
+            let next = requests.next().and_then(|place| requests.queue.remove(place));
             let Some((request_id, request)) = next else { return };
-            if let Some(event) = self.persist(request_id, &request)
+            let readers = usize::from(matches!(request, MapRequest::Read(_)));
+            requests.readers += readers;
+            drop(requests);
+            let event = self.persist(request_id, &request);
+            self.lock().readers -= readers;
+            // This worker may go on with a swap, and leave a read to another.
+            self.submitted.notify_one();
+            if let Some(event) = event
                 && { self.lock().pending.remove(&request_id).is_some() }
             {
                 self.emit(event);

@@ -336,10 +336,10 @@ fn a_guarded_etcd_wants_the_certificate_and_the_password() {
     }
 }
 
-/// A map on which reads of the root volume hang until released.
-struct Hanging(Embedded, AtomicBool);
+/// A map that calls a function before each read.
+struct Delayed<F>(Embedded, F);
 
-impl Map for Hanging {
+impl<F: Fn(VolumeId) + Send + Sync> Map for Delayed<F> {
     fn revocations(&self) -> Result<Vec<u8>, Error> {
         self.0.revocations()
     }
@@ -349,9 +349,7 @@ impl Map for Hanging {
     }
 
     fn read(&self, volume: VolumeId) -> Result<Option<Placement>, Error> {
-        while volume == VolumeId::ROOT && self.1.load(SeqCst) {
-            thread::sleep(Duration::from_millis(10));
-        }
+        self.1(volume);
         self.0.read(volume)
     }
 
@@ -382,10 +380,15 @@ impl Map for Hanging {
 
 #[test]
 fn a_request_that_hangs_fails_once_and_holds_up_no_other() {
+    static HANGS: AtomicBool = AtomicBool::new(true);
     let dir = tempfile::tempdir().unwrap();
-    let map = Arc::new(Hanging(Embedded::open(dir.path()).unwrap(), AtomicBool::new(true)));
+    let map = Arc::new(Delayed(Embedded::open(dir.path()).unwrap(), |volume| {
+        while volume == VolumeId::ROOT && HANGS.load(SeqCst) {
+            thread::sleep(Duration::from_millis(10));
+        }
+    }));
     (0..=32).for_each(|volume| assert!(map.create(&placement(volume, 0, 1)).unwrap()));
-    let service = Service::start(map.clone(), NodeId(1), KnownEntries::default(), || ()).unwrap();
+    let service = Service::start(map, NodeId(1), KnownEntries::default(), || ()).unwrap();
 
     service.submit(MapRequest::Read(VolumeId::ROOT));
     let mut expected = BTreeMap::from([(VolumeId::ROOT, MapEvent::Failed(VolumeId::ROOT))]);
@@ -400,8 +403,32 @@ fn a_request_that_hangs_fails_once_and_holds_up_no_other() {
         assert_eq!(expected.len(), before - 1, "{answer:?} was not expected");
     }
 
-    map.1.store(false, SeqCst);
+    HANGS.store(false, SeqCst);
     thread::sleep(Duration::from_millis(100));
     service.submit(claim(&placement(1, 0, 1)).0);
     assert_eq!(next_answer(&service), MapEvent::Read(placement(1, 1, 1)));
+}
+
+/// On 120 machines, an overloaded etcd never recovered, because every read expired and was repeated.
+#[test]
+fn requests_still_succeed_while_more_arrive_than_the_map_can_serve() {
+    let dir = tempfile::tempdir().unwrap();
+    let slowly = |_| thread::sleep(Duration::from_millis(700));
+    let map = Arc::new(Delayed(Embedded::open(dir.path()).unwrap(), slowly));
+    (0..2).for_each(|volume| assert!(map.create(&placement(volume, 0, 1)).unwrap()));
+    let service = Service::start(map, NodeId(1), KnownEntries::default(), || ()).unwrap();
+    let overload = || {
+        for _ in 0..300 {
+            service.submit(MapRequest::Read(VolumeId::ROOT));
+            thread::sleep(Duration::from_millis(10));
+        }
+        std::iter::from_fn(|| service.try_recv()).collect::<Vec<_>>()
+    };
+
+    overload();
+    let (request, new) = claim(&placement(1, 0, 1));
+    service.submit(request);
+    let answers = overload();
+    assert!(answers.contains(&MapEvent::Read(placement(0, 0, 1))));
+    assert!(answers.contains(&MapEvent::Swapped(new)));
 }
