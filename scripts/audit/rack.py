@@ -9,7 +9,7 @@ from pathlib import Path
 
 import observer
 import server
-from common import MOUNT, run
+from common import MOUNT, run, wait_for
 
 VOLUMES_PER_NODE, DELIVERIES_PER_SECOND, REPAIR_AFTER_SECONDS = 32, 200, 10
 # Each volume holds this much data from the start, so that a rebuild has something to copy.
@@ -32,6 +32,7 @@ def prepare_fleet(site):
 def join_fleet(site):
     server.configure(site)
     server.start_node(site)
+    wait_for("the daemon", server.is_answering)
 
 
 def create_volumes(site):

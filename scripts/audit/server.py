@@ -69,11 +69,10 @@ def start_node(site):
     shutil.rmtree(RUNTIME_DIR, ignore_errors=True)
     site.spawn("node", "emberfs", "node", "--config", site.work / "etc/config.toml")
     wait_for("the mount", lambda: f" {MOUNT} " in Path("/proc/mounts").read_text())
-    wait_for("the daemon", is_answering)
 
 
 def start(site):
-    """Starts everything, as a machine does when it boots."""
+    """Starts everything, as a machine does when it boots. The load does not wait for the daemon."""
     site.clock()
     site.spawn("clock", *site.command("compare-clocks"))
     start_node(site)
