@@ -358,7 +358,7 @@ changes all three labels, and the format's checksum changed together with its ve
 
 ## The audit's scripts
 
-Their first runs failed for four reasons that were the scripts' own. Nobody has checked these changes yet.
+Their first runs failed for four reasons that were the scripts' own.
 
 | test | change | why |
 | --- | --- | --- |
@@ -366,6 +366,16 @@ Their first runs failed for four reasons that were the scripts' own. Nobody has 
 | `check_copies` | While `fsck` says that damage is being repaired, it is run again, up to 15 times. The last run must pass. | Nothing promises that rot is found before `fsck` looks. The fault that repaired 64 blocks a run would still fail. |
 | `by_sendfile` | Through the mount, the next version's bytes at the old size count as the old version. They are counted, and can still be stale. | The kernel reads the size and the pages separately, on any file system. Any other mixture still fails. |
 | The last IMAP fetches | Each has a second try. | A daemon restarts when it first reads a rotten part of its index, which can be after the load. |
+
+A second auditor, who had written none of them, checked these four changes. Three are as strict. `check_copies` was not:
+it also forgave damage in a run without rot, and now that fails. That auditor made these changes, which nobody else has checked yet:
+
+| test | change | why |
+| --- | --- | --- |
+| The million blocks | 64 more readers keep 16 blocks each, and the judge demands hits in their caches. Each read is judged by the time at which it began. | The old readers never hit the cache in the process: `status` showed 0.0%. And they judged their first reads after the pause by what they had known before it, so those could not fail. |
+| Stopped nodes | A gap in a node's clock record excuses its callers only if the schedule stopped it then. | Overload or a slow disk could have excused a call. |
+| Readers with warm caches | A version that goes back is a breach. | Only fsynced versions were checked, and not that nobody reads what is later lost. |
+| A server's start | The load starts as soon as there is a mount. | It waited for the daemon, so no call met a node that was starting. |
 
 ## The journal's tests with shards, checked by someone who did not write the change
 
