@@ -66,9 +66,9 @@ machine, and the objects are on tmpfs. The volume has 750,000 mailboxes and 3.46
 | incremental backup after 1% has changed | 2.7 s, and 1.02 times the bytes | 2 times |
 | a Maildir of 1,000 scattered messages restored | 0.64 s, reading 1.57 times its size | 2 s |
 | everything restored, to tmpfs | 320 MB/s | |
-| mail's p99 during a full backup | 7.7 to 8.1 ms, against 1.3 to 1.4 ms without: **5.9 times** | 1.5 times |
+| mail's p99 during a full backup | 7.7 to 8.1 ms, against 1.3 to 1.4 ms without: 5.9 times then, and [1.4 times now](#mails-p99-during-a-backup) | 1.5 times |
 
-## Why mail's p99 is missed
+## Mail's p99 during a backup
 
 We ran the backup's threads at nice 19 and thought that enough, although [waiting.md](waiting.md) had found that no
 priority protects a thread that yields, as our polling threads do. A small program shows it: one core, a thread
@@ -80,9 +80,28 @@ that calls `sched_yield` in a loop for a second, and a busy thread beside it.
 | `SCHED_IDLE` | 254 | 961 ms |
 | nice 19, and it yields every 30 µs | 2 | 1 ms |
 
-Each stall is one tick of 4 ms, and the p99 that we saw is two. So the likely fix is for a backup to yield between
-extents, as digestion does. **We have not measured that on a cluster**, and so have not made the change. The S3 server
-and the hashing of whole packs do not yield either, and in the benchmark that server shares the nodes' cores.
+Each stall is one tick of 4 ms, and the p99 that we saw was two. A time slice of 100 µs for the busy thread, set with
+`sched_setattr`, changed nothing: 251 stalls.
+
+We then tried two remedies on a cluster: a backup that yields between extents and while it hashes a pack, and an S3 server
+on processors of its own, as a real one would be. These are single runs of 20 s on an idle machine, with 16 processors, 100,000
+mailboxes and journals on disk. The backups ran at 229 MB/s.
+
+| mail's p99, in µs | no backup | a backup | a backup that yields |
+| --- | --- | --- | --- |
+| the S3 server shares the 16 processors | 610 | 859 (1.41 times) | 718 (1.18) |
+| it has 4 of them to itself | 633 | 724 (1.14) | 686 (1.08) |
+
+**The 5.9 times did not come back, even with neither remedy.** That figure is older than the shards. The journal's flusher
+then polled for each write with `sched_yield`, so every fsync could lose a tick, and now it sleeps. We think that this was the
+cause, but we did not turn the polling back on to prove it.
+
+Yielding gained 40 to 140 µs. The target is met without it, so we left it out, and it is the first thing to try if more is
+needed. The benchmark now gives the S3 server a quarter of the processors, and `--s3-cpus 0` shares them as before. One
+run of it with 150,000 mailboxes gave 0.59 and 0.82 ms, which is 1.40 times. There the nodes start with 12 processors, and so
+without completion threads. That run's full backup reached 239 MB/s, and it restored the Maildir in 0.61 s.
+
+Three attempts to measure this on a busy machine told us nothing: the p99 without any backup was up to 214 ms.
 
 ## What we got wrong
 

@@ -33,6 +33,19 @@ so we ran it four times with the new store on tmpfs and no library. One run logg
 The guide now points the user at a closed port during the second pass, so that senders retry. Only one side changes
 at a time, and the two listings must be equal before the switch.
 
+The guide first sent every user to `mail1`, through the mount. `scripts/moving-in` showed that this moves 74 messages a second
+where that node is not the primary, against 530 on the primary with the library. So `sync_user` now looks the primary up.
+
+## The guides under real systemd
+
+We followed the guides by hand with the package, in six Debian 12 containers with systemd, OpenSSH, three members of etcd with TLS,
+and an S3 server. That covered the setup, a fourth server, scheduled backups, a move, renewal, revocation, rotation, an upgrade with
+a rollback, and a restore into a new cluster of the same name. Of about 1,800 deliveries meanwhile, one got a temporary error, when its
+node was revoked. The restored files had the same checksums. A reboot was not tried.
+
+The one serious fault was that only the systemd unit read `backup.env`, so the runbook's restore failed in a shell on a server.
+The node and the commands now both read that file themselves.
+
 ## Dovecot 2.4
 
 Running Debian 13's 2.4.1 found three mistakes in a configuration that had been written without running it. `md5` gives
