@@ -25,6 +25,11 @@ use crate::{Error, Polling};
 /// The kernel's timeouts stand still while the machine is suspended, and our deadlines do not.
 const SLEEP_MAX: Duration = Duration::from_secs(1);
 
+/// The nice value of the engine threads that join under a burst. Without it, the processes that such
+/// a thread wakes often take its processor, and every other caller waits. The first thread keeps the
+/// normal priority, because at normal load it mostly polls.
+const BURST_NICE: i32 = -10;
+
 /// What other threads post to an engine thread.
 pub enum Order {
     /// Run this shard from now on.
@@ -71,6 +76,11 @@ impl Worker {
 
     /// Serves until it is told to stop, or until the daemon cannot go on.
     pub fn run(mut self, polling: Polling) -> Result<(), Error> {
+        if self.dispatcher.is_none()
+            && let Err(error) = rustix::process::nice(BURST_NICE)
+        {
+            tracing::debug!(%error, "cannot raise an engine thread's priority");
+        }
         let outcome = self.serve(&mut Poller::new(polling));
         if outcome.is_err() {
             // Dropping would wait for threads that may be stuck on the very disk that has failed.
