@@ -353,7 +353,9 @@ impl<J: Journal> Replicator<J> {
         self.cx.sample_disk();
         let health = self.cx.health();
         if is_due {
-            self.heartbeat_at = now + HEARTBEAT_INTERVAL;
+            // All of a node's shards beat at the same instants, so that their heartbeats share packets.
+            let interval = HEARTBEAT_INTERVAL.as_nanos() as u64;
+            self.heartbeat_at = Instant((now.0 + 1).next_multiple_of(interval));
             if health.is_sick() {
                 // A sick disk may give no input, so nothing else would prompt a handover.
                 self.advance_all();
