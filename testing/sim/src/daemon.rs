@@ -530,8 +530,10 @@ impl World {
         let Some(daemon) = self.daemon(life) else { return };
         let events = if is_suspect { daemon.worker.scrub() } else { Vec::new() };
         self.report(life, events);
-        // A pass takes about as long with many volumes, so it ends within the time allowed for recovery.
-        let pause = Duration::from_secs(1) / self.setup.plan.volumes.div_ceil(3);
+        // Once the faults are over, a pass over many volumes must fit the time allowed for recovery.
+        let is_calm = self.queue.now() >= self.calm_at;
+        let speed = if is_calm { self.setup.plan.volumes.div_ceil(3) } else { 1 };
+        let pause = Duration::from_secs(1) / speed;
         self.queue.after(pause, Event::Scrub(life));
     }
 }
