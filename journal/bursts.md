@@ -12,7 +12,7 @@ first the rate barely held, and the mail waited 3 to 5 ms at the *median*. The c
 saturated, so every small call queued behind megabytes.
 
 Profiles and the figures on this page are from a 32-core Intel machine that was busy with other work.
-They say where the time went. The results are in [docs/performance.md](../docs/performance.md).
+They say where the time went. The results are in `git show 36a99df:docs/performance.md`.
 
 | the primary's core thread, in the burst | share |
 | --- | --- |

@@ -368,7 +368,7 @@ Their first runs failed for four reasons that were the scripts' own.
 | The last IMAP fetches | Each has a second try. | A daemon restarts when it first reads a rotten part of its index, which can be after the load. |
 
 A second auditor, who had written none of them, checked these four changes. Three are as strict. `check_copies` was not:
-it also forgave damage in a run without rot, and now that fails. That auditor made these changes, which nobody else has checked yet:
+it also forgave damage in a run without rot, and now that fails. That auditor made these changes. A third reader has checked them, and each only makes a test stricter:
 
 | test | change | why |
 | --- | --- | --- |
@@ -385,3 +385,11 @@ the same crash as before. The deleted polling test went with its mechanism. Thes
 
 The simulator's new shell gives every seed another history. A seed that was kept for one bug may therefore no longer
 reach it, and nobody has checked which still do. The planted bugs are all still caught.
+
+## Changes that came with upgrades and with many volumes, checked by someone who did not write them
+
+The tests of bad connections in `net/tests/links.rs` and `node/bad_input.rs` follow the new hello, and keep every case.
+
+Seed 600016 with `--cramped` failed because the simulated scrub took 23 s over twelve volumes, and recovery is allowed 20 s. Nothing
+promises how soon a scrub ends, so the test was wrong. Its first repair scrubbed faster throughout, which gave hidden damage less time to meet
+a second fault, and so was looser. The scrub is now faster only while no fault is in force. The limit of 20 s is unchanged.

@@ -8,7 +8,7 @@
 >   to two. The target of ext4's rate was still missed, which led to lazy descriptors.
 
 **Problem.** Through the library, Maildir deliveries ran at 27 to 41% of ext4's rate, and Dovecot's at
-24 to 36%. The aim is ext4's rate, and **it is still missed**: [docs/performance.md](../docs/performance.md).
+24 to 36%. The aim is ext4's rate, and **it is still missed**: `git show 36a99df:docs/performance.md`.
 Profiles and traces here are from twelve cores of **a very busy** Intel machine. They say where time goes.
 
 ## What we found

@@ -144,5 +144,5 @@ seconds that it had alone. The mail's median still doubles. Only the primary hol
 only for mail in volumes that it leads. No write is kept for more than half a second and one commit: on
 slow disks the last of a crowd used to miss its deadline ([attacks.md](attacks.md)).
 
-At 617cfd2 the mail's p99 beside a crowd is [back at 2 to 4.5 ms](../docs/performance.md#one-hot-file), with the same share.
+At 617cfd2 the mail's p99 beside a crowd is back at 2 to 4.5 ms (`git show 36a99df:docs/performance.md`), with the same share.
 We have not found out why.

@@ -110,7 +110,7 @@ lock has passed to a waiter with others behind it, or another writer has changed
 polls through those 50 ms. And since yielding looks like contention, which sent the cores to sleep four times
 a turn in the seventh row, a core in a relay gives up only when it has had under a quarter of its time.
 
-[performance.md](../docs/performance.md#one-hot-file) has the result.
+`git show 36a99df:docs/performance.md` has the result.
 
 We did not build:
 

@@ -6,7 +6,7 @@
 >   As many shards as threads, or a fixed number.
 > - **Decision.** Nine fixed shards that share one journal, run by as many threads as the load needs.
 >   With three nodes and 64 clients on one machine, a node takes 23,000 to 33,000 deliveries a second. That is
->   1.3 times what one shard takes, and **a third of the target**.
+>   1.3 times what one shard takes, and **a third of the target**. [Later work](engine-time.md) about doubled it.
 
 All figures are from an idle virtual machine with 32 AMD processors, which ran three nodes and the clients on
 one disk. Variants ran alternately, for 3 or 4 s each, three times. Those runs are short, and only differences
@@ -55,7 +55,7 @@ what the pipeline cannot do. Beside 300 processes that append to one file, mail 
 The disk limits flushes and not bytes, so sharing them wins. The journal's lock, which we feared, was not among the
 22 largest items of the profile.
 
-## What limits it now
+## What limited it then
 
 In a run of 60 s a node took 28,500 deliveries a second. The primary's eight busy threads each used 56 to 85% of a
 core, and the machine had 73 runnable threads and was 15% idle. The three nodes used 10 of its 32 processors. We

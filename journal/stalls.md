@@ -49,4 +49,21 @@ tables grow to 32 MB in a larger store.
 | RocksDB's `SstFileManager` | It can truncate in steps, but its C interface does not expose the step, which is 64 MB. |
 | **Hold the tables open, and shrink every deleted file in steps of 512 KiB** | Chosen: `rocks/src/freeing.rs`. While space is tight, files are freed at once. |
 
-[performance.md](../docs/performance.md) has the run on an aged store with this change.
+## After the shards
+
+A run of ten minutes with 750,000 mailboxes, on the first version of the shards, had a p99 of 5 to 13 ms in most seconds.
+We suspected the cleaner again, and switched parts of the housekeeping off for 20 s each, within one run on an idle
+machine. By then [the callers' polling](engine-time.md) had been fixed, and normal load stayed on one thread.
+
+| | the fsync's p99 in the median second, ms | in the worst second | MB/s trimmed |
+| --- | --- | --- | --- |
+| the first 40 s, while the cleaner works off the ageing | 2.1; 1.8 | 3.9; 2.7 | 258; 274 |
+| afterwards | 1.3 | 2.4 | 56 |
+| nothing is freed | 1.2 | 2.4 | 0 |
+| nothing is freed or cleaned | 1.1 | 1.6 | 0 |
+| the cleaner is paced to 17 MB/s | 1.6 | 2.6 | 77 |
+| files are freed in steps of 128 KiB; of 4 MiB | 1.4; 1.4 | 2.2; 2.1 | 54; 93 |
+| files are freed at once | 1.5 | 5.3 | 42 |
+
+So the long tail was gone, and housekeeping costs about a fifth of the p99. No setting beat the present one, and we changed nothing.
+[performance.md](../docs/performance.md) has the present run on an aged store.

@@ -126,7 +126,7 @@ not yet digested. It now leaves them where they are, and took 24 to 45 ms on tmp
 
 ## One hot file
 
-These are older figures. The latest are in [performance.md](../docs/performance.md#one-hot-file).
+These are older figures. The latest are in `git show 36a99df:docs/performance.md`.
 
 On f74cfbb, three runs of 2 s, with `NODES=3` and `NODES=8`. Misses are in bold.
 
