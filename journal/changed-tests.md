@@ -393,3 +393,7 @@ The tests of bad connections in `net/tests/links.rs` and `node/bad_input.rs` fol
 Seed 600016 with `--cramped` failed because the simulated scrub took 23 s over twelve volumes, and recovery is allowed 20 s. Nothing
 promises how soon a scrub ends, so the test was wrong. Its first repair scrubbed faster throughout, which gave hidden damage less time to meet
 a second fault, and so was looser. The scrub is now faster only while no fault is in force. The limit of 20 s is unchanged.
+
+`nodes_back_up_and_prune_on_schedule_through_a_takeover_and_report_the_age` once restored an empty file. It took the first backup that had the
+file's name, and a backup every second can rightly fall between the create and the write. The test now renames a finished file into place,
+and still demands its contents from the first backup that has the name.

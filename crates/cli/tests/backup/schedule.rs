@@ -24,7 +24,10 @@ fn nodes_back_up_and_prune_on_schedule_through_a_takeover_and_report_the_age() {
     repo.configure(&mut cluster, "interval_s = 1\nkeep = { last = 2, daily = 0 }");
     let into = repo.path("into");
     let wait_for_backup_of = |cluster: &Cluster, mail: &str| {
-        deliver(&cluster.mount(3).join(mail), mail.as_bytes()).unwrap();
+        // A backup may fall between a create and its write, so the mail gets its name when it is whole.
+        let draft = cluster.mount(3).join("draft");
+        deliver(&draft, mail.as_bytes()).unwrap();
+        fs::rename(draft, cluster.mount(3).join(mail)).unwrap();
         let restore = || repo.command(&[&"restore", &mail, &"--into", &into]).output().unwrap();
         wait_for("a scheduled backup", || restore().status.success().then_some(())).unwrap();
         assert_eq!(fs::read_to_string(into.join(mail)).unwrap(), mail);
