@@ -1,163 +1,150 @@
 # Auditing the promises on separate machines
 
 > - **Problem.** The promises must hold on separate machines, where power can really be lost.
-> - **Result.** The third audit, of commit b745aa6, recorded 7.3 million calls and found no lost
->   fsync and no stale `read`. It did find 102 calls that took over 5 s, and 84 stale results from
->   `sendfile`.
+> - **Result.** The audit of commit 7748951 recorded 11.2 million calls in 47 minutes of faults. Nothing that was
+>   confirmed was lost, and no answer was stale or wrong. **But it did not pass.** Calls took up to 8.0 s in a crowd on the
+>   bare mount, slow disks failed calls, and damage on two nodes stopped a volume whose third copy was sound.
 
-Done three times, each time by someone who wrote none of the system. The promises are listed in
-[promises.md](../docs/promises.md).
-
-The last audit ran on **b745aa6**: six runs of 305 s, with 7.3 million recorded calls and a second load beside
-them. Nothing confirmed was lost, and no `read` gave a stale or wrong byte. **But it did not pass.** In the crowd,
-102 calls took over 5 s. And `sendfile` gave old data 84 times, once in a way that the documents did not allow for.
-
-**One more fix followed it, 33dfc4b**, of a breach of promise 2 that the simulator found. Only two of the six runs
-[were repeated on that](#after-33dfc4b).
+Each audit was made by someone who wrote none of the system. The last auditor did write the fix in cbe7590. The promises
+are listed in [promises.md](../docs/promises.md), and [scripts/audit](../scripts/audit/README.md) has the schedules and the judge.
 
 ## How
 
-Two clusters ran side by side. Each had five virtual machines of three cores, 2 ms apart, with TLS, and its own
-etcd of three members, with client certificates, on three more. `emberfs check record` ran on every server, half
-of its processes through the mount and half through the library. A loss of power killed every program and dropped
-all that the kernel had not synced. Afterwards every machine read everything back, `emberfs check verify` judged
-the tapes, and `emberfs fsck` compared the copies.
+Ten clusters ran side by side. Each had five virtual machines of three cores, 2 ms apart, with TLS, and an observer that
+suffered no fault. etcd had three members on other machines, and a user for each node. A loss of power killed every program and
+dropped all that the kernel had not synced. The clocks were corrected to within 3.2 to 6.5 ms.
 
-| load | options of `check record` |
-| --- | --- |
-| map | Five volumes, `--clients 8`, journals of 32 MiB. etcd is restored twice, and copies are rebuilt after 25 s. |
-| mail | Five volumes, `--clients 8`, journals of 32 MiB. Beside it `--clients 2 --write-size 40000 --rest-ms 150`. |
-| large | The same with `--write-size 200000 --rest-ms 500`, and journals of 256 MiB. |
-| stale | Three volumes, `--clients 4`, beside the million blocks below. |
-| lock | One volume, `--clients 64 --contenders 60 --shared 1`: 300 processes behind one lock. |
-| crowd | One volume, `--clients 60 --shared 1`: 300 processes that share one log and one lock. |
+Four loads ran at once: `emberfs check record`, through the mount and the library; Dovecot on every server, four of them
+under the library; readers with warm caches; and backups of every volume to S3, every 20 s. Afterwards the machines read
+everything back, `fsck` compared the copies, and one volume was restored from a backup and compared with the live files.
 
-The recorder reads with `pread`, which the kernel's memory cannot spoil. So every run had a second load, with a
-judge of the auditor's own. Each machine overwrote and grew files whose every block named its write. All machines
-followed them, mostly by `sendfile` on descriptors that stayed open, and each read was held against the last
-fsync before it. Others took turns under a lock, and compared `sendfile` and the offset after an append with `pread`.
-That made 477,640 writes, 10,785 of them of 1 MiB less 4 KiB; 3.3 million reads by `sendfile` and 1.2 million
-by `pread`; 40,832 turns; and 367,667 opens that got an `O_RDWR` blank.
+Our machines take 6 s to lose power, and take one fault at a time. So the schedules were stretched by up to 63 s.
 
-Each machine compared its clock with one reference twenty times a second, and the tapes were corrected, which left
-an allowance of 2.8 to 3.3 ms. A node counted as stopped only for as long as it was seen to be. Processes that
-outlived their whole node got `ENOTCONN`, `ECONNABORTED`, or a path with nothing mounted on it. Those 66,303 errors
-were judged as if they were `EIO`.
+## The runs on 7748951
 
-## The runs on b745aa6
-
-| load | calls | fsyncs | longest wait | over 5 s | the recorder's rules | stale `sendfile`: items 3, 4, 5 |
+| schedule | load | seconds | calls | fsyncs | the recorder's longest wait | [what was broken](#what-was-found) |
 | --- | --- | --- | --- | --- | --- | --- |
-| map | 1,341,125 | 116,277 | 4.21 s | 0 | held | 0, 33, 13 |
-| large | 1,230,815 | 103,118 | 4.45 s | 0 | held | none |
-| mail | 1,419,516 | 115,288 | 4.90 s | 0 | held | 0, 3, 1 |
-| stale | 985,807 | 81,011 | 3.85 s | 0 | held | 0, 8, 0 |
-| lock | 845,621 | 57,132 | 4.60 s | 0 | held | 0, 12, 7 |
-| crowd | 1,498,123 | 88,215 | 7.74 s | 97 | **broken** (1) | 1, 2, 4 |
+| `machines` | `mail` | 333 | 1,681,564 | 144,039 | 3.82 s | |
+| `machines` | `hot-file` | 333 | 1,799,753 | 107,887 | **8.00 s** | 1 |
+| `disks` | `large` | 328 | 159,313 | 10,793 | 3.86 s | 2, 3 |
+| `disks` | `library` | 328 | 1,616,707 | 140,919 | **5.28 s** | 2, 3 |
+| `leases` | `library` | 319 | 1,495,871 | 128,888 | 3.83 s | |
+| `leases` | `lock` | 319 | 600,528 | 36,574 | 3.85 s | |
+| `restarts` | `mail` | 296 | 1,375,861 | 119,635 | 3.94 s | |
+| `crowd` | `mail` | 270 | 1,474,048 | 119,695 | 3.17 s | 1, 4 |
+| `upgrade` | `mail` | 270 | 956,899 | 77,193 | 3.46 s | |
 
-`fsck` found the three copies of every volume identical, and no daemon crashed. The rules are content with a volume
-that fails every call, so the tapes were searched for spells without an fsync. A volume spent 11 to 61 s of its 305
-in spells of over a second. The longest was 13.6 s, when all five lost power as etcd was restored.
+The readers with warm caches made 29.5 million more calls, and none was stale. Dovecot accepted 39,685 of 41,003 messages, and
+none of its 9,408 fetches lacked one, repeated one or damaged one. No daemon crashed. In the end `fsck` passed on
+every volume, and every restore matched. In the `disks` runs that was after `accept-loss` (item 2).
 
-| fault, over all six runs | |
+| fault, over the nine runs | times |
 | --- | --- |
-| one machine loses power; all five do | 15; 5 |
-| after one of those, a disk is empty; is old | 4; 5 |
-| a machine is destroyed, and replaced some 45 s later | 2 |
-| a machine is frozen; only its daemon is; only its supervisor and warden are | 7; 35; 11 |
-| a daemon is killed; is told to stop; is killed with its supervisor and warden | 20; 10; 20 |
-| a partition: both ways; one way | 7; 7 |
-| a daemon drops its messages one way: to or from all peers; one peer | 18; 18 |
-| a node is cut off from etcd; packets are lost, repeated and reordered | 12; 1 |
-| a disk is held to 20 or 60 operations a second; flushes are delayed by 0.05 to 6 s | 5; 11 |
-| a node's digestion is held to 1 or 12 MB/s | 63 |
-| a wall clock is stepped, by 3 s to 30 days, for 8 s | 90 |
-| etcd: its leader is frozen; a member loses power; all are frozen; a snapshot is restored | 12; 1; 1; 2 |
-| a volume is told to move; and that fails or takes over 15 s | 101; 4 |
+| one machine loses power; all five do; etcd does too | 16; 9; 7 |
+| a machine comes back with an old disk; an empty one; a rotten index | 6; 6; 6 |
+| the stored contents rot on two nodes at once | 5 |
+| one machine is paused; all five are; only a daemon is frozen | 14; 2; 19 |
+| one daemon is killed; all five are | 16; 3 |
+| a node is cut off: both ways; one way. Packets are lost, repeated and reordered | 10; 12. 2 |
+| one disk is slow; all five are; a disk is full | 12; 4; 10 |
+| a member of etcd is paused; all three are | 2; 2 |
+| a daemon is reloaded or upgraded; is rolled back; a volume is told to move | 18; 3; 108 |
 
-Two thirds of the daemons' freezes and cuts were drawn to end near the early claim or the lease's end. Nearly half of
-the drawn faults were followed by another within 5 s. The recorder also killed and froze its own clients throughout.
+The recorder also killed and froze its own clients throughout.
+
+- **The upgrade** went from 7748951 to its unoptimized `make next` build, back on three nodes, forward again, and through
+  `emberfs finalize`. No recorded call failed while the five nodes were first upgraded, or while three went back. Eight moves were still
+  waiting when the schedule killed their node's daemon, four of them after 32 s. With an optimized build of bd54760, every move succeeded.
+- **The `open` of 5.012 s** on a node with an old disk did not recur. In `restarts` the load starts as soon as there is a mount, and
+  twice the old disk starts before the others. We think that it was the library's own timeout, which is now 4.6 s.
 
 ## The three failures
 
-- **A burst.** Five times, eight processes offered 400 MB/s in writes of 1 MiB, while all digestion was held to
-  12 MB/s. They got 7 to 14 MB/s, and what was read back was right. Mail's fsyncs beside them had a p99 of 25 to 38 ms.
-- **300 processes on one index.** The `lock` and `crowd` runs. No lock had two holders, and no update was lost.
-  But see item 1.
-- **A million stale blocks.** The primary, and a node without a copy, each read 1,000,448 blocks by `sendfile` and by
-  `pread`, and kept the files open. Both daemons were frozen for 31 s while a third machine overwrote every block. Reads
-  were queued before the thaw. Each node then read every block both ways, while the new primary or its replica was
-  frozen and then killed: none was stale, and none failed.
+- **A burst.** Eight processes on a node offered 400 MB/s. They got 23 to 64 MiB/s beside the other loads. When all five nodes did
+  so on disks that were held to 12 MiB/s, each got 5 to 10 MiB/s, and other calls failed (item 3).
+- **300 processes on one index.** In `lock` and `hot-file`, no lock had two holders and no update was lost. But see items 1 and 4.
+- **A million stale blocks.** The primary, and a node without a copy, read 1,000,960 blocks over and over. Both machines were paused for
+  120 s while a third overwrote every block. They then read 12.0 million blocks: none was stale, and no read failed. A process
+  caches at most 32 blocks, so only 512 blocks on each machine were also held in processes, which hit them 1.9 million times in all.
 
 ## What was found
 
-Still there on b745aa6:
+Still there on 7748951, and listed in [known-issues.md](../docs/known-issues.md):
 
-1. **A crowd's appends through the mount take over 5 s.** 97 calls, of up to 7.74 s. The 96 that we listed were all
-   appends or fsyncs of the one shared log, around a fault or a move. With no fault such an append already took 1.4 s
-   at the median, against 70 ms through the library: the primary is overloaded, and the kernel lets a mount's appends
-   through [one at a time](hot-files.md). A takeover comes on top. The worst met a handover, and then a killed primary.
-   The audit before saw none, on four cores and with less load beside the crowd.
-2. **Five calls of `sendfile` took 6.2 to 7.0 s**, in the same crowd, around a handover, a killed daemon and a cut link.
-   At least four were of 1 MiB through the mount, and gave the right bytes. One in ten such calls took over 1.8 s in
-   that run, so we think that it is many requests in turn. We did not trace it.
-3. **One `sendfile` missed an fsynced write, outside every exception.** Node 2 was deaf to the primary for 3 s, and lost
-   its session. A `sendfile` there, of the file's last record, waited from 93.40 s until 96.702 s. Meanwhile node 4 wrote
-   the next record, and its fsync returned at 96.536 s. The reader's next `sendfile`, at 96.702 s, found the end of the file
-   before that record. The file should have been blind. Our guess is that blinding waited for the page that was being
-   read. It was not reproduced.
-4. **After a whole node is killed, its old descriptors answer `sendfile` from memory**, with no error: 58 times.
-   [semantics.md](../docs/semantics.md#what-the-kernel-gets-wrong) has said so since this audit found it.
-5. **A machine that was frozen gives old pages and sizes** when it goes on: 25 times, for up to 215 ms (280 ms on 1eec35c).
-   That was already documented.
+1. **A crowd on the bare mount waits for over 5 s.** 300 processes that append to one file through one mount wait 1.2 s at the
+   median with no fault, because the kernel lets them through [one at a time](hot-files.md). A takeover comes on top: 349 calls took up to
+   5.58 s. With 300 processes over five nodes, a burst and slow disks, 31 calls took up to 8.00 s. Those that the judge listed were appends and
+   one fsync through the mount. The same crowds under the library waited at most 3.83 s. We know no fix but to fail the whole queue.
+2. **A few damaged bytes on two nodes stopped a volume (R18).** One byte was inverted in each table of the index on nodes 2 and 3. Recent
+   tables are a few KB long, so this struck both sets of the rows that say what each copy holds, and both nodes set their whole shared area aside. The top
+   volume, which node 3 led, then gave `EIO` until we ran `accept-loss`, although node 1's copy was sound. That is safe (R17), but R18 promises a repair.
+   It happened in both `disks` runs, and on one node in three of the four earlier runs with this fault. The area that was set aside also filled one disk of 8 GB.
+3. **Five slow disks under bursts failed calls.** With every disk held to 12 MiB/s and every node offering 400 MB/s, about 180 and 330 recorded calls
+   failed, and volumes were reported to have no primary. One `flock` through the library failed after 5.28 s. The documents said that slow disks alone
+   fail no call. The limit also slowed the disk that held the programs and their records. We did not trace it.
+4. **A takeover failed a crowd's calls under the library.** 300 processes on a node that was not the primary appended to one file, and got up to
+   4,922 errors when the primary was killed. Two more runs, made only to sample `status`, showed it again and showed why. The crowd makes either 20,000 appends a second, under
+   the write lease, or 350, with one recall for each. Each append is granted the lease, and the next, which is already on its way, must recall it. A file becomes hot only through
+   *another* node's conflict. In that state a call takes a second, and a takeover on top of it passes the deadline of 3.8 s.
+5. **13 of 1,130,000 simulator seeds failed.** See below.
 
-Before that, the whole audit ran on 1eec35c with the same seeds (7.5 million calls), after 16 minutes of trials on
-86a57f9, 6c5ed11 and 82dcf08 (4.6 million). Those showed items 1, 4 and 5, and these, which b745aa6 did not show:
+Before that, twelve runs of the same schedules on 7d79757, bd54760 and cbe7590 recorded 16.5 million calls in 54 minutes. They showed item 1 (5.03 and
+5.75 s), item 4, and these:
 
-6. **A file that a crowd truncates crawled. Fixed in 82dcf08.** With no fault at all, calls took up to 9.3 s, where
-   dd7c415 took at most 1.6 s. The fix for a racing truncation had brought that in, half an hour before.
-7. **`sendfile` missed the library's fsynced writes on the same machine. Fixed in 1eec35c.** It needed no fault, and
-   dd7c415 had it too: an open that a write lease answered told the primary of no watch. It was met once, by luck. A load
-   that was then added for it showed it 225 times.
-8. **`sendfile` sent zeros that nobody wrote. Fixed in aa51292.** 19 times, often at the end of a wait for a blind
-   file, and once in place of fsynced data.
-9. **A lost write was told to nobody after a whole node was killed. Fixed in 58e5529.** Three appends without an fsync
-   were rightly lost in a partition. The node was then killed and started, and its processes lived on. One of them fsynced
-   the file without an error, which the rules took for 41 breaches of Durable. It was one case in 20 such kills, so its
-   absence afterwards shows little.
-10. **An unlock took 6.5 s. Fixed in 7ac9e25.** It came as `F_SETLKW`, and so had no deadline, behind a primary whose disk
-    crawled. It too was seen only once.
-11. **One open through the library gave `EIO` after 5.02 s**, on 82dcf08, in a crowd with a crawling disk and a
-    handover. It was not traced.
-12. **Two volumes were down for 45 and 47 s**, until a destroyed machine was replaced. In the one that we looked at, one
-    of the other copies had restarted while the third was frozen, so we take it for R13.
+6. **An overloaded etcd never recovered. Fixed in cbe7590.** The test of [120 machines](../docs/scale.md#120-separate-machines-lose-a-rack-measured)
+   found it, and [map.md](map.md#an-overloaded-etcd-must-recover) has the cause.
+7. **One `sendfile` on the bare mount was stale**, just as its paused machine went on. [semantics.md](../docs/semantics.md#what-the-kernel-gets-wrong) lists that limit.
 
-The audit's own mistakes: its judge at first called every turn missing, by comparing a number with a string. And on
-1eec35c the faults of one pair of runs slipped by a minute, so that the last three fell after the load. On b745aa6 they
-were moved back into it.
+In every run, `sendfile` on the bare mount sometimes sent a write's new bytes up to the file's old size: 273 times on 7748951. Those bytes were committed, and no such
+result was older than an fsync, so it breaks neither promise 3 nor 4. It is an exception to the atomicity of a write. The judge allows the library no
+such result, and the library gave none.
 
-## After 33dfc4b
+The audit's own mistakes:
 
-`map` and `large`, which have the most faults, ran once more with the same seeds, on new machines 1 ms apart: 3,476,362 calls,
-298,227 of them fsyncs, and 1.1 million reads by `sendfile`. The recorder's rules held, the longest wait was 4.40 s, and `fsck`
-found the copies identical. Items 4 and 5 showed 30 and 14 times, and item 12 once, for 45 s. The crowd was not run, so nothing
-here clears items 1 to 3. No run, before or after, showed the breach that the fix is for.
+- The test of the million blocks first could not fail for the cache in the process ([changed-tests.md](changed-tests.md#the-audits-scripts)).
+- In the first six runs the faults slipped by up to 40 s, and the judge reported calls of paused nodes as late. We judged the same records again with the real times.
+- In `restarts` on 7748951, node 1's recorder made its files too late, and so did not run until after the first power cut. The judge rightly reported that.
+
+## The simulator
+
+At 7748951, seeds 7,000,000 to 7,999,999 ran with the defaults, which do not use the cache in the process. So 100,000 from 8,000,000 ran with `--caching`. Another 30,000
+ran with `--contended`, `--heavy`, `--cramped` or `--sick-disks`, and passed. No seed broke a rule about what clients read or wrote. The auditor traced none of these:
+
+| failure | default | `--caching` |
+| --- | --- | --- |
+| The volumes were not all served and caught up in time, after the last fault. | 7169309, 7392631, 7742607, 7748330, 7891000 | 8008026, 8025550 |
+| A call took 2.4 to 2.7 s beside one sick disk. | 7180470, 7634917, 7863527, 7970522 | |
+| A read failed after the last fault. | | 8084221 |
+| One copy still had a damaged block at the end. | | 8030076 |
 
 ## Not tested
 
 - Real disks and real power cuts. The machines were virtual, and no block was ever half written.
-- A loss of power in the run with a million blocks. Damaged or full disks, clocks at the wrong rate, `give-up`, a node
-  that was forgotten, etcd's disks put back, and more than five nodes.
-- Whether a replica did digest from memory, or a second fault fell within an import. Journals were seen full in three runs,
-  but nothing else shows it.
-- Mappings, `splice`, `io_submit`, Dovecot and Postfix, and all that [promises.md](../docs/promises.md) lists as not
-  checked under faults. The time that a takeover takes.
-- The recorder's rules, which are the project's own. The scripts for the faults, the clocks and the second load depend on
-  those machines, and are not kept. So only the tests that came with the fixes keep items 6 to 10.
+- 30 minutes of one cluster's life. The 47 minutes are the sum of nine clusters.
+- An upgrade between two different commits. Both builds came from one, and differ in their protocol version.
+- Revoking a key under load, stepped clocks, a restored etcd, `give-up`, rot in a journal, Postfix, and mdbox.
+- The test of 120 machines on 7748951. It ran on cbe7590, before the shards' heartbeats were aligned.
+- All that [promises.md](../docs/promises.md) lists as not checked under faults, and the recorder's rules, which are the project's own.
 
 ## The earlier audits
 
-Both ran in much the same way, with a lease term of 4 s, and rules that excused a call that met two faults.
+**One run on 23a85e2**, the first with these scripts, had three clusters of five and 2.2 million calls. Every rule held, and the longest wait was 3.85 s. It found that `fsck`
+repaired only 64 blocks in a run, which 11a9feb fixed, and 82 of the partial results of `sendfile`. Its records were not kept.
+
+**The third audit**, of b745aa6, recorded 7.3 million calls in six runs of 305 s, with scripts that were not kept. Nothing confirmed was lost, and no `read` was stale.
+Unlike the last audit, it also stepped clocks, restored etcd, destroyed machines, and killed or froze supervisors. It found:
+
+- 102 calls of up to 7.74 s in a crowd of 300, which is item 1. Five of them were `sendfile` calls of 1 MiB.
+- 84 stale results of `sendfile` on the bare mount: 58 on the old descriptors of a node that was killed whole, and 25 for up to 215 ms after a machine was
+  frozen. One came 166 ms after an fsync, as a cut of 3 s healed, and was not explained.
+- In its trials, five faults that were fixed: a file that a crowd truncates crawled (82dcf08); `sendfile` missed the library's fsynced writes on the same machine
+  (1eec35c); `sendfile` sent zeros that nobody wrote (aa51292); a lost write was told to nobody after a whole node was killed (58e5529); and an unlock
+  took 6.5 s (7ac9e25).
+- One `open` through the library that gave `EIO` after 5.02 s, and two volumes that were down for 45 and 47 s until a destroyed machine was replaced (R13).
+
+Two of its runs were repeated after one more fix, 33dfc4b, and the recorder's rules held over 3.5 million calls.
+
+The first two audits ran with a lease term of 4 s, and rules that excused a call that met two faults.
 Neither found a confirmed write lost, or a wrong byte from `read`.
 
 **The second** ran for an hour and 16.5 million calls on 38a55b8, and two of its eight runs did not pass. It found:
