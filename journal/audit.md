@@ -45,7 +45,7 @@ every volume, and every restore matched. In the `disks` runs that was after `acc
 | the stored contents rot on two nodes at once | 5 |
 | one machine is paused; all five are; only a daemon is frozen | 14; 2; 19 |
 | one daemon is killed; all five are | 16; 3 |
-| a node is cut off: both ways; one way. Packets are lost, repeated and reordered | 10; 12. 2 |
+| a node is cut off both ways; one way; packets are lost, repeated and reordered | 10; 12; 2 |
 | one disk is slow; all five are; a disk is full | 12; 4; 10 |
 | a member of etcd is paused; all three are | 2; 2 |
 | a daemon is reloaded or upgraded; is rolled back; a volume is told to move | 18; 3; 108 |
@@ -53,8 +53,8 @@ every volume, and every restore matched. In the `disks` runs that was after `acc
 The recorder also killed and froze its own clients throughout.
 
 - **The upgrade** went from 7748951 to its unoptimized `make next` build, back on three nodes, forward again, and through
-  `emberfs finalize`. No recorded call failed while the five nodes were first upgraded, or while three went back. Eight moves were still
-  waiting when the schedule killed their node's daemon, four of them after 32 s. With an optimized build of bd54760, every move succeeded.
+  `emberfs finalize`. No recorded call failed while the five nodes were first upgraded, or while three went back. Two moves were still
+  under way, after 10 and 32 s, when the schedule killed their node's daemon. With an optimized build of bd54760, every move succeeded.
 - **The `open` of 5.012 s** on a node with an old disk did not recur. In `restarts` the load starts as soon as there is a mount, and
   twice the old disk starts before the others. We think that it was the library's own timeout, which is now 4.6 s.
 
