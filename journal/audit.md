@@ -1,18 +1,18 @@
 # Auditing the promises on separate machines
 
 > - **Problem.** The promises must hold on separate machines, where power can really be lost.
-> - **Result.** The audit of commit 7748951 recorded 11.2 million calls in 47 minutes of faults. Nothing that was
->   confirmed was lost, and no answer was stale or wrong. **But it did not pass.** Calls took up to 8.0 s in a crowd on the
->   bare mount, slow disks failed calls, and damage on two nodes stopped a volume whose third copy was sound.
+> - **Result.** The last audit, of commit 007b3a6, recorded 14.5 million calls in 47 minutes of faults. Nothing that was
+>   confirmed was lost, and no `read` was stale or wrong. **But it did not pass.** Calls took up to 8.6 s in a crowd on the
+>   bare mount, bursts on five slow disks failed calls, and one `sendfile` on the bare mount was stale.
 
-Each audit was made by someone who wrote none of the system. The last auditor did write the fix in cbe7590. The promises
+Each audit was made by someone who wrote none of the system. The last auditor did write two fixes, cbe7590 and 007b3a6. The promises
 are listed in [promises.md](../docs/promises.md), and [scripts/audit](../scripts/audit/README.md) has the schedules and the judge.
 
 ## How
 
 Ten clusters ran side by side. Each had five virtual machines of three cores, 2 ms apart, with TLS, and an observer that
 suffered no fault. etcd had three members on other machines, and a user for each node. A loss of power killed every program and
-dropped all that the kernel had not synced. The clocks were corrected to within 3.2 to 6.5 ms.
+dropped all that the kernel had not synced. The clocks were corrected to within 3 to 11 ms.
 
 Four loads ran at once: `emberfs check record`, through the mount and the library; Dovecot on every server, four of them
 under the library; readers with warm caches; and backups of every volume to S3, every 20 s. Afterwards the machines read
@@ -20,23 +20,25 @@ everything back, `fsck` compared the copies, and one volume was restored from a 
 
 Our machines take 6 s to lose power, and take one fault at a time. So the schedules were stretched by up to 63 s.
 
-## The runs on 7748951
+## The runs on 007b3a6
 
-| schedule | load | seconds | calls | fsyncs | the recorder's longest wait | [what was broken](#what-was-found) |
-| --- | --- | --- | --- | --- | --- | --- |
-| `machines` | `mail` | 333 | 1,681,564 | 144,039 | 3.82 s | |
-| `machines` | `hot-file` | 333 | 1,799,753 | 107,887 | **8.00 s** | 1 |
-| `disks` | `large` | 328 | 159,313 | 10,793 | 3.86 s | 2, 3 |
-| `disks` | `library` | 328 | 1,616,707 | 140,919 | **5.28 s** | 2, 3 |
-| `leases` | `library` | 319 | 1,495,871 | 128,888 | 3.83 s | |
-| `leases` | `lock` | 319 | 600,528 | 36,574 | 3.85 s | |
-| `restarts` | `mail` | 296 | 1,375,861 | 119,635 | 3.94 s | |
-| `crowd` | `mail` | 270 | 1,474,048 | 119,695 | 3.17 s | 1, 4 |
-| `upgrade` | `mail` | 270 | 956,899 | 77,193 | 3.46 s | |
+The whole audit ran on 7748951, and again with the same schedules and seeds after the fixes that it led to.
 
-The readers with warm caches made 29.5 million more calls, and none was stale. Dovecot accepted 39,685 of 41,003 messages, and
-none of its 9,408 fetches lacked one, repeated one or damaged one. No daemon crashed. In the end `fsck` passed on
-every volume, and every restore matched. In the `disks` runs that was after `accept-loss` (item 2).
+| schedule | load | seconds | calls | fsyncs | the recorder's longest wait | [what was broken](#what-was-found) | on 7748951: the wait; the items |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `machines` | `mail` | 333 | 2,026,330 | 177,298 | 3.88 s | | 3.82 s |
+| `machines` | `hot-file` | 333 | 2,484,738 | 165,102 | **8.59 s** | 1, 3 | 8.00 s; 1 |
+| `disks` | `large` | 328 | 176,583 | 12,483 | **5.67 s** | 2 | 3.86 s; 2, 4 |
+| `disks` | `library` | 328 | 2,073,886 | 182,110 | 3.83 s | 2 | 5.28 s; 2, 4 |
+| `leases` | `library` | 319 | 1,879,030 | 165,809 | 3.82 s | | 3.83 s |
+| `leases` | `lock` | 319 | 856,479 | 56,960 | 3.78 s | | 3.85 s |
+| `restarts` | `mail` | 296 | 1,651,739 | 142,668 | 3.92 s | | 3.94 s |
+| `crowd` | `mail` | 270 | 1,948,495 | 174,640 | 3.04 s | | 3.17 s; 1, 5 |
+| `upgrade` | `mail` | 270 | 1,403,409 | 117,753 | 3.37 s | | 3.46 s |
+
+The readers with warm caches made 38.1 million more calls, of which one was stale (item 3). Dovecot accepted 55,167 of 56,758 messages, and
+none of its 12,401 fetches lacked one, repeated one or damaged one. No daemon crashed. In the end `fsck` passed on
+every volume, and every restore matched. The runs on 7748951 recorded 11.2 million calls, and lost nothing either.
 
 | fault, over the nine runs | times |
 | --- | --- |
@@ -52,51 +54,53 @@ every volume, and every restore matched. In the `disks` runs that was after `acc
 
 The recorder also killed and froze its own clients throughout.
 
-- **The upgrade** went from 7748951 to its unoptimized `make next` build, back on three nodes, forward again, and through
-  `emberfs finalize`. No recorded call failed while the five nodes were first upgraded, or while three went back. Two moves were still
-  under way, after 10 and 32 s, when the schedule killed their node's daemon. With an optimized build of bd54760, every move succeeded.
+- **The upgrade** went from 007b3a6 to its unoptimized `make next` build, back on three nodes, forward again, and through
+  `emberfs finalize`. No recorded call failed while the five nodes were first upgraded, or while three went back. Three of twelve moves failed, on the
+  node whose daemon the schedule kills 10 s later. With an optimized build of bd54760, every move succeeded.
 - **The `open` of 5.012 s** on a node with an old disk did not recur. In `restarts` the load starts as soon as there is a mount, and
   twice the old disk starts before the others. We think that it was the library's own timeout, which is now 4.6 s.
 
 ## The three failures
 
-- **A burst.** Eight processes on a node offered 400 MB/s. They got 23 to 64 MiB/s beside the other loads. When all five nodes did
-  so on disks that were held to 12 MiB/s, each got 5 to 10 MiB/s, and other calls failed (item 3).
-- **300 processes on one index.** In `lock` and `hot-file`, no lock had two holders and no update was lost. But see items 1 and 4.
+- **A burst.** Eight processes on a node offered 400 MB/s. They got 28 to 87 MiB/s beside the other loads. When all five nodes did
+  so on disks that were held to 12 MiB/s, each got 6 to 18 MiB/s, and other calls failed (item 2).
+- **300 processes on one index.** In `lock` and `hot-file`, no lock had two holders and no update was lost. Under the library, 300 appenders on one node
+  made about 450,000 calls in 25 s through a takeover, with no error, and waited at most 2.99 s. For the bare mount, see item 1.
 - **A million stale blocks.** The primary, and a node without a copy, read 1,000,960 blocks over and over. Both machines were paused for
-  120 s while a third overwrote every block. They then read 12.0 million blocks: none was stale, and no read failed. A process
-  caches at most 32 blocks, so only 512 blocks on each machine were also held in processes, which hit them 1.9 million times in all.
+  120 s while a third overwrote every block. They then read 6.9 million blocks: none was stale, and no read failed. A process
+  caches at most 32 blocks, so only 512 blocks on each machine were also held in processes, which hit them 2.0 million times in all.
 
 ## What was found
 
-Still there on 7748951, and listed in [known-issues.md](../docs/known-issues.md):
+Still there on 007b3a6, and listed in [known-issues.md](../docs/known-issues.md):
 
-1. **A crowd on the bare mount waits for over 5 s.** 300 processes that append to one file through one mount wait 1.2 s at the
-   median with no fault, because the kernel lets them through [one at a time](hot-files.md). A takeover comes on top: 349 calls took up to
-   5.58 s. With 300 processes over five nodes, a burst and slow disks, 31 calls took up to 8.00 s. Those that the judge listed were appends and
-   one fsync through the mount. The same crowds under the library waited at most 3.83 s. We know no fix but to fail the whole queue.
-2. **A few damaged bytes on two nodes stopped a volume (R18).** One byte was inverted in each table of the index on nodes 2 and 3. Recent
-   tables are a few KB long, so this struck both sets of the rows that say what each copy holds, and both nodes set their whole shared area aside. The top
-   volume, which node 3 led, then gave `EIO` until we ran `accept-loss`, although node 1's copy was sound. That is safe (R17), but R18 promises a repair.
-   It happened in both `disks` runs, and on one node in three of the four earlier runs with this fault. The area that was set aside also filled one disk of 8 GB.
-3. **Five slow disks under bursts failed calls.** With every disk held to 12 MiB/s and every node offering 400 MB/s, about 180 and 330 recorded calls
-   failed, and volumes were reported to have no primary. One `flock` through the library failed after 5.28 s. The documents said that slow disks alone
+1. **A crowd on the bare mount waits for over 5 s.** 300 processes that append to one file through one mount wait about a second with
+   no fault, because the kernel lets them through [one at a time](hot-files.md). A takeover comes on top. That took 4.93 s, but 5.58 s on 7748951, and no fix since
+   concerns it. With 300 processes over five nodes, a burst and slow disks, 42 calls took up to 8.59 s. Those that the judge listed were appends and
+   fsyncs through the mount. We know no fix but to fail the whole queue.
+2. **Five slow disks under bursts failed calls.** With every disk held to 12 MiB/s and every node offering 400 MB/s, about 300 and 1,500 recorded calls
+   failed, and one write took 5.67 s. On 7748951 a `flock` through the library failed there after 5.28 s. The documents had said that slow disks alone
    fail no call. The limit also slowed the disk that held the programs and their records. We did not trace it.
-4. **A takeover failed a crowd's calls under the library.** 300 processes on a node that was not the primary appended to one file, and got up to
-   4,922 errors when the primary was killed. Two more runs, made only to sample `status`, showed it again and showed why. The crowd makes either 20,000 appends a second, under
-   the write lease, or 350, with one recall for each. Each append is granted the lease, and the next, which is already on its way, must recall it. A file becomes hot only through
-   *another* node's conflict. In that state a call takes a second, and a takeover on top of it passes the deadline of 3.8 s.
-5. **13 of 1,130,000 simulator seeds failed.** See below.
+3. **One `sendfile` on the bare mount was stale**, just as its paused machine went on. It happened once on 7d79757 too.
+   [semantics.md](../docs/semantics.md#what-the-kernel-gets-wrong) lists that limit.
 
-Before that, twelve runs of the same schedules on 7d79757, bd54760 and cbe7590 recorded 16.5 million calls in 54 minutes. They showed item 1 (5.03 and
-5.75 s), item 4, and these:
+Found on 7748951:
 
-6. **An overloaded etcd never recovered. Fixed in cbe7590.** The test of [120 machines](../docs/scale.md#120-separate-machines-lose-a-rack-measured)
+4. **A few damaged bytes on two nodes stopped a volume (R18). Fixed in 9c63446.** After a power cut, one byte was inverted in each table of the index on two nodes.
+   Both set their whole shared area aside. The top volume, which one of them led, gave `EIO` until we ran `accept-loss`, although its third copy was sound.
+   The power cut had lost the tables' spare copies ([damage.md](damage.md)). No node lost its shared area in the six such restarts on 007b3a6.
+5. **A write lease went back and forth within one node. Fixed in 007b3a6.** 300 appenders under the library made either 20,000 appends a second or
+   350, with one recall for each. Each append was granted the lease, and the next, which was already on its way, had to recall it. A call then took a second, and a
+   takeover on top of it failed up to 4,922 calls. That happened in all four runs of `crowd` before the fix, and not in the one after it. Two of the four were made only to sample `status`.
+6. **13 of 1,130,000 simulator seeds failed.** Three fixes followed, but [some seeds still fail](#the-simulator).
+
+Before that, twelve runs of the same schedules on 7d79757, bd54760 and cbe7590 recorded 16.5 million calls in 54 minutes. They showed items 1, 3 and 5. And:
+
+7. **An overloaded etcd never recovered. Fixed in cbe7590.** The test of [120 machines](../docs/scale.md#120-separate-machines-lose-a-rack-measured)
    found it, and [map.md](map.md#an-overloaded-etcd-must-recover) has the cause.
-7. **One `sendfile` on the bare mount was stale**, just as its paused machine went on. [semantics.md](../docs/semantics.md#what-the-kernel-gets-wrong) lists that limit.
 
-In every run, `sendfile` on the bare mount sometimes sent a write's new bytes up to the file's old size: 273 times on 7748951. Those bytes were committed, and no such
-result was older than an fsync, so it breaks neither promise 3 nor 4. It is an exception to the atomicity of a write. The judge allows the library no
+In every run, `sendfile` on the bare mount sometimes sent a write's new bytes up to the file's old size: 251 times on 007b3a6. That is an exception to the atomicity of a write.
+It is no breach of promise 3 or 4 in itself, since the bytes were committed and the judge holds each such result against the fsyncs as the old version. The judge allows the library no
 such result, and the library gave none.
 
 The audit's own mistakes:
@@ -108,7 +112,7 @@ The audit's own mistakes:
 ## The simulator
 
 At 7748951, seeds 7,000,000 to 7,999,999 ran with the defaults, which do not use the cache in the process. So 100,000 from 8,000,000 ran with `--caching`. Another 30,000
-ran with `--contended`, `--heavy`, `--cramped` or `--sick-disks`, and passed. No seed broke a rule about what clients read or wrote. The auditor traced none of these:
+ran with `--contended`, `--heavy`, `--cramped` or `--sick-disks`, and passed. No seed broke a rule about what clients read or wrote, but these failed:
 
 | failure | default | `--caching` |
 | --- | --- | --- |
@@ -117,13 +121,18 @@ ran with `--contended`, `--heavy`, `--cramped` or `--sick-disks`, and passed. No
 | A read failed after the last fault. | | 8084221 |
 | One copy still had a damaged block at the end. | | 8030076 |
 
+Tracing them led to three fixes: 377fe4b, 048f5b9 and 6ea0ab6. The first two could have lost confirmed data after damage.
+
+**At 007b3a6, four of 530,000 fresh seeds failed**, none of them among the 40,000 with `--caching`. In 9470455 and 9513291 the volumes were not all served and caught up in time.
+In 9634435 and 9649471 a call took 2.6 to 2.7 s beside one sick disk. Nobody has traced these, and there was no time for the rest of the million.
+
 ## Not tested
 
 - Real disks and real power cuts. The machines were virtual, and no block was ever half written.
 - 30 minutes of one cluster's life. The 47 minutes are the sum of nine clusters.
 - An upgrade between two different commits. Both builds came from one, and differ in their protocol version.
 - Revoking a key under load, stepped clocks, a restored etcd, `give-up`, rot in a journal, Postfix, and mdbox.
-- The test of 120 machines on 7748951. It ran on cbe7590, before the shards' heartbeats were aligned.
+- The test of 120 machines on 007b3a6. It ran on cbe7590, before the shards' heartbeats were aligned.
 - All that [promises.md](../docs/promises.md) lists as not checked under faults, and the recorder's rules, which are the project's own.
 
 ## The earlier audits
