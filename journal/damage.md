@@ -83,6 +83,14 @@ each table, and at least 256 KiB, has a spare copy. The row that says how far a 
 stored at both ends of the keys for the same reason. RocksDB's manifest and the journal's label have
 spare copies too, since [an attack](attacks.md#attacking-the-rules-for-damage) showed what one bad bit in them cost.
 
+The spare copies of tables were not flushed at first, as if a power cut and damage never came together.
+The audit flips a byte in every table *after* a power cut, and most nodes that it struck lost their whole
+shared area. The newest tables are the small ones, and their copies were still in the page cache. One bad
+block in such a table covers both rows that describe a copy. A test with six tables failed 40 times of 40,
+and none once each copy was flushed before it got its name. A table is still without a copy from when RocksDB
+adds it until the checkpoint ends, or until the next housekeeping if a compaction made it. The spare
+copy of the manifest is still not flushed.
+
 ## Evidence
 
 The simulator hides most disks, damages journals, blocks and index ranges on every copy at once, and

@@ -133,7 +133,9 @@ impl Disk {
     pub(crate) fn refresh_spares(&self) {
         // 256 KiB, but for a very small disk.
         let bytes_min = self.0.segment_bytes as usize / 256;
-        let manifest = lock(&self.0.spare_manifest).refresh(self.0.index.path());
+        // The lock is held to the end, so that it also keeps two threads from copying tables at once.
+        let mut spare_manifest = lock(&self.0.spare_manifest);
+        let manifest = spare_manifest.refresh(self.0.index.path());
         if let Err(error) = spare_tables::refresh(&self.0.index, bytes_min).and(manifest) {
             tracing::debug!(%error, "cannot copy a file of the index");
         }

@@ -12,7 +12,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -23,11 +23,15 @@ use crate::spare_manifest::SPARE_MANIFEST;
 
 pub const SPARES: &str = "spare";
 
+/// A copy has this name, in the directory of the index, until it is flushed.
+const DRAFT: &str = "spare.new";
+
 /// A spare copy holds the last `1 / SHARE` of its table, which covers the filters.
 const SHARE: usize = 12;
 
 /// Copies at least `bytes_min` of each table that is new, and deletes the copies of those that have
-/// gone. The copies are not flushed: one that a crash has spoiled fails its checksum.
+/// gone. The copies are flushed, since the newest tables are the small ones, which need them most.
+/// Only one call may run at a time.
 pub fn refresh(index: &DB, bytes_min: usize) -> io::Result<()> {
     let spares = index.path().join(SPARES);
     fs::create_dir_all(&spares)?;
@@ -41,15 +45,23 @@ pub fn refresh(index: &DB, bytes_min: usize) -> io::Result<()> {
             fs::remove_file(spare.path())?;
         }
     }
+    let has_new = !missing.is_empty();
     for (name, size) in missing {
         let len = (size / SHARE).max(bytes_min).min(size);
         let (offset, mut end) = ((size - len) as u64, vec![0; len]);
         File::open(index.path().join(name))?.read_exact_at(&mut end, offset)?;
         let spare = checksum::prepend(&[&offset.to_le_bytes()[..], &end].concat());
-        let path = spares.join(name);
-        fs::write(&path, spare).inspect_err(|_| drop(fs::remove_file(&path)))?;
+        let draft = index.path().join(DRAFT);
+        write_flushed(&draft, &spare).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        fs::rename(draft, spares.join(name))?;
     }
-    Ok(())
+    if has_new { File::open(spares)?.sync_all() } else { Ok(()) }
+}
+
+fn write_flushed(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    file.write_all(bytes)?;
+    file.sync_data()
 }
 
 /// Writes each sound copy over its table, if they differ. The index must be closed.

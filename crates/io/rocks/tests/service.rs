@@ -413,6 +413,52 @@ fn a_small_table_is_restored_from_its_spare_copy() {
     }
 }
 
+/// The disk has 8 GiB, since a smaller one keeps smaller spare copies. Its image is sparse.
+#[test]
+fn a_flipped_byte_in_every_table_after_a_power_cut_costs_only_those_blocks() {
+    let (images, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let [live, cut] = ["live", "cut"].map(|name| images.path().join(name));
+    File::create(&live).unwrap().set_len(8 << 30).unwrap();
+    run(Command::new("mkfs.ext4").args(["-q", "-N", "4096", "-J", "size=8"]).arg(&live));
+    let disk = Mounted::image(&live);
+    let mut store = Store::with_cache(&disk.path(), 256 * MIB).unwrap();
+    let mut history = History::default();
+    for count in [5000, 3, 2000, 300, 1, 20] {
+        for _ in 0..count {
+            let file = history.create(Kind::File);
+            history.append(file, 600);
+        }
+        store.digest(&history);
+        store.checkpoint();
+    }
+    let mut source = Store::start(other.path());
+    source.digest(&history);
+
+    // A copy is of one moment only if nothing was written meanwhile.
+    let modified = || fs::metadata(&live).unwrap().modified().unwrap();
+    let copy = |from: &Path, to: &Path| run(Command::new("cp").arg(from).arg(to));
+    eventually(|| {
+        let before = modified();
+        copy(&live, &cut);
+        modified() == before
+    });
+    for percent in [0, 3, 10, 20, 30, 40, 49] {
+        let image = tempfile::NamedTempFile::new().unwrap();
+        copy(&cut, image.path());
+        let disk = Mounted::image(image.path());
+        for table in files(&disk.path(), "index", ".sst") {
+            flip(&table, 10 + fs::metadata(&table).unwrap().len() * percent / 100);
+        }
+        request_rebuild(&disk.path().join("shared")).unwrap();
+
+        let mut store = Store::start(&disk.path());
+        assert_eq!(store.stored[&VOLUME].digested.index, history.end());
+        let repaired = store.repair_from(&mut source, &[]);
+        assert!(repaired < 300_000, "the repair took {repaired} bytes at {percent}%");
+        store.check(&history);
+    }
+}
+
 #[test]
 fn the_list_of_tables_is_restored_from_its_spare_copy() {
     let len = |path: &Path| fs::metadata(path).unwrap().len();
