@@ -95,6 +95,17 @@ fn a_primary_that_has_not_heard_of_its_successor_confirms_nothing() {
 }
 
 #[test]
+fn a_deposed_primary_does_not_repair_damaged_logs_with_records_that_were_never_committed() {
+    let found = sweep(0..2, |at| Scenario::random([7_169_309, 7_748_330][at as usize]), None, 1);
+    assert!(found.failures.is_empty(), "{found}");
+    let script = [
+        (1500, 6000, Victim::Primary, Trouble::Cut(Cut::Incoming)),
+        (5500, 0, Victim::Any, Trouble::DamagedJournals),
+    ];
+    survives(100, &script, |scenario| scenario.setup.plan.cell_bytes = 24);
+}
+
+#[test]
 fn records_that_are_damaged_on_both_sides_of_a_change_of_epoch_are_repaired() {
     let script = [
         (4000, 100, Victim::Any, Trouble::PowerCut(Disk::Same)),

@@ -109,7 +109,8 @@ impl VolumeCopy {
         if !is_idle || after != self.log.last() {
             return;
         }
-        for record in records {
+        let count = self.log.count_compatible(&records, &self.integrity);
+        for record in records.into_iter().take(count) {
             self.log.refill(record, &self.integrity, cx.now);
         }
         for record in self.log.continuation(self.log.last(), &self.integrity, u64::MAX) {

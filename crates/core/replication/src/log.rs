@@ -169,6 +169,29 @@ impl Log {
         if connects { rest } else { &[] }
     }
 
+    /// How many of another copy's `records` this log can take without giving up detached records
+    /// of a more advanced log. The other copy may be a deposed primary, whose last records were
+    /// never committed, while the detached ones were.
+    pub fn count_compatible(&self, records: &[Record], integrity: &Integrity) -> usize {
+        if self.last_detached() <= records.last().map(|record| record.position) {
+            return records.len();
+        }
+        let position_in = |records: &[Record], index: Index| {
+            let at = records.binary_search_by_key(&index, |it| it.position.index).ok()?;
+            Some(records[at].position)
+        };
+        let is_compatible = |&&Record { position, .. }: &&Record| {
+            let next = position.index.next();
+            let precedes = |neighbour| {
+                position_in(records, next) == Some(neighbour)
+                    || !self.detached_after(position, integrity).is_empty()
+            };
+            position_in(&self.detached, position.index).is_none_or(|own| own == position)
+                && position_in(&self.detached, next).is_none_or(precedes)
+        };
+        records.iter().take_while(is_compatible).count()
+    }
+
     pub fn base(&self) -> Position {
         self.base
     }
