@@ -106,6 +106,13 @@ fn a_deposed_primary_does_not_repair_damaged_logs_with_records_that_were_never_c
 }
 
 #[test]
+fn an_import_does_not_replace_the_last_sound_copy_of_a_block_that_is_still_in_the_log() {
+    let scenarios = [Scenario::random(7_891_000), Scenario::random(8_025_550).caching()];
+    let found = sweep(0..2, |at| scenarios[at as usize].clone(), None, 1);
+    assert!(found.failures.is_empty(), "{found}");
+}
+
+#[test]
 fn records_that_are_damaged_on_both_sides_of_a_change_of_epoch_are_repaired() {
     let script = [
         (4000, 100, Victim::Any, Trouble::PowerCut(Disk::Same)),

@@ -167,7 +167,11 @@ impl VolumeCopy {
         if primary.is_some() && self.imports.failures == 0 {
             self.imports.current.take_if(|it| it.received == 0 && Some(it.source) != primary);
         }
-        if !self.is_area_busy() && self.area.staged.is_none() && self.map.has_read() {
+        // The log is digested first. It may hold the last sound copy of a block that the source
+        // would send as damaged (R18).
+        let is_undigested = self.area.offered < self.log.boundary_at_or_before(self.committed);
+        let is_ready = is_full || !is_undigested || !self.area.is_readable();
+        if is_ready && !self.is_area_busy() && self.area.staged.is_none() && self.map.has_read() {
             let retry_at = (self.imports.failed + RETRY).max(self.removals_due(cx));
             if now < retry_at {
                 return retry_at;
