@@ -80,9 +80,14 @@ impl Repairs {
             Damage::Store => false,
         };
         if is_news {
-            self.retry_at = Instant(0);
-            self.unhelpful.clear();
+            self.retry_now();
         }
+    }
+
+    /// Ends the wait after a failed round, and lets every copy be asked again.
+    pub fn retry_now(&mut self) {
+        self.retry_at = Instant(0);
+        self.unhelpful.clear();
     }
 
     pub fn is_needed(&self) -> bool {

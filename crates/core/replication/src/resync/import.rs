@@ -316,6 +316,8 @@ impl VolumeCopy {
         self.log.rebase(snapshot);
         self.committed = self.committed.max(index);
         self.area.incomplete = None;
+        // Damage outlasts an import in the files that have not changed, and can now be repaired.
+        self.repairs.retry_now();
         (self.area.offered, self.area.digested, self.area.durable) = (index, index, index);
         if let Role::Following(following) = &mut self.role {
             following.resume(index);
