@@ -113,7 +113,9 @@ impl LeaseTable {
             };
             if conflicts {
                 clear = false;
-                contended |= holder != by;
+                // A holder's own changes may have been sent before it had the write lease. If each
+                // of them were granted the lease again, the next would have to recall it.
+                contended |= holder != by || lease.write;
                 if self.recalled.insert((holder, inode)) {
                     self.unsent.push((holder, inode));
                 }
@@ -239,6 +241,19 @@ mod tests {
         assert!(table.clear(START, FILE, A, Access::LeasedWrite));
         assert_eq!(table.grant(START, FILE, B, GrantReason::Read), None);
         assert!(!table.clear(START, FILE, B, Access::Read));
+    }
+
+    #[test]
+    fn writes_that_crossed_a_grant_recall_it_only_once() {
+        let mut table = LeaseTable::default();
+        let (number, _) = table.grant(START, FILE, A, GrantReason::Write).unwrap();
+        assert!(!table.clear(START, FILE, A, Access::Change));
+        table.take_back(FILE, A, number);
+        for _ in 0..2 {
+            assert!(table.clear(START, FILE, A, Access::Change));
+            assert_eq!(table.grant(START, FILE, A, GrantReason::Write), None);
+        }
+        assert!(table.grant(START + COOLING, FILE, A, GrantReason::Write).is_some());
     }
 
     #[test]
