@@ -98,3 +98,17 @@ makes a block unreadable everywhere for a while. It keeps one sound copy of each
 every confirmed write and three identical copies, with no operator. The planted bugs
 `RecoverFromLostCopies` and `ForgetLostRows` each make it report a lost write. The simulator loses
 index rows directly, so the rebuild of RocksDB is tested on real files, and by `emberfs check`.
+
+## What a million seeds found
+
+Of 1.1 million fresh seeds at 7748951, eight failed because of damage. All eight were the system's fault, and none gave a wrong answer.
+
+| seeds | cause | what we did |
+| --- | --- | --- |
+| 7169309, 7748330 | A copy that refilled a gap in its journal took a deposed primary's uncommitted records, which displaced its own committed ones. | It stops at the first record that conflicts. |
+| 7891000, 8025550 | An import replaced a sound block, still in the importer's log, with the source's damaged one. | The log is digested before the import. |
+| 8030076 | A repair waited out a backoff from before the copy had left. | It starts again after an import. |
+| 7392631, 7742607, 8008026 | One copy lost rows, and both others fell beyond the log's reach before it was repaired. | Not fixed: see [known-issues.md](../docs/known-issues.md). |
+
+Four more seeds had one call of about 2.5 s, because a primary's shared area hung unnoticed. Handing over after 4 s without a digest fixed them in the
+simulator. We left that change out, because a burst can also hold up digestion for seconds, and we had not tried it on real nodes.
