@@ -1,11 +1,11 @@
 # Auditing the promises on separate machines
 
 > - **Problem.** The promises must hold on separate machines, where power can really be lost.
-> - **Result.** The last audit, of commit 007b3a6, recorded 14.5 million calls in 47 minutes of faults. Nothing that was
+> - **Result.** The last audit, of commit 6f96947, recorded 14.5 million calls in 47 minutes of faults. Nothing that was
 >   confirmed was lost, and no `read` was stale or wrong. **But it did not pass.** Calls took up to 8.6 s in a crowd on the
 >   bare mount, bursts on five slow disks failed calls, and one `sendfile` on the bare mount was stale.
 
-Each audit was made by someone who wrote none of the system. The last auditor did write two fixes, cbe7590 and 007b3a6. The promises
+Each audit was made by someone who wrote none of the system. The last auditor did write two fixes, cbe7590 and 6f96947. The promises
 are listed in [promises.md](../docs/promises.md), and [scripts/audit](../scripts/audit/README.md) has the schedules and the judge.
 
 ## How
@@ -20,7 +20,7 @@ everything back, `fsck` compared the copies, and one volume was restored from a 
 
 Our machines take 6 s to lose power, and take one fault at a time. So the schedules were stretched by up to 63 s.
 
-## The runs on 007b3a6
+## The runs on 6f96947
 
 The whole audit ran on 7748951, and again with the same schedules and seeds after the fixes that it led to.
 
@@ -54,7 +54,7 @@ every volume, and every restore matched. The runs on 7748951 recorded 11.2 milli
 
 The recorder also killed and froze its own clients throughout.
 
-- **The upgrade** went from 007b3a6 to its unoptimized `make next` build, back on three nodes, forward again, and through
+- **The upgrade** went from 6f96947 to its unoptimized `make next` build, back on three nodes, forward again, and through
   `emberfs finalize`. No recorded call failed while the five nodes were first upgraded, or while three went back. Three of twelve moves failed, on the
   node whose daemon the schedule kills 10 s later. With an optimized build of bd54760, every move succeeded.
 - **The `open` of 5.012 s** on a node with an old disk did not recur. In `restarts` the load starts as soon as there is a mount, and
@@ -72,7 +72,7 @@ The recorder also killed and froze its own clients throughout.
 
 ## What was found
 
-Still there on 007b3a6, and listed in [known-issues.md](../docs/known-issues.md):
+Still there on 6f96947, and listed in [known-issues.md](../docs/known-issues.md):
 
 1. **A crowd on the bare mount waits for over 5 s.** 300 processes that append to one file through one mount wait about a second with
    no fault, because the kernel lets them through [one at a time](hot-files.md). A takeover comes on top. That took 4.93 s, but 5.58 s on 7748951, and no fix since
@@ -86,10 +86,10 @@ Still there on 007b3a6, and listed in [known-issues.md](../docs/known-issues.md)
 
 Found on 7748951:
 
-4. **A few damaged bytes on two nodes stopped a volume (R18). Fixed in 9c63446.** After a power cut, one byte was inverted in each table of the index on two nodes.
+4. **A few damaged bytes on two nodes stopped a volume (R18). Fixed in 28a535b.** After a power cut, one byte was inverted in each table of the index on two nodes.
    Both set their whole shared area aside. The top volume, which one of them led, gave `EIO` until we ran `accept-loss`, although its third copy was sound.
-   The power cut had lost the tables' spare copies ([damage.md](damage.md)). No node lost its shared area in the six such restarts on 007b3a6.
-5. **A write lease went back and forth within one node. Fixed in 007b3a6.** 300 appenders under the library made either 20,000 appends a second or
+   The power cut had lost the tables' spare copies ([damage.md](damage.md)). No node lost its shared area in the six such restarts on 6f96947.
+5. **A write lease went back and forth within one node. Fixed in 6f96947.** 300 appenders under the library made either 20,000 appends a second or
    350, with one recall for each. Each append was granted the lease, and the next, which was already on its way, had to recall it. A call then took a second, and a
    takeover on top of it failed up to 4,922 calls. That happened in all four runs of `crowd` before the fix, and not in the one after it. Two of the four were made only to sample `status`.
 6. **13 of 1,130,000 simulator seeds failed.** Three fixes followed, but [some seeds still fail](#the-simulator).
@@ -99,7 +99,7 @@ Before that, twelve runs of the same schedules on 7d79757, bd54760 and cbe7590 r
 7. **An overloaded etcd never recovered. Fixed in cbe7590.** The test of [120 machines](../docs/scale.md#120-separate-machines-lose-a-rack-measured)
    found it, and [map.md](map.md#an-overloaded-etcd-must-recover) has the cause.
 
-In every run, `sendfile` on the bare mount sometimes sent a write's new bytes up to the file's old size: 251 times on 007b3a6. That is an exception to the atomicity of a write.
+In every run, `sendfile` on the bare mount sometimes sent a write's new bytes up to the file's old size: 251 times on 6f96947. That is an exception to the atomicity of a write.
 It is no breach of promise 3 or 4 in itself, since the bytes were committed and the judge holds each such result against the fsyncs as the old version. The judge allows the library no
 such result, and the library gave none.
 
@@ -121,9 +121,9 @@ ran with `--contended`, `--heavy`, `--cramped` or `--sick-disks`, and passed. No
 | A read failed after the last fault. | | 8084221 |
 | One copy still had a damaged block at the end. | | 8030076 |
 
-Tracing them led to three fixes: 377fe4b, 048f5b9 and 6ea0ab6. The first two could have lost confirmed data after damage.
+Tracing them led to three fixes: 34c1f5c, cbd0e8f and cbf159d. The first two could have lost confirmed data after damage.
 
-**At 007b3a6, four of 530,000 fresh seeds failed**, none of them among the 40,000 with `--caching`. In 9470455 and 9513291 the volumes were not all served and caught up in time.
+**At 6f96947, four of 530,000 fresh seeds failed**, none of them among the 40,000 with `--caching`. In 9470455 and 9513291 the volumes were not all served and caught up in time.
 In 9634435 and 9649471 a call took 2.6 to 2.7 s beside one sick disk. Nobody has traced these, and there was no time for the rest of the million.
 
 ## Not tested
@@ -132,7 +132,7 @@ In 9634435 and 9649471 a call took 2.6 to 2.7 s beside one sick disk. Nobody has
 - 30 minutes of one cluster's life. The 47 minutes are the sum of nine clusters.
 - An upgrade between two different commits. Both builds came from one, and differ in their protocol version.
 - Revoking a key under load, stepped clocks, a restored etcd, `give-up`, rot in a journal, Postfix, and mdbox.
-- The test of 120 machines on 007b3a6. It ran on cbe7590, before the shards' heartbeats were aligned.
+- The test of 120 machines on 6f96947. It ran on cbe7590, before the shards' heartbeats were aligned.
 - All that [promises.md](../docs/promises.md) lists as not checked under faults, and the recorder's rules, which are the project's own.
 
 ## The earlier audits
