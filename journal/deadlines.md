@@ -103,6 +103,38 @@ The checker's rule now has no excuse but a lock, and a stopped node or process o
 
 The third run found something else, an `EAGAIN` from an append, which was not about time.
 
+## The guess must not spread
+
+The test of SQLite through two takeovers failed once in 37 runs, with "database disk image is malformed", which is how
+SQLite reports `EIO` from a read. The second takeover had begun half a second after the first ended. There were two causes.
+
+- A direct read through the mount takes none of the kernel's locks, so it cannot have queued, yet it was charged for every
+  stall of its volume. It is now charged only for a stall of its own open file, because a large read is several requests.
+- One call that timed out early marked the primary as unreachable. All calls on the volume then failed at once for the rest of the
+  takeover, even the library's reads, which we had believed to keep their own deadline. Now only calls that may have queued do.
+
+We looked for a way to end the guess. A process that started after a stall cannot have waited through it, but its start time is
+only in `/proc/PID/stat`, which can deadlock the daemon. An `open` that has returned ends a system call, but only for its thread, and the library
+does not say which thread calls. A write through a new descriptor can take the inode's lock ahead of older waiters, so it must keep their deadline.
+
+## A restart of the daemon
+
+`emberfs check` failed in CI, with three calls of 5.2 to 5.8 s after every node had restarted with a damaged index. The calls had waited 3 s for an
+election. Their daemon then met the damage and restarted to rebuild its index, and the next daemon gave them 3.8 s more.
+`emberfs check --faults damaged-indexes --repeats 12` showed it in both of two runs. By reading we found a worse case: nothing failed a
+call while a daemon was starting, and a rebuild of a large index can take minutes.
+
+| option | why not |
+| --- | --- |
+| Fail every waiting call before the restart. | It fails the read that found the damage, although a sound copy can serve it (R18). |
+| Stop gracefully, with a handover. | Reads that wait for the broken index would hold the stop for its whole 2 s. |
+| Treat every start as a stall since the last daemon died. | A node that an operator starts after two seconds would fail calls that had not waited at all. |
+
+Now a daemon that ends by itself leaves the age of its oldest call, and the next one treats that as a stall. A daemon that is still starting at
+the calls' deadline fails them, as the supervisor does while there is no daemon. That takes a thread while it starts. The supervisor could
+do it only with a handshake in both directions, because the two must never read the device together.
+In nine runs with two such faults each, on a busy machine, the longest wait was 4.35 s.
+
 ## A node that would not die
 
 A supervisor that was killed with its daemon could stay until `umount -f`. **We guessed** that its warden was

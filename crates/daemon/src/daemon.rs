@@ -13,7 +13,7 @@ use emberfs_fuse::{DeviceError, Session};
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
 use emberfs_shm::now;
 use emberfs_types::planted::{self, Bug};
-use emberfs_types::{Incarnation, ShardId};
+use emberfs_types::{Incarnation, Instant, ShardId};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use signal_hook::low_level::exit;
 use tracing::{error, info, warn};
@@ -22,7 +22,7 @@ use crate::certificate::load_tls;
 use crate::core::{Core, Mailboxes, Parts};
 use crate::moves::Moves;
 use crate::process::{StopSignals, start_logging};
-use crate::{Config, ConfigError, Error, Polling, dirs, http};
+use crate::{Config, ConfigError, Error, Polling, dirs, http, restart};
 
 /// Holds the supervisor's pid, in the environment of a daemon. Its standard input is `/dev/fuse`.
 pub const SUPERVISOR_VARIABLE: &str = "EMBERFS_SUPERVISOR";
@@ -72,11 +72,8 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
     let cannot_start = |error| (Exit::CannotStart, error);
     let config = config.map_err(|error| cannot_start(error.into()))?;
     let _span = tracing::info_span!("daemon", node = config.node.0).entered();
-    let claim = dirs::claim_data(&config).map_err(cannot_start)?;
-    // The next daemon assumes that this one is gone once it gets the lock, so only our exit may
-    // release it.
-    std::mem::forget(claim);
-    open(&config, path).map_err(cannot_start)?.run().map_err(|error| match error {
+    let since = restart::inherited_wait();
+    start(&config, path, since).map_err(cannot_start)?.run(since).map_err(|error| match error {
         Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
         Error::StoreHasRoom => (Exit::StartAgain, error),
         Error::StoreDamaged => match emberfs_rocks::request_rebuild(&config.store_dir()) {
@@ -87,7 +84,20 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
     })
 }
 
-fn open(config: &Config, path: &Path) -> Result<Core, Error> {
+fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
+    // The next daemon assumes that this one is gone once it gets the lock, so only our exit may
+    // release it.
+    std::mem::forget(dirs::claim_data(config)?);
+    let device = io::stdin().as_fd().try_clone_to_owned()?;
+    let parts = restart::refusing_late_calls(config, device.as_fd(), since, || open(config))?;
+    let session = Session::resume(device)?.with_fail_stop(config.fail_stop());
+    let started = parts.started;
+    let core = Core::new(config, fs::canonicalize(path)?, session, parts)?;
+    info!(listen = %config.listen, took = ?(now() - started), "running");
+    Ok(core)
+}
+
+fn open(config: &Config) -> Result<Parts, Error> {
     // The lease promises of an earlier daemon expire one term after this moment (R13), so read the
     // clock first.
     let started = now();
@@ -162,13 +172,11 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
             .map_err(|error| Error::Log("journal or recovery table", error.into()))
     };
     let engines = ShardId::all().map(start_engine).collect::<Result<_, _>>()?;
-    let session = Session::resume(io::stdin().as_fd().try_clone_to_owned()?)?
-        .with_fail_stop(config.fail_stop());
     let (moves, move_feed) = Moves::start(config, map.scope())?;
     http::start(config, moves)?;
-    let parts = Parts {
+    Ok(Parts {
         engines,
-        session,
+        node_state,
         store,
         map,
         move_feed,
@@ -178,10 +186,7 @@ fn open(config: &Config, path: &Path) -> Result<Core, Error> {
         inboxes,
         signals,
         started,
-    };
-    let core = Core::new(config, fs::canonicalize(path)?, parts)?;
-    info!(listen = %config.listen, took = ?(now() - started), "running");
-    Ok(core)
+    })
 }
 
 fn plant_bug() {

@@ -32,6 +32,7 @@ mod mount_point;
 pub mod mounts;
 pub mod moves;
 mod process;
+mod restart;
 pub mod summary;
 mod supervisor;
 

@@ -23,7 +23,7 @@ use tracing::{error, info, warn};
 use crate::admin::{self, Outcome, Request, Response, Server};
 use crate::daemon::{self, Exit};
 use crate::process::{StopSignals, again, start_logging};
-use crate::{Config, Error, dirs, mount_point, mounts};
+use crate::{Config, Error, dirs, mount_point, mounts, restart};
 
 /// Is set in the environment of a supervisor's invalidator.
 pub const INVALIDATOR_VARIABLE: &str = "EMBERFS_INVALIDATOR";
@@ -101,6 +101,7 @@ fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Err
     emptied
         .and_then(|()| emberfs_shm_server::discard_open_files(&config.runtime_dir()))
         .map_err(|error| Error::Log("recovery table", error))?;
+    restart::take_wait(&config.runtime_dir());
     let source = config.runtime_dir().to_string_lossy().into_owned();
     let program = env::current_exe()?;
     let options = Options { source, shared_mappings: config.shared_mappings };
@@ -146,8 +147,17 @@ struct Supervisor<'a> {
 }
 
 enum State {
-    Up { child: Child, pidfd: OwnedFd, since: Instant },
-    Down { since: Instant, restart: Option<Instant>, outage: Option<Outage> },
+    Up {
+        child: Child,
+        pidfd: OwnedFd,
+        since: Instant,
+    },
+    /// Calls may have been waiting `since` before the daemon ended.
+    Down {
+        since: Instant,
+        restart: Option<Instant>,
+        outage: Option<Outage>,
+    },
 }
 
 impl Supervisor<'_> {
@@ -210,7 +220,9 @@ impl Supervisor<'_> {
         let has = |exit: Exit| status.code() == Some(exit as i32);
         let pause = BACKOFF[self.deaths.min(BACKOFF.len() - 1)];
         let restart = (self.config.restart || has(Exit::StartAgain)).then_some(now + pause);
-        self.state = State::Down { since: now, restart, outage: None };
+        let waited = restart::take_wait(&self.config.runtime_dir()).unwrap_or_default();
+        let since = now.checked_sub(waited).unwrap_or(now);
+        self.state = State::Down { since, restart, outage: None };
         self.deaths += 1;
         if has(Exit::Unmounted) {
             return Err(DeviceError::Unmounted.into());
@@ -223,13 +235,19 @@ impl Supervisor<'_> {
     }
 
     fn start(&mut self) -> Result<(), Error> {
-        if let State::Down { outage, .. } = &mut self.state {
-            *outage = None;
+        let mut waited = Duration::ZERO;
+        // An outage has failed the calls that were waiting, and an operator's start follows a stop.
+        if let State::Down { since, restart, outage } = &mut self.state
+            && outage.take().is_none()
+            && restart.is_some()
+        {
+            waited = since.elapsed();
         }
         let program =
             if self.program.exists() { &self.program } else { Path::new("/proc/self/exe") };
         let child = again(program)
             .env(daemon::SUPERVISOR_VARIABLE, std::process::id().to_string())
+            .env(restart::WAITED_VARIABLE, waited.as_millis().to_string())
             .stdin(self.device.try_clone()?)
             .spawn()
             .map_err(Error::file(program))?;

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use emberfs_harness::{Cluster, Direction, Signal, send_signal, wait_for};
 use emberfs_types::Errno;
@@ -111,8 +111,8 @@ fn a_mount_fails_calls_while_its_daemon_stays_down_and_then_serves_the_same_desc
     assert_everywhere(&cluster, "inbox", b"hello again");
 }
 
-#[test]
-fn a_supervisor_restarts_its_daemon_and_no_call_fails() {
+/// A healthy cluster whose supervisors restart their daemons, as those of a real one do.
+fn restarting_cluster() -> Cluster {
     let mut cluster = small_cluster().start().unwrap();
     cluster.stop(Signal::INT).unwrap();
     for path in cluster.nodes().map(|node| cluster.node_dir(node).join("config.toml")) {
@@ -121,6 +121,53 @@ fn a_supervisor_restarts_its_daemon_and_no_call_fails() {
     }
     cluster.run().unwrap();
     cluster.wait_until_healthy().unwrap();
+    cluster
+}
+
+#[track_caller]
+fn assert_fails_in_time(path: &Path) {
+    let began = Instant::now();
+    assert_eq!(fs::metadata(path).unwrap_err().raw_os_error(), Some(libc::EIO));
+    assert!(began.elapsed() < Duration::from_secs(5), "it took {:?}", began.elapsed());
+}
+
+#[test]
+fn a_call_does_not_start_afresh_with_the_next_daemon() {
+    let cluster = restarting_cluster();
+    let node = cluster.locate(&cluster.mount(1)).unwrap().replicas[0].0;
+    let first = cluster.pid(node).unwrap();
+    cluster.cut(node, None, Direction::Both).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| assert_fails_in_time(&cluster.mount(node).join("inbox")));
+        thread::sleep(Duration::from_millis(500));
+        signal(&cluster, node, Signal::TERM);
+    });
+    wait_for("a new pid", || cluster.pid(node).ok().filter(|&pid| pid != first)).unwrap();
+}
+
+#[test]
+fn calls_fail_in_time_while_a_daemon_is_slow_to_start() {
+    let cluster = restarting_cluster();
+    let path = cluster.mount(2).join("inbox");
+    deliver(&path, b"hello").unwrap();
+    // A starting daemon reads this file, and a pipe in its place holds the daemon up.
+    let nodes = config(&cluster, 2).data_dir.join("nodes.json");
+    let known = fs::read(&nodes).unwrap();
+    fs::remove_file(&nodes).unwrap();
+    nix::unistd::mkfifo(&nodes, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let mut pipe = File::options().read(true).write(true).open(&nodes).unwrap();
+
+    signal(&cluster, 2, Signal::KILL);
+    assert_fails_in_time(&path);
+    fs::remove_file(&nodes).unwrap();
+    pipe.write_all(&known).unwrap();
+    drop(pipe);
+    assert_everywhere(&cluster, "inbox", b"hello");
+}
+
+#[test]
+fn a_supervisor_restarts_its_daemon_and_no_call_fails() {
+    let cluster = restarting_cluster();
     let node = cluster.locate(&cluster.mount(1)).unwrap().replicas[0].0;
     let path = cluster.mount(node).join("inbox");
     deliver(&path, b"hello").unwrap();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use emberfs_fs::Cache;
 use emberfs_replication::NodeTotals;
-use emberfs_types::RecoveryTable;
+use emberfs_types::{Instant, RecoveryTable};
 
 use crate::stalls::Stalls;
 use crate::writers::FreeSlots;
@@ -30,5 +30,16 @@ impl NodeState {
             stalls: Stalls::default(),
             totals: Arc::default(),
         }
+    }
+
+    /// Charges the calls that arrive next for the time since `began`, which they may have spent
+    /// waiting for the previous daemon, and then for this one to start (R11).
+    pub fn resume_waits(&self, began: Instant, now: Instant) {
+        self.stalls.note_restart(began, now);
+    }
+
+    /// What the next daemon's [`Self::resume_waits`] must be told if this one ends now.
+    pub fn waiting_since(&self, now: Instant) -> Instant {
+        self.stalls.oldest(now).unwrap_or(now)
     }
 }

@@ -10,6 +10,8 @@
 //! A wrong guess causes an error only if the request must wait long too. Consecutive stalls are
 //! added up only if one of them was an *outage*. Otherwise, on slow disks, all the calls of a busy
 //! period would be taken for one system call.
+//!
+//! Calls outlive a daemon, so a restart is a stall too. It began when the oldest of them did.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
@@ -18,7 +20,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use emberfs_types::{
-    Arrival, CALL_DEADLINE, Call, FileId, Instant, LEASE_TERM, Op, PageCacheRole, VolumeId,
+    Arrival, CALL_DEADLINE, Call, FileId, Handle, Instant, LEASE_TERM, Op, PageCacheRole, VolumeId,
     WAIT_MAX,
 };
 use rustc_hash::FxHashMap;
@@ -64,6 +66,13 @@ enum Scope {
     Paths,
     /// Calls that pass through the kernel's locks.
     Volume(VolumeId),
+    /// Reads of one open file through the mount. They take none of the kernel's locks, but a large
+    /// read is several requests.
+    Reads(Handle),
+    /// Every call that has any scope, after a restart of the daemon.
+    Node,
+    /// No call. It records the waits that have not ended, for the next daemon.
+    Unanswered,
 }
 
 /// One of those locks, as far as one volume's calls are concerned.
@@ -89,7 +98,19 @@ struct Table {
     draining: FxHashMap<Queue, Instant>,
 }
 
+impl Table {
+    fn insert(&mut self, scope: Scope, stall: Stall) {
+        let recent = self.recent.entry(scope).or_default();
+        while recent.pop_back_if(|it| it.began >= stall.began).is_some() {}
+        recent.push_back(stall);
+    }
+}
+
 impl Stall {
+    pub const fn began(self) -> Instant {
+        self.began
+    }
+
     /// When a call that has `arrived` behind this is to fail.
     pub fn deadline(self, arrived: Instant) -> Instant {
         (self.began + WAIT_MAX).max(arrived + LATE)
@@ -117,8 +138,33 @@ impl Stalls {
     pub fn behind(&self, call: &Call, role: PageCacheRole, now: Instant) -> Option<Stall> {
         self.if_any(|table| {
             let earliest = |scope| table.recent.get(&scope)?.iter().find(|it| it.is_recent(now));
-            scopes(call, role).filter_map(earliest).min_by_key(|stall| stall.began).copied()
+            let scopes = scopes(call, role).flat_map(|scope| [scope, Scope::Node]);
+            scopes.filter_map(earliest).min_by_key(|stall| stall.began).copied()
         })?
+    }
+
+    /// When the oldest system call that may still be under way began, if any is late.
+    pub fn oldest(&self, now: Instant) -> Option<Instant> {
+        self.if_any(|table| {
+            let stalls = table.recent.values().flatten();
+            stalls.filter(|stall| stall.is_recent(now)).map(|stall| stall.began).min()
+        })?
+    }
+
+    /// Notes that calls may have waited for this daemon since `began`.
+    pub fn note_restart(&self, began: Instant, now: Instant) {
+        self.note_outage(Scope::Node, began, now);
+    }
+
+    /// Notes that a call is still waiting, whose system call may have begun at `began`.
+    pub fn note_unanswered(&self, began: Instant, now: Instant) {
+        self.note_outage(Scope::Unanswered, began, now);
+    }
+
+    fn note_outage(&self, scope: Scope, began: Instant, now: Instant) {
+        if now - began >= LATE {
+            self.change(|table| table.insert(scope, Stall { began, ended: now, is_outage: true }));
+        }
     }
 
     /// Whether a call may have queued behind one that has just timed out, and would time out too.
@@ -141,11 +187,7 @@ impl Stalls {
             .filter(|joined| joined.is_recent(now));
         let stall = joined.unwrap_or(Stall { began: wait.arrived, ended: now, is_outage });
         self.change(|table| {
-            for scope in scopes(call, role) {
-                let recent = table.recent.entry(scope).or_default();
-                while recent.pop_back_if(|it| it.began >= stall.began).is_some() {}
-                recent.push_back(stall);
-            }
+            scopes(call, role).for_each(|scope| table.insert(scope, stall));
             // A primary refuses a parked call a little before its deadline.
             if wait.has_failed && wait.deadline - now < LATE {
                 table.draining.extend(queues(call, role).map(|queue| (queue, now + DRAIN)));
@@ -177,14 +219,28 @@ fn scopes(call: &Call, role: PageCacheRole) -> impl Iterator<Item = Scope> + use
         Op::Lookup(_) | Op::Open { .. } | Op::Create(_) | Op::List { .. } => true,
         _ => call.handle.is_none(),
     };
-    let volume = (role != PageCacheRole::Bypassed).then_some(Scope::Volume(call.file.volume));
-    volume.into_iter().chain(is_by_path.then_some(Scope::Paths)).filter(move |_| is_timed)
+    let in_kernel = match call.handle {
+        Some(handle) if is_direct_read(call, role) => Some(Scope::Reads(handle)),
+        _ => (role != PageCacheRole::Bypassed).then_some(Scope::Volume(call.file.volume)),
+    };
+    in_kernel.into_iter().chain(is_by_path.then_some(Scope::Paths)).filter(move |_| is_timed)
+}
+
+/// Whether a call can have been delayed by another process's call, or by an earlier step of a path.
+pub(crate) fn may_have_queued(call: &Call, role: PageCacheRole) -> bool {
+    scopes(call, role).any(|scope| !matches!(scope, Scope::Reads(_)))
+}
+
+fn is_direct_read(call: &Call, role: PageCacheRole) -> bool {
+    role == PageCacheRole::Uncached && matches!(call.op, Op::Read { .. })
 }
 
 /// The locks that the kernel may hold for a call.
 fn queues(call: &Call, role: PageCacheRole) -> impl Iterator<Item = Queue> + use<> {
     let FileId { volume, inode } = call.file;
-    let is_queued = role != PageCacheRole::Bypassed && !matches!(call.op, Op::Lock { .. });
+    let is_queued = role != PageCacheRole::Bypassed
+        && !matches!(call.op, Op::Lock { .. })
+        && !is_direct_read(call, role);
     let across = match call.op {
         Op::Rename { to_dir, .. } if to_dir != inode => {
             Some([Queue::Inode(FileId { volume, inode: to_dir }), Queue::Renames(volume)])

@@ -28,16 +28,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
+use emberfs_engine::NodeState;
 use emberfs_fuse::Session;
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
 use emberfs_net::{ClusterVersion, Tls};
+use emberfs_shm::now;
 use emberfs_types::planted::{Bug, is_planted, plant};
 use emberfs_types::{Instant, ShardId};
 use tracing::{Span, info};
 
 use crate::moves::MoveFeed;
 use crate::process::StopSignals;
-use crate::{Config, Error, Polling};
+use crate::{Config, Error, Polling, restart};
 use balance::Balancer;
 use completion::Completions;
 use coordinator::{About, Coordinator};
@@ -53,7 +55,7 @@ type Engine = emberfs_engine::Engine<FileJournal, emberfs_rocks::Reader, MappedR
 pub struct Parts {
     /// One for each shard, in order.
     pub engines: Vec<Engine>,
-    pub session: Session,
+    pub node_state: NodeState,
     pub store: emberfs_rocks::Service,
     pub map: emberfs_map::Service,
     pub move_feed: MoveFeed,
@@ -73,6 +75,15 @@ struct Common {
     completions: Completions,
     version: ClusterVersion,
     library: Arc<emberfs_shm_server::NodeWide>,
+    node_state: NodeState,
+    runtime_dir: PathBuf,
+}
+
+impl Common {
+    /// Tells the next daemon how long calls have waited. This one has not served some `since` then.
+    fn record_wait(&self, since: Instant) {
+        restart::record_wait(&self.runtime_dir, since.min(self.node_state.waiting_since(now())));
+    }
 }
 
 /// A daemon that is ready to serve.
@@ -84,8 +95,13 @@ pub struct Core {
 }
 
 impl Core {
-    pub fn new(config: &Config, file: PathBuf, parts: Parts) -> Result<Self, Error> {
-        let Parts { mailboxes, inboxes, session, store, started, .. } = parts;
+    pub fn new(
+        config: &Config,
+        file: PathBuf,
+        session: Session,
+        parts: Parts,
+    ) -> Result<Self, Error> {
+        let Parts { mailboxes, inboxes, store, started, node_state, .. } = parts;
         let mount = Mount::new(session, &config.runtime_dir())?;
         let completions = Completions::start(polling::completion_threads(config.polling))?;
         let common = Arc::new(Common {
@@ -95,6 +111,8 @@ impl Core {
             completions,
             version: parts.version,
             library: Arc::default(),
+            node_state,
+            runtime_dir: config.runtime_dir(),
         });
         for ((id, engine), inbox) in ShardId::all().zip(parts.engines).zip(inboxes.shards) {
             let shard = Shard::new(id, config, &common, inbox, engine, parts.tls.clone())?;
@@ -113,9 +131,10 @@ impl Core {
     }
 
     /// Serves until a signal says to stop, or until the node cannot go on. The calling thread is the
-    /// first engine thread.
-    pub fn run(self) -> Result<(), Error> {
+    /// first engine thread. The first calls may have been waiting `since` before the daemon started.
+    pub fn run(self, since: Instant) -> Result<(), Error> {
         let Self { common, polling, mut workers, coordinator } = self;
+        common.node_state.resume_waits(since, now());
         let mut threads = vec![spawn("coordinator", || coordinator.run())?];
         for worker in workers.split_off(1) {
             let first = common.mailboxes.worker(0).clone();
@@ -123,6 +142,7 @@ impl Core {
             threads.push(spawn("engine", run)?);
         }
         if let Err(error) = workers.remove(0).run(polling) {
+            common.record_wait(now());
             std::mem::forget(common);
             return Err(error);
         }

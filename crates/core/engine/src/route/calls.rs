@@ -10,7 +10,7 @@ use super::session::RENEW;
 use super::{Pending, Route, Sent};
 use crate::message::{CallReply, CallRequest, Dedup, InSession, RequestId};
 use crate::primary::lock_files::DISOWNED;
-use crate::stalls::Wait;
+use crate::stalls::{Stall, Wait, may_have_queued};
 use crate::writers::{Unconfirmed, Writers};
 use crate::{Config, Shared};
 
@@ -169,7 +169,9 @@ impl Route {
         } else if call.arrival == Arrival::Repeated && call.op.mutates() {
             return self.finish_in_doubt(pending, writers, shared);
         }
-        if self.liveness.is_unreachable() || shared.stalls.would_time_out(call, role, arrived) {
+        if self.liveness.refuses(may_have_queued(call, role), arrived)
+            || shared.stalls.would_time_out(call, role, arrived)
+        {
             self.time_out(pending, writers, shared);
         } else if blocked || !self.can_send(call) || self.outruns_a_write(&pending, writers) {
             self.queued.push_back(pending);
@@ -518,6 +520,15 @@ fn unlocking(call: &Call, lock: Lock) -> Call {
 }
 
 impl Pending {
+    /// The earliest time at which the call's system call may have begun.
+    pub(super) fn began(&self) -> Instant {
+        self.behind.map_or(self.arrived, Stall::began)
+    }
+
+    pub(super) fn has_shortened_deadline(&self) -> bool {
+        self.behind.is_some_and(|stall| stall.deadline(self.arrived) == self.deadline)
+    }
+
     pub(super) fn waits_for_lock(&self) -> bool {
         matches!(self.call.op, Op::Lock { wait: true, .. })
             && !is_unlock(&self.call)

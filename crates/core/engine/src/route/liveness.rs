@@ -23,9 +23,10 @@ pub(super) struct Liveness {
     asked: Instant,
     silent_since: Option<Instant>,
     silence_ended: Instant,
-    /// A call has timed out and the primary is still silent, so others fail without waiting. The
-    /// kernel queues callers behind its own locks, and their waits must not add up (R11).
-    unreachable: bool,
+    /// Set while the primary stays silent after a call has timed out. Calls that may have queued
+    /// behind that one then fail without waiting, so that their waits do not add up (R11). Other calls
+    /// do so from this time on, which is later if a stall had shortened that call's deadline.
+    unreachable: Option<Instant>,
 }
 
 impl Liveness {
@@ -36,7 +37,7 @@ impl Liveness {
             asked: now,
             silent_since: None,
             silence_ended: now,
-            unreachable: false,
+            unreachable: None,
         }
     }
 
@@ -49,7 +50,12 @@ impl Liveness {
     }
 
     pub const fn is_unreachable(&self) -> bool {
-        self.unreachable
+        self.unreachable.is_some()
+    }
+
+    /// Whether a call that arrives now must fail without waiting.
+    pub fn refuses(&self, may_have_queued: bool, now: Instant) -> bool {
+        self.unreachable.is_some_and(|from| may_have_queued || now >= from)
     }
 
     pub fn is_silent(&self, now: Instant) -> bool {
@@ -75,13 +81,13 @@ impl Liveness {
     pub fn renewed(&mut self, sent: Instant, term: Duration, stuck: Duration, now: Instant) {
         self.valid_until = self.valid_until.max(sent + less_drift(term));
         self.heard = self.heard.max(sent);
-        self.unreachable &= now >= self.valid_until;
+        self.unreachable.take_if(|_| now < self.valid_until);
         self.note_reply(sent, term, stuck);
     }
 
     /// The primary is alive, but has not committed the session yet.
     pub fn opening(&mut self, sent: Instant, term: Duration, stuck: Duration, now: Instant) {
-        self.unreachable &= now >= sent + less_drift(term);
+        self.unreachable.take_if(|_| now < sent + less_drift(term));
         self.note_reply(sent, term, stuck);
     }
 
@@ -90,10 +96,13 @@ impl Liveness {
         self.silent_since = self.silent_since.map(|since| since.min(sent));
     }
 
-    /// A call has timed out. Returns true if that makes the primary newly unreachable.
-    pub fn call_timed_out(&mut self, now: Instant) -> bool {
+    /// A call has timed out, `early` if a stall had shortened its deadline. Returns true if that
+    /// makes the primary newly unreachable.
+    pub fn call_timed_out(&mut self, early: bool, now: Instant) -> bool {
         let is_down = now >= self.valid_until || self.is_silent(now);
-        is_down && !std::mem::replace(&mut self.unreachable, true)
+        let from = if early { self.deadline(now) } else { now };
+        let from = self.unreachable.map_or(from, |earlier| earlier.min(from));
+        is_down && self.unreachable.replace(from).is_none()
     }
 
     pub fn expire_leases(&mut self) {
@@ -101,7 +110,7 @@ impl Liveness {
     }
 
     pub fn reset(&mut self) {
-        (self.unreachable, self.silent_since) = (false, None);
+        (self.unreachable, self.silent_since) = (None, None);
     }
 
     /// Notes the primary's reply to a renewal, with `term` left of its own lease. A primary that

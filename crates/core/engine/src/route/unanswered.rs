@@ -145,14 +145,15 @@ impl Route {
     ) {
         let now = shared.now;
         let sent = self.sent.values().map(|sent| &sent.pending);
-        let Some(deadline) = self.queued.iter().chain(sent).map(|it| it.deadline).min() else {
-            return;
-        };
-        if now < deadline {
-            return shared.wake_at(deadline);
+        let waiting = self.queued.iter().chain(sent);
+        let Some(first) = waiting.clone().min_by_key(|it| it.deadline) else { return };
+        let timed = waiting.filter(|it| it.id.is_some() && !it.waits_for_lock());
+        shared.stalls.note_unanswered(timed.map(Pending::began).min().unwrap_or(now), now);
+        if now < first.deadline {
+            return shared.wake_at(first.deadline);
         }
 
-        if self.liveness.call_timed_out(now) {
+        if self.liveness.call_timed_out(first.has_shortened_deadline(), now) {
             tracing::warn!(volume = %self.volume, "no primary answers: calls fail until one does");
         }
         let is_late = |pending: &Pending| now >= pending.deadline;

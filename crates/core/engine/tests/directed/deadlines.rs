@@ -226,3 +226,43 @@ fn a_call_gets_its_whole_deadline_as_soon_as_stuck_commits_resume() {
         assert!(delayed(&mut rig, idle, durable(), 20).is_ok(), "{phase:?}");
     }
 }
+
+/// SQLite takes a failed read for a malformed database.
+#[test]
+fn a_read_that_cannot_have_queued_waits_out_a_second_fault_although_a_lookup_fails_early() {
+    for role in [PageCacheRole::Uncached, PageCacheRole::Bypassed] {
+        let mut rig = Rig::new();
+        let writer = rig.create(D);
+        let [early, late] = [(); 2].map(|()| rig.open(D, writer.file));
+        rig.lose(|from, to, _| from == A || to == A);
+        rig.call_as(PageCacheRole::Uncached, writer, durable()).unwrap();
+        rig.run(Duration::from_millis(500));
+
+        rig.lose(|from, to, _| from == D || to == D);
+        let read = || Op::Read { offset: 0, len: 1 };
+        let early = rig.begin_as(role, early, read());
+        let dir = Open { file: FileId::ROOT, ..writer };
+        assert_eq!(rig.call_as(PageCacheRole::Uncached, dir, lookup("absent")), Err(Errno::EIO));
+        let late = rig.begin_as(role, late, read());
+        rig.run(Duration::from_millis(800));
+        rig.heal();
+        for call in [early, late] {
+            rig.finish(call).unwrap();
+        }
+    }
+}
+
+#[test]
+fn the_pieces_of_a_large_read_have_five_seconds_together() {
+    let mut rig = Rig::new();
+    let open = rig.create(D);
+    rig.call(open, durable()).unwrap();
+    let reader = rig.open(C, open.file);
+    let (began, read) = (rig.now(), |offset| Op::Read { offset, len: 1 });
+    assert!(delayed(&mut rig, reader, read(0), 3000).is_ok());
+    // This recalls the reader's lease, under which the next piece would be answered at once.
+    rig.call(open, durable()).unwrap();
+    rig.lose(|from, to, _| from == C || to == C);
+    assert_eq!(rig.call_as(PageCacheRole::Uncached, reader, read(1 << 20)), Err(Errno::EIO));
+    assert_in_time(&rig, began);
+}

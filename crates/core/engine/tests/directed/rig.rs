@@ -235,7 +235,11 @@ impl Rig {
 
     /// The same, for a call that has come through the kernel.
     pub fn begin_mounted(&mut self, open: Open, op: Op) -> CallId {
-        self.hand_in(open, op, Arrival::Waiting, PageCacheRole::Uncached)
+        self.begin_as(PageCacheRole::Uncached, open, op)
+    }
+
+    pub fn begin_as(&mut self, role: PageCacheRole, open: Open, op: Op) -> CallId {
+        self.hand_in(open, op, Arrival::Waiting, role)
     }
 
     pub fn now(&self) -> Instant {

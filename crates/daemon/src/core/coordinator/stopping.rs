@@ -21,6 +21,9 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Stopping {
+    /// From this time on, some calls have been left for the next daemon.
+    since: Instant,
+    /// When the present phase began.
     began: Instant,
     last_busy: Instant,
     /// Volumes that their successors have yet to claim, or `None` while the node waits for locks.
@@ -31,7 +34,7 @@ impl Stopping {
     pub(in crate::core) fn begin(common: &Common) -> Self {
         tracing::info!("stopping");
         common.mailboxes.ask_all(Shard::begin_stopping);
-        Self { began: now(), last_busy: now(), leaving: None }
+        Self { since: now(), began: now(), last_busy: now(), leaving: None }
     }
 
     pub(in crate::core) fn has_finished(&mut self, me: NodeId, common: &Common) -> bool {
@@ -44,7 +47,7 @@ impl Stopping {
                     shard.library().stop();
                     shard.engine().hand_over_all()
                 });
-                *self = Self { began: now(), last_busy: now(), leaving: Some(leaving.concat()) };
+                (self.began, self.last_busy, self.leaving) = (now(), now(), Some(leaving.concat()));
             }
             return false;
         };
@@ -58,6 +61,10 @@ impl Stopping {
         if settled.contains(&false) || mount.session().owes_answers() || !leaving.is_empty() {
             self.last_busy = now;
         }
-        now - self.last_busy >= GRACE_PERIOD || now - self.began >= TIMEOUT
+        let has_finished = now - self.last_busy >= GRACE_PERIOD || now - self.began >= TIMEOUT;
+        if has_finished {
+            common.record_wait(self.since);
+        }
+        has_finished
     }
 }
