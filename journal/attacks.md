@@ -455,7 +455,6 @@ Each has a test in `library/corners`, which fails without its fix.
 
 [known-issues.md](../docs/known-issues.md) and [semantics.md](../docs/semantics.md#lazy-descriptors) have those that matter.
 
-- `splice` from a pipe loses what it cannot write: 3 of 5 bytes under `RLIMIT_FSIZE`.
 - A write by root through a lazy descriptor clears set-id bits that were set after the `open`.
 - In a lazy working directory that has been removed, `..` gives `ENOENT`, and a child starts in `/proc/tty/ldisc`.
 - `F_GETFL` on an upgraded descriptor can lack `O_NOFOLLOW`, or show `O_DIRECTORY` unasked.

@@ -95,6 +95,23 @@ fn threads_lose_and_misplace_no_write_while_dup2_rotates_their_file() {
 }
 
 #[test]
+fn a_splice_leaves_in_the_pipe_what_it_could_not_write() {
+    check(|dir, _| {
+        let (mut file, (reader, mut writer)) = (create(&dir.join("file")), io::pipe().unwrap());
+        file.write_all(b"> ").unwrap();
+        writer.write_all(b"hello").unwrap();
+        drop(writer);
+        unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+        setrlimit(Resource::Fsize, Rlimit { current: Some(4), maximum: None }).unwrap();
+        let (from, to, null) = (reader.as_raw_fd(), file.as_raw_fd(), ptr::null_mut());
+        assert_eq!(unsafe { libc::splice(from, null, to, null, 5, 0) }, 2);
+        assert_eq!(failure(unsafe { libc::splice(from, null, to, null, 5, 0) }), Some(libc::EFBIG));
+        assert_eq!(raw_contents(&dir.join("file")), b"> he");
+        assert_eq!(io::read_to_string(reader).unwrap(), "llo");
+    });
+}
+
+#[test]
 fn a_close_drops_a_lock_that_was_left_to_the_kernel() {
     check(|dir, other| {
         let file = create(&dir.join("file"));

@@ -275,10 +275,11 @@ fn transfers_are_served_like_reads_and_writes() {
         source.write_all(&b"o".repeat(100_000)).unwrap();
         let rival = File::options().write(true).open(other.join("source")).unwrap();
         rival.write_all_at(b"new", 0).and_then(|()| rival.sync_all()).unwrap();
+        let mut sent = [0; 4];
         served(dir, || unsafe {
             assert_eq!(libc::copy_file_range(from, &mut 0, to, null, 1 << 20, 0), 100_000);
             assert_eq!(libc::sendfile(out, from, &mut 0, 4), 4);
-            assert_eq!(libc::splice(back, null, to, null, 100, 0), 4);
+            assert_eq!(libc::read(back, sent.as_mut_ptr().cast(), 4), 4);
             // The pipe has room for less than is asked.
             let len = libc::splice(to, &mut 0, out, null, 1 << 20, 0).cast_unsigned();
             assert!((1..100_000).contains(&len));
@@ -286,10 +287,8 @@ fn transfers_are_served_like_reads_and_writes() {
             reader.read_exact(&mut piped).unwrap();
             assert!(piped.starts_with(b"newo"));
         });
-        assert!(
-            raw_contents(&dir.join("target"))
-                == [b"new", &b"o".repeat(99_997)[..], b"newo"].concat()
-        );
+        assert_eq!(&sent, b"newo");
+        assert!(raw_contents(&dir.join("target")) == [b"new", &b"o".repeat(99_997)[..]].concat());
     });
 }
 

@@ -83,15 +83,15 @@ fn room_in_pipe(fd: c_int) -> usize {
     size.saturating_sub(if used == 0 { 0 } else { used.next_multiple_of(page) + page })
 }
 
-fn is_ready(fd: c_int, events: i16) -> bool {
-    unsafe { libc::poll(&mut libc::pollfd { fd, events, revents: 0 }, 1, 0) != 0 }
+fn is_writable_now(fd: c_int) -> bool {
+    unsafe { libc::poll(&mut libc::pollfd { fd, events: libc::POLLOUT, revents: 0 }, 1, 0) != 0 }
 }
 
 /// Copies from a regular file until `len` bytes are done, the file ends, or a write falls short.
 #[inline(never)]
 unsafe fn copy(from: End, to: End, mut len: usize, waits: bool) -> Served<usize> {
     if kind(descriptor(to.fd)?)? == FileType::Fifo {
-        if !waits && !is_ready(to.fd, libc::POLLOUT) {
+        if !waits && !is_writable_now(to.fd) {
             return Some(Err(Errno::EAGAIN));
         }
         len = len.min(room_in_pipe(to.fd).max(libc::PIPE_BUF));
@@ -146,23 +146,11 @@ unsafe fn send_file(to: c_int, from: c_int, offset: *mut off_t, len: usize) -> S
 hook!(sendfile | sendfile64(to: c_int, from: c_int, offset: *mut off_t, len: usize) -> isize, needs [from, to],
     |next| count(|| send_file(to, from, offset, len), next));
 
+/// A splice from a pipe is left to the kernel, which alone can leave in the pipe what it fails to write.
 unsafe fn splice_ends((from, to): (End, End), len: usize, flags: c_uint) -> Served<usize> {
+    let is_to_pipe = kinds(from, to)? == [FileType::RegularFile, FileType::Fifo];
     let waits = flags & libc::SPLICE_F_NONBLOCK == 0;
-    match kinds(from, to)? {
-        [FileType::RegularFile, FileType::Fifo] if to.offset.is_null() => unsafe {
-            copy(from, to, len, waits)
-        },
-        [FileType::Fifo, FileType::RegularFile] if from.offset.is_null() => {
-            if !waits && !is_ready(from.fd, libc::POLLIN) {
-                return Some(Err(Errno::EAGAIN));
-            }
-            let mut buffer = MaybeUninit::<[u8; STEP]>::uninit();
-            let found =
-                checked(unsafe { libc::read(from.fd, buffer.as_mut_ptr().cast(), STEP.min(len)) });
-            Some(found.and_then(|found| unsafe { to.write(buffer.as_ptr().cast(), found) }))
-        }
-        _ => None,
-    }
+    (is_to_pipe && to.offset.is_null()).then(|| unsafe { copy(from, to, len, waits) })?
 }
 
 hook!(splice(
