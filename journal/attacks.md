@@ -459,7 +459,7 @@ Each has a test in `library/corners`, which fails without its fix.
 - In a lazy working directory that has been removed, `..` gives `ENOENT`, and a child starts in `/proc/tty/ldisc`.
 - `F_GETFL` on an upgraded descriptor can lack `O_NOFOLLOW`, or show `O_DIRECTORY` unasked.
 - Where two errors apply, `rename` and `sendfile` may give the other one. `sendfile` from a file to itself can copy less.
-- By reading: a `dup2` in a signal handler that interrupts a write on its target, an upgrade after `setuid` when the
+- By reading: a signal handler that closes and reuses the descriptor of a write that it interrupts, an upgrade after `setuid` when the
   mount point's path is closed, and the limit of 1,280 channels, which now counts each shard of a process.
 
 ## Tried, and held

@@ -7,7 +7,8 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixDatagram;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
 use std::{env, mem, ptr, thread};
 
 use emberfs_harness::wait_for;
@@ -91,6 +92,45 @@ fn threads_lose_and_misplace_no_write_while_dup2_rotates_their_file() {
         });
         let written: Vec<_> = paths.iter().flat_map(|path| raw_contents(path)).collect();
         assert!(written == LINE.repeat(lines), "{} bytes for {lines} lines", written.len());
+    });
+}
+
+#[test]
+fn a_dup2_is_refused_while_a_write_to_its_target_is_stuck() {
+    const PAGE: usize = 4096;
+    static FROM_AND_TO: OnceLock<[c_int; 2]> = OnceLock::new();
+    static ERRNO: AtomicI32 = AtomicI32::new(-1);
+    /// Runs in the middle of the write, when the library first touches the data.
+    extern "C" fn rotate(_: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
+        let [from, to] = *FROM_AND_TO.get().unwrap();
+        ERRNO.store(failure(unsafe { libc::dup2(from, to) }).unwrap_or(0), SeqCst);
+        let page = unsafe { (*info).si_addr() }.map_addr(|address| address & !(PAGE - 1));
+        unsafe { libc::mprotect(page, PAGE, libc::PROT_READ) };
+    }
+    let interrupt_a_write = |dir: &Path, has_threads: bool| {
+        connect(dir);
+        has_threads.then(|| thread::spawn(|| ()).join());
+        let paths = ["old", "new"].map(|name| dir.join(format!("{name}-{has_threads}")));
+        let [mut log, new] = paths.each_ref().map(|path| create(path));
+        log.write_all(b"first").unwrap();
+        FROM_AND_TO.set([new.as_raw_fd(), log.as_raw_fd()]).unwrap();
+        unsafe {
+            let mut action: libc::sigaction = mem::zeroed();
+            (action.sa_sigaction, action.sa_flags) = (rotate as *const () as _, libc::SA_SIGINFO);
+            libc::sigaction(libc::SIGSEGV, &raw const action, ptr::null_mut());
+            let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+            let zeros = libc::mmap(ptr::null_mut(), PAGE, libc::PROT_NONE, flags, -1, 0);
+            assert_eq!(libc::write(log.as_raw_fd(), zeros, 3), 3);
+            assert_eq!(failure(libc::dup2(new.as_raw_fd(), log.as_raw_fd())), None);
+        }
+        log.write_all(b"last").unwrap();
+        assert_eq!(paths.map(|path| raw_contents(&path)), [&b"first\0\0\0"[..], b"last"]);
+        assert_eq!(ERRNO.load(SeqCst), libc::EBUSY);
+    };
+    crate::check(|dir, _| {
+        for has_threads in [false, true] {
+            in_child(|| interrupt_a_write(dir, has_threads));
+        }
     });
 }
 

@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 use emberfs_shm::{FileCall, Request};
 use emberfs_types::{Errno, LockMode};
@@ -24,6 +25,9 @@ use crate::{Served, locks, settings, upgrade};
 const PLACEHOLDER_FLAGS: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW);
 /// The flags that `F_SETFL` can change on a lazy descriptor.
 const SETTABLE: i32 = libc::O_APPEND | libc::O_NONBLOCK;
+
+/// The longest that a call waits for the node, by promise 5.
+const TRANSFER_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// The descriptor that placeholders are copied from, or -1.
 static TEMPLATE: AtomicI32 = AtomicI32::new(-1);
@@ -134,8 +138,8 @@ pub fn duplicate(old: RawFd, target: Option<RawFd>, copy: impl FnOnce() -> RawFd
     };
     let is_open = |fd: RawFd| fd >= 0 && fcntl_getfd(sys::borrow(fd)).is_ok();
     if let Some(target) = target.filter(|&target| is_open(target) && is_open(old)) {
-        if process.has_threads.load(SeqCst) {
-            leave_replacement_to_kernel(process, old, target);
+        if !prepare_replacement(process, old, target) {
+            return sys::fail(libc::EBUSY);
         }
         if lazy(target).is_some() {
             closing(target);
@@ -156,15 +160,18 @@ pub fn duplicate(old: RawFd, target: Option<RawFd>, copy: impl FnOnce() -> RawFd
     new
 }
 
-/// Prepares a `dup2` onto a descriptor that other threads may be using. Each of their calls must
-/// see either the old file or the new one throughout, and only the kernel can replace a descriptor
-/// atomically.
-fn leave_replacement_to_kernel(process: &Process, old: RawFd, target: RawFd) {
-    let _ = (upgrade::upgrade(old), upgrade::upgrade(target));
-    if let Some(entry) = process.table.entry(target) {
-        entry.set_foreign();
-        entry.wait_for_offset_users();
+/// Prepares a `dup2` onto an open descriptor. Each call on it must see either the old file or the new
+/// one throughout, so this returns false if a read or a write is still under way. The caller is then
+/// most likely a signal handler that has interrupted that call.
+fn prepare_replacement(process: &Process, old: RawFd, target: RawFd) -> bool {
+    let Some(entry) = process.table.entry(target) else { return true };
+    if !process.has_threads.load(SeqCst) {
+        return entry.wait_for_transfers(Duration::ZERO);
     }
+    // Other threads may begin new calls, and only the kernel can replace a descriptor atomically.
+    let _ = (upgrade::upgrade(old), upgrade::upgrade(target));
+    entry.set_foreign();
+    entry.wait_for_transfers(TRANSFER_WAIT_MAX)
 }
 
 /// Makes `new`, which is a copy of the placeholder `old`, stand for the same file.

@@ -285,15 +285,10 @@ pub(crate) const fn errno(error: rustix::io::Errno) -> Errno {
     Errno(error.raw_os_error())
 }
 
-/// Serves a read or a write. Without an offset it takes several steps, which a `dup2` must not come
-/// between.
-fn serve_at(
-    fd: BorrowedFd,
-    offset: Option<u64>,
-    call: impl FnOnce(&OpenFile) -> Served<usize>,
-) -> Served<usize> {
+/// Serves a read or a write, and keeps a `dup2` from replacing the descriptor meanwhile.
+fn serve_transfer(fd: BorrowedFd, call: impl FnOnce(&OpenFile) -> Served<usize>) -> Served<usize> {
     let entry = Process::get()?.table.entry(fd.as_raw_fd()).filter(|entry| !entry.is_foreign())?;
-    if offset.is_some() { serve(fd, call) } else { entry.using_offset(|| serve(fd, call)) }
+    entry.transferring(|| serve(fd, call))
 }
 
 /// `writev`, or with an offset `pwritev`.
@@ -308,7 +303,7 @@ pub fn write_as(
     offset: Option<u64>,
     extra: i32,
 ) -> Served<usize> {
-    serve_at(fd, offset, |open| {
+    serve_transfer(fd, |open| {
         let flags = open.flags_for(OFlags::WRONLY)?.bits().cast_signed() | extra;
         // `O_SYNC` includes the bit of `O_DSYNC`.
         let (appends, sync) = (flags & libc::O_APPEND != 0, flags & libc::O_DSYNC != 0);
@@ -327,7 +322,7 @@ pub fn write_as(
 
 /// `readv`, or with an offset `preadv`.
 pub fn read(fd: BorrowedFd, buffers: &mut [IoSliceMut], offset: Option<u64>) -> Served<usize> {
-    serve_at(fd, offset, |open| {
+    serve_transfer(fd, |open| {
         let len = open.flags_for(OFlags::RDONLY).and(total(buffers))?;
         match offset {
             Some(offset) => open.read_at(buffers, offset, len),

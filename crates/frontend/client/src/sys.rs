@@ -28,6 +28,13 @@ pub fn preserving_errno<T>(act: impl FnOnce() -> T) -> T {
     }
 }
 
+/// Sets `errno`, and gives -1.
+pub fn fail(errno: c_int) -> c_int {
+    // SAFETY: the C library gives the address of this thread's own `errno`.
+    unsafe { *libc::__errno_location() = errno };
+    -1
+}
+
 fn quietly(call: impl FnOnce() -> c_long) -> Option<c_long> {
     Some(preserving_errno(call)).filter(|&result| result != -1)
 }

@@ -39,8 +39,6 @@ const UPGRADED: u8 = 2;
 /// The offset of a file whose upgrade has given its offset to the kernel.
 const IN_KERNEL: u64 = u64::MAX;
 
-const OFFSET_WAIT_MAX: Duration = Duration::from_secs(1);
-
 pub struct Table {
     /// How many lazy files there are, and one more than the highest number that has been one.
     lazy_count: AtomicUsize,
@@ -53,8 +51,8 @@ pub struct Table {
 /// One descriptor number, or the working directory.
 pub struct Entry {
     state: AtomicU32,
-    /// How many calls are reading or writing at the descriptor's own offset.
-    offset_users: AtomicU32,
+    /// How many reads and writes are under way.
+    transfers: AtomicU32,
     /// For a real descriptor: its [`FileId::number`] when last seen, and its [`OpenId`] or zero.
     file: AtomicU64,
     open: AtomicU64,
@@ -142,21 +140,24 @@ impl Entry {
         let _ = self.state.compare_exchange(UNKNOWN, FOREIGN, SeqCst, Relaxed);
     }
 
-    /// Makes a call that takes a range from the descriptor's offset, and then reads or writes there.
-    pub fn using_offset<T>(&self, call: impl FnOnce() -> T) -> T {
-        self.offset_users.fetch_add(1, SeqCst);
+    /// Makes a read or a write. Each takes several steps, which must all use the same file.
+    pub fn transferring<T>(&self, call: impl FnOnce() -> T) -> T {
+        self.transfers.fetch_add(1, SeqCst);
         let result = call();
-        self.offset_users.fetch_sub(1, SeqCst);
+        self.transfers.fetch_sub(1, SeqCst);
         result
     }
 
-    /// Waits until no such call is under way. The wait is limited, because the caller may be a signal
-    /// handler that has interrupted one.
-    pub fn wait_for_offset_users(&self) {
-        let until = now() + OFFSET_WAIT_MAX;
-        while self.offset_users.load(SeqCst) > 0 && now() < until {
+    /// Waits until no read or write is under way. Returns false if one still is after `timeout`.
+    pub fn wait_for_transfers(&self, timeout: Duration) -> bool {
+        let until = now() + timeout;
+        while self.transfers.load(SeqCst) > 0 {
+            if now() >= until {
+                return false;
+            }
             pause();
         }
+        true
     }
 
     /// The id of a real descriptor that is now on `file`, if it has one.
