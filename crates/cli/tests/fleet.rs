@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
 use emberfs_daemon::admin::{self, Request};
-use emberfs_harness::{Builder, Cluster, Direction, EtcdCluster, deliver, wait_for};
+use emberfs_harness::{Builder, Cluster, Direction, EtcdCluster, deliver, tool, wait_for};
 use emberfs_types::{AdminOp, FileId};
 use serde::Deserialize;
 
@@ -231,6 +232,42 @@ fn a_map_that_is_down_or_restored_from_an_old_backup_costs_no_data() {
     cluster.kill(2).unwrap();
     assert_populated(&cluster, VOLUMES, 5);
     assert_eq!(fs::read(cluster.mount(5).join("0/more")).unwrap(), b"no map needed");
+}
+
+/// A command that wrote its entries side by side would give them revisions in any order.
+#[test]
+fn each_of_several_commands_writes_one_new_volume_to_etcd_at_a_time() {
+    const EACH: usize = 16;
+    let etcd = EtcdCluster::start(&[]).unwrap();
+    let endpoints = etcd.endpoints().join(",");
+    let cluster = &racked(3).options(["--etcd", &endpoints]).start().unwrap();
+    cluster.wait_until_healthy().unwrap();
+    thread::scope(|scope| {
+        for node in cluster.nodes() {
+            let paths: Vec<_> = (0..EACH).map(|name| format!("@{node}/{node}-{name}")).collect();
+            scope.spawn(move || {
+                run(cluster, &format!("volume create {}", paths.join(" "))).unwrap()
+            });
+        }
+    });
+    let mut etcdctl = Command::new(tool("etcdctl").unwrap());
+    etcdctl.args([
+        "get",
+        "",
+        "--prefix",
+        "--keys-only",
+        "--sort-by=CREATE",
+        "--endpoints",
+        &endpoints,
+    ]);
+    let keys = String::from_utf8(etcdctl.output().unwrap().stdout).unwrap();
+    let created: Vec<usize> =
+        keys.lines().filter_map(|key| key.split_once("/volume/")?.1.parse().ok()).skip(1).collect();
+    assert_eq!(created.len(), 3 * EACH);
+    // Each command has reserved consecutive numbers.
+    for command in 0..3 {
+        assert!(created.iter().filter(|&id| (id - 1) / EACH == command).is_sorted(), "{created:?}");
+    }
 }
 
 #[test]

@@ -96,7 +96,7 @@ impl Create {
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.paths[0])?;
         let (fleet, mut known) = (self.candidates(&cluster)?, KnownVolumes::default());
-        cluster.map.list()?.iter().for_each(|placement| known.count(placement));
+        with_retries(|| cluster.map.list())?.iter().for_each(|placement| known.count(placement));
         let mut batch = Batch::new(self.quiet);
         let begun = self.paths.iter().enumerate().try_for_each(|(done, path)| {
             let path = cluster.path(&cluster.inside(path)?);
@@ -107,7 +107,9 @@ impl Create {
                 self.plan(&cluster, &fleet, &mut known, &path).context(failure.clone())?;
             if let Some((covered, placement)) = planned {
                 let cluster = &cluster;
-                batch.add(path, move || start(cluster, &covered, &placement).context(failure));
+                // Entries are written one at a time, so that many commands cannot overload the map.
+                register(cluster, &covered, &placement).context(failure.clone())?;
+                batch.add(path, move || finish(cluster, &covered, &placement).context(failure));
             }
             Ok(())
         });
@@ -226,11 +228,15 @@ fn ancestor(dir: &Path) -> Result<Ancestor> {
     })
 }
 
-/// Puts a volume in the map, and waits until it can be used.
-fn start(cluster: &Cluster, covered: &Metadata, placement: &Placement) -> Result<String> {
+/// Puts a volume in the map.
+fn register(cluster: &Cluster, covered: &Metadata, placement: &Placement) -> Result<()> {
     cover(cluster, FileId::from_number(covered.ino()), placement.volume)?;
     // The number is ours alone, so this can lose only to an attempt that seemed to fail.
-    with_retries(|| cluster.map.create(placement))?;
+    with_retries(|| cluster.map.create(placement)).map(drop)
+}
+
+/// Waits until a volume can be used, and describes it.
+fn finish(cluster: &Cluster, covered: &Metadata, placement: &Placement) -> Result<String> {
     inherit(cluster, covered, placement)?;
     let Location { volume, path, primary, replicas, .. } = placement.into();
     let copies = format!("led by node {primary} with replicas on {}", list(replicas));
