@@ -336,6 +336,8 @@ fn a_thief_who_can_still_write_the_map_cannot_undo_a_revocation() {
         |node: u32| thief.is_answered_by(node, &members[node as usize - 1].address, cluster.dir());
     let revocations_of = |node| cluster.status(node).ok()?["keys"]["revocations"].as_u64();
     assert!((1..=3).all(is_answered_by));
+    let log = |node| fs::read_to_string(cluster.node_dir(node).join("log")).unwrap();
+    assert!(cluster.nodes().all(|node| !log(node).contains("old or forged")));
 
     // Node 3 is away during the revocation.
     let old = fs::read(cluster.dir().join("revoked.pem")).unwrap();

@@ -36,7 +36,10 @@ impl Coordinator {
         let Some(Keys { tls, in_map }) = &mut self.keys else { return };
         let order = tls.offer_revocations(&list);
         if order == Ordering::Less {
-            warn!("the map's list of revoked certificates is old or forged; putting ours back");
+            // The map of a new cluster has no list until a node writes the first, which is empty.
+            if !list.is_empty() || !tls.revocations().serials.is_empty() {
+                warn!("the map's list of revoked certificates is old or forged; putting ours back");
+            }
             self.map.restore_revocations(list.clone(), tls.revocations().pem.clone());
         }
         if in_map.replace(list).is_none() || order == Ordering::Greater {
