@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use emberfs_daemon::admin::{self, Request, Response};
-use emberfs_daemon::{Config, mounts};
+use emberfs_daemon::{Config, load_tls, mounts};
 use emberfs_map::Map;
 use emberfs_map::Swap;
 use emberfs_placement::{Fleet, Step, Target};
@@ -18,6 +18,7 @@ use emberfs_types::Member;
 use emberfs_types::{AdminOp, Answer, FileId, NodeId, Placement, VolumeId};
 
 use crate::presence::absent;
+use crate::survey::Survey;
 use crate::{list, print, status};
 
 /// A request can be lost, or given up by a primary whose replica lags.
@@ -78,6 +79,16 @@ impl Cluster {
 
     pub fn members(&self) -> Result<Vec<Member>> {
         with_retries(|| self.map.members())
+    }
+
+    /// Those of `members` that cannot take a copy, because they are down or have been revoked.
+    pub fn unusable(&self, mut members: Vec<Member>) -> Result<BTreeSet<NodeId>> {
+        let mut nodes = absent(&members);
+        if load_tls(&self.config)?.is_some_and(|tls| !tls.revocations().serials.is_empty()) {
+            members.retain(|member| !nodes.contains(&member.node));
+            nodes.extend(Survey::take(&self.config, &members)?.revoked());
+        }
+        Ok(nodes)
     }
 
     pub fn fleet(&self) -> Result<Fleet> {
@@ -189,7 +200,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// The nodes that are down, of those that have been waited for a while.
+    /// The nodes that are down or revoked, of those that have been waited for a while.
     fn absent_destinations(&self, under_way: &mut [Move]) -> Result<BTreeSet<NodeId>> {
         let (now, mut awaited) = (Instant::now(), BTreeSet::new());
         for planned_move in under_way.iter_mut().filter(|planned_move| planned_move.probe_at <= now)
@@ -200,7 +211,7 @@ impl Cluster {
         if awaited.is_empty() {
             return Ok(awaited);
         }
-        Ok(absent(self.members()?.iter().filter(|member| awaited.contains(&member.node))))
+        self.unusable(self.members()?.into_iter().filter(|it| awaited.contains(&it.node)).collect())
     }
 
     /// Asks for the next step if it is time to. Returns whether the volume has arrived.

@@ -63,6 +63,13 @@ impl Survey {
         self.0.iter().filter_map(|(&node, answer)| Some((node, answer.as_ref().ok()?)))
     }
 
+    /// The nodes that answered with a revoked certificate.
+    pub fn revoked(&self) -> impl Iterator<Item = NodeId> {
+        let is_revoked =
+            |answer: &Result<_, String>| matches!(answer, Err(why) if why == Querier::REVOKED);
+        self.0.iter().filter_map(move |(&node, answer)| is_revoked(answer).then_some(node))
+    }
+
     /// The volumes that some node serves, with that node and the volume's usage.
     pub fn served(&self) -> BTreeMap<VolumeId, (NodeId, Option<VolumeSpace>)> {
         let by_node = self.answers().map(|(node, summary)| {

@@ -21,7 +21,6 @@ use emberfs_types::{
 
 use super::batch::{BATCH, Batch};
 use crate::cluster::{Cluster, wait_for, with_retries};
-use crate::presence::absent;
 use crate::{list, node_id};
 
 #[derive(Args)]
@@ -116,16 +115,17 @@ impl Create {
         batch.finish().and(begun)
     }
 
-    /// The fleet, with the nodes that are down left out of the choice if enough others are up.
+    /// The fleet, with the nodes that are down or revoked left out of the choice if enough others are up.
     fn candidates(&self, cluster: &Cluster) -> Result<Fleet> {
         let mut members = cluster.members()?;
         let all = Fleet::new(&members);
         if !self.replicas.is_empty() {
             return Ok(all);
         }
-        let absent = absent(members.iter().filter(|member| all.is_active(member.node)));
+        let active = members.iter().filter(|member| all.is_active(member.node));
+        let unusable = cluster.unusable(active.cloned().collect())?;
         for member in &mut members {
-            if absent.contains(&member.node) && self.primary != Some(member.node) {
+            if unusable.contains(&member.node) && self.primary != Some(member.node) {
                 member.state = MemberState::Draining;
             }
         }

@@ -277,6 +277,12 @@ fn revoked_files_open_neither_the_peers_nor_etcd() {
         assert!(!thief.etcdctl(line), "{line}");
     }
 
+    // Node 4 still listens, and now leads the fewest volumes, but gets none.
+    let spread = outcome(&mut site.emberfs("volume create --spread mnt1/a mnt1/b mnt1/c"));
+    let copies = spread.1.lines().map(|line| line.split_once("led by").unwrap().1);
+    assert!(spread.0 == 0 && !copies.collect::<String>().contains('4'), "{spread:?}");
+    site.run("volume move mnt1/a --to 4", 1, "these nodes are down: 4");
+
     // New files bring the running node back. Enrolling it once more revokes those too.
     site.run("doctor --config etc4/config.toml", 1, "has been revoked");
     site.run("enroll 4 --dir admin", 0, "Copy");

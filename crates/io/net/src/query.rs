@@ -30,6 +30,9 @@ pub struct Querier {
 }
 
 impl Querier {
+    /// The text of the error that [`Self::ask`] gives for a revoked node.
+    pub const REVOKED: &str = "its certificate has been revoked";
+
     /// Returns the answer of the node at `address`. `timeout` limits each step.
     pub fn ask(&self, node: NodeId, address: &str, timeout: Duration) -> io::Result<Vec<u8>> {
         let mut socket = Err(ErrorKind::AddrNotAvailable.into());
@@ -47,7 +50,7 @@ impl Querier {
         };
         let answer = exchange(rustls::Stream::new(client, &mut socket), &hello)?;
         if tls.has_revoked_peer(&session) {
-            return Err(io::Error::other("its certificate has been revoked"));
+            return Err(io::Error::other(Self::REVOKED));
         }
         Ok(answer)
     }
