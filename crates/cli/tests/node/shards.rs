@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
 use emberfs_daemon::{Config, FlushMethod};
-use emberfs_harness::{Cluster, Signal, wait_for};
+use emberfs_harness::{Cluster, Direction, Signal, wait_for};
 use emberfs_types::ShardId;
 
 use crate::{assert_everywhere, config, mail, small_cluster, status};
@@ -114,4 +114,19 @@ fn a_restart_fences_the_lock_holders_of_each_shard_and_nobody_else() {
         let expected = volume.is_multiple_of(2).then_some(libc::EIO);
         assert_eq!(error.and_then(|it| it.raw_os_error()), expected, "in volume {volume}");
     }
+}
+
+#[test]
+fn a_process_that_is_fenced_in_several_shards_counts_once() {
+    let cluster = cluster();
+    let lock = |node, volume| {
+        let file = File::create(cluster.mount(node).join(name(volume))).ok()?;
+        file.try_lock().ok().map(|()| file)
+    };
+    let _lost = [0, 1].map(|volume| lock(2, volume).unwrap());
+    cluster.cut(2, None, Direction::Both).unwrap();
+    let _taken = [0, 1].map(|volume| wait_for("the lock", || lock(1, volume)).unwrap());
+    cluster.heal(2).unwrap();
+    let fenced = || Some(status(&cluster, 2).engine).filter(|it| it.counters.fences >= 2);
+    assert_eq!(wait_for("both fences", fenced).unwrap().fenced_processes, 1);
 }

@@ -105,7 +105,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             replication: self.replicator.status(self.shared.now),
             space: self.primaries.iter().map(|(&volume, it)| (volume, it.space())).collect(),
             routes: self.routes.values().map(Route::status).collect(),
-            fenced_processes: self.writers.fenced_processes(),
+            fenced_processes: self.writers.fenced().len(),
+            fenced: self.writers.fenced(),
             counters: self.shared.counters,
         }
     }

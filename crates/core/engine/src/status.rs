@@ -1,6 +1,8 @@
 //! What a node reports about itself.
 
-use emberfs_types::{Epoch, NodeId, VolumeId, VolumeSpace};
+use std::collections::BTreeSet;
+
+use emberfs_types::{Epoch, NodeId, ProcessId, VolumeId, VolumeSpace};
 use serde::{Deserialize, Serialize};
 
 /// A node's state at one moment.
@@ -17,6 +19,9 @@ pub struct Status {
     pub space: Vec<(VolumeId, VolumeSpace)>,
     /// How many live processes have lost a write or a lock.
     pub fenced_processes: usize,
+    /// Those processes, so that one that is fenced in several shards is counted once.
+    #[serde(skip)]
+    pub(crate) fenced: BTreeSet<ProcessId>,
     /// Totals since the daemon started.
     pub counters: Counters,
 }
@@ -68,7 +73,7 @@ pub struct Counters {
 }
 
 impl Status {
-    /// Joins the reports of two of a node's shards. A process that is fenced in both counts twice.
+    /// Joins the reports of two of a node's shards.
     #[must_use]
     pub fn merged(mut self, other: Self) -> Self {
         self.replication = self.replication.merged(other.replication);
@@ -76,7 +81,8 @@ impl Status {
         self.routes.sort_by_key(|route| route.volume);
         self.space.extend(other.space);
         self.space.sort_by_key(|&(volume, _)| volume);
-        self.fenced_processes += other.fenced_processes;
+        self.fenced.extend(other.fenced);
+        self.fenced_processes = self.fenced.len();
         self.counters = self.counters + other.counters;
         self
     }

@@ -555,16 +555,12 @@ impl<L: RecoveryTable> Writers<L> {
             || self.fences.range(Scope::Handle(Handle(0), VolumeId::ROOT)..).any(is_on_file)
     }
 
-    fn fenced(&self) -> BTreeSet<ProcessId> {
+    pub fn fenced(&self) -> BTreeSet<ProcessId> {
         let process = |scope: &Scope| match *scope {
             Scope::Process(process, _) => Some(process),
             _ => None,
         };
         self.fences.keys().map_while(process).collect()
-    }
-
-    pub fn fenced_processes(&self) -> usize {
-        self.fenced().len()
     }
 
     pub fn processes(&self) -> Vec<ProcessId> {
