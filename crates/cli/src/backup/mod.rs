@@ -152,6 +152,7 @@ fn summary_json(backup: &Summary) -> Value {
         "files": backup.files,
         "bytes": backup.bytes,
         "uploaded_bytes": backup.uploaded_bytes,
+        "unreadable_bytes": backup.unreadable_bytes,
     })
 }
 

@@ -137,6 +137,14 @@ fn follow(mut waiting: VecDeque<Task>, json: bool) -> Result<()> {
         print(&done.iter().map(summary_json).collect::<Value>().to_string());
     }
     ensure!(failures == 0, "{failures} of {total} volumes were not backed up");
+    let partial = done.iter().filter(|backup| backup.unreadable_bytes > 0);
+    let partial: Vec<_> = partial.map(|backup| backup.origin.path.as_str()).collect();
+    ensure!(
+        partial.is_empty(),
+        "the backups of {} lack the files that are damaged on every copy, and hold all the others. \
+         See `emberfs fsck`",
+        partial.join(", ")
+    );
     Ok(())
 }
 

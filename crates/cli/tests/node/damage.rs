@@ -269,6 +269,45 @@ fn a_block_that_is_lost_everywhere_fails_alone_and_is_named() {
 }
 
 #[test]
+fn a_block_that_is_lost_everywhere_costs_a_backup_only_its_file() {
+    let (cluster, dir) = (small_cluster().start().unwrap(), tempfile::tempdir().unwrap());
+    let backup = |line: &str| {
+        let line = line.replace("MOUNT", cluster.mount(1).to_str().unwrap());
+        let line = line.replace("DIR", dir.path().to_str().unwrap());
+        let mut command = cluster.command();
+        command.arg("backup").args(line.split(' ')).arg("--repo").arg(dir.path().join("repo"));
+        let output = command.arg("--key-file").arg(dir.path().join("key")).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        if output.status.success() { Ok(said) } else { Err(said) }
+    };
+    let read = |name: &str| fs::read(dir.path().join(name)).ok();
+    let (mailbox, path) = (mail(1, 1 << 20), cluster.mount(1).join("mbox"));
+    deliver(&path, &mailbox).unwrap();
+    push_out_of_journals(&cluster, &[1, 2, 3]);
+    backup("init").and_then(|_| backup("run MOUNT")).unwrap();
+    cluster.nodes().for_each(|node| spoil(&segments(&cluster, node), &mailbox[8192..][..200]));
+
+    // The first of these backups finds the mailbox changed, and the second finds it unchanged.
+    deliver(&path, b"more").unwrap();
+    for name in ["first", "second"] {
+        deliver(&cluster.mount(1).join(name), name.as_bytes()).unwrap();
+        let said = backup("run MOUNT").unwrap_err();
+        assert!(said.contains("hold all the others"), "{said}");
+        let said = backup(&format!("restore / --into DIR/{name} --keep-going")).unwrap_err();
+        assert!(said.contains("mbox: part of inode"), "{said}");
+        assert_eq!(read(&format!("{name}/{name}")).unwrap(), name.as_bytes());
+        assert_eq!(read(&format!("{name}/mbox")), None);
+    }
+    // The last backup that has the mailbox does not expire.
+    backup("prune --keep-last 1").unwrap();
+    assert!(backup("verify").unwrap_err().contains("1 of 2 backups are good"));
+
+    File::options().write(true).open(&path).unwrap().write_all_at(&mailbox, 0).unwrap();
+    backup("run MOUNT").and_then(|_| backup("restore / --into DIR/last")).unwrap();
+    assert!(read("last/mbox").unwrap() == [&mailbox[..], b"more"].concat());
+}
+
+#[test]
 fn a_bad_bit_in_each_index_costs_no_message() {
     for present in [&[1, 2, 3][..], &[1, 2]] {
         let cluster = small_cluster().start().unwrap();

@@ -5,6 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use emberfs_backup::{Access, BackupOptions, Error, Origin, Progress, Repository};
+use emberfs_replication::VolumeStatus;
 use emberfs_rocks::Snapshots;
 use emberfs_types::{Placement, Position, VolumeId};
 use tracing::{info, warn};
@@ -77,7 +78,14 @@ fn back_up(
         path: path.clone(),
         ancestors: placement.way.clone(),
     };
+    // Damage that another copy can repair fails the backup, and the next attempt finds it repaired.
+    let is_beyond_repair = copy(context, order.volume).is_some_and(|it| it.unrepairable.is_some());
+    let snapshots = &context.snapshots;
     let options = BackupOptions {
+        skips_damage: &|damage| {
+            snapshots.report(damage);
+            is_beyond_repair
+        },
         full: order.full,
         same_history_only: order.scheduled,
         bytes_per_second: u64::from(settings.map_or(DEFAULT_RATE_MB, |it| it.rate_mb)) << 20,
@@ -89,6 +97,9 @@ fn back_up(
     };
     let summary = repository.back_up(&origin, snapshot, options, progress)?;
     info!(path, backup = %summary.id, uploaded_bytes = summary.uploaded_bytes, "backed up");
+    if summary.unreadable_bytes > 0 {
+        warn!(path, bytes = summary.unreadable_bytes, "the backup lacks data that is damaged");
+    }
     announce(summary.id);
     if let Some(Err(error)) = schedule.map(|it| repository.prune_volume(path, it.keep)) {
         warn!(path, "old backups cannot be pruned: {error}");
@@ -120,8 +131,11 @@ fn disk_is_filling(snapshots: Snapshots) -> impl Fn() -> Option<String> {
 
 /// Records that bypass a full journal are digested just before they commit (R4).
 fn is_committed(context: &Context, volume: VolumeId, position: Position) -> bool {
-    let copies = context.node_status().map(|status| status.engine.replication.volumes);
-    copies.iter().flatten().any(|copy| copy.volume == volume && copy.committed >= position.index)
+    copy(context, volume).is_some_and(|copy| copy.committed >= position.index)
+}
+
+fn copy(context: &Context, volume: VolumeId) -> Option<VolumeStatus> {
+    context.node_status()?.engine.replication.volumes.into_iter().find(|it| it.volume == volume)
 }
 
 fn wait_until(condition: impl Fn() -> bool) -> bool {

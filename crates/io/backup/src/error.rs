@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use emberfs_types::Damage;
+use emberfs_types::{Damage, InodeId};
 
 /// The result of an operation on a repository.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -44,6 +44,11 @@ pub enum Error {
     Undecodable(String),
     #[error("this node's copy cannot be backed up until it has been repaired ({0})")]
     Source(#[from] Damage),
+    #[error(
+        "part of inode {0} was damaged on every copy when the backup was taken. Restore that file \
+         from an earlier backup with --at, and the others with --keep-going"
+    )]
+    Unreadable(InodeId),
     #[error(
         "the newest backup of this path is of an earlier volume or another cluster. Restore what \
          you need from it, and then start the schedule again with `emberfs backup run`"

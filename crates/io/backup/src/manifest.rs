@@ -105,6 +105,9 @@ pub struct Summary {
     pub bytes: u64,
     /// The size of the packs and tables that it added to the repository.
     pub uploaded_bytes: u64,
+    /// How much data it lacks, because that was damaged on every copy. The files that held the
+    /// data cannot be restored from it.
+    pub unreadable_bytes: u64,
 }
 
 #[derive(Serialize, Deserialize)]

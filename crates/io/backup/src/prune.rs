@@ -133,7 +133,8 @@ fn prune(volume: &VolumeStore<'_>, retention: Retention, dry_run: bool) -> Resul
         pruned.path = Some(manifest.summary.origin.path);
         if !kept.contains(&id) {
             let is_shared = |object: &ObjectId| manifest.objects.contains_key(object);
-            if has_good_successor(volume, kept.range(id..), is_shared, &mut checker)? {
+            let (successors, lacks) = (kept.range(id..), manifest.summary.unreadable_bytes);
+            if has_good_successor(volume, successors, lacks, is_shared, &mut checker)? {
                 pruned.removed.push(id);
                 continue;
             }
@@ -158,11 +159,13 @@ fn prune(volume: &VolumeStore<'_>, retention: Retention, dry_run: bool) -> Resul
 fn has_good_successor<'a>(
     volume: &VolumeStore<'_>,
     successors: impl Iterator<Item = &'a BackupId>,
+    unreadable_bytes: u64,
     is_shared: impl Fn(&ObjectId) -> bool,
     checker: &mut Checker<'_>,
 ) -> Result<bool> {
     for &successor in successors {
         let mut objects = match volume.manifest(successor) {
+            Ok(manifest) if manifest.summary.unreadable_bytes > unreadable_bytes => continue,
             Ok(manifest) => manifest.objects,
             Err(error) if error.is_damage() => continue,
             Err(error) => return Err(error),

@@ -14,7 +14,7 @@ pub struct Verified {
     pub id: BackupId,
     /// Its volume, unless no manifest of that can be read.
     pub path: Option<String>,
-    /// The objects that it needs and that are missing or damaged. A good backup has none.
+    /// The objects or the data that it needs and that are missing or damaged. A good backup has none.
     pub bad_objects: Vec<String>,
 }
 
@@ -30,7 +30,12 @@ impl Repository {
                 let bad_objects = match volume.manifest(id) {
                     Ok(manifest) => {
                         path = Some(manifest.summary.origin.path);
-                        checker.bad_among(manifest.objects)?
+                        let mut bad = checker.bad_among(manifest.objects)?;
+                        let lost = manifest.summary.unreadable_bytes;
+                        bad.extend(
+                            (lost > 0).then(|| format!("{lost} bytes of the volume itself")),
+                        );
+                        bad
                     }
                     Err(error) if error.is_damage() => vec![volume.manifest_name(id)],
                     Err(error) => return Err(error),

@@ -13,7 +13,7 @@ use std::thread;
 
 use chrono::{DateTime, Utc};
 use emberfs_store::{View, VolumeSnapshot};
-use emberfs_types::Timestamp;
+use emberfs_types::{Damage, Timestamp};
 
 use crate::index::{self, Index};
 use crate::manifest::{Manifest, Object, ObjectId, Origin, Summary};
@@ -24,8 +24,8 @@ use scan::Scan;
 use upload::{Job, Uploaded, Uploader};
 
 /// How a backup is taken.
-#[derive(Clone, Copy, Debug)]
-pub struct BackupOptions {
+#[derive(Clone, Copy)]
+pub struct BackupOptions<'a> {
     /// Uploads everything, so that the backup shares no object with an earlier one.
     pub full: bool,
     /// Fails unless the volume's history includes the parent. Otherwise a new, empty cluster would
@@ -33,6 +33,8 @@ pub struct BackupOptions {
     pub same_history_only: bool,
     /// How fast the snapshot may be read.
     pub bytes_per_second: u64,
+    /// Is told of each damaged block of the snapshot, and says whether to go on without it.
+    pub skips_damage: &'a (dyn Fn(Damage) -> bool + Sync),
 }
 
 /// How far a backup, a restore or a verification has come. Another thread may watch it.
@@ -60,7 +62,7 @@ impl Repository {
         &self,
         origin: &Origin,
         snapshot: VolumeSnapshot<V>,
-        options: BackupOptions,
+        options: BackupOptions<'_>,
         progress: &Progress,
     ) -> Result<Summary> {
         let (volume, time) = (&self.volume(origin.path.as_bytes()), Utc::now());
@@ -94,7 +96,7 @@ struct Backup<'a, V> {
     volume: &'a VolumeStore<'a>,
     origin: &'a Origin,
     snapshot: &'a VolumeSnapshot<V>,
-    options: BackupOptions,
+    options: BackupOptions<'a>,
     progress: &'a Progress,
 }
 
@@ -113,8 +115,8 @@ impl<V: View + Sync> Backup<'_, V> {
         };
         let kept = index::runs_to_keep(&runs);
         let parent = Index::for_scans(volume.clone(), runs);
-        let bytes_per_second = self.options.bytes_per_second;
-        let job = Job { id: lock.backup, snapshot, volume, bytes_per_second, progress };
+        let (options, unreadable_bytes) = (self.options, AtomicU64::new(0));
+        let job = Job { id: lock.backup, snapshot, volume, options, progress, unreadable_bytes };
         let (last_change, Uploaded { run, mut objects, reused }) = thread::scope(|scope| {
             let mut uploader = Uploader::new(&job, scope, parent.scan(kept));
             let (parent, reusable) = (parent.scan(parent.runs().len()), &reusable);
@@ -130,6 +132,7 @@ impl<V: View + Sync> Backup<'_, V> {
             files: progress.files(),
             bytes: progress.bytes(),
             uploaded_bytes: objects.values().map(|object| object.size).sum(),
+            unreadable_bytes: job.unreadable_bytes.load(Relaxed),
         };
         let mut runs = parent.runs()[..kept].to_vec();
         for table in runs.iter().flat_map(|run| &run.tables) {

@@ -89,6 +89,8 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
         let mut done = 0;
         while let Some((key, value)) = self.parent.next_if(|key| key.inode == id)? {
             let (&Part::Extent(offset), Value::Extent(extent)) = (&key.part, value) else {
+                // What the parent could not read may have been repaired since.
+                keeps_all &= value != Value::Unreadable;
                 continue;
             };
             if !self.reusable.contains_key(&extent.pack)
@@ -110,11 +112,14 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
     fn still_has(&mut self, id: InodeId, offset: u64, extent: &Extent) -> Result<bool> {
         let mut bytes = Vec::with_capacity(extent.len as usize);
         let snapshot = self.snapshot;
+        // The upload deals with a damaged block.
+        let mut is_sound = true;
         for_each_range(snapshot, id, offset..offset + u64::from(extent.len), |range| {
-            Ok(snapshot.read(&range, &mut bytes)?)
+            is_sound &= snapshot.read(&range, &mut bytes).is_ok();
+            Ok(())
         })?;
         self.uploader.throttle(bytes.len() as u64)?;
-        Ok(bytes.len() == extent.len as usize && crypto::hash(&bytes) == extent.hash)
+        Ok(is_sound && bytes.len() == extent.len as usize && crypto::hash(&bytes) == extent.hash)
     }
 
     fn upload(&mut self, id: InodeId, span: Range<u64>) -> Result<()> {

@@ -6,14 +6,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use emberfs_store::{DataRange, View, VolumeSnapshot};
-use emberfs_types::InodeId;
+use emberfs_types::{Damage, InodeId};
 
-use super::Progress;
+use super::{BackupOptions, Progress};
 use crate::index::{Cursor, Extent, Key, Row, Run, RunWriter, Value};
 use crate::manifest::{BackupId, Object, ObjectId};
 use crate::repository::VolumeStore;
@@ -39,8 +39,9 @@ pub struct Job<'a, V> {
     pub id: BackupId,
     pub snapshot: &'a VolumeSnapshot<V>,
     pub volume: &'a VolumeStore<'a>,
-    pub bytes_per_second: u64,
+    pub options: BackupOptions<'a>,
     pub progress: &'a Progress,
+    pub unreadable_bytes: AtomicU64,
 }
 
 /// What has been uploaded, and how much of the parent's packs is still in use.
@@ -91,7 +92,7 @@ impl<'scope, 'a, V: View + Sync> Uploader<'scope, 'a, V> {
                 *self.reused.entry(extent.pack).or_default() += u64::from(extent.block.len);
                 self.job.progress.bytes.fetch_add(extent.len.into(), Relaxed);
             }
-            Value::Entry { .. } | Value::Tombstone => {}
+            Value::Entry { .. } | Value::Tombstone | Value::Unreadable => {}
         }
         if self.advance_base(&key)? == Some(value) {
             return Ok(());
@@ -113,7 +114,7 @@ impl<'scope, 'a, V: View + Sync> Uploader<'scope, 'a, V> {
     /// Accounts for bytes read from the snapshot. Fails if the backup has been cancelled.
     pub fn throttle(&mut self, bytes: u64) -> Result<()> {
         let now = Instant::now();
-        let cost = Duration::from_secs_f64(bytes as f64 / self.job.bytes_per_second as f64);
+        let cost = Duration::from_secs_f64(bytes as f64 / self.job.options.bytes_per_second as f64);
         self.paid_until = self.paid_until.max(now.checked_sub(BURST).unwrap_or(now)) + cost;
         if self.paid_until > now + BURST {
             thread::sleep(self.paid_until - now);
@@ -184,9 +185,19 @@ fn upload_pack<V: View>(
             Pending::Ready(value) => value,
             Pending::Data(ranges) => {
                 plain.clear();
-                ranges.iter().try_for_each(|range| job.snapshot.read(range, &mut plain))?;
-                let (len, hash) = (plain.len() as u32, crypto::hash(&plain));
-                Value::Extent(Extent { len, hash, pack, block: cipher.append(&mut bytes, &plain) })
+                match ranges.iter().try_for_each(|range| job.snapshot.read(range, &mut plain)) {
+                    Ok(()) => {
+                        let (len, hash) = (plain.len() as u32, crypto::hash(&plain));
+                        let block = cipher.append(&mut bytes, &plain);
+                        Value::Extent(Extent { len, hash, pack, block })
+                    }
+                    Err(damage @ Damage::Block(..)) if (job.options.skips_damage)(damage) => {
+                        let len = ranges.iter().map(|it| it.span.end - it.span.start).sum();
+                        job.unreadable_bytes.fetch_add(len, Relaxed);
+                        Value::Unreadable
+                    }
+                    Err(damage) => return Err(damage.into()),
+                }
             }
         };
         rows.push((key, value));

@@ -71,6 +71,8 @@ pub enum Value {
         is_directory: bool,
     },
     Extent(Extent),
+    /// Stands for an extent that could not be read from any copy of the volume.
+    Unreadable,
 }
 
 /// What is kept of an [`Inode`]. It is a type of its own so that the format of backups does not

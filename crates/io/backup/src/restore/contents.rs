@@ -24,10 +24,12 @@ pub fn open_inode<'a>(index: &'a Index<'_>, inode: InodeId) -> Result<(Attribute
 
 /// The next extent of a file, and its offset.
 pub fn next_extent(rows: &mut Cursor<'_>) -> Result<Option<(u64, Extent)>> {
-    Ok(rows.next()?.and_then(|(key, value)| match (key.part, value) {
-        (Part::Extent(offset), Value::Extent(extent)) => Some((offset, extent)),
-        _ => None,
-    }))
+    let Some((key, value)) = rows.next()? else { return Ok(None) };
+    match (key.part, value) {
+        (Part::Extent(offset), Value::Extent(extent)) => Ok(Some((offset, extent))),
+        (_, Value::Unreadable) => Err(Error::Unreadable(key.inode)),
+        _ => Ok(None),
+    }
 }
 
 /// The bytes of each extent.
