@@ -55,6 +55,7 @@ use message::{Body, Request, RequestId, Response, SessionMessage};
 use namespace::Namespace;
 use primary::Primary;
 use primary::journal_space::Shortage;
+use primary::pacing::Pacer;
 use route::Route;
 use stalls::Stalls;
 use writers::Writers;
@@ -148,6 +149,7 @@ struct Shared {
     /// Through these the caches of local processes are revoked. Without them nothing is cached.
     generations: Option<Generations>,
     stalls: Stalls,
+    pacer: Pacer,
     /// The volumes led here in which changes wait for room.
     shortages: BTreeMap<VolumeId, Shortage>,
     /// Until when writes to hot files must yield to ordinary mail, in any volume led here.
@@ -266,6 +268,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 logged: FxHashMap::default(),
                 generations: None,
                 stalls: node_state.stalls.clone(),
+                pacer: node_state.pacer.clone(),
                 shortages: BTreeMap::new(),
                 mail_until: now,
                 wake: now,

@@ -1,7 +1,8 @@
 //! What the engines of one node have in common, besides its journal and its shared area.
 //!
 //! Volumes share no order (R2), so an engine needs nothing from another to decide a call. What is
-//! here are budgets, and the record of stalls, which follows a system call from volume to volume.
+//! here are budgets, the debts of paced writers, and the record of stalls, which follows a system call
+//! from volume to volume.
 
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use emberfs_fs::Cache;
 use emberfs_replication::NodeTotals;
 use emberfs_types::{Instant, RecoveryTable};
 
+use crate::primary::pacing::Pacer;
 use crate::stalls::Stalls;
 use crate::writers::FreeSlots;
 
@@ -16,6 +18,7 @@ use crate::writers::FreeSlots;
 pub struct NodeState {
     pub(crate) cache: Cache,
     pub(crate) free_slots: FreeSlots,
+    pub(crate) pacer: Pacer,
     pub(crate) stalls: Stalls,
     pub(crate) totals: Arc<NodeTotals>,
 }
@@ -27,6 +30,7 @@ impl NodeState {
         Self {
             cache: Cache::new(cache_bytes / 2),
             free_slots: FreeSlots::of(recovery_table),
+            pacer: Pacer::default(),
             stalls: Stalls::default(),
             totals: Arc::default(),
         }

@@ -451,7 +451,13 @@ impl<J: Journal> Replicator<J> {
 
     /// How hard to hold back the volume's writers, from 0 (not at all) to 1 (stop them).
     pub fn pressure(&self, volume: VolumeId) -> f64 {
-        self.copies.all.get(&volume).map_or(0.0, |copy| copy.pressure(&self.cx))
+        self.bottleneck(volume).1
+    }
+
+    /// The node that causes a volume's [pressure](Self::pressure), and that pressure.
+    pub fn bottleneck(&self, volume: VolumeId) -> (NodeId, f64) {
+        let copy = self.copies.all.get(&volume);
+        copy.map_or((self.cx.config.node, 0.0), |copy| copy.bottleneck(&self.cx))
     }
 
     /// Whether this node's journal is so full that writers should have stopped.

@@ -230,7 +230,7 @@ impl VolumeCopy {
             promise_expired: self.takeover.lapsed(),
             promoted: self.takeover.promoted(),
             lease_left: leading.map_or(Duration::ZERO, |leading| leading.lease(cx.now) - cx.now),
-            pressure: self.pressure(cx),
+            pressure: self.bottleneck(cx).1,
             out_of_space: leading.is_some_and(|leading| leading.is_out_of_space(cx)),
             primary_space_low: matches!(&self.role, Role::Following(it)
                 if cx.is_live(it.primary) && cx.health_of(it.primary).space >= SpaceLevel::Low),

@@ -12,6 +12,7 @@ use emberfs_types::{
     Reply, SessionId, SharedArea,
 };
 
+use super::pacing::Debtor;
 use super::{Env, Job, PermitRevocation, Primary, sessions};
 use crate::Shared;
 use crate::message::{CallReply, CallRequest, Dedup, Grant, Response, ToSession};
@@ -385,8 +386,9 @@ impl Primary {
                 edit.changes.extend(sessions::cached_reply(job, &reply.answer));
             }
             let author = Author { session, process: request.caller.process };
-            let pressure = env.replicator.pressure(self.volume);
-            reply.pause = self.pacer.charge(now, author, edit.data.len(), pressure);
+            let (bottleneck, pressure) = env.replicator.bottleneck(self.volume);
+            let debtor = Debtor { node, process: author.process, bottleneck };
+            reply.pause = env.shared.pacer.charge(now, debtor, edit.data.len(), pressure);
             let size = edit.changes.iter().find_map(|change| match change {
                 Change::PutInode(inode, file) if *inode == request.inode => Some(file.size),
                 _ => None,

@@ -20,7 +20,7 @@ pub(crate) mod journal_space;
 pub(crate) mod lock_files;
 mod locks;
 mod orphans;
-mod pacing;
+pub(crate) mod pacing;
 mod parked;
 mod quota;
 mod replay;
@@ -49,7 +49,6 @@ use hints::Hints;
 use hot_files::HotFiles;
 use locks::Locks;
 use orphans::Reaper;
-use pacing::Pacer;
 use parked::Parked;
 use sessions::Session;
 
@@ -124,7 +123,6 @@ pub(crate) struct Primary {
 
     ahead: Option<FragmentedWrite>,
     hot_files: HotFiles,
-    pacer: Pacer,
     reaper: Reaper,
     hints: Hints,
     housekeeping_at: Instant,
@@ -161,7 +159,6 @@ impl Primary {
             permit_revocation: None,
             ahead: None,
             hot_files: HotFiles::default(),
-            pacer: Pacer::default(),
             // A node that is restarting needs a moment to say which orphans it has open.
             reaper: Reaper::new(if epoch == Epoch(1) { now } else { now + LEASE_TERM }),
             hints: Hints::default(),
@@ -312,7 +309,6 @@ impl Primary {
             if self.is_staying() {
                 self.record_callback_holders(false, env);
             }
-            self.pacer.forget_idle(now);
             if let Some(reads) = self.hints.take(now) {
                 env.replicator.hint_reads(self.volume, reads);
             }

@@ -5,14 +5,18 @@
 //! "full". A writer may run up a little cost for free, and so one that delivers ordinary mail does
 //! not wait.
 //!
+//! A journal holds the records of many volumes, so a writer has one debt for each journal, whichever
+//! volumes and shards it writes to. Otherwise a heavy writer that used many volumes would look light
+//! in each, and would fill the journal.
+//!
 //! It is the *answer* that is kept back, not the write: the record ships at once, and nobody who
 //! reads or fsyncs the file waits for its writer's pause.
 
-use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use emberfs_fs::Author;
-use emberfs_types::{Instant, ProcessId, SessionId};
+use emberfs_types::{Instant, NodeId, ProcessId};
+use rustc_hash::FxHashMap;
 
 /// The price of a byte at no pressure, which is 4 GB/s, and how often it doubles on the way to full.
 const NANOS_PER_BYTE: f64 = 0.25;
@@ -31,35 +35,47 @@ const FREE_BYTES: f64 = 65_536.0;
 /// The longest pause. Debt beyond it is forgiven, so that no pause comes near a call's deadline.
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 
+/// Whose debt a record adds to.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Debtor {
+    pub node: NodeId,
+    pub process: ProcessId,
+    /// The node whose journal causes the pressure. Each journal has a price of its own, and time
+    /// that a writer spends at a low price must not pay for bytes that it wrote at a high one.
+    pub bottleneck: NodeId,
+}
+
+/// A handle on the debts, which all of a node's shards share. It takes no lock without pressure.
+#[derive(Clone, Default)]
+pub(crate) struct Pacer(Arc<Mutex<Debts>>);
+
 #[derive(Default)]
-pub(super) struct Pacer {
+struct Debts {
     /// The bytes that each writer had yet to pay for, when it last wrote.
-    debts: BTreeMap<(SessionId, ProcessId), (f64, Instant)>,
+    owed: FxHashMap<Debtor, (f64, Instant)>,
+    /// When idle writers are next forgotten.
+    sweep_at: Instant,
 }
 
 impl Pacer {
     /// Charges for a record, and says how long its writer must pause.
-    pub fn charge(
-        &mut self,
-        now: Instant,
-        writer: Author,
-        bytes: usize,
-        pressure: f64,
-    ) -> Duration {
+    pub fn charge(&self, now: Instant, writer: Debtor, bytes: usize, pressure: f64) -> Duration {
         if pressure <= 0.0 {
             return Duration::ZERO;
         }
         let nanos = NANOS_PER_BYTE * (DOUBLINGS * pressure).exp2() / (1.0 - pressure).max(ROOM_MIN);
         let paid_in = |span: Duration| span.as_nanos() as f64 / nanos;
-        let (debt, since) = self.debts.entry((writer.session, writer.process)).or_default();
+        let Debts { owed, sweep_at } = &mut *self.0.lock().expect("a panic has stopped the node");
+        if now >= *sweep_at {
+            owed.retain(|_, (_, since)| now - *since < 2 * PAUSE_MAX);
+            *sweep_at = now + PAUSE_MAX;
+        }
+        let (debt, since) = owed.entry(writer).or_default();
         *debt = (*debt - paid_in(now - *since)).max(0.0) + (bytes + RECORD_BYTES) as f64;
         *debt = debt.min(FREE_BYTES + paid_in(PAUSE_MAX));
-        *since = now;
+        // Another shard may have read the clock later than this one.
+        *since = now.max(*since);
         Duration::from_secs_f64((*debt - FREE_BYTES).max(0.0) * nanos / 1e9)
-    }
-
-    pub fn forget_idle(&mut self, now: Instant) {
-        self.debts.retain(|_, (_, since)| now - *since < 2 * PAUSE_MAX);
     }
 }
 
@@ -69,8 +85,9 @@ mod tests {
 
     /// How many bytes a writer gets through in ten seconds, and how long it pauses in all.
     fn run(pressure: f64, bytes: usize, gap: Duration) -> (usize, Duration) {
-        let writer = Author { session: SessionId(1), process: ProcessId::default() };
-        let (mut pacer, mut now) = (Pacer::default(), Instant(0));
+        let writer =
+            Debtor { node: NodeId(1), process: ProcessId::default(), bottleneck: NodeId(1) };
+        let (pacer, mut now) = (Pacer::default(), Instant(0));
         let (mut written, mut paused) = (0, Duration::ZERO);
         while now - Instant(0) < Duration::from_secs(10) {
             let pause = pacer.charge(now, writer, bytes, pressure);
@@ -88,6 +105,31 @@ mod tests {
     #[test]
     fn even_a_mailbox_process_is_slowed_before_the_journal_is_full() {
         assert!(run(1.0, 8 << 10, Duration::from_millis(24)).0 < 256 << 10);
+    }
+
+    /// How long it takes to write 8 KB to each of these in turn, a thousand times in all. Each has a
+    /// shard's pacer, a bottleneck and its pressure.
+    fn time_to_write(volumes: &[(Pacer, NodeId, f64)]) -> Duration {
+        let mut now = Instant(0);
+        for &(ref pacer, bottleneck, pressure) in volumes.iter().cycle().take(1000) {
+            let writer = Debtor { node: NodeId(1), process: ProcessId::default(), bottleneck };
+            now = now + pacer.charge(now, writer, 8 << 10, pressure);
+        }
+        now - Instant(0)
+    }
+
+    #[test]
+    fn a_heavy_writer_gains_nothing_by_using_many_shards() {
+        let in_one = time_to_write(&[(Pacer::default(), NodeId(1), 0.7)]);
+        assert!(in_one > Duration::from_secs(1));
+        assert_eq!(time_to_write(&vec![(Pacer::default(), NodeId(1), 0.7); 8]), in_one);
+    }
+
+    #[test]
+    fn writes_to_a_journal_with_room_do_not_pay_for_writes_to_a_full_one() {
+        let pacer = Pacer::default();
+        let mixed = time_to_write(&[(pacer.clone(), NodeId(2), 0.7), (pacer, NodeId(3), 0.1)]);
+        assert!(mixed > time_to_write(&[(Pacer::default(), NodeId(2), 0.7)]) * 2 / 5);
     }
 
     #[test]

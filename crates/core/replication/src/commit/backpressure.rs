@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use emberfs_types::NodeId;
+
 use crate::commit::ship::{LAG_MAX, Peer, WINDOW};
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
@@ -64,16 +66,19 @@ impl VolumeCopy {
         self.log.written() == self.log.last().index && len < cx.journal.room()
     }
 
-    pub fn pressure(&self, cx: &Cx<'_>) -> f64 {
-        let own = ramp(cx.journal.fill(), FILL_EASY, FILL_STOP);
+    /// The node that causes the most pressure on this volume's writers, and that pressure.
+    pub fn bottleneck(&self, cx: &Cx<'_>) -> (NodeId, f64) {
+        let own = (cx.config.node, ramp(cx.journal.fill(), FILL_EASY, FILL_STOP));
         let Some(leading) = self.serving() else { return own };
         let keeping_up = || leading.peers.iter().filter(|peer| !peer.is_degraded);
         // A commit needs one replica, so the least loaded one counts in full.
-        let needed = keeping_up().map(|peer| self.pressure_from(cx, peer)).reduce(f64::min);
+        let needed = keeping_up()
+            .map(|peer| (peer.node, self.pressure_from(cx, peer)))
+            .min_by(|a, b| a.1.total_cmp(&b.1));
         let spare = keeping_up()
             .filter(|peer| cx.now - peer.progressed < PROGRESS_WINDOW && peer.is_in_sync(cx))
-            .map(|peer| self.pressure_from(cx, peer).min(SPARE_MAX));
-        spare.chain(needed).fold(own, f64::max)
+            .map(|peer| (peer.node, self.pressure_from(cx, peer).min(SPARE_MAX)));
+        spare.chain(needed).fold(own, |worst, it| if it.1 > worst.1 { it } else { worst })
     }
 
     fn pressure_from(&self, cx: &Cx<'_>, peer: &Peer) -> f64 {
