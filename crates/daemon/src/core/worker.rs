@@ -8,11 +8,10 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use emberfs_shm::now;
+use emberfs_shm::{now, thread_cpu_time};
 use emberfs_types::{Instant, ShardId};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
-use rustix::time::{ClockId, clock_gettime};
 
 use super::Common;
 use super::balance::{self, Balancer, Move};
@@ -178,10 +177,6 @@ impl Worker {
             self.common.mailboxes.worker(to).post(Order::Adopt(shard));
         }
     }
-}
-
-fn thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("time that was used is not negative")
 }
 
 /// Advances a clock to the present, and returns by how much.

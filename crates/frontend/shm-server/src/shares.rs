@@ -6,8 +6,8 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use emberfs_shm::thread_cpu_time;
 use emberfs_types::Instant;
-use rustix::time::{ClockId, clock_gettime};
 
 /// In each shard, processes beyond this many use the mount. Their logs take 650 MiB between them.
 pub const CHANNELS_MAX: usize = 1280;
@@ -61,8 +61,8 @@ impl Shares {
         let now = emberfs_shm::now();
         self.has_time(tenant, now).then(|| {
             // Use CPU time, so that the tenant is not charged while this thread is preempted.
-            let (before, result) = (thread_time(), work());
-            self.charge(tenant, now, thread_time().saturating_sub(before));
+            let (before, result) = (thread_cpu_time(), work());
+            self.charge(tenant, now, thread_cpu_time().saturating_sub(before));
             result
         })
     }
@@ -80,10 +80,6 @@ impl Shares {
     pub fn tidy(&mut self, now: Instant) {
         self.paid_by.retain(|_, paid_by| *paid_by > now);
     }
-}
-
-fn thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("time that was used is not negative")
 }
 
 #[cfg(test)]

@@ -37,6 +37,8 @@ pub use protocol::*;
 pub use receiver::{Corrupt, Received, Receiver, Wakeup};
 pub use sender::{Published, Refusal, Sender, Waiter, Woken};
 
+use std::time::Duration;
+
 use emberfs_types::Instant;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -45,4 +47,9 @@ use rustix::time::{ClockId, clock_gettime};
 pub fn now() -> Instant {
     let now = clock_gettime(ClockId::Boottime);
     Instant(now.tv_sec.cast_unsigned() * 1_000_000_000 + now.tv_nsec.cast_unsigned())
+}
+
+/// The processor time that the calling thread has used.
+pub fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("time that was used is not negative")
 }
