@@ -21,38 +21,20 @@ FAILURES = (OSError, smtplib.SMTPException, imaplib.IMAP4.error, EOFError)
 def configure(site):
     dir = site.work / "dovecot"
     shutil.copytree(HERE / "../../examples/dovecot", dir)
-    (dir / "site.conf").write_text(
-        f"""!include maildir.conf
-base_dir = {dir}/run
-state_dir = {dir}/state
-log_path = {site.out}/dovecot.log
-listen = *
-ssl = no
-disable_plaintext_auth = no
-auth_username_format = %n
-mail_home = {MOUNT}/mail%1u/%u
-mail_uid = {NOBODY}
-mail_gid = {NOBODY}
-passdb {{
-  driver = static
-  args = password=audit
-}}
-userdb {{
-  driver = static
-  default_fields = chdir=/
-}}
-service imap-login {{
-  inet_listener imap {{
-    port = {IMAP_PORT}
-  }}
-}}
-service lmtp {{
-  inet_listener lmtp {{
-    port = {LMTP_PORT}
-  }}
-}}
-"""
+    settings = (HERE / "../../testing/mail/site.conf.in").read_text().format(
+        format="maildir",
+        overrides="disable_plaintext_auth = no",
+        dir=dir,
+        log=site.out / "dovecot.log",
+        address="*",
+        homes=f"{MOUNT}/mail%1u",
+        uid=NOBODY,
+        gid=NOBODY,
+        password="audit",
+        imap=IMAP_PORT,
+        lmtp=LMTP_PORT,
     )
+    (dir / "site.conf").write_text(settings)
 
 
 def start(site):

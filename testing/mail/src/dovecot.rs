@@ -143,45 +143,24 @@ impl Dovecot {
 }
 
 fn site(settings: &Settings) -> String {
-    let Settings { format, imap, lmtp, overrides, .. } = settings;
-    let (dir, homes, (uid, gid)) = (settings.dir.display(), settings.homes.display(), mail_owner());
-    let (address, imap, lmtp) = (imap.ip(), imap.port(), lmtp.port());
+    let Settings { format, dir, homes, imap, lmtp, overrides, .. } = settings;
     let routing = settings.routing.as_ref().map_or_else(String::new, |variables| {
         format!("!include routing.conf\nimport_environment = $import_environment {variables}")
     });
+    let (uid, gid) = mail_owner();
     format!(
-        "!include {format}.conf
-{routing}
-{overrides}
-base_dir = {dir}/run
-state_dir = {dir}/state
-log_path = {dir}/log
-listen = {address}
-ssl = no
-login_trusted_networks = 127.0.0.0/8
-auth_username_format = %n
-mail_home = {homes}/%u
-mail_uid = {uid}
-mail_gid = {gid}
-passdb {{
-  driver = static
-  args = password={PASSWORD}
-}}
-userdb {{
-  driver = static
-  default_fields = chdir=/
-}}
-service imap-login {{
-  inet_listener imap {{
-    port = {imap}
-  }}
-}}
-service lmtp {{
-  inet_listener lmtp {{
-    port = {lmtp}
-  }}
-}}
-"
+        include_str!("../site.conf.in"),
+        format = format,
+        overrides = [&routing, *overrides].join("\n"),
+        dir = dir.display(),
+        log = dir.join("log").display(),
+        address = imap.ip(),
+        homes = homes.display(),
+        uid = uid,
+        gid = gid,
+        password = PASSWORD,
+        imap = imap.port(),
+        lmtp = lmtp.port(),
     )
 }
 
