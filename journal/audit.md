@@ -33,7 +33,7 @@ The whole audit ran on 7748951, and again with the same schedules and seeds afte
 | `leases` | `library` | 319 | 1,879,030 | 165,809 | 3.82 s | | 3.83 s |
 | `leases` | `lock` | 319 | 856,479 | 56,960 | 3.78 s | | 3.85 s |
 | `restarts` | `mail` | 296 | 1,651,739 | 142,668 | 3.92 s | | 3.94 s |
-| `crowd` | `mail` | 270 | 1,948,495 | 174,640 | 3.04 s | | 3.17 s; 1, 5 |
+| `appenders` | `mail` | 270 | 1,948,495 | 174,640 | 3.04 s | | 3.17 s; 1, 5 |
 | `upgrade` | `mail` | 270 | 1,403,409 | 117,753 | 3.37 s | | 3.46 s |
 
 The readers with warm caches made 38.1 million more calls, of which one was stale (item 3). Dovecot accepted 55,167 of 56,758 messages, and
@@ -91,7 +91,7 @@ Found on 7748951:
    The power cut had lost the tables' spare copies ([damage.md](damage.md)). No node lost its shared area in the six such restarts on 6f96947.
 5. **A write lease went back and forth within one node. Fixed in 6f96947.** 300 appenders under the library made either 20,000 appends a second or
    350, with one recall for each. Each append was granted the lease, and the next, which was already on its way, had to recall it. A call then took a second, and a
-   takeover on top of it failed up to 4,922 calls. That happened in all four runs of `crowd` before the fix, and not in the one after it. Two of the four were made only to sample `status`.
+   takeover on top of it failed up to 4,922 calls. That happened in all four runs of `appenders` before the fix, and not in the one after it. Two of the four were made only to sample `status`.
 6. **13 of 1,130,000 simulator seeds failed.** Three fixes followed, but [some seeds still fail](#the-simulator).
 
 Before that, twelve runs of the same schedules on 7d79757, bd54760 and cbe7590 recorded 16.5 million calls in 54 minutes. They showed items 1, 3 and 5. And:

@@ -12,7 +12,7 @@ import server
 from common import MOUNT, records, run, wait_for
 
 BYTES_PER_FLIP = 64 << 10
-CROWD = 300
+APPENDERS = 300
 
 
 @contextlib.contextmanager
@@ -142,14 +142,14 @@ def write_heavily(site, writer, seconds):
     site.note("bursts", count / elapsed)
 
 
-def crowd(site, seconds, way):
+def appenders(site, seconds, way):
     """Starts 300 processes that append to one file and fsync it, without a rest."""
     library = ["emberfs", "exec"] if way == "library" else []
-    site.spawn("burst", *library, *site.command("append-in-a-crowd", seconds, way))
+    site.spawn("burst", *library, *site.command("append-together", seconds, way))
 
 
-def append_in_a_crowd(site, seconds, way):
-    path, deadline = MOUNT / f"caches/crowd-{os.getpid()}", time.monotonic() + float(seconds)
+def append_together(site, seconds, way):
+    path, deadline = MOUNT / f"caches/appenders-{os.getpid()}", time.monotonic() + float(seconds)
     file = None
 
     def timed(call, *arguments):
@@ -159,7 +159,7 @@ def append_in_a_crowd(site, seconds, way):
         finally:
             waits.append(round(time.monotonic() - begun, 3))
 
-    for process in range(CROWD):
+    for process in range(APPENDERS):
         if os.fork() == 0:
             waits, confirmed, errors = [], [], 0
             while time.monotonic() < deadline:
@@ -174,14 +174,14 @@ def append_in_a_crowd(site, seconds, way):
                     time.sleep(0.1)
             site.note(path.name, waits, confirmed, errors)
             os._exit(0)
-    for _ in range(CROWD):
+    for _ in range(APPENDERS):
         os.wait()
     waits, confirmed, errors = zip(*records(site.out / path.name))
     lines = collections.Counter(path.read_text().split())
     wrong = [line for process in confirmed for line in process if lines[line] != 1]
     waits = sorted(wait for process in waits for wait in process)
     late = sum(wait > 5 for wait in waits)
-    site.note("crowds", way, len(waits), sum(errors), waits[len(waits) // 2], waits[-1], late, wrong)
+    site.note("appenders", way, len(waits), sum(errors), waits[len(waits) // 2], waits[-1], late, wrong)
 
 
 def later(site, *verb):
@@ -190,4 +190,4 @@ def later(site, *verb):
 
 
 VERBS = [boot, kill, reload, roll_back, finalize, freeze, fill, rot, move, later]
-VERBS += [burst, write_heavily, crowd, append_in_a_crowd]
+VERBS += [burst, write_heavily, appenders, append_together]

@@ -186,13 +186,13 @@ def judge_servers(nodes, has_rot, broken):
             print(f"fsck found damage {len(repairs)} times, and was run again")
             if not has_rot:
                 broken["fsck found damage that no fault had caused"].append(repairs)
-        for way, calls, errors, median, longest, late, wrong in records(dir / "crowds"):
+        for way, calls, errors, median, longest, late, wrong in records(dir / "appenders"):
             case = f"{way}: {calls} calls, {errors} errors, median {median} s, longest {longest} s"
-            print(f"a crowd on node {node} through the {case}")
+            print(f"appenders on node {node} through the {case}")
             if late:
-                broken["a call of a crowd took over 5 s"].append(f"{late} through the {case}")
+                broken["an appender's call took over 5 s"].append(f"{late} through the {case}")
             if wrong:
-                broken["a crowd's fsynced append is missing or repeated"].append(wrong[:5])
+                broken["an appender's fsynced append is missing or repeated"].append(wrong[:5])
         if moves := [code for code, _ in records(dir / "moves")]:
             print(f"node {node}: {moves.count(0)} of {len(moves)} moves succeeded")
 
