@@ -123,3 +123,12 @@ A review by someone who had written none of it found these. Each is now a test i
 - One damaged pack, or one file that the target could not hold, stopped the restore of everything. Hence `--keep-going`.
 - A tree 20,000 directories deep, which any user can make in seconds, kept a restore busy for longer than we waited.
 - A backup that found the repository full left its objects there, and only a successful backup pruned.
+
+## A block that is damaged on every copy
+
+One such block used to fail every backup of its volume. A backup now goes on once its node has found that no copy can
+repair the damage, and puts a row that says "unreadable" in place of the extent. A restore refuses that file, as it does
+one whose pack is damaged, and the next backup tries the extent again. `prune` keeps the last backup that lacks less.
+
+We did not store zeros or a hole instead, because the restored file would look whole. We did not keep the parent's extent
+for a file that has changed, because its bytes cannot be compared with the damaged ones, and may be out of date.

@@ -90,4 +90,8 @@ and parts of replication and backup were not read.
 - About 640 lines under `crates/` serve only tests and the simulator: the store's `memory.rs` and `worker.rs`, and the
   journal's `sim.rs` and `faults.rs`. They stayed, because those crates' own tests use them, and some need private items.
 
+A second search compared the commands, the settings and the optimizations with the requirements and with this journal's
+figures. It found three unused dependencies, and one optimization whose gain was never measured: preloading the index at a
+start ([cold-mailboxes.md](cold-mailboxes.md#staying-in-memory)). Those 50 lines stayed, because they also report damage to the index early.
+
 So a much smaller product would have to do without some of the features above.
